@@ -1,0 +1,1 @@
+//! What validators and clients say to each other.
