@@ -1,0 +1,120 @@
+//! The bodies of the HTTP API.
+//!
+//! Each is JSON, or its canonical bytes under the content type [`BINARY`]. Errors are always JSON.
+//!
+//! | Request | Query | Answer |
+//! |---|---|---|
+//! | `POST /v1/envelopes` | `wait`, `timeout_ms` | [`Fate`] |
+//! | `GET /v1/envelopes/{id}` | `wait`, `timeout_ms`, `expiry` | [`Fate`] |
+//! | `GET /v1/accounts/{id}` | `min_height`, `timeout_ms` | [`CertifiedAccount`](crate::CertifiedAccount) |
+//! | `GET /v1/blocks` | `height`, `index`, `limit`, `timeout_ms` | a list of [`CertifiedBlock`](crate::CertifiedBlock) |
+//! | `GET /v1/blocks/stream` | `height`, `index` | the same without end: a line of JSON each, or a little-endian `u32` length and the bytes |
+//! | `GET /v1/status` | | [`Status`] |
+//! | `GET /v1/health` | | [`Health`] |
+//! | `GET /v1/genesis` | | [`Genesis`](crate::Genesis) |
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CertifiedResult, Digest, ExpiryStatement, Height, Timestamp, ValidatorId, View};
+
+pub const BINARY: &str = "application/octet-stream";
+
+/// How far a request waits for an envelope to get. When its time is up, the answer is how far the
+/// envelope has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wait {
+    None,
+    Committed,
+    #[default]
+    Certified,
+}
+
+/// What one validator knows of an envelope.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    /// It cannot say: the envelope may yet commit, or may have in history that it does not hold.
+    Unknown,
+    /// It accepted the envelope and is getting it ordered.
+    Pending,
+    Committed(Receipt),
+    Certified(Box<CertifiedResult>),
+    Expired(ExpiryStatement),
+}
+
+/// One validator's word on where an envelope's transactions stand in the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub height: Height,
+    pub first_index: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    pub code: Code,
+    pub message: String,
+    /// When the same request may succeed here. Absent if it will not.
+    pub retry_after_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    Malformed,
+    Oversized,
+    BadSignature,
+    WrongNetwork,
+    /// No signer is a party or a governor.
+    UnknownSigner,
+    /// The expiry has passed by this validator's clock. That is no proof that it never committed.
+    Expired,
+    ExpiryTooFar,
+    BadRequest,
+    NotFound,
+    Forbidden,
+    RateLimited,
+    /// Execution lags by more than its bound.
+    Backlog,
+    /// The lane or another queue is full.
+    QueueFull,
+    NoQuorum,
+    CatchingUp,
+    DiskFull,
+    /// The validator has not reached the height asked for.
+    Behind,
+    Pruned,
+    /// The validator's state differs from the certified one, so it answers nothing.
+    Diverged,
+    Internal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Connected to a quorum, current and voting.
+    pub healthy: bool,
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub network: Digest,
+    pub validator: ValidatorId,
+    pub health: Health,
+    pub view: View,
+    /// The leaders of this view and the next ones, as far as they are fixed.
+    pub leaders: Vec<ValidatorId>,
+    /// Views that ended without a block since this validator started.
+    pub timeouts: u64,
+    pub proposed: Height,
+    pub committed: Height,
+    pub executed: Height,
+    pub certified: Height,
+    /// The lowest height whose results this validator holds.
+    pub oldest: Height,
+    /// The time of the last committed block.
+    pub time: Timestamp,
+    /// Committed work that is not yet executed.
+    pub lag_work: u64,
+}

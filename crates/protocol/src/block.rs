@@ -1,0 +1,80 @@
+//! A block: a cut across the lanes, with all that is needed to carry on from it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Aggregate, Batch, Digest, Hashed, Height, Identify, StateCertificate, Statement, Timestamp,
+    Tip, ValidatorId, View,
+};
+
+pub type Block = Hashed<BlockBody>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockBody {
+    pub height: Height,
+    pub view: View,
+    pub author: ValidatorId,
+    pub parent: Digest,
+    pub time: Timestamp,
+    /// How far each lane is ordered.
+    pub cut: Vec<Tip>,
+    /// The work of all batches ordered so far, this block's included.
+    pub work: u64,
+    pub schedule: Schedule,
+    /// The highest state certificate that the author knew.
+    pub certificate: Option<StateCertificate>,
+}
+
+/// All that decides who leads after a block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// The leaders of the next views, which are already fixed.
+    pub next: [ValidatorId; 2],
+    /// The authors of the last f blocks, the latest last.
+    pub recent: Vec<ValidatorId>,
+    /// For each validator, how persistently recent leaders have doubted it.
+    pub doubt: Vec<u8>,
+}
+
+impl Identify for BlockBody {
+    /// Covers what the certificate certifies but not who signed it, so that a validator can put
+    /// one that it has already verified in its place.
+    fn identify(&self) -> Digest {
+        let Self { height, view, author, parent, time, cut, work, schedule, certificate } = self;
+        let certified = certificate.as_ref().map(|certificate| &certificate.checkpoint);
+        Digest::of("block", &(height, view, author, parent, time, cut, work, schedule, certified))
+    }
+}
+
+/// A quorum certificate: a quorum voted for `block` in `view`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Qc {
+    pub view: View,
+    pub block: Digest,
+    pub quorum: Aggregate,
+}
+
+impl Qc {
+    pub fn statement(&self) -> Statement {
+        Statement::Vote { view: self.view, block: self.block }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommittedBlock {
+    pub block: Block,
+    /// Absent if this validator knows the block to be certified only by its descendants.
+    pub qc: Option<Qc>,
+    /// The batches between the parent's cut and this one, in the order of
+    /// [`BlockBody::lane_order`] and within a lane by sequence.
+    pub batches: Vec<Batch>,
+}
+
+impl BlockBody {
+    /// The order in which lanes execute. It rotates, so that no member is always first.
+    pub fn lane_order(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        let lanes = self.cut.len() as u16;
+        let first = (self.height.0 % u64::from(lanes.max(1))) as u16;
+        (first..lanes).chain(0..first).map(ValidatorId)
+    }
+}

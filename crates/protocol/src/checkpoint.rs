@@ -1,0 +1,63 @@
+//! A checkpoint: what executing a block came to. A quorum's signatures certify it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Aggregate, Committee, Digest, Height, ProofError, Statement, Timestamp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub height: Height,
+    pub block: Digest,
+    pub time: Timestamp,
+    /// The block's running total of work.
+    pub work: u64,
+    pub results_root: Digest,
+    pub state_root: Digest,
+    /// The id of the checkpoint before, so that certifying a height certifies all below it.
+    pub previous: Digest,
+}
+
+impl Checkpoint {
+    pub fn id(&self) -> Digest {
+        Digest::of("checkpoint", self)
+    }
+
+    pub fn statement(&self) -> Statement {
+        Statement::Checkpoint(self.id())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateCertificate {
+    pub checkpoint: Checkpoint,
+    pub quorum: Aggregate,
+}
+
+impl StateCertificate {
+    pub fn verify(&self, committee: &Committee) -> Result<(), ProofError> {
+        committee.verify_quorum(self.checkpoint.statement(), &self.quorum)
+    }
+}
+
+/// Proves a checkpoint by its own certificate or by a later one's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointProof {
+    /// The checkpoints from the proven one up to, and without, the certified one. Usually none.
+    pub links: Vec<Checkpoint>,
+    pub certificate: StateCertificate,
+}
+
+impl CheckpointProof {
+    /// The checkpoint that this claims to prove.
+    pub fn checkpoint(&self) -> &Checkpoint {
+        self.links.first().unwrap_or(&self.certificate.checkpoint)
+    }
+
+    /// Checks everything but the certificate, which is costly and worth remembering.
+    pub fn verify_links(&self) -> Result<&Checkpoint, ProofError> {
+        let successors = self.links.iter().chain([&self.certificate.checkpoint]).skip(1);
+        let linked =
+            self.links.iter().zip(successors).all(|(link, next)| next.previous == link.id());
+        linked.then(|| self.checkpoint()).ok_or(ProofError::BrokenChain)
+    }
+}

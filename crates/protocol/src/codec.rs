@@ -1,0 +1,96 @@
+//! Canonical bytes: the postcard format, less its freedom to pad an integer.
+
+use postcard::experimental::serialized_size;
+use serde::{Serialize, de::DeserializeOwned};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("the bytes do not decode: {0}")]
+    Invalid(#[from] postcard::Error),
+    #[error("the bytes are not canonical: an integer is padded, or something follows the end")]
+    NotCanonical,
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    encode_into(Vec::with_capacity(encoded_len(value)), value)
+}
+
+/// Appends the value's bytes to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(buffer: Vec<u8>, value: &T) -> Vec<u8> {
+    postcard::to_extend(value, buffer).expect("every protocol type can be encoded")
+}
+
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    serialized_size(value).expect("every protocol type can be encoded")
+}
+
+pub fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let value = postcard::from_bytes(bytes)?;
+    // Padding and trailing bytes are the only liberties that postcard allows, and both add length.
+    if encoded_len(&value) == bytes.len() { Ok(value) } else { Err(DecodeError::NotCanonical) }
+}
+
+/// Defines a fixed number of bytes that is hexadecimal in JSON and bare in the canonical form.
+macro_rules! byte_array {
+    ($(#[$doc:meta])* $name:ident, $len:expr) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $len]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{}..", hex::encode(&self.0[..6]))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                let mut bytes = [0; $len];
+                hex::decode_to_slice(text, &mut bytes)
+                    .map_err(|_| format!("expected {} hexadecimal digits", 2 * $len))?;
+                Ok(Self(bytes))
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                if to.is_human_readable() {
+                    to.collect_str(self)
+                } else {
+                    serde_big_array::BigArray::serialize(&self.0, to)
+                }
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                if from.is_human_readable() {
+                    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    serde_big_array::BigArray::deserialize(from).map(Self)
+                }
+            }
+        }
+    };
+}
+pub(crate) use byte_array;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn padded_integers_and_trailing_bytes_are_refused() {
+        assert_eq!(decode::<u64>(&[5]), Ok(5));
+        assert_eq!(decode::<u64>(&[0x85, 0]), Err(DecodeError::NotCanonical));
+        assert_eq!(decode::<u64>(&[5, 0]), Err(DecodeError::NotCanonical));
+    }
+}

@@ -1,0 +1,69 @@
+//! BLAKE3 hashes, each for a named purpose, and values that are known by theirs.
+
+use std::{ops::Deref, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::codec::{self, byte_array};
+
+byte_array!(Digest, 32);
+
+impl Digest {
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// The hash of `tallyrun/<purpose>\0` followed by `bytes`.
+    pub fn of_bytes(purpose: &str, bytes: &[u8]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(b"tallyrun/").update(purpose.as_bytes()).update(&[0]).update(bytes);
+        Self(hasher.finalize().into())
+    }
+
+    /// The same over a value's canonical bytes.
+    pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
+        Self::of_bytes(purpose, &codec::encode(value))
+    }
+}
+
+pub trait Identify {
+    fn identify(&self) -> Digest;
+}
+
+/// A shared, immutable value with its id. The id is never sent: decoding computes it.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Hashed<T>(Arc<(Digest, T)>);
+
+impl<T: Identify> Hashed<T> {
+    pub fn new(value: T) -> Self {
+        Self(Arc::new((value.identify(), value)))
+    }
+
+    pub fn id(&self) -> Digest {
+        self.0.0
+    }
+}
+
+impl<T> Clone for Hashed<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T> Deref for Hashed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0.1
+    }
+}
+
+impl<T: Serialize> Serialize for Hashed<T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        T::serialize(self, to)
+    }
+}
+
+impl<'de, T: Deserialize<'de> + Identify> Deserialize<'de> for Hashed<T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        T::deserialize(from).map(Self::new)
+    }
+}

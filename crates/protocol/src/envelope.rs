@@ -1,0 +1,174 @@
+//! An envelope: transactions that are signed, ordered and applied together, at most once.
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::{
+    Digest, Parameters, PublicKey, SecretKey, Signature, Timestamp, Transaction,
+    codec::{self, DecodeError},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Entry {
+    /// The member's own reference. The ledger only carries it.
+    pub reference: u64,
+    /// Ties this entry to the next: a run of linked entries and the one after it settle together
+    /// or not at all.
+    pub linked: bool,
+    pub transaction: Transaction,
+}
+
+/// What every signer signs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Content {
+    pub network: Digest,
+    /// The last block time at which the envelope can commit.
+    pub expiry: Timestamp,
+    /// Tells apart envelopes that are otherwise the same.
+    pub nonce: u64,
+    pub signers: Vec<PublicKey>,
+    pub entries: Vec<Entry>,
+}
+
+impl Content {
+    /// The envelope's id, which is also what is signed.
+    pub fn id(&self) -> Digest {
+        Digest::of("envelope", self)
+    }
+}
+
+/// A well-formed envelope. Its signatures may still be bad.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    id: Digest,
+    parts: Parts,
+    bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Parts {
+    content: Content,
+    signatures: Vec<Signature>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    #[error("an envelope may have at most {} bytes", Envelope::MAX_BYTES)]
+    Oversized,
+    #[error(transparent)]
+    Encoding(#[from] DecodeError),
+    #[error("an envelope needs at least one transaction")]
+    Empty,
+    #[error("an envelope needs 1 to {} distinct signers", Envelope::MAX_SIGNERS)]
+    Signers,
+    #[error("an envelope needs one signature for each signer")]
+    Signatures,
+    #[error("the last transaction is linked to nothing")]
+    OpenLink,
+    #[error("`from` and `to` must differ")]
+    SameAccount,
+    #[error("an amount must not be zero")]
+    ZeroAmount,
+    #[error("cash cannot be the security in a trade")]
+    CashAsSecurity,
+    #[error("an asset may have at most {} decimals", Transaction::MAX_DECIMALS)]
+    Decimals,
+}
+
+impl Envelope {
+    pub const MAX_BYTES: usize = 256 << 10;
+    pub const MAX_SIGNERS: usize = 128;
+
+    /// Signs with keys that are all at hand.
+    pub fn sign(
+        network: Digest,
+        expiry: Timestamp,
+        nonce: u64,
+        entries: Vec<Entry>,
+        keys: &[&SecretKey],
+    ) -> Result<Self, Malformed> {
+        let signers = keys.iter().map(|key| key.public()).collect();
+        let content = Content { network, expiry, nonce, signers, entries };
+        let id = content.id();
+        Self::new(content, keys.iter().map(|key| key.sign(&id)).collect())
+    }
+
+    /// Joins content with signatures on its id, in the order of its signers.
+    pub fn new(content: Content, signatures: Vec<Signature>) -> Result<Self, Malformed> {
+        Self::parse(codec::encode(&Parts { content, signatures }).into())
+    }
+
+    pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
+        if bytes.len() > Self::MAX_BYTES {
+            return Err(Malformed::Oversized);
+        }
+        let parts: Parts = codec::decode(&bytes)?;
+        parts.check()?;
+        let signed = &bytes[..bytes.len() - codec::encoded_len(&parts.signatures)];
+        Ok(Self { id: Digest::of_bytes("envelope", signed), parts, bytes })
+    }
+
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    pub fn content(&self) -> &Content {
+        &self.parts.content
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn signed_by(&self) -> impl Iterator<Item = (&PublicKey, &Signature)> {
+        self.content().signers.iter().zip(&self.parts.signatures)
+    }
+
+    pub fn is_well_signed(&self) -> bool {
+        self.signed_by().all(|(key, signature)| key.verifies(&self.id, signature))
+    }
+
+    /// Whether a block made at `time` may commit this envelope.
+    pub fn is_live_at(&self, time: Timestamp, parameters: &Parameters) -> bool {
+        (time..=time + parameters.horizon_ms).contains(&self.content().expiry)
+    }
+}
+
+impl Parts {
+    fn check(&self) -> Result<(), Malformed> {
+        let Content { signers, entries, .. } = &self.content;
+        if !(1..=Envelope::MAX_SIGNERS).contains(&signers.len())
+            || (1..signers.len()).any(|at| signers[..at].contains(&signers[at]))
+        {
+            return Err(Malformed::Signers);
+        }
+        if signers.len() != self.signatures.len() {
+            return Err(Malformed::Signatures);
+        }
+        if entries.last().ok_or(Malformed::Empty)?.linked {
+            return Err(Malformed::OpenLink);
+        }
+        entries.iter().try_for_each(|entry| entry.transaction.check())
+    }
+}
+
+impl Serialize for Envelope {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { self.parts.serialize(to) } else { self.bytes.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Envelope {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let envelope = if from.is_human_readable() {
+            let Parts { content, signatures } = Parts::deserialize(from)?;
+            Self::new(content, signatures)
+        } else {
+            Self::parse(Bytes::deserialize(from)?)
+        };
+        envelope.map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,33 @@
+//! A validator's word that an envelope never committed and never will. It takes f+1 of them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Committee, Digest, SecretKey, Signature, Statement, Timestamp, ValidatorId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpiryStatement {
+    pub validator: ValidatorId,
+    pub envelope: Digest,
+    /// As the asker gave it: the validator need never have seen the envelope.
+    pub expiry: Timestamp,
+    pub signature: Signature,
+}
+
+impl ExpiryStatement {
+    pub fn sign(
+        committee: &Committee,
+        key: &SecretKey,
+        validator: ValidatorId,
+        envelope: Digest,
+        expiry: Timestamp,
+    ) -> Self {
+        let signature = key.sign(&committee.digest(Statement::Expired { envelope, expiry }));
+        Self { validator, envelope, expiry, signature }
+    }
+
+    pub fn is_authentic(&self, committee: &Committee) -> bool {
+        let Self { validator, envelope, expiry, signature } = *self;
+        let digest = committee.digest(Statement::Expired { envelope, expiry });
+        committee.identity_key(validator).is_some_and(|key| key.verifies(&digest, &signature))
+    }
+}

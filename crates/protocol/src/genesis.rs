@@ -1,0 +1,188 @@
+//! The genesis: all that a network's participants must agree on before it starts.
+
+pub mod development;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BatchBody, Digest, Epoch, PartyId, PublicKey, Role, SecretKey, Symbol, Timestamp, bls,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub name: String,
+    /// The time of block 0. It also keeps two otherwise equal networks apart.
+    pub time: Timestamp,
+    pub epoch: Epoch,
+    pub parameters: Parameters,
+    pub validators: Vec<Validator>,
+    pub governors: Governors,
+    /// A party's id is its place here.
+    pub parties: Vec<Party>,
+    pub mandates: Vec<Mandate>,
+    /// An asset's id is its place here. The first is cash.
+    pub assets: Vec<Asset>,
+    pub opening: Opening,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// How far past a block's time an envelope in it may expire.
+    pub horizon_ms: u64,
+    /// How far ahead of a voter's clock a block's time may be.
+    pub max_skew_ms: u64,
+    pub max_block_work: u64,
+    /// How much of its lane an author may have waiting to commit.
+    pub max_lane_work: u64,
+    /// While more work than this is ordered but not certified, blocks must be empty.
+    pub max_uncertified_work: u64,
+}
+
+impl Parameters {
+    pub fn for_validators(count: usize) -> Self {
+        Self {
+            horizon_ms: 120_000,
+            max_skew_ms: 1_000,
+            max_block_work: 8 << 20,
+            max_lane_work: ((64 << 20) / count.max(1) as u64).max(2 << 20),
+            max_uncertified_work: 64 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    pub name: String,
+    /// For links, batches, proposals and expiry statements.
+    pub identity_key: PublicKey,
+    /// For votes, timeouts and checkpoints.
+    pub voting_key: bls::PublicKey,
+    pub possession: bls::Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Governors {
+    pub keys: Vec<PublicKey>,
+    pub threshold: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Party {
+    pub role: Role,
+    pub key: PublicKey,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Mandate {
+    pub member: PartyId,
+    pub venue: PartyId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Asset {
+    pub symbol: Symbol,
+    pub decimals: u8,
+    pub issuer: PartyId,
+}
+
+/// Where the accounts and their opening balances come from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Opening {
+    /// From a file with this plain BLAKE3 hash, which only validators need.
+    File { digest: Digest },
+    /// From the rules in [`development`]. Everybody knows every key of such a network.
+    Development { accounts: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("a network needs 1 to {} validators", Genesis::MAX_VALIDATORS)]
+    ValidatorCount,
+    #[error("validator {0} has an invalid voting key or proof of possession")]
+    VotingKey(String),
+    #[error("validator {0} shares its name or a key with another")]
+    Duplicate(String),
+    #[error("the governors must be distinct, and the threshold between 1 and their number")]
+    Governors,
+    #[error("blocks and lanes must have room for a batch, and the horizon must exceed the skew")]
+    Parameters,
+}
+
+impl Genesis {
+    pub const MAX_VALIDATORS: usize = 1024;
+
+    /// The network's id, which every signature in it covers.
+    pub fn network(&self) -> Digest {
+        Digest::of("genesis", self)
+    }
+
+    pub fn is_development(&self) -> bool {
+        matches!(self.opening, Opening::Development { .. })
+    }
+
+    /// Checks what ordering depends on, at about a millisecond a validator. The parties, assets
+    /// and balances are checked when the first state is built from them.
+    pub fn check(&self) -> Result<(), GenesisError> {
+        if !(1..=Self::MAX_VALIDATORS).contains(&self.validators.len()) {
+            return Err(GenesisError::ValidatorCount);
+        }
+        let (mut names, mut identities, mut voters) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for Validator { name, identity_key, voting_key, possession } in &self.validators {
+            if !(names.insert(name) && identities.insert(identity_key) && voters.insert(voting_key))
+            {
+                return Err(GenesisError::Duplicate(name.clone()));
+            }
+            if !voting_key.is_possessed(possession) {
+                return Err(GenesisError::VotingKey(name.clone()));
+            }
+        }
+        let Governors { keys, threshold } = &self.governors;
+        if BTreeSet::from_iter(keys).len() < keys.len()
+            || !(1..=keys.len()).contains(&usize::from(*threshold))
+        {
+            return Err(GenesisError::Governors);
+        }
+        let Parameters { horizon_ms, max_skew_ms, max_block_work, max_lane_work, .. } =
+            self.parameters;
+        if max_block_work.min(max_lane_work) < BatchBody::MAX_WORK || horizon_ms <= max_skew_ms {
+            return Err(GenesisError::Parameters);
+        }
+        Ok(())
+    }
+}
+
+/// A validator's two secret keys.
+#[derive(Clone)]
+pub struct ValidatorKeys {
+    pub identity: SecretKey,
+    pub voting: bls::SecretKey,
+}
+
+impl ValidatorKeys {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self {
+            identity: SecretKey::from_seed(Digest::of_bytes("identity-key", &seed).0),
+            voting: bls::SecretKey::from_seed(Digest::of_bytes("voting-key", &seed).0),
+        }
+    }
+
+    pub fn describe(&self, name: String) -> Validator {
+        Validator {
+            name,
+            identity_key: self.identity.public(),
+            voting_key: self.voting.public(),
+            possession: self.voting.prove_possession(),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Numbers that must not be mistaken for each other.
+
+use std::{fmt, num::ParseIntError, ops::Add, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! numbers {
+    ($($(#[$doc:meta])* $name:ident($int:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $int);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, ParseIntError> {
+                text.parse().map(Self)
+            }
+        }
+    )*};
+}
+
+numbers! {
+    /// A validator's place in the genesis, which is also the number of its lane.
+    ValidatorId(u16);
+    /// One term of a set of validators.
+    Epoch(u64);
+    /// One leader's turn. A view yields at most one certified block.
+    View(u64);
+    /// A block's place in the chain. The genesis is at height 0.
+    Height(u64);
+    /// Milliseconds since the Unix epoch.
+    Timestamp(u64);
+    AccountId(u64);
+    AssetId(u64);
+    PartyId(u64);
+}
+
+/// These come from outside, so adding to one saturates instead of overflowing.
+macro_rules! counters {
+    ($($name:ident),*) => {$(
+        impl Add<u64> for $name {
+            type Output = Self;
+
+            fn add(self, steps: u64) -> Self {
+                Self(self.0.saturating_add(steps))
+            }
+        }
+
+        impl $name {
+            /// How far this is past `earlier`; zero if it is not.
+            pub fn since(self, earlier: Self) -> u64 {
+                self.0.saturating_sub(earlier.0)
+            }
+        }
+    )*};
+}
+
+counters!(View, Height, Timestamp);
+
+impl ValidatorId {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl AssetId {
+    pub const CASH: Self = Self(0);
+}

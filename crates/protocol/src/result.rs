@@ -1,0 +1,107 @@
+//! What became of each transaction, and the proof of it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CheckpointProof, Digest, Envelope, Height, ProofError, merkle};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Settled,
+    UnknownAccount,
+    UnknownAsset,
+    Unauthorized,
+    Frozen,
+    InsufficientSecurities,
+    InsufficientCash,
+    /// Another transaction of the same linked group failed.
+    LinkedFailure,
+    /// There is no such party in the role that the transaction needs.
+    UnknownParty,
+    KeyInUse,
+    SymbolInUse,
+    SupplyExceeded,
+}
+
+impl std::fmt::Display for Outcome {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// A leaf of a block's results tree. The transaction at position `p` of the envelope has the index
+/// `first_index + p` and the outcome `outcomes[p]`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EnvelopeResult {
+    pub envelope: Digest,
+    pub first_index: u32,
+    pub outcomes: Vec<Outcome>,
+    /// The id of each account, asset or party that a settled transaction created, in order.
+    pub created: Vec<u64>,
+}
+
+impl EnvelopeResult {
+    pub fn leaf(&self) -> Digest {
+        Digest::of("result", self)
+    }
+
+    pub fn tree(results: &[Self]) -> merkle::Tree {
+        merkle::Tree::new(results.iter().map(Self::leaf).collect())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertifiedResult {
+    pub result: EnvelopeResult,
+    pub path: merkle::Path,
+    pub proof: CheckpointProof,
+}
+
+impl CertifiedResult {
+    pub fn height(&self) -> Height {
+        self.proof.checkpoint().height
+    }
+
+    /// Ties the result to the proof's certificate, which the caller must verify.
+    pub fn verify_inclusion(&self) -> Result<(), ProofError> {
+        let root = self.proof.verify_links()?.results_root;
+        (self.path.root(self.result.leaf()) == Some(root))
+            .then_some(())
+            .ok_or(ProofError::WrongRoot)
+    }
+}
+
+/// All that one block did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertifiedBlock {
+    pub results: Vec<EnvelopeResult>,
+    /// The envelopes of the last results: of all, unless the reader began inside this block.
+    pub envelopes: Vec<Envelope>,
+    pub proof: CheckpointProof,
+}
+
+impl CertifiedBlock {
+    pub fn height(&self) -> Height {
+        self.proof.checkpoint().height
+    }
+
+    /// Each envelope with its result.
+    pub fn executed(&self) -> impl Iterator<Item = (&Envelope, &EnvelopeResult)> {
+        let skipped = self.results.len().saturating_sub(self.envelopes.len());
+        self.envelopes.iter().zip(&self.results[skipped..])
+    }
+
+    /// Ties every transaction from `from_index` on to the proof's certificate, which the caller
+    /// must verify, and shows that none is left out.
+    pub fn verify_inclusion(&self, from_index: u32) -> Result<(), ProofError> {
+        if EnvelopeResult::tree(&self.results).root() != self.proof.verify_links()?.results_root {
+            return Err(ProofError::WrongRoot);
+        }
+        let wanted = self.results.iter().filter(|result| {
+            result.first_index as usize + result.outcomes.len() > from_index as usize
+        });
+        let complete = (wanted.count()..=self.results.len()).contains(&self.envelopes.len())
+            && self.executed().all(|(envelope, result)| envelope.id() == result.envelope);
+        complete.then_some(()).ok_or(ProofError::WrongSubject)
+    }
+}
