@@ -1,0 +1,165 @@
+//! The contract between the core and whoever drives it.
+//!
+//! The driver hands over [`Event`]s, calls `Consensus::poll`, and carries out the [`Action`]s in
+//! their order. The core itself holds back each signature until its records are synced.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{
+    Batch, Block, Checkpoint, CommittedBlock, Height, Qc, StateCertificate, Timestamp, Urgency,
+    ValidatorId, View,
+};
+
+use crate::{Certificates, Evidence, Message};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// From any fixed moment, by a clock that never jumps. Timers use this.
+    pub ms: u64,
+    /// Only block times use this.
+    pub wall: Timestamp,
+}
+
+/// Settings in which validators may differ without harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The least time between this validator's batches. By default it grows with the network.
+    pub batch_period_ms: Option<u64>,
+    pub tips: Tips,
+    /// Whether checkpoint signatures may wait to ride with another message.
+    pub lazy_endorsements: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { batch_period_ms: None, tips: Tips::Optimistic, lazy_endorsements: false }
+    }
+}
+
+/// Which batches a leader orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tips {
+    /// Those that a quorum has marked as held.
+    Acknowledged,
+    /// All that it holds itself, unless their author has been withholding.
+    Optimistic,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncId(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    Message {
+        from: ValidatorId,
+        message: Message,
+    },
+    /// An admitted envelope for the own lane. The driver keeps to [`Status::lane_room`].
+    Submit(Bytes),
+    /// Every record before the [`Action::Sync`] with this id is on disk. Covers lower ids too.
+    Synced(SyncId),
+    /// This validator executed a block, and is willing to sign what came of it.
+    Executed(Checkpoint),
+    /// The state now comes from a certified snapshot, taken after this block. Commits go on from
+    /// there; nothing changes if they are past it already.
+    Restore(Block),
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Append(Record),
+    /// Make all records so far durable, without blocking, and answer with [`Event::Synced`].
+    Sync(SyncId),
+    /// Never addressed to this validator.
+    Send {
+        to: Vec<ValidatorId>,
+        urgency: Urgency,
+        message: Message,
+    },
+    /// A verified certificate, higher than any before it. It may be ahead of local execution.
+    Certified(StateCertificate),
+    /// A peer wants history: answer it from the [`Archive`], on any thread, or drop it if busy.
+    Query(crate::Query),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    /// Replaces the one before.
+    Safety(Safety),
+    /// A block that may or may not commit.
+    Block(Block),
+    /// A batch that may or may not commit. It may be appended more than once.
+    Batch(Batch),
+    /// The next block of the chain, to be stored and executed. Its batches were appended before.
+    Commit(CommittedBlock),
+    /// The chain goes on from this committed block, without the history just before it.
+    Restore(Block),
+    Evidence(Evidence),
+}
+
+/// What a validator must not forget if it is to keep its word.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Safety {
+    pub certificates: Certificates,
+    /// It votes in no view up to this one: it has voted in it or timed out.
+    pub closed: View,
+}
+
+/// What the disk held at the start.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// Creating a first state writes the default. A disk without any has been lost.
+    pub safety: Option<Safety>,
+    /// The last committed or restored block, unless that is the genesis.
+    pub root: Option<Block>,
+    /// The blocks above the root's height, in any order.
+    pub blocks: Vec<Block>,
+    /// The batches beyond the root's cut, in any order.
+    pub batches: Vec<Batch>,
+}
+
+/// The committed chain. `None` for what is pruned, unreadable or not yet there.
+pub trait Archive {
+    fn block(&self, height: Height) -> Option<(Block, Option<Qc>)>;
+    fn batch(&self, lane: ValidatorId, sequence: u64) -> Option<Batch>;
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub view: View,
+    /// The leaders of this view and the next ones, as far as they are fixed.
+    pub leaders: Vec<ValidatorId>,
+    /// The highest block seen.
+    pub proposed: Height,
+    /// The highest block known to be committed. Its data may still be on the way.
+    pub decided: Height,
+    /// The highest block handed over in a [`Record::Commit`].
+    pub committed: Height,
+    /// Known once the start-up rule is met: answer nobody before this height is executed.
+    pub answer_from: Option<Height>,
+    /// Whether the start-up rule lets it vote, and it holds the chain that it would vote on.
+    pub voting: bool,
+    /// How much more work the own lane takes.
+    pub lane_room: u64,
+    /// Work that is committed but not covered by a state certificate.
+    pub uncertified_work: u64,
+    /// Views that this validator left by a TC.
+    pub timeouts: u64,
+    /// The current limit on a view.
+    pub timeout_ms: u64,
+}
+
+/// How a validator looks from here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// It is taking part in recent views.
+    pub active: bool,
+    /// The schedule passes it over.
+    pub benched: bool,
+    /// It sent something that no honest validator sends.
+    pub shunned: bool,
+    pub turns_led: u64,
+    pub turns_missed: u64,
+}

@@ -1,0 +1,124 @@
+//! What validators send each other. The link says who the sender is; nothing else is trusted.
+
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{
+    Aggregate, Batch, Block, Checkpoint, Digest, Height, Qc, Signature, Statement, Tip,
+    ValidatorId, View, bls,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Proposal(Proposal),
+    Vote(Vote),
+    Timeout(Timeout),
+    /// From a leader entering its view, and from anyone whose view drags on.
+    Certificates(Certificates),
+    Endorsement(Endorsement),
+    /// The latest batch of the sender's own lane.
+    Batch(Batch),
+    /// How far the sender holds each lane, for those who lead next.
+    Marks(Vec<Tip>),
+    /// A starting validator asks how far the others have got.
+    Probe {
+        nonce: u64,
+    },
+    ProbeReply {
+        nonce: u64,
+        certificates: Certificates,
+    },
+    /// Asks for the chain above `after`, towards the certified block `toward`.
+    FetchBlocks {
+        after: Height,
+        toward: Digest,
+    },
+    /// Each the parent of the next. The QC, if the sender has it, is for the last.
+    Blocks {
+        blocks: Vec<Block>,
+        qc: Option<Qc>,
+    },
+    FetchBatches(Vec<BatchRange>),
+    /// Within a lane the latest comes first, so that each is checked by a hash already known.
+    Batches(Vec<Batch>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub block: Block,
+    pub signature: Signature,
+    /// The parent's QC and what let the leader into its view. An early proposal has none yet.
+    pub certificates: Certificates,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub view: View,
+    pub block: Digest,
+    pub signature: bls::Signature,
+}
+
+impl Vote {
+    pub fn statement(&self) -> Statement {
+        Statement::Vote { view: self.view, block: self.block }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeout {
+    pub view: View,
+    /// Absent while the genesis is the highest certified block.
+    pub high_qc: Option<Qc>,
+    pub signature: bls::Signature,
+}
+
+/// A timeout certificate: a quorum gave up on `view`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tc {
+    pub view: View,
+    /// The signers, grouped by the view of their highest QC, in rising order.
+    pub groups: Vec<(View, Aggregate)>,
+}
+
+/// The highest QC, and the highest TC if that is for a later view. The genesis needs no QC, so
+/// there is none to forge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificates {
+    pub qc: Option<Qc>,
+    pub tc: Option<Tc>,
+}
+
+/// A validator's signature on the checkpoint that it computed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub checkpoint: Checkpoint,
+    pub signature: bls::Signature,
+}
+
+/// The batches of a lane from `tip` back to, and without, the sequence `after`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchRange {
+    pub lane: ValidatorId,
+    pub after: u64,
+    pub tip: Tip,
+}
+
+/// Two signed messages that no honest validator sends both of. Anyone can check them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    DoubleVote {
+        culprit: ValidatorId,
+        votes: Box<[Vote; 2]>,
+    },
+    /// Different blocks with the same view and parent.
+    DoubleProposal {
+        culprit: ValidatorId,
+        blocks: Box<[(Block, Signature); 2]>,
+    },
+}
+
+impl Evidence {
+    pub fn culprit(&self) -> ValidatorId {
+        match self {
+            Self::DoubleVote { culprit, .. } | Self::DoubleProposal { culprit, .. } => *culprit,
+        }
+    }
+}
