@@ -1,0 +1,5 @@
+//! Everything that measures Tallyrun or tries to break it. None of it is in the `tallyrun` binary.
+
+pub mod keyring;
+pub mod market;
+pub mod trace;

@@ -1,0 +1,57 @@
+//! The `tallyrun-lab` binary.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use tallyrun_lab::{market::Market, trace};
+
+/// Measures Tallyrun, and tries to break it.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Write the `market` workload as a trace.
+    Trace {
+        /// The CSV file to write.
+        #[arg(long)]
+        out: PathBuf,
+        #[arg(long, default_value_t = 1_000_000)]
+        accounts: u64,
+        /// Transactions a second.
+        #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(1..))]
+        rate: u64,
+        #[arg(long, default_value_t = 10)]
+        seconds: u64,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+}
+
+/// `Ok(false)` is a violation or a missed expectation, which the command has already reported.
+fn dispatch(command: Command) -> Result<bool> {
+    match command {
+        Command::Trace { out, accounts, rate, seconds, seed } => {
+            let times = (0..rate * seconds).map(|nth| nth * 1_000_000 / rate);
+            let rows = times.zip(Market::new(accounts, seed)?);
+            trace::write(&out, rows.map(|(at_us, transaction)| trace::Row { at_us, transaction }))?;
+            Ok(true)
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    match dispatch(Cli::parse().command) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
