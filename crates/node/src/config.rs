@@ -1,0 +1,209 @@
+//! A validator's settings: one TOML file, in which an unknown key is an error.
+
+use std::{
+    fmt, fs,
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use anyhow::{Result, anyhow};
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, IntoDeserializer, value},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub genesis: PathBuf,
+    /// The opening balances, if the genesis names such a file.
+    pub balances: Option<PathBuf>,
+    pub key: PathBuf,
+    /// The folder for the log and the snapshots.
+    pub data: PathBuf,
+    pub peers: Peers,
+    #[serde(default)]
+    pub api: Api,
+    #[serde(default)]
+    pub admission: Admission,
+    #[serde(default)]
+    pub execution: Execution,
+    #[serde(default)]
+    pub consensus: tallyrun_consensus::Config,
+    #[serde(default)]
+    pub log: Log,
+    #[serde(default)]
+    pub development: Development,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peers {
+    pub listen: SocketAddr,
+    /// Every validator's `host:port`, this one's too, in the order of the genesis.
+    pub addresses: Vec<String>,
+    /// How long data may wait to ride with the next write to the same peer.
+    pub lazy_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Api {
+    pub listen: SocketAddr,
+    pub threads: NonZeroUsize,
+}
+
+impl Default for Api {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 8640).into(), threads: share_of_cores(4) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Admission {
+    /// Submissions are refused while more committed work than this, in bytes, awaits execution
+    /// here or a certificate from the network. They are taken again at half of it.
+    pub max_lag_work: u64,
+    /// Submissions are refused when nothing has committed for this long.
+    pub max_commit_gap_ms: u64,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self { max_lag_work: 16 << 20, max_commit_gap_ms: 2_000 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Execution {
+    pub threads: NonZeroUsize,
+    /// The most threads that check signatures. All but one sleep unless the rate is high.
+    pub signature_threads: NonZeroUsize,
+}
+
+impl Default for Execution {
+    fn default() -> Self {
+        Self { threads: share_of_cores(2), signature_threads: share_of_cores(2) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Log {
+    /// A level, or a list such as `info,tallyrun_net=debug`.
+    pub filter: String,
+    /// One JSON object a line, instead of text.
+    pub json: bool,
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self { filter: "info".into(), json: false }
+    }
+}
+
+/// Settings that only a development network accepts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Development {
+    /// Delays that this validator adds to what it sends its peers.
+    pub delays: Delays,
+    /// Replaces the profile's jitter.
+    pub jitter_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Delays {
+    #[default]
+    None,
+    /// Five regions, 50 to 200 ms apart one way, with up to 20 ms of jitter.
+    Continents,
+    ContinentsHalf,
+}
+
+impl FromStr for Delays {
+    type Err = value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.into_deserializer())
+    }
+}
+
+impl fmt::Display for Delays {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl Config {
+    /// Paths in the file are relative to the file.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).map_err(|error| {
+            anyhow!("cannot read the config {}: {error}; check the path", path.display())
+        })?;
+        let mut config: Self = parse_toml(&text)
+            .map_err(|error| anyhow!("the config {} is wrong {error}", path.display()))?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let Self { genesis, key, data, balances, .. } = &mut config;
+        for path in [genesis, key, data].into_iter().chain(balances) {
+            *path = folder.join(&path);
+        }
+        Ok(config)
+    }
+
+    pub fn write(&self, path: &Path) -> Result<()> {
+        fs::write(path, toml::to_string(self)?)
+            .map_err(|error| anyhow!("cannot write the config {}: {error}", path.display()))
+    }
+}
+
+/// Fails with one line, where the library would draw the place of the error over several.
+pub(crate) fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    toml::from_str(text).map_err(|error| {
+        let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
+        let line = 1 + before.iter().filter(|&&byte| byte == b'\n').count();
+        format!("at line {line}: {}", error.message().trim().replace('\n', ", "))
+    })
+}
+
+/// One part in `parts` of this machine's cores, but between one and eight.
+pub(crate) fn share_of_cores(parts: usize) -> NonZeroUsize {
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    NonZeroUsize::new((cores / parts).min(8)).unwrap_or(NonZeroUsize::MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEAST: &str = "genesis = 'genesis.json'\nkey = '/keys/validator.key'\ndata = 'data'\n\
+                         [peers]\nlisten = '0.0.0.0:7640'\naddresses = ['one.example:7640']\n";
+
+    fn read(text: &str) -> (PathBuf, Result<Config>) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("config.toml");
+        fs::write(&path, text).unwrap();
+        (folder.path().into(), Config::read(&path))
+    }
+
+    #[test]
+    fn paths_are_relative_to_the_file_and_the_api_stays_on_loopback() {
+        let (folder, config) = read(LEAST);
+        let config = config.unwrap();
+        assert_eq!(config.data, folder.join("data"));
+        assert_eq!(config.key, Path::new("/keys/validator.key"));
+        assert!(config.api.listen.ip().is_loopback());
+    }
+
+    #[test]
+    fn an_unknown_key_is_named_with_its_line() {
+        let error = read(&format!("{LEAST}[api]\nlisen = 1\n")).1.unwrap_err().to_string();
+        assert!(error.contains("line 8") && error.contains("`lisen`"), "{error}");
+        assert_eq!(error.lines().count(), 1);
+    }
+}

@@ -1,0 +1,157 @@
+//! Lays out the files of a development network on one machine.
+//!
+//! ```text
+//! DIR/genesis.json
+//! DIR/validator-N/{config.toml, validator.key, data/}
+//! ```
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, anyhow, ensure};
+use tallyrun_protocol::{Genesis, Opening, ValidatorId, development};
+
+use crate::{
+    Config, KeyFile, clock,
+    config::{Api, Delays, Development, Execution, Peers, share_of_cores},
+    genesis_file,
+};
+
+/// Below the ports that systems hand to outgoing connections, one of which could otherwise take a
+/// validator's port while it restarts.
+const PORTS: Range<u16> = 10_000..32_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    pub validators: u16,
+    pub accounts: u64,
+    pub delays: Delays,
+    /// Where the search for free ports begins; the APIs get the first ones. By default anywhere.
+    pub first_port: Option<u16>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub genesis: Genesis,
+    pub genesis_path: PathBuf,
+    pub validators: Vec<Site>,
+}
+
+/// Where one validator lives.
+#[derive(Clone, Debug)]
+pub struct Site {
+    pub dir: PathBuf,
+    pub config_path: PathBuf,
+    pub config: Config,
+}
+
+impl Site {
+    pub fn api_url(&self) -> String {
+        format!("http://{}", self.config.api.listen)
+    }
+}
+
+/// Writes the network's files and creates every validator's first state. If `dir` already holds
+/// this network, its ledger, ports and settings are kept, and only the delays follow the plan.
+pub fn lay_out(dir: &Path, plan: &Plan) -> Result<Layout> {
+    ensure!(
+        (1..=Genesis::MAX_VALIDATORS).contains(&plan.validators.into()),
+        "a network needs 1 to {} validators",
+        Genesis::MAX_VALIDATORS
+    );
+    let dir = &std::path::absolute(dir)?;
+    let genesis_path = dir.join("genesis.json");
+    if !genesis_path.exists() {
+        create(dir, plan, &genesis_path)?;
+    }
+    let genesis = genesis_file::read(&genesis_path)?;
+    ensure!(
+        genesis.validators.len() == usize::from(plan.validators)
+            && genesis.opening == Opening::Development { accounts: plan.accounts },
+        "{} holds a network of another size; delete it, or choose another folder",
+        dir.display()
+    );
+    let validators = (0..plan.validators).map(|id| {
+        let (dir, config_path) = paths(dir, id);
+        let mut config = Config::read(&config_path)?;
+        if config.development.delays != plan.delays {
+            config.development.delays = plan.delays;
+            config.write(&config_path)?;
+        }
+        Ok(Site { dir, config_path, config })
+    });
+    Ok(Layout { genesis, genesis_path, validators: validators.collect::<Result<_>>()? })
+}
+
+/// Writes the genesis last, so that a network that has one is complete.
+fn create(dir: &Path, plan: &Plan, genesis_path: &Path) -> Result<()> {
+    let count = usize::from(plan.validators);
+    let genesis = development::genesis(plan.validators, plan.accounts, clock::wall());
+    let addresses = free_addresses(plan.first_port, 2 * count)?;
+    let (apis, peers) = addresses.split_at(count);
+    for id in (0..plan.validators).map(ValidatorId) {
+        let (dir, config_path) = paths(dir, id.0);
+        fs::create_dir_all(&dir)
+            .map_err(|error| anyhow!("cannot create {}: {error}", dir.display()))?;
+        let threads = share_of_cores(count);
+        let config = Config {
+            genesis: "../genesis.json".into(),
+            balances: None,
+            key: "validator.key".into(),
+            data: "data".into(),
+            peers: Peers {
+                listen: peers[id.index()],
+                addresses: peers.iter().map(SocketAddr::to_string).collect(),
+                lazy_ms: None,
+            },
+            api: Api { listen: apis[id.index()], threads: share_of_cores(2 * count) },
+            admission: Default::default(),
+            execution: Execution { threads, signature_threads: threads },
+            consensus: Default::default(),
+            log: Default::default(),
+            development: Development { delays: plan.delays, jitter_ms: None },
+        };
+        config.write(&config_path)?;
+        KeyFile::development_validator(id).write(&dir.join(&config.key))?;
+    }
+    genesis_file::write(&genesis, genesis_path)
+}
+
+fn paths(dir: &Path, validator: u16) -> (PathBuf, PathBuf) {
+    let dir = dir.join(format!("validator-{validator}"));
+    let config = dir.join("config.toml");
+    (dir, config)
+}
+
+fn free_addresses(first_port: Option<u16>, count: usize) -> Result<Vec<SocketAddr>> {
+    let first = first_port.unwrap_or_else(|| rand::random_range(PORTS));
+    let free: Vec<_> = (first..PORTS.end)
+        .chain(PORTS.start..first)
+        .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
+        .filter(|address| TcpListener::bind(address).is_ok())
+        .take(count)
+        .collect();
+    ensure!(free.len() == count, "this machine has too few free ports; stop other networks");
+    Ok(free)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn laying_out_again_keeps_the_network_and_its_ports() {
+        let folder = tempfile::tempdir().unwrap();
+        let plan = Plan { validators: 4, accounts: 100, delays: Delays::None, first_port: None };
+        let first = lay_out(folder.path(), &plan).unwrap();
+        let again = lay_out(folder.path(), &Plan { delays: Delays::Continents, ..plan }).unwrap();
+        assert_eq!(again.genesis, first.genesis);
+        assert_eq!(again.validators[3].api_url(), first.validators[3].api_url());
+        assert_eq!(again.validators[3].config.development.delays, Delays::Continents);
+        assert!(lay_out(folder.path(), &Plan { validators: 7, ..plan }).is_err());
+    }
+}

@@ -1,0 +1,35 @@
+//! Where a test harness can reach into a validator. The product leaves every hook empty.
+
+use axum::Router;
+use tallyrun_consensus::{Message, Now};
+use tallyrun_protocol::{Checkpoint, Urgency, ValidatorId};
+
+pub type Hook<T> = Option<Box<T>>;
+
+#[derive(Default)]
+pub struct Hooks {
+    pub messages: Hook<dyn Interceptor>,
+    /// Turns the checkpoint that was computed into the one that is signed.
+    pub endorse: Hook<dyn FnMut(Checkpoint) -> Checkpoint + Send>,
+    /// Wraps the HTTP API.
+    pub router: Hook<dyn FnOnce(Router) -> Router + Send>,
+}
+
+/// Stands between the consensus core and the links, on the ordering thread.
+pub trait Interceptor: Send {
+    /// Sees each message before the core does.
+    fn received(&mut self, now: Now, from: ValidatorId, message: &Message);
+
+    /// Turns what the core wants sent, which may be nothing, into what is sent.
+    fn send(&mut self, now: Now, outgoing: Vec<Outgoing>) -> Vec<Outgoing>;
+
+    /// When to call [`send`](Self::send) at the latest, in [`Now::ms`].
+    fn deadline(&self) -> Option<u64>;
+}
+
+#[derive(Clone, Debug)]
+pub struct Outgoing {
+    pub to: Vec<ValidatorId>,
+    pub urgency: Urgency,
+    pub message: Message,
+}
