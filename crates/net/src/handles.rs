@@ -1,0 +1,144 @@
+//! What the rest of a validator holds: the two ends of its links.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tallyrun_protocol::{Urgency, ValidatorId};
+use tokio::task::JoinSet;
+
+use crate::exchange::Shared;
+use crate::wire::MAX_FRAME_BYTES;
+
+/// The state of the link to one peer, and its counters since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkStatus {
+    pub connected: bool,
+    /// When bytes last came from the peer.
+    pub last_heard: Option<Instant>,
+    /// Connections established. More than one means that the link was lost.
+    pub connections: u64,
+    pub frames_sent: u64,
+    pub frames_received: u64,
+    /// Frames given up unsent: stale, evicted from a full queue, or cut off by a lost connection.
+    pub frames_dropped: u64,
+    /// Bytes on the socket, TLS included.
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    /// Writes to the socket. Fewer than `frames_sent` means that frames shared them.
+    pub writes: u64,
+    /// Times that the peer spent its receive budget.
+    pub throttled: u64,
+    /// Bytes waiting to be sent, with a fixed overhead for each frame.
+    pub queued_bytes: u64,
+}
+
+/// Sends frames from any thread, and never blocks. On the runtime's own thread it costs no system
+/// call, and all that a task sends before it yields shares one write to each peer.
+#[derive(Clone)]
+pub struct Sender {
+    pub(crate) shared: Arc<Shared>,
+}
+
+impl Sender {
+    /// Sends to one peer. A frame to ourselves, or to an id that no validator has, goes nowhere.
+    pub fn send(&self, to: ValidatorId, frame: Bytes, urgency: Urgency) {
+        self.enqueue(to.0..=to.0, &frame, urgency);
+    }
+
+    /// Sends to every validator but ourselves.
+    pub fn broadcast(&self, frame: Bytes, urgency: Urgency) {
+        // Each validator starts after itself, so that no peer is always served last.
+        let me = self.shared.me.0;
+        let validators = self.shared.exchange.lock().peers.len() as u16;
+        self.enqueue((me..validators).chain(0..me), &frame, urgency);
+    }
+
+    fn enqueue(&self, ids: impl Iterator<Item = u16>, frame: &Bytes, urgency: Urgency) {
+        if frame.len() > MAX_FRAME_BYTES {
+            tracing::error!(bytes = frame.len(), "dropped a frame that is too large to send");
+            return;
+        }
+        let mut exchange = self.shared.exchange.lock();
+        let now = Instant::now();
+        for to in ids.map(ValidatorId) {
+            if to != self.shared.me && to.index() < exchange.peers.len() {
+                exchange.enqueue(to, frame.clone(), urgency, now);
+            }
+        }
+        drop(exchange);
+        self.shared.wake_hub.notify_one();
+    }
+
+    /// The link to each peer, in the order of their ids.
+    pub fn links(&self) -> Vec<(ValidatorId, LinkStatus)> {
+        let exchange = self.shared.exchange.lock();
+        let peers = (0..).map(ValidatorId).zip(&exchange.peers);
+        peers
+            .filter(|(id, _)| *id != self.shared.me)
+            .map(|(id, peer)| {
+                let status = LinkStatus {
+                    frames_sent: peer.outbox.frames_sent,
+                    frames_dropped: peer.outbox.frames_dropped,
+                    queued_bytes: peer.outbox.queued_bytes() as u64,
+                    ..peer.status
+                };
+                (id, status)
+            })
+            .collect()
+    }
+
+    pub fn black_holes(&self) -> BlackHoles {
+        BlackHoles { shared: self.shared.clone() }
+    }
+}
+
+/// Receives frames. Dropping it closes the port and every link.
+pub struct Receiver {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) tasks: JoinSet<()>,
+}
+
+impl Receiver {
+    /// Waits for at least one frame, then appends all that have arrived, each with its
+    /// authenticated sender. It is safe to cancel.
+    pub async fn recv(&mut self, frames: &mut Vec<(ValidatorId, Bytes)>) {
+        let before = frames.len();
+        loop {
+            if self.shared.exchange.lock().take_inbox(frames) {
+                self.shared.wake_hub.notify_one();
+            }
+            if frames.len() > before {
+                return;
+            }
+            self.shared.wake_receiver.notified().await;
+        }
+    }
+
+    /// Closes the port and every link, and waits until they are closed.
+    pub async fn close(mut self) {
+        self.tasks.shutdown().await;
+    }
+}
+
+/// Cuts links at run time, for fault tests on machines where no firewall can be set up.
+#[derive(Clone)]
+pub struct BlackHoles {
+    shared: Arc<Shared>,
+}
+
+impl BlackHoles {
+    /// From now on nothing reaches these peers, and all others are reachable again.
+    ///
+    /// It acts as a firewall that drops outgoing packets does on TCP. Neither side is told. Their
+    /// frames still reach us until they give up on the silent link, and no new one can be made.
+    pub fn set(&self, peers: &[ValidatorId]) {
+        let mut exchange = self.shared.exchange.lock();
+        for id in (0..exchange.peers.len() as u16).map(ValidatorId) {
+            exchange.peer(id).black_holed = peers.contains(&id);
+            exchange.mark_due(id);
+        }
+        drop(exchange);
+        self.shared.wake_hub.notify_one();
+    }
+}

@@ -1,0 +1,103 @@
+//! Starting a validator's links.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tallyrun_protocol::{SecretKey, ValidatorId};
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
+
+use crate::accept::Acceptor;
+use crate::config::Config;
+use crate::dial::Dialler;
+use crate::exchange::{Exchange, Shared};
+use crate::handles::{Receiver, Sender};
+use crate::handshake::{self, Handshaker};
+use crate::hub::Hub;
+use crate::socket;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0} is already in use: stop the program that listens there, or choose another port")]
+    PortInUse(SocketAddr),
+    #[error("cannot listen on {0} ({1}): choose an address of this machine that we may use")]
+    Listen(SocketAddr, io::Error),
+    #[error("the identity key is no validator's in this genesis: check the key and genesis files")]
+    NotAValidator,
+    #[error("validator {0} has the address {1:?}: write it as host:port")]
+    Address(u16, String),
+    #[error("cannot start the network: {0}")]
+    Start(io::Error),
+}
+
+/// A validator's port, bound but not yet served. Binding first reports a port in use before the
+/// slow parts of a start.
+#[derive(Debug)]
+pub struct Network {
+    listener: TcpListener,
+    address: SocketAddr,
+}
+
+impl Network {
+    /// Needs no runtime.
+    pub fn bind(address: SocketAddr) -> Result<Self, Error> {
+        socket::listen(address)
+            .and_then(|listener| Ok(Self { address: listener.local_addr()?, listener }))
+            .map_err(|error| match error.kind() {
+                ErrorKind::AddrInUse => Error::PortInUse(address),
+                _ => Error::Listen(address, error),
+            })
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Joins the network as the validator whose identity key is `key`, on the current runtime. A
+    /// runtime of one thread is enough, and is cheapest if the receiver runs there as a spawned task.
+    pub fn start(self, config: Config, key: &SecretKey) -> Result<(Sender, Receiver), Error> {
+        let public_key = key.public();
+        let validators = || (0..).map(ValidatorId).zip(&config.validators);
+        let (me, _) =
+            validators().find(|(_, (key, _))| *key == public_key).ok_or(Error::NotAValidator)?;
+        if let Some((id, (_, address))) = validators().find(|(_, (_, it))| !is_host_and_port(it)) {
+            return Err(Error::Address(id.0, address.clone()));
+        }
+
+        let count = config.validators.len();
+        let shared = Arc::new(Shared {
+            me,
+            exchange: Mutex::new(Exchange::new(count, config.tuning.lazy_wait())),
+            wake_hub: Notify::new(),
+            wake_receiver: Notify::new(),
+        });
+        let handshaker = Arc::new(Handshaker::new(&config, me, key));
+        let (established, connections) = mpsc::channel(count);
+        let listener = tokio::net::TcpListener::from_std(self.listener).map_err(Error::Start)?;
+
+        let mut tasks = JoinSet::new();
+        tasks.spawn(Hub::new(shared.clone(), &config).map_err(Error::Start)?.run(connections));
+        for (peer, (_, address)) in validators().filter(|(peer, _)| handshake::dials(me, *peer)) {
+            let dialler = Dialler {
+                shared: shared.clone(),
+                handshaker: handshaker.clone(),
+                established: established.clone(),
+                source: self.address.ip(),
+                peer,
+                address: address.clone(),
+                round_trip: 2 * config.delays.one_way(me, peer),
+            };
+            tasks.spawn(dialler.run());
+        }
+        tasks.spawn(Acceptor::new(shared.clone(), handshaker, established, count).run(listener));
+        Ok((Sender { shared: shared.clone() }, Receiver { shared, tasks }))
+    }
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}

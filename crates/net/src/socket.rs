@@ -1,0 +1,62 @@
+//! Opening TCP sockets, with the options that keep a vote's way short.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpSocket, TcpStream};
+
+/// Enough for every peer of a large network to dial at once.
+const BACKLOG: i32 = 1024;
+
+pub(crate) fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = open(address)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// Connects from the address `source`, if that can reach `target`, so that a firewall sees one
+/// address for each validator.
+pub(crate) async fn connect(source: IpAddr, target: SocketAddr) -> io::Result<TcpStream> {
+    let socket = open(target)?;
+    let reaches = source.is_ipv4() == target.is_ipv4()
+        && (target.ip().is_loopback() || !source.is_loopback());
+    if reaches && !source.is_unspecified() {
+        // Leave the choice of port until the target is known, or 300 validators on one address
+        // would need more ports than there are.
+        #[cfg(target_os = "linux")]
+        nix::sys::socket::setsockopt(
+            &socket,
+            nix::sys::socket::sockopt::IpBindAddressNoPort,
+            &true,
+        )?;
+        socket.bind(&SocketAddr::new(source, 0).into())?;
+    }
+    let stream = TcpSocket::from_std_stream(socket.into()).connect(target).await?;
+    // Dialling a closed local port can be given that very port as its source, and then succeeds.
+    if stream.local_addr()? == target {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    Ok(stream)
+}
+
+/// An accepted socket inherits these options from its listener.
+fn open(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
+    // Neither an old connection nor a neighbour's outgoing one may keep a restarted validator
+    // from its port.
+    socket.set_reuse_address(true)?;
+    #[cfg(target_os = "linux")]
+    {
+        // Bytes that the kernel has accepted but not sent can no longer be overtaken.
+        socket.set_tcp_notsent_lowat(32 << 10)?;
+        // BBR paces a burst over the round trip, which holds back the votes in it.
+        if let Err(error) = socket.set_tcp_congestion(b"cubic") {
+            tracing::debug!(%error, "CUBIC is not available");
+        }
+    }
+    Ok(socket)
+}

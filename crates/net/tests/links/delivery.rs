@@ -1,0 +1,112 @@
+//! What arrives, and in which order, while the links are up.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tallyrun_net::{DelayProfile, MAX_FRAME_BYTES};
+use tallyrun_protocol::Urgency::{Bulk, Lazy, Prompt, Urgent};
+use tallyrun_protocol::ValidatorId;
+
+use crate::mesh::{ACCEPTOR, DIALLER, connected, until};
+
+#[tokio::test]
+async fn a_broadcast_reaches_everybody_else_under_its_senders_name() {
+    for read_interval_ms in [0, 3] {
+        let mut nodes =
+            connected::<5>(|it| it.tuning.read_interval_ms = Some(read_interval_ms)).await;
+        for (id, node) in (0..).zip(&nodes) {
+            node.sender.broadcast(vec![id].into(), Lazy);
+        }
+        for (me, node) in (0..).zip(&mut nodes) {
+            let mut senders = Vec::new();
+            for _ in 0..4 {
+                let (from, frame) = node.next().await;
+                assert_eq!(frame, vec![from.0 as u8]);
+                senders.push(from.0);
+            }
+            senders.sort();
+            assert!(senders.into_iter().eq((0..5).filter(|id| *id != me)));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn frames_of_every_size_arrive_whole_and_in_order() {
+    for read_interval_ms in [0, 3] {
+        let [a, mut b] = connected(|it| it.tuning.read_interval_ms = Some(read_interval_ms)).await;
+        let pattern: Bytes = (0..=MAX_FRAME_BYTES).map(|n| (n % 251) as u8).collect();
+        let sizes = [0, 1, 16383, 16384, 16385, MAX_FRAME_BYTES, 100_000, 2];
+        a.sender.send(ACCEPTOR, pattern.clone(), Prompt);
+        a.sender.send(ValidatorId(9), "to nobody".into(), Prompt);
+        for (size, urgency) in sizes.into_iter().zip([Prompt, Lazy].into_iter().cycle()) {
+            a.sender.send(ACCEPTOR, pattern.slice(..size), urgency);
+        }
+        for size in sizes {
+            assert!(b.next().await == (DIALLER, pattern.slice(..size)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_vote_overtakes_bulk_data_that_is_already_on_its_way() {
+    let [a, mut b] = connected(|it| it.tuning.peer_mib_per_second = Some(4)).await;
+    a.sender.send(ACCEPTOR, vec![0; MAX_FRAME_BYTES].into(), Bulk);
+    until(|| b.link(DIALLER).bytes_received > 100_000).await;
+    a.sender.send(ACCEPTOR, "vote".into(), Urgent);
+    assert!(b.next().await.1 == "vote");
+}
+
+#[tokio::test]
+async fn lazy_frames_share_the_write_of_a_vote() {
+    let [a, mut b] = connected(|it| it.tuning.lazy_ms = 3_600_000).await;
+    a.sender.send(ACCEPTOR, "first".into(), Lazy);
+    a.sender.send(ACCEPTOR, "second".into(), Lazy);
+    a.sender.send(ACCEPTOR, "vote".into(), Urgent);
+    let writes = a.link(ACCEPTOR).writes;
+    for frame in ["vote", "first", "second"] {
+        assert_eq!(b.next().await.1, frame);
+    }
+    assert_eq!(a.link(ACCEPTOR).writes, writes + 1);
+}
+
+#[tokio::test]
+async fn a_peer_that_takes_nothing_costs_bounded_memory_and_delays_nobody() {
+    let [a, stuck, mut c] = connected(|_| {}).await;
+    let megabyte = Bytes::from(vec![0; 1 << 20]);
+    for _ in 0..150 {
+        a.sender.broadcast(megabyte.clone(), Prompt);
+        assert_eq!(c.next().await.1.len(), megabyte.len());
+    }
+    assert!(a.link(ACCEPTOR).frames_dropped > 0);
+    assert!(a.link(ACCEPTOR).queued_bytes < 34 << 20);
+    assert!(stuck.link(DIALLER).bytes_received < 4 << 20);
+}
+
+#[tokio::test]
+async fn a_flooder_is_held_to_its_budget_and_others_are_heard() {
+    let [flooder, mut b, c] = connected(|it| it.tuning.peer_mib_per_second = Some(1)).await;
+    for _ in 0..10_000 {
+        flooder.sender.send(ACCEPTOR, vec![0; 100].into(), Urgent);
+    }
+    until(|| b.link(DIALLER).throttled > 0).await;
+    c.sender.send(ACCEPTOR, "vote".into(), Urgent);
+    while b.next().await.1 != "vote" {}
+    assert!(b.link(DIALLER).frames_received < 10_000);
+}
+
+#[tokio::test]
+async fn injected_delays_hold_frames_back() {
+    let [a, mut b] = connected(|it| it.delays = DelayProfile::Continents.into()).await;
+    let sent = Instant::now();
+    a.sender.send(ACCEPTOR, "vote".into(), Urgent);
+    b.next().await;
+    assert!(sent.elapsed() >= Duration::from_millis(75));
+}
+
+#[tokio::test]
+async fn a_peer_can_be_named_by_its_host() {
+    connected::<2>(|config| {
+        config.validators[1].1 = config.validators[1].1.replace("127.0.0.1", "localhost");
+    })
+    .await;
+}

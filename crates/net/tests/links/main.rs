@@ -1,0 +1,6 @@
+//! Real links over loopback.
+
+mod delivery;
+mod faults;
+mod mesh;
+mod strangers;
