@@ -1,0 +1,236 @@
+//! One question to one validator. No answer leaves this module unverified.
+
+use std::{sync::Arc, time::Duration};
+
+use http::StatusCode;
+use serde::{Serialize, de::DeserializeOwned};
+use tallyrun_protocol::{
+    AccountId, CertifiedAccount, CertifiedBlock, Digest, Envelope, Height, ProofError, Timestamp,
+    api::{BINARY, Fate, Problem, Status, Wait},
+    codec,
+};
+use tokio::time::{Instant, timeout};
+
+use crate::{Client, link::AnyError, roster::Fault};
+
+/// How long a validator is asked to hold a request before it says how far things have got.
+const HOLD: Duration = Duration::from_secs(5);
+/// How much longer the answer may take. A page of blocks can be large.
+const TRANSFER: Duration = Duration::from_secs(25);
+const MAX_ANSWER_BYTES: usize = 8 << 20;
+const MAX_PAGE_BYTES: usize = 256 << 20;
+const PAGE_BLOCKS: usize = 64;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Question<'a> {
+    Submit(&'a Envelope),
+    Fate { envelope: Digest, expiry: Option<Timestamp>, wait: Wait },
+    Account { id: AccountId, min_height: Height },
+    Blocks { height: Height, index: u32 },
+    Status,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Answer<'a> {
+    Fate(&'a Fate),
+    Account(&'a CertifiedAccount),
+    Blocks(&'a [CertifiedBlock]),
+    Status(&'a Status),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("{0}")]
+    Refused(Problem),
+    #[error("no answer: {0}")]
+    Unreachable(String),
+    #[error("an answer that makes no sense (HTTP {0})")]
+    Garbled(u16),
+    #[error("a false answer: {0}")]
+    Forged(ProofError),
+}
+
+/// One finished exchange with one validator.
+#[derive(Clone, Copy, Debug)]
+pub struct Observation<'a> {
+    pub validator: usize,
+    pub asked: std::time::Instant,
+    pub question: Question<'a>,
+    /// What came back, if it could be decoded. A forgery has both an answer and a failure.
+    pub answer: Option<Answer<'a>>,
+    pub failure: Option<&'a Failure>,
+}
+
+/// Sees every exchange, on the task that made it, before the client acts on it.
+pub type Observer = Arc<dyn Fn(Observation) + Send + Sync>;
+
+impl Question<'_> {
+    fn path(&self) -> String {
+        let hold = HOLD.as_millis();
+        match *self {
+            Self::Submit(_) => format!("/v1/envelopes?wait=committed&timeout_ms={hold}"),
+            Self::Fate { envelope, expiry, wait } => {
+                let wait = match wait {
+                    Wait::None => "none",
+                    Wait::Committed => "committed",
+                    Wait::Certified => "certified",
+                };
+                let expiry = expiry.map(|expiry| format!("&expiry={expiry}")).unwrap_or_default();
+                format!("/v1/envelopes/{envelope}?wait={wait}&timeout_ms={hold}{expiry}")
+            }
+            Self::Account { id, min_height } => {
+                format!("/v1/accounts/{id}?min_height={min_height}&timeout_ms={hold}")
+            }
+            Self::Blocks { height, index } => format!(
+                "/v1/blocks?height={height}&index={index}&limit={PAGE_BLOCKS}&timeout_ms={hold}"
+            ),
+            Self::Status => "/v1/status".into(),
+        }
+    }
+}
+
+impl Client {
+    /// One validator's word on itself and the chain. Nothing in it is proven.
+    pub async fn status(&self, validator: usize, within: Duration) -> Result<Status, Failure> {
+        let ask = async {
+            let exchange = self.exchange(validator, Question::Status);
+            let status: Status = exchange.fetch().await?;
+            let ours = status.network == self.0.verifier.committee().network();
+            let checked = ours.then_some(()).ok_or(ProofError::WrongSubject);
+            exchange.conclude(Answer::Status(&status), checked, None)?;
+            Ok(status)
+        };
+        timeout(within, ask).await.unwrap_or_else(|_| Err(Failure::Unreachable("timed out".into())))
+    }
+
+    /// The body of any other page of one validator's API, such as `/v1/assets`. Nothing in it is
+    /// proven, and the observer does not see it.
+    pub async fn unverified(
+        &self,
+        validator: usize,
+        path: &str,
+        within: Duration,
+    ) -> Result<Vec<u8>, Failure> {
+        let request = self.0.links[validator].request(path, "*/*", None, MAX_ANSWER_BYTES);
+        body_of(within, request).await
+    }
+
+    pub(crate) async fn ask_fate(
+        &self,
+        validator: usize,
+        question: Question<'_>,
+        envelope: Digest,
+        expiry: Option<Timestamp>,
+    ) -> Result<Fate, Failure> {
+        let exchange = self.exchange(validator, question);
+        let mut fate = exchange.fetch().await?;
+        let verifier = &self.0.verifier;
+        let (checked, height) = match &mut fate {
+            Fate::Certified(result) => {
+                (verifier.result(result, envelope).await, Some(result.height()))
+            }
+            Fate::Expired(statement) => (verifier.expiry(statement, envelope, expiry), None),
+            Fate::Unknown | Fate::Pending | Fate::Committed(_) => (Ok(()), None),
+        };
+        exchange.conclude(Answer::Fate(&fate), checked, height)?;
+        Ok(fate)
+    }
+
+    pub(crate) async fn ask_account(
+        &self,
+        validator: usize,
+        id: AccountId,
+        min_height: Height,
+    ) -> Result<CertifiedAccount, Failure> {
+        let exchange = self.exchange(validator, Question::Account { id, min_height });
+        let mut account = exchange.fetch().await?;
+        let checked = self.0.verifier.account(&mut account, id, min_height).await;
+        exchange.conclude(Answer::Account(&account), checked, Some(account.height()))?;
+        Ok(account)
+    }
+
+    pub(crate) async fn ask_blocks(
+        &self,
+        validator: usize,
+        height: Height,
+        index: u32,
+    ) -> Result<Vec<CertifiedBlock>, Failure> {
+        let exchange = self.exchange(validator, Question::Blocks { height, index });
+        let mut blocks: Vec<_> = exchange.fetch().await?;
+        let checked = self.0.verifier.blocks(&mut blocks, height, index).await;
+        let reached = blocks.last().map(CertifiedBlock::height);
+        exchange.conclude(Answer::Blocks(&blocks), checked, reached)?;
+        Ok(blocks)
+    }
+
+    fn exchange<'a>(&'a self, validator: usize, question: Question<'a>) -> Exchange<'a> {
+        Exchange { client: self, validator, question, asked: Instant::now() }
+    }
+}
+
+struct Exchange<'a> {
+    client: &'a Client,
+    validator: usize,
+    question: Question<'a>,
+    asked: Instant,
+}
+
+impl Exchange<'_> {
+    async fn fetch<T: Serialize + DeserializeOwned>(&self) -> Result<T, Failure> {
+        let (body, max_bytes) = match self.question {
+            Question::Submit(envelope) => (Some(envelope.bytes().clone()), MAX_ANSWER_BYTES),
+            Question::Blocks { .. } => (None, MAX_PAGE_BYTES),
+            _ => (None, MAX_ANSWER_BYTES),
+        };
+        let (link, path) = (&self.client.0.links[self.validator], self.question.path());
+        let answer = body_of(HOLD + TRANSFER, link.request(&path, BINARY, body, max_bytes)).await;
+        let answer =
+            answer.and_then(|bytes| codec::decode(&bytes).map_err(|_| Failure::Garbled(200)));
+        answer.inspect_err(|failure| self.record(None, Some(failure)))
+    }
+
+    /// `height` is what the answer proves the chain to have reached, if it has passed the check.
+    fn conclude(
+        &self,
+        answer: Answer,
+        checked: Result<(), ProofError>,
+        height: Option<Height>,
+    ) -> Result<(), Failure> {
+        let checked = checked.map_err(Failure::Forged);
+        if let (Ok(()), Some(height)) = (&checked, height) {
+            self.client.raise_min_height(height);
+        }
+        self.record(Some(answer), checked.as_ref().err());
+        checked
+    }
+
+    fn record(&self, answer: Option<Answer>, failure: Option<&Failure>) {
+        let Self { client: Client(shared), validator, question, asked } = *self;
+        if let Some(observer) = &shared.observer {
+            observer(Observation { validator, asked: asked.into_std(), question, answer, failure });
+        }
+        match failure {
+            Some(Failure::Refused(Problem { retry_after_ms: Some(pause), .. })) => {
+                shared.roster.rest(validator, Duration::from_millis(*pause));
+            }
+            Some(Failure::Unreachable(_) | Failure::Garbled(_)) => {
+                shared.roster.blame(validator, Fault::Unreachable);
+            }
+            Some(Failure::Forged(_)) => shared.roster.blame(validator, Fault::Forgery),
+            Some(Failure::Refused(_)) | None => {}
+        }
+    }
+}
+
+async fn body_of(
+    within: Duration,
+    request: impl Future<Output = Result<(StatusCode, Vec<u8>), AnyError>>,
+) -> Result<Vec<u8>, Failure> {
+    match timeout(within, request).await {
+        Ok(Ok((status, body))) if status.is_success() => Ok(body),
+        Ok(Ok((status, body))) => Err(serde_json::from_slice(&body)
+            .map_or(Failure::Garbled(status.as_u16()), Failure::Refused)),
+        Ok(Err(error)) => Err(Failure::Unreachable(error.to_string())),
+        Err(_) => Err(Failure::Unreachable("timed out".into())),
+    }
+}

@@ -1,0 +1,36 @@
+//! The Rust SDK: signs, retries, fails over, and believes nothing that it has not verified.
+//!
+//! ```no_run
+//! use std::time::Duration;
+//! use tallyrun_client::{Client, Config, Verdict, Verifier, protocol::*};
+//!
+//! # async fn pay(genesis: Genesis, key: SecretKey) -> Result<(), Box<dyn std::error::Error>> {
+//! let urls = ["http://127.0.0.1:7000", "http://127.0.0.1:7001"];
+//! let client = Client::new(Verifier::new(&genesis)?, Config::new(urls))?;
+//!
+//! let (from, to) = (AccountId(100), AccountId(101));
+//! let transaction = Transaction::Transfer { from, to, asset: AssetId::CASH, quantity: 12_50 };
+//! let envelope = client.sign(vec![Entry { reference: 1, linked: false, transaction }], &[&key])?;
+//! match client.submit(&envelope, Duration::from_secs(10)).await {
+//!     Verdict::Certified(certified) => println!("{}", certified.result.outcomes[0]),
+//!     Verdict::Expired(_) => println!("it will never commit, so it is safe to sign a new one"),
+//!     Verdict::Refused(_) | Verdict::Unknown(_) => println!("submit the same envelope again"),
+//! }
+//! # Ok(()) }
+//! ```
+
+mod client;
+mod exchange;
+mod link;
+mod pace;
+mod read;
+mod roster;
+mod submit;
+mod verifier;
+
+pub use client::{Client, Config, ConfigError, now};
+pub use exchange::{Answer, Failure, Observation, Observer, Question};
+pub use read::{Follower, ReadError};
+pub use submit::Verdict;
+pub use tallyrun_protocol as protocol;
+pub use verifier::Verifier;

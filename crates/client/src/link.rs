@@ -1,0 +1,207 @@
+//! One HTTP/2 connection to one validator, dialled on demand and watched while it is in use.
+
+use std::{error::Error, path::Path, pin::pin, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use h2::{Ping, PingPong, client::SendRequest};
+use http::{Method, Request, StatusCode, Uri, header};
+use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use tallyrun_protocol::api::BINARY;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    sync::Mutex,
+    time::{Instant, sleep, timeout},
+};
+use tokio_rustls::TlsConnector;
+
+use crate::{
+    Config, ConfigError,
+    roster::{Fault, Roster},
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const TLS_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const REDIAL_PAUSE: Duration = Duration::from_millis(250);
+const PING_PERIOD: Duration = Duration::from_millis(250);
+/// A ping that takes this much longer than the last one sends the work to other validators.
+const SILENCE: Duration = Duration::from_millis(600);
+/// After this much more the connection is dropped: TCP is slow to notice that a partition is over.
+const HOPELESS: Duration = Duration::from_secs(3);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const WINDOW_BYTES: u32 = 16 << 20;
+
+pub(crate) type AnyError = Box<dyn Error + Send + Sync>;
+
+pub(crate) struct Link {
+    base: String,
+    host: String,
+    port: u16,
+    tls: Option<TlsConnector>,
+    validator: usize,
+    roster: Arc<Roster>,
+    state: Mutex<State>,
+}
+
+enum State {
+    Closed,
+    Open(Connection),
+    Failed { at: Instant, reason: String },
+}
+
+#[derive(Clone)]
+struct Connection {
+    sender: SendRequest<Bytes>,
+    /// Held by the link, by the task that drives the connection, and by each request in flight.
+    users: Arc<()>,
+}
+
+impl Link {
+    pub fn to_all(config: &Config, roster: &Arc<Roster>) -> Result<Vec<Self>, ConfigError> {
+        let secure = config.urls.iter().any(|url| url.starts_with("https:"));
+        let tls = secure.then(|| connector(config.authorities.as_deref())).transpose();
+        let tls = tls.map_err(|error| ConfigError::Authorities(error.to_string()))?;
+        let link = |validator, url: &str| {
+            let uri: Uri = url.parse().ok()?;
+            let (tls, port) = match uri.scheme_str()? {
+                "http" => (None, 80),
+                "https" => (Some(tls.clone()?), 443),
+                _ => return None,
+            };
+            Some(Self {
+                base: url.trim_end_matches('/').into(),
+                host: uri.host()?.trim_matches(['[', ']']).into(),
+                port: uri.port_u16().unwrap_or(port),
+                tls,
+                validator,
+                roster: roster.clone(),
+                state: Mutex::new(State::Closed),
+            })
+        };
+        (config.urls.iter().enumerate())
+            .map(|(validator, url)| {
+                link(validator, url).ok_or_else(|| ConfigError::Url(url.clone()))
+            })
+            .collect()
+    }
+
+    /// Posts `body` if there is one, and otherwise gets.
+    pub async fn request(
+        &self,
+        path: &str,
+        accept: &'static str,
+        body: Option<Bytes>,
+        max_bytes: usize,
+    ) -> Result<(StatusCode, Vec<u8>), AnyError> {
+        let mut request =
+            Request::builder().uri(format!("{}{path}", self.base)).header(header::ACCEPT, accept);
+        if body.is_some() {
+            request = request.method(Method::POST).header(header::CONTENT_TYPE, BINARY);
+        }
+        let Connection { sender, users: _in_flight } = self.connection().await?;
+        let (response, mut upload) =
+            sender.ready().await?.send_request(request.body(())?, body.is_none())?;
+        if let Some(body) = body {
+            // A refusal may cut the upload short, and is then the better thing to report.
+            upload.send_data(body, true).ok();
+        }
+        let (head, mut download) = response.await?.into_parts();
+        let mut bytes = Vec::new();
+        while let Some(chunk) = download.data().await.transpose()? {
+            if bytes.len() + chunk.len() > max_bytes {
+                return Err("the answer is too long".into());
+            }
+            bytes.extend_from_slice(&chunk);
+            download.flow_control().release_capacity(chunk.len())?;
+        }
+        Ok((head.status, bytes))
+    }
+
+    async fn connection(&self) -> Result<Connection, AnyError> {
+        let mut state = self.state.lock().await;
+        match &*state {
+            State::Open(open) if open.sender.clone().ready().await.is_ok() => {
+                return Ok(open.clone());
+            }
+            State::Failed { at, reason } if at.elapsed() < REDIAL_PAUSE => {
+                return Err(reason.as_str().into());
+            }
+            _ => {}
+        }
+        // Boxed, or every request's future would have room for a TLS handshake.
+        let dialled = Box::pin(self.dial()).await;
+        *state = match &dialled {
+            Ok(connection) => State::Open(connection.clone()),
+            Err(error) => State::Failed { at: Instant::now(), reason: error.to_string() },
+        };
+        dialled
+    }
+
+    async fn dial(&self) -> Result<Connection, AnyError> {
+        let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect((&*self.host, self.port))).await??;
+        tcp.set_nodelay(true)?;
+        let Some(tls) = &self.tls else { return self.open(tcp).await };
+        let name = ServerName::try_from(self.host.clone())?;
+        self.open(timeout(TLS_TIMEOUT, tls.connect(name, tcp)).await??).await
+    }
+
+    async fn open(
+        &self,
+        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> Result<Connection, AnyError> {
+        let (sender, mut driver) = h2::client::Builder::new()
+            .initial_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .enable_push(false)
+            .handshake(socket)
+            .await?;
+        let pings = driver.ping_pong().expect("nobody else has taken it");
+        let users = Arc::new(());
+        let watch = watch(pings, users.clone(), self.roster.clone(), self.validator);
+        tokio::spawn(async move {
+            tokio::select! { _ = driver => {}, () = watch => {} }
+        });
+        Ok(Connection { sender, users })
+    }
+}
+
+/// Tells a paused or unreachable validator from one that is waiting for a block. Returns when the
+/// connection should be dropped.
+async fn watch(mut pings: PingPong, users: Arc<()>, roster: Arc<Roster>, validator: usize) {
+    let (mut round_trip, mut last_used) = (PING_PERIOD, Instant::now());
+    loop {
+        if Arc::strong_count(&users) > 2 {
+            last_used = Instant::now();
+            let mut pong = pin!(pings.ping(Ping::opaque()));
+            if timeout(round_trip + SILENCE, &mut pong).await.is_err() {
+                roster.blame(validator, Fault::Unreachable);
+                if timeout(HOPELESS, pong).await.is_err() {
+                    return;
+                }
+            }
+            round_trip = last_used.elapsed().min(SILENCE);
+        } else if last_used.elapsed() > IDLE_TIMEOUT {
+            return;
+        }
+        sleep(PING_PERIOD).await;
+    }
+}
+
+fn connector(authorities: Option<&Path>) -> Result<TlsConnector, AnyError> {
+    let certificates = match authorities {
+        Some(path) => CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?,
+        None => rustls_native_certs::load_native_certs().certs,
+    };
+    let mut roots = rustls::RootCertStore::empty();
+    if roots.add_parsable_certificates(certificates).0 == 0 {
+        return Err("there is no certificate among them".into());
+    }
+    #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut config = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".into()];
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,161 @@
+//! Reads accounts and follows the chain, from whichever validator answers.
+
+use std::{collections::VecDeque, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tallyrun_protocol::{
+    AccountId, CertifiedAccount, CertifiedBlock, Height,
+    api::{Code, Problem},
+};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Client, Failure, now, pace::backoff, roster::Fault};
+
+/// How long a read waits for one validator before it also asks another.
+const PATIENCE: Duration = Duration::from_millis(1_200);
+/// A follower whose last block is older than this is catching up.
+const BEHIND_MS: u64 = 5_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("every validator refused: {0}")]
+    Refused(Problem),
+    #[error(
+        "no validator gave a verified answer in time{}",
+        .0.as_ref().map(|last| format!(" (last: {last})")).unwrap_or_default()
+    )]
+    TimedOut(Option<Failure>),
+}
+
+/// Follows the chain without a gap or a repeat, from whichever validators work.
+pub struct Follower {
+    client: Client,
+    /// Where the next page starts.
+    height: Height,
+    index: u32,
+    page: VecDeque<CertifiedBlock>,
+    catching_up: bool,
+}
+
+impl Follower {
+    /// The next block. After an error or a cancellation it can simply be called again.
+    pub async fn next(&mut self, within: Duration) -> Result<CertifiedBlock, ReadError> {
+        if self.page.is_empty() {
+            // Taking each page from another validator spreads the work of catching up, and keeps a
+            // liar from holding the follower back by trickling true blocks.
+            let page = self.client.page(self.height, self.index, self.catching_up, within).await?;
+            let last = page.last().expect("a page is not empty").proof.checkpoint();
+            (self.height, self.index) = (last.height + 1, 0);
+            self.catching_up = now().since(last.time) > BEHIND_MS;
+            self.page = page.into();
+        }
+        Ok(self.page.pop_front().expect("a page is not empty"))
+    }
+}
+
+impl Client {
+    /// The account, or proof that there is none, at or above [`Client::min_height`].
+    pub async fn account(
+        &self,
+        id: AccountId,
+        within: Duration,
+    ) -> Result<CertifiedAccount, ReadError> {
+        let min_height = self.min_height();
+        self.read(false, within, |validator| self.ask_account(validator, id, min_height)).await
+    }
+
+    /// One or more consecutive blocks, with every transaction from `height` and `index` on. The
+    /// first block is at height 1.
+    pub async fn blocks(
+        &self,
+        height: Height,
+        index: u32,
+        within: Duration,
+    ) -> Result<Vec<CertifiedBlock>, ReadError> {
+        self.page(height, index, false, within).await
+    }
+
+    pub fn follow(&self, height: Height, index: u32) -> Follower {
+        Follower { client: self.clone(), height, index, page: VecDeque::new(), catching_up: false }
+    }
+
+    async fn page(
+        &self,
+        height: Height,
+        index: u32,
+        anywhere: bool,
+        within: Duration,
+    ) -> Result<Vec<CertifiedBlock>, ReadError> {
+        let ask = |validator| async move {
+            let blocks = self.ask_blocks(validator, height, index).await?;
+            if blocks.is_empty() {
+                let message = format!("height {height} is not certified yet");
+                let problem = Problem { code: Code::Behind, message, retry_after_ms: Some(0) };
+                return Err(Failure::Refused(problem));
+            }
+            Ok(blocks)
+        };
+        self.read(anywhere, within, ask).await
+    }
+
+    /// Asks one validator after another, without hanging up on the slow ones, until one answers.
+    async fn read<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        anywhere: bool,
+        within: Duration,
+        ask: impl Fn(usize) -> F,
+    ) -> Result<T, ReadError> {
+        let roster = &self.0.roster;
+        let mut deadline = std::pin::pin!(tokio::time::sleep(within));
+        let mut questions = FuturesUnordered::new();
+        let (mut open, mut refusers) = (Vec::new(), Vec::new());
+        let (mut failures, mut last_failure) = (0, None);
+        // Those that have failed this read go last, or the home would be asked for ever.
+        let mut tried = Vec::new();
+        let mut next_question = Instant::now();
+        loop {
+            if Instant::now() >= next_question {
+                let free = |validator| !open.contains(&validator) && !refusers.contains(&validator);
+                let fresh = |validator| free(validator) && !tried.contains(&validator);
+                let chosen = if anywhere { roster.draw(fresh) } else { roster.choose(fresh) };
+                let asked = Instant::now();
+                next_question = asked + PATIENCE / 8;
+                if let Some(validator) = chosen.or_else(|| roster.draw(free)) {
+                    let answer = ask(validator);
+                    questions.push(async move { (validator, asked, answer.await) });
+                    next_question = asked + PATIENCE;
+                    open.push(validator);
+                }
+            }
+            let (validator, asked, answer) = tokio::select! {
+                Some(answered) = questions.next() => answered,
+                () = sleep_until(next_question) => continue,
+                () = &mut deadline => return Err(ReadError::TimedOut(last_failure)),
+            };
+            match answer {
+                Ok(answer) => {
+                    // Those asked earlier have been overtaken.
+                    for &slow in open.iter().take_while(|&&earlier| earlier != validator) {
+                        roster.suspect(slow, Fault::Overdue);
+                    }
+                    roster.credit(validator, asked);
+                    return Ok(answer);
+                }
+                Err(Failure::Refused(problem)) if problem.retry_after_ms.is_none() => {
+                    refusers.push(validator);
+                    if refusers.len() == self.0.links.len() {
+                        return Err(ReadError::Refused(problem));
+                    }
+                    last_failure = Some(Failure::Refused(problem));
+                }
+                Err(failure) => last_failure = Some(failure),
+            }
+            open.retain(|&other| other != validator);
+            if !tried.contains(&validator) {
+                tried.push(validator);
+            }
+            failures += 1;
+            next_question = Instant::now() + backoff(failures);
+        }
+    }
+}

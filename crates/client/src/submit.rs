@@ -1,0 +1,319 @@
+//! Sees an envelope through to its fate.
+
+use std::{collections::BTreeMap, future::pending, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Fuse},
+    stream::{self, FuturesUnordered},
+};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{
+    CertifiedResult, Digest, Envelope, ExpiryStatement, Timestamp,
+    api::{Code, Fate, Problem, Receipt, Wait},
+};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::{
+    Client, Failure, Question, now,
+    pace::{Stage, backoff},
+    roster::Fault,
+};
+
+/// The least time between two questions to one validator that bring no news.
+const POLL_PERIOD: Duration = Duration::from_millis(500);
+/// How long one validator may hold up an inquiry.
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a client could establish about an envelope. The first two are proven and final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Certified(Box<CertifiedResult>),
+    /// It never committed and never will, by the word of f+1 validators. Only now is it safe to
+    /// sign the same transactions again.
+    Expired(Vec<ExpiryStatement>),
+    /// At least f+1 validators turned it down for good, or until the time was up. A liar may have
+    /// kept a copy all the same, so submit the same envelope again or wait for it to expire.
+    Refused(Problem),
+    /// Not known yet; with the last thing that went wrong. Submit the same envelope again.
+    Unknown(Option<String>),
+}
+
+impl Client {
+    /// Sends the envelope to as many validators as it takes, until its fate is known or the time is
+    /// up. It is safe to call any number of times with one envelope, and to cancel.
+    pub async fn submit(&self, envelope: &Envelope, within: Duration) -> Verdict {
+        self.submit_with_receipts(envelope, within, |_, _| {}).await
+    }
+
+    /// The same, and reports each commit receipt as it arrives, with the validator whose word it
+    /// is. A certified result counts as one if that validator has given none before.
+    pub async fn submit_with_receipts(
+        &self,
+        envelope: &Envelope,
+        within: Duration,
+        on_receipt: impl FnMut(usize, Receipt),
+    ) -> Verdict {
+        let expiry = envelope.content().expiry;
+        let inquiry = async {
+            sleep(Duration::from_millis(expiry.since(now()))).await;
+            Box::pin(self.inquire(envelope.id(), Some(expiry))).await
+        };
+        let mut delivery = Delivery::new(self, envelope);
+        tokio::select! {
+            biased;
+            verdict = delivery.run(on_receipt) => verdict,
+            verdict = inquiry => verdict,
+            () = sleep(within) => delivery.inconclusive(),
+        }
+    }
+
+    /// Finds out what became of an envelope without sending it. Its expiry is needed to prove that
+    /// it has expired.
+    pub async fn lookup(&self, id: Digest, expiry: Option<Timestamp>, within: Duration) -> Verdict {
+        timeout(within, self.inquire(id, expiry)).await.unwrap_or(Verdict::Unknown(None))
+    }
+
+    /// Asks every validator in turn, f+1 at a time, until there is proof one way or the other.
+    async fn inquire(&self, envelope: Digest, expiry: Option<Timestamp>) -> Verdict {
+        let enough = self.0.verifier.committee().max_faulty() + 1;
+        let question = Question::Fate { envelope, expiry, wait: Wait::Certified };
+        let mut statements = BTreeMap::new();
+        let mut validators = Vec::from_iter(0..self.0.links.len());
+        loop {
+            validators.shuffle(&mut rand::rng());
+            let next_round = Instant::now() + 2 * POLL_PERIOD;
+            let mut answers = stream::iter(validators.clone())
+                .map(|validator| {
+                    timeout(INQUIRY_TIMEOUT, self.ask_fate(validator, question, envelope, expiry))
+                })
+                .buffer_unordered(enough);
+            while let Some(answer) = answers.next().await {
+                match answer {
+                    Ok(Ok(Fate::Certified(result))) => return Verdict::Certified(result),
+                    Ok(Ok(Fate::Expired(statement))) => {
+                        statements.insert(statement.validator, statement);
+                    }
+                    _ => {}
+                }
+                if statements.len() == enough {
+                    return Verdict::Expired(statements.into_values().collect());
+                }
+            }
+            sleep_until(next_round).await;
+        }
+    }
+}
+
+/// The envelope's stay with one validator.
+#[derive(Clone, Copy)]
+struct Attempt {
+    validator: usize,
+    sent: Instant,
+    receipt: Option<(Receipt, Instant)>,
+}
+
+/// One validator at a time is the *lead*. When it fails or is overdue another takes over, but an
+/// overdue one may still answer first.
+struct Delivery<'a> {
+    client: &'a Client,
+    envelope: &'a Envelope,
+    lead: Option<usize>,
+    /// Those with a question open.
+    asked: Vec<usize>,
+    overdue: u32,
+    failures: u32,
+    refusals: BTreeMap<usize, Problem>,
+    /// Whether any validator took the envelope, or may have.
+    taken: bool,
+    last_failure: Option<Failure>,
+}
+
+impl<'a> Delivery<'a> {
+    fn new(client: &'a Client, envelope: &'a Envelope) -> Self {
+        Self {
+            client,
+            envelope,
+            lead: None,
+            asked: Vec::new(),
+            overdue: 0,
+            failures: 0,
+            refusals: BTreeMap::new(),
+            taken: false,
+            last_failure: None,
+        }
+    }
+
+    async fn run(&mut self, mut on_receipt: impl FnMut(usize, Receipt)) -> Verdict {
+        let mut questions = FuturesUnordered::new();
+        // Rings when the lead is to be given up on or, if there is none, when to choose one.
+        let mut alarm: Fuse<BoxFuture<()>> = async {}.boxed().fuse();
+        loop {
+            let (mut attempt, answer) = tokio::select! {
+                biased;
+                Some(answered) = questions.next() => answered,
+                () = &mut alarm => {
+                    self.overdue += u32::from(self.lead.is_some());
+                    alarm = match self.choose_lead() {
+                        Some(attempt) => {
+                            questions.push(self.ask(attempt, attempt.sent));
+                            self.alarm(attempt).fuse()
+                        }
+                        None if self.has_expired() => pending().boxed().fuse(),
+                        None => self.pause().fuse(),
+                    };
+                    continue;
+                }
+            };
+            let (validator, leading) = (attempt.validator, self.lead == Some(attempt.validator));
+            match answer {
+                Ok(Fate::Certified(result)) => {
+                    let receipt = receipt_of(&result);
+                    if attempt.receipt.is_none() {
+                        on_receipt(validator, receipt);
+                    }
+                    self.learn_from(attempt, receipt);
+                    return Verdict::Certified(result);
+                }
+                Ok(Fate::Committed(receipt)) if attempt.receipt.is_none() => {
+                    on_receipt(validator, receipt);
+                    self.taken = true;
+                    attempt.receipt = Some((receipt, Instant::now()));
+                    questions.push(self.ask(attempt, Instant::now()));
+                    if leading {
+                        alarm = self.alarm(attempt).fuse();
+                    }
+                }
+                Ok(Fate::Pending | Fate::Committed(_)) if leading => {
+                    self.taken = true;
+                    questions.push(self.ask(attempt, Instant::now() + POLL_PERIOD));
+                }
+                answer => {
+                    self.end_attempt(validator, answer.err());
+                    if self.is_turned_down() {
+                        return self.inconclusive();
+                    }
+                    if leading {
+                        self.lead = None;
+                        alarm = self.pause().fuse();
+                    }
+                }
+            }
+        }
+    }
+
+    fn choose_lead(&mut self) -> Option<Attempt> {
+        let eligible = |validator| {
+            !self.asked.contains(&validator) && !self.refusals.get(&validator).is_some_and(is_firm)
+        };
+        self.lead = if self.has_expired() { None } else { self.client.0.roster.choose(eligible) };
+        self.asked.extend(self.lead);
+        self.lead.map(|validator| Attempt { validator, sent: Instant::now(), receipt: None })
+    }
+
+    fn ask(
+        &self,
+        attempt: Attempt,
+        at: Instant,
+    ) -> impl Future<Output = (Attempt, Result<Fate, Failure>)> + use<'a> {
+        let Self { client, envelope, .. } = *self;
+        let (id, expiry) = (envelope.id(), Some(envelope.content().expiry));
+        let question = match attempt.receipt {
+            None => Question::Submit(envelope),
+            Some(_) => Question::Fate { envelope: id, expiry, wait: Wait::Certified },
+        };
+        async move {
+            wait_until(at).await;
+            (attempt, client.ask_fate(attempt.validator, question, id, expiry).await)
+        }
+    }
+
+    fn alarm(&self, Attempt { validator, sent, receipt }: Attempt) -> BoxFuture<'a, ()> {
+        let (client, round) = (self.client, self.overdue);
+        let stage = if receipt.is_some() { Stage::Certified } else { Stage::Committed };
+        let blamed = client.0.roster.blamed(validator);
+        Box::pin(async move {
+            tokio::select! {
+                () = blamed => {}
+                () = client.overdue(validator, sent, stage, round) => {
+                    client.0.roster.blame(validator, Fault::Overdue);
+                }
+            }
+        })
+    }
+
+    fn pause(&mut self) -> BoxFuture<'a, ()> {
+        self.failures += 1;
+        Box::pin(wait_until(Instant::now() + backoff(self.failures)))
+    }
+
+    fn end_attempt(&mut self, validator: usize, failure: Option<Failure>) {
+        self.asked.retain(|&asked| asked != validator);
+        if let Some(Failure::Refused(problem)) = &failure {
+            self.refusals.insert(validator, problem.clone());
+        } else {
+            self.taken = true;
+        }
+        self.last_failure = failure.or(self.last_failure.take());
+    }
+
+    fn learn_from(&self, attempt: Attempt, proven: Receipt) {
+        let shared = &self.client.0;
+        match attempt.receipt {
+            Some((receipt, _)) if receipt != proven => {
+                return shared.roster.blame(attempt.validator, Fault::Forgery);
+            }
+            Some((_, at)) => {
+                shared.pace.learn(Stage::Committed, at - attempt.sent);
+                shared.pace.learn(Stage::Certified, attempt.sent.elapsed());
+            }
+            None => {}
+        }
+        shared.roster.credit(attempt.validator, attempt.sent);
+    }
+
+    fn has_expired(&self) -> bool {
+        now() > self.envelope.content().expiry
+    }
+
+    fn max_faulty(&self) -> usize {
+        self.client.0.verifier.committee().max_faulty()
+    }
+
+    /// Whether there is no point in going on: an honest validator, or every one that this client
+    /// knows, has refused for good, and nobody is working on the envelope.
+    fn is_turned_down(&self) -> bool {
+        let firm = self.refusals.values().filter(|problem| is_firm(problem)).count();
+        self.asked.is_empty() && firm > self.max_faulty().min(self.client.0.links.len() - 1)
+    }
+
+    fn inconclusive(&self) -> Verdict {
+        let untaken = self.is_turned_down() || !self.taken && self.asked.is_empty();
+        let refusals = self.refusals.values().filter(|problem| problem.code != Code::Expired);
+        let agreeing = |code| refusals.clone().filter(|problem| problem.code == code).count();
+        match refusals.clone().max_by_key(|problem| agreeing(problem.code)) {
+            Some(problem) if untaken && refusals.clone().count() > self.max_faulty() => {
+                Verdict::Refused(problem.clone())
+            }
+            _ => Verdict::Unknown(self.last_failure.as_ref().map(Failure::to_string)),
+        }
+    }
+}
+
+/// An expiry by a validator's clock is not one: the envelope may have committed before it.
+fn is_firm(problem: &Problem) -> bool {
+    problem.retry_after_ms.is_none() && problem.code != Code::Expired
+}
+
+fn receipt_of(certified: &CertifiedResult) -> Receipt {
+    Receipt { height: certified.height(), first_index: certified.result.first_index }
+}
+
+/// Unlike a timer, does not wait for the next tick when the time has already come.
+async fn wait_until(at: Instant) {
+    if at > Instant::now() {
+        sleep_until(at).await;
+    }
+}
