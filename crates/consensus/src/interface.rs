@@ -90,7 +90,7 @@ pub enum Record {
     Safety(Safety),
     /// A block that may or may not commit.
     Block(Block),
-    /// A batch that may or may not commit. It may be appended more than once.
+    /// A batch of the own lane, or one that a block orders. It may be appended more than once.
     Batch(Batch),
     /// The next block of the chain, to be stored and executed. Its batches were appended before.
     Commit(CommittedBlock),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Aggregate, Batch, Block, Checkpoint, Digest, Height, Qc, Signature, Statement, Tip,
+    Aggregate, Batch, Block, Checkpoint, Digest, Height, Qc, Signature, Signers, Statement, Tip,
     ValidatorId, View, bls,
 };
 
@@ -17,7 +17,7 @@ pub enum Message {
     /// The latest batch of the sender's own lane.
     Batch(Batch),
     /// How far the sender holds each lane, for those who lead next.
-    Marks(Vec<Tip>),
+    Marks(Marks),
     /// A starting validator asks how far the others have got.
     Probe {
         nonce: u64,
@@ -78,6 +78,13 @@ pub struct Tc {
     pub groups: Vec<(View, Aggregate)>,
 }
 
+impl Tc {
+    /// The view of the highest QC that any signer had.
+    pub fn high_qc(&self) -> View {
+        self.groups.last().map_or(View(0), |(view, _)| *view)
+    }
+}
+
 /// The highest QC, and the highest TC if that is for a later view. The genesis needs no QC, so
 /// there is none to forge.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,11 +93,23 @@ pub struct Certificates {
     pub tc: Option<Tc>,
 }
 
+/// The view that a QC is for, where no QC stands for the genesis.
+pub(crate) fn view_of(qc: &Option<Qc>) -> View {
+    qc.as_ref().map_or(View(0), |qc| qc.view)
+}
+
 /// A validator's signature on the checkpoint that it computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
     pub checkpoint: Checkpoint,
     pub signature: bls::Signature,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    pub tips: Vec<Tip>,
+    /// The lanes whose batches the sender has lately had to fetch in order to vote.
+    pub withheld: Signers,
 }
 
 /// The batches of a lane from `tip` back to, and without, the sequence `after`.

@@ -1,0 +1,80 @@
+//! The own lane: envelopes that wait for a batch, and batches that wait to commit.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tallyrun_protocol::{Batch, BatchBody, Committee, SecretKey, Tip, ValidatorId};
+
+/// Smaller than the limit, so that a full block can still be shared finely among lanes.
+const BATCH_WORK: u64 = 128 << 10;
+
+pub struct Author {
+    lane: ValidatorId,
+    committed: Tip,
+    /// The run that goes on from `committed`.
+    sealed: VecDeque<Batch>,
+    waiting: VecDeque<Bytes>,
+    /// Of all that is sealed or waiting.
+    work: u64,
+}
+
+impl Author {
+    pub fn new(lane: ValidatorId, committed: Tip, sealed: Vec<Batch>) -> Self {
+        let work = sealed.iter().map(|batch| batch.work()).sum();
+        Self { lane, committed, sealed: sealed.into(), waiting: VecDeque::new(), work }
+    }
+
+    pub fn work(&self) -> u64 {
+        self.work
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn sealed(&self) -> impl Iterator<Item = &Batch> {
+        self.sealed.iter()
+    }
+
+    pub fn submit(&mut self, envelope: Bytes) {
+        self.work += BatchBody::envelope_work(&envelope);
+        self.waiting.push_back(envelope);
+    }
+
+    /// Makes the next batch, if anything is waiting.
+    pub fn seal(&mut self, committee: &Committee, key: &SecretKey) -> Option<Batch> {
+        let mut work = 0;
+        let fitting = self.waiting.iter().take_while(|envelope| {
+            work += BatchBody::envelope_work(envelope);
+            work <= BATCH_WORK
+        });
+        let count = fitting.count().max(1);
+        if count > self.waiting.len() {
+            return None;
+        }
+        let parent = self.sealed.back().map_or(self.committed, Batch::tip);
+        let envelopes = self.waiting.drain(..count).collect();
+        let batch = BatchBody::seal(committee, key, self.lane, parent, envelopes);
+        self.work += BatchBody::BASE_WORK;
+        self.sealed.push_back(batch.clone());
+        Some(batch)
+    }
+
+    /// The lane has committed up to `tip`. If that is not on our run, it is a fork that we wrote
+    /// and then forgot, and our envelopes wait again; those that did commit are dropped as repeats.
+    pub fn commit(&mut self, tip: Tip) {
+        if std::mem::replace(&mut self.committed, tip) == tip {
+            return;
+        }
+        if let Some(last) = self.sealed.iter().position(|batch| batch.tip() == tip) {
+            self.work -= self.sealed.drain(..=last).map(|batch| batch.work()).sum::<u64>();
+            return;
+        }
+        while let Some(orphan) = self.sealed.pop_back() {
+            self.work -= BatchBody::BASE_WORK;
+            for envelope in orphan.envelopes.iter().rev() {
+                self.waiting.push_front(envelope.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Our turn as leader: when to propose, and which cut.
+
+use tallyrun_protocol::{Batch, Block, BlockBody, Statement, Urgency, ValidatorId, View};
+
+use super::{Consensus, proposals::Candidate};
+use crate::{
+    Certificates, Marks, Message, Proposal, Record, Tips, certifier::certified_work, chain, lanes,
+    schedule, verifier::Lie,
+};
+
+/// Keeps a fast network from spending its time on certificates.
+const BUSY_INTERVAL_MS: u64 = 25;
+/// Empty blocks go on, because they move time and carry state certificates.
+const IDLE_INTERVAL_MS: u64 = 200;
+
+impl Consensus {
+    /// On entering our view we show the certificate that let us in: alone if the early block still
+    /// fits, and otherwise with a new one.
+    pub(super) fn lead_this_view(&mut self) {
+        let view = self.rules.view();
+        if self.led >= view || self.leaders.first() != Some(&self.me) || !self.may_take_part(view) {
+            return;
+        }
+        let Some(parent) = self.high_block().cloned() else { return };
+        let certificates = self.rules.certificates().clone();
+        let early = self.candidates.get(&(view, self.me));
+        if early.is_some_and(|early| early.block.parent == parent.id()) {
+            self.outbox.broadcast(Urgency::Urgent, Message::Certificates(certificates));
+            self.led = view;
+        } else if self.rules.is_open() && self.propose(&parent, view, certificates) {
+            self.led = view;
+        }
+    }
+
+    /// Having voted, we propose at once, so that the block travels while the votes do.
+    pub(super) fn lead_next_view(&mut self) {
+        let view = self.rules.view() + 1;
+        if let Some(parent) = self.voted.clone().filter(|voted| voted.view + 1 == view)
+            && parent.schedule.next[0] == self.me
+            && !self.candidates.contains_key(&(view, self.me))
+        {
+            self.propose(&parent, view, Certificates::default());
+        }
+    }
+
+    /// Returns false if it is too soon.
+    fn propose(&mut self, parent: &Block, view: View, certificates: Certificates) -> bool {
+        let Some(seen_ms) = self.chain.get(parent.id()).map(|node| node.seen_ms) else {
+            return false;
+        };
+        if !self.is_due(seen_ms + BUSY_INTERVAL_MS) {
+            return false;
+        }
+        let known = self.certifier.highest().into_iter().chain(&parent.certificate);
+        let certificate = known.max_by_key(|state| state.checkpoint.height).cloned();
+        let room = chain::room(&self.parameters, parent, certified_work(certificate.as_ref()));
+        let runs = self.choose_runs(parent, room);
+        let idle = runs.is_empty() && parent.work == self.chain.root().work;
+        if idle && !self.is_due(seen_ms + IDLE_INTERVAL_MS) {
+            return false;
+        }
+
+        let mut cut = parent.cut.clone();
+        for batch in runs.iter().flatten() {
+            cut[batch.lane.index()] = batch.tip();
+        }
+        let (most, since_ms) = (self.committee.max_faulty(), self.active_since_ms());
+        let doubted = self.peers.doubted(&parent.schedule, most, since_ms, self.now.ms);
+        let block = Block::new(BlockBody {
+            height: parent.height + 1,
+            view,
+            author: self.me,
+            parent: parent.id(),
+            time: self.now.wall.max(parent.time + 1),
+            cut,
+            work: parent.work + runs.iter().flatten().map(|batch| batch.work()).sum::<u64>(),
+            schedule: schedule::after(&self.committee, parent, view, &doubted),
+            certificate,
+        });
+        let signature = self.identity.sign(&self.committee.digest(Statement::Proposal(block.id())));
+
+        self.chain.insert(block.clone(), self.now.ms);
+        self.outbox.append(Record::Block(block.clone()));
+        self.assemble_payloads();
+        self.pacemaker.saw_proposal();
+        let candidate = Candidate { block: block.clone(), signature, tc: None };
+        self.candidates.insert((view, self.me), candidate);
+        self.outbox.hold(Message::Proposal(Proposal { block, signature, certificates }));
+        true
+    }
+
+    /// The batches by which to extend the parent's cut: a run for each lane that has any.
+    fn choose_runs(&self, parent: &Block, room: u64) -> Vec<Vec<Batch>> {
+        let mut runs: Vec<_> =
+            parent.lane_order().map(|lane| self.orderable(parent, lane)).collect();
+        lanes::share(&mut runs, room);
+        // Whoever fetches a run from us will check this signature, which we had no need to.
+        runs.retain(|run| run.last().is_some_and(|tip| tip.is_authentic(&self.committee)));
+        runs
+    }
+
+    /// An honest author's batch reaches the voters before our block does. Where f+1 say otherwise,
+    /// one of them honest, we order only what a quorum holds.
+    fn orderable(&self, parent: &Block, lane: ValidatorId) -> Vec<Batch> {
+        let mut run = self.lanes.extension(lane, parent.cut[lane.index()]);
+        let accused = || {
+            let ours = usize::from(self.peers[lane].as_author.is_held(self.now.ms));
+            self.peers.accusers(lane, self.active_since_ms()) + ours > self.committee.max_faulty()
+        };
+        if !run.is_empty() && (self.config.tips == Tips::Acknowledged || accused()) {
+            run.truncate(self.peers.acknowledged(lane, &run, self.committee.quorum()));
+        }
+        run
+    }
+
+    pub(super) fn on_marks(&mut self, from: ValidatorId, marks: Marks) -> Result<(), Lie> {
+        if marks.tips.len() != self.committee.size() {
+            return Err(Lie);
+        }
+        self.peers[from].marks = marks;
+        Ok(())
+    }
+}

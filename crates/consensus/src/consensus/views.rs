@@ -1,0 +1,145 @@
+//! Moving from view to view: starting up, timing out, and resending when a view drags on.
+
+use tallyrun_protocol::{Urgency, ValidatorId};
+
+use super::Consensus;
+use crate::{Certificates, Message, Record, Timeout, schedule, startup::Startup, verifier::Lie};
+
+/// A missed turn weighs twice as much as a late one.
+const MISSED_TURN: u32 = 2;
+
+impl Consensus {
+    /// Catches up with the rules, if a certificate has moved them to another view.
+    pub(super) fn follow_view(&mut self) {
+        let (left, view) = (self.pacemaker.view, self.rules.view());
+        if view > left {
+            let by_qc = self.rules.high_qc() + 1 == view;
+            if !by_qc {
+                self.timeouts_seen += 1;
+            }
+            if let Some(&leader) = self.leaders.first()
+                && view == left + 1
+                && self.may_take_part(left)
+            {
+                self.judge_turn(leader, by_qc);
+            }
+            self.pacemaker.enter(view, by_qc, self.now.ms);
+            self.timeouts.forget_below(view);
+        }
+        self.find_leaders();
+    }
+
+    fn judge_turn(&mut self, leader: ValidatorId, certified: bool) {
+        let active = self.peers.is_active(leader, self.active_since_ms());
+        let peer = &mut self.peers[leader];
+        if certified {
+            peer.turns_led += 1;
+        } else {
+            peer.turns_missed += 1;
+            // One that is merely down is doubted for just as long as it stays silent.
+            if active {
+                peer.as_leader.add(MISSED_TURN, self.now.ms);
+            }
+        }
+    }
+
+    pub(super) fn find_leaders(&mut self) {
+        let view = self.rules.view();
+        let leader = |parent, view| schedule::leader(&self.committee, parent, view);
+        let head = self.head();
+        let ahead = if head.view == view { 3 } else { 2 };
+        self.leaders = self.high_block().map_or(Vec::new(), |parent| {
+            let later = (1..=ahead).map(|steps| leader(head, view + steps));
+            [leader(parent, view)].into_iter().chain(later).collect()
+        });
+    }
+
+    pub(super) fn time_out(&mut self) {
+        let view = self.rules.view();
+        let Some(forgotten) = self.startup.forgotten() else { return };
+        if self.pacemaker.timed_out == Some(view) {
+            return;
+        }
+        let hopeless = view <= forgotten
+            || self.timeouts.count(view) > self.committee.max_faulty()
+            || self.is_leader_silent();
+        if hopeless || self.is_due(self.pacemaker.deadline_ms()) {
+            self.pacemaker.timed_out = Some(view);
+            let permit = self.rules.time_out();
+            let high_qc = self.rules.certificates().qc.clone();
+            self.outbox.hold_signed(permit, |statement| {
+                Message::Timeout(Timeout {
+                    view,
+                    high_qc,
+                    signature: self.verifier.sign(statement),
+                })
+            });
+        }
+    }
+
+    /// Unless a quorum is active, the silence may as well be ours.
+    fn is_leader_silent(&self) -> bool {
+        let since_ms = self.active_since_ms();
+        self.pacemaker.proposal_ms.is_none()
+            && self.leaders.first().is_some_and(|&leader| !self.peers.is_active(leader, since_ms))
+            && self.peers.active(since_ms).count() >= self.committee.quorum()
+    }
+
+    pub(super) fn resend(&mut self) {
+        if self.is_due(self.pacemaker.spoke_ms + self.pacemaker.resend_ms()) {
+            self.pacemaker.spoke_ms = self.now.ms;
+            let certificates = Message::Certificates(self.rules.certificates().clone());
+            let recent = |message: &&Message| match message {
+                Message::Vote(vote) => vote.view >= self.rules.high_qc(),
+                Message::Timeout(timeout) => timeout.view + 1 >= self.rules.view(),
+                _ => false,
+            };
+            for message in
+                [&certificates].into_iter().chain(self.said.iter().flatten().filter(recent))
+            {
+                self.outbox.broadcast(Urgency::Urgent, message.clone());
+            }
+        }
+    }
+
+    pub(super) fn start_up(&mut self) {
+        if let Startup::Probing(probe) = &mut self.startup {
+            if probe.answered.len() + 1 >= self.committee.quorum() {
+                self.startup = Startup::Joining { forgotten: self.rules.close_forgotten_views() };
+                self.outbox.append(Record::Safety(self.rules.safety().clone()));
+            } else if self.outbox.is_due(self.now.ms, probe.next_ms) {
+                probe.next_ms = self.now.ms + self.pacemaker.resend_ms();
+                let rest = self.committee.validators().filter(|id| !probe.answered.contains(id));
+                self.outbox.send(rest, Urgency::Urgent, Message::Probe { nonce: probe.nonce });
+            }
+        }
+        if let Startup::Joining { forgotten } = self.startup
+            && !self.lacks_high_block()
+        {
+            self.startup = Startup::Joined { forgotten, height: self.chain.decided().height };
+        }
+    }
+
+    pub(super) fn on_probe(&mut self, from: ValidatorId, nonce: u64) -> Result<(), Lie> {
+        if self.startup.may_answer_probes() {
+            let certificates = self.rules.certificates().clone();
+            self.outbox.send([from], Urgency::Urgent, Message::ProbeReply { nonce, certificates });
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_probe_reply(
+        &mut self,
+        from: ValidatorId,
+        nonce: u64,
+        certificates: &Certificates,
+    ) -> Result<(), Lie> {
+        self.on_certificates(from, certificates)?;
+        if let Startup::Probing(probe) = &mut self.startup
+            && probe.nonce == nonce
+        {
+            probe.answered.insert(from);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! The uncommitted batches of every lane, each known to come from its author.
+//!
+//! A liar, or an author that lost its disk, can fork its lane, so a lane is a set and not a list.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+};
+
+use tallyrun_protocol::{Batch, BatchBody, Digest, Tip, ValidatorId};
+
+pub struct Lanes {
+    lanes: Vec<Lane>,
+    /// Twice what an author may have outstanding, as it may see commits before we do.
+    budget: u64,
+}
+
+#[derive(Default)]
+struct Lane {
+    held: BTreeMap<Tip, Held>,
+    committed: u64,
+    work: u64,
+}
+
+struct Held {
+    batch: Batch,
+    work: u64,
+    /// Batches are logged only once a block orders them, so that junk never reaches the disk.
+    logged: bool,
+}
+
+impl Lanes {
+    pub fn new(cut: &[Tip], max_lane_work: u64) -> Self {
+        let lanes = cut.iter().map(|tip| Lane { committed: tip.sequence, ..Lane::default() });
+        Self { lanes: lanes.collect(), budget: max_lane_work.saturating_mul(2) }
+    }
+
+    pub fn get(&self, lane: ValidatorId, tip: Tip) -> Option<&Batch> {
+        self.lanes.get(lane.index())?.held.get(&tip).map(|held| &held.batch)
+    }
+
+    /// Holds a batch from its author, if the lane has room.
+    pub fn receive(&mut self, batch: &Batch) {
+        let lane = &mut self.lanes[batch.lane.index()];
+        let work = batch.work();
+        if work <= BatchBody::MAX_WORK && lane.work + work <= self.budget {
+            lane.hold(batch);
+        }
+    }
+
+    /// Holds a batch that is or will be in the log, room or not. Returns whether it is new there.
+    pub fn keep(&mut self, batch: &Batch) -> bool {
+        let held = self.lanes.get_mut(batch.lane.index()).and_then(|lane| lane.hold(batch));
+        held.is_some_and(|held| !std::mem::replace(&mut held.logged, true))
+    }
+
+    /// The longest run of batches that goes on from `base`, in order.
+    pub fn extension(&self, lane: ValidatorId, base: Tip) -> Vec<Batch> {
+        let held = &self.lanes[lane.index()].held;
+        let first = Tip { sequence: base.sequence.saturating_add(1), batch: Digest::ZERO };
+        let mut reached = BTreeMap::new();
+        for (&tip, Held { batch, .. }) in held.range(first..) {
+            if batch.parent == base || reached.contains_key(&batch.parent) {
+                reached.insert(tip, batch);
+            }
+        }
+        let last = reached.values().next_back();
+        let run = std::iter::successors(last, |batch| reached.get(&batch.parent));
+        let mut run: Vec<_> = run.map(|&batch| batch.clone()).collect();
+        run.reverse();
+        run
+    }
+
+    pub fn commit(&mut self, cut: &[Tip]) {
+        for (lane, tip) in self.lanes.iter_mut().zip(cut) {
+            lane.committed = tip.sequence;
+            while let Some(entry) = lane.held.first_entry()
+                && entry.key().sequence <= tip.sequence
+            {
+                lane.work -= entry.remove().work;
+            }
+        }
+    }
+
+    /// Empties the lanes that are too full to take a batch, since dead forks could keep them so for
+    /// ever. An honest author sends again whatever is still to be ordered.
+    pub fn clear_clogged(&mut self) {
+        for lane in &mut self.lanes {
+            if lane.work + BatchBody::MAX_WORK > self.budget {
+                *lane = Lane { committed: lane.committed, ..Lane::default() };
+            }
+        }
+    }
+}
+
+impl Lane {
+    fn hold(&mut self, batch: &Batch) -> Option<&mut Held> {
+        (batch.tip().sequence > self.committed).then(|| {
+            self.held.entry(batch.tip()).or_insert_with(|| {
+                let work = batch.work();
+                self.work += work;
+                Held { batch: batch.clone(), work, logged: false }
+            })
+        })
+    }
+}
+
+/// Cuts the runs down to fit `room` together. The lane that has had least goes next, so a heavy
+/// lane cannot starve a light one; ties go to the earlier run.
+pub fn share(runs: &mut [Vec<Batch>], mut room: u64) {
+    let mut taken = vec![0; runs.len()];
+    let bid = |had: u64, run: usize, nth: usize| {
+        runs[run].get(nth).map(|batch| Reverse((had, batch.work(), run)))
+    };
+    let mut bids: BinaryHeap<_> = (0..runs.len()).filter_map(|run| bid(0, run, 0)).collect();
+    while let Some(Reverse((had, work, run))) = bids.pop() {
+        if work <= room {
+            room -= work;
+            taken[run] += 1;
+            bids.extend(bid(had + work, run, taken[run]));
+        }
+    }
+    for (run, taken) in runs.iter_mut().zip(taken) {
+        run.truncate(taken);
+    }
+}

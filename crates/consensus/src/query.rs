@@ -1,0 +1,92 @@
+//! A peer's request for blocks or batches, answered away from the core so that it slows nobody.
+
+use tallyrun_protocol::{Batch, Block, Height, Qc, Urgency, ValidatorId};
+
+use crate::{Archive, BatchRange, Message};
+
+/// A reply to a validator that is far behind stops at the first commit past this many blocks.
+const BLOCKS_WANTED: usize = 128;
+const BLOCKS_MAX: usize = 384;
+const MESSAGE_WORK: u64 = 256 << 10;
+
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub from: ValidatorId,
+    pub(crate) urgency: Urgency,
+    pub(crate) subject: Subject,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Subject {
+    /// The committed blocks above `after` up to `committed`, and then the uncommitted `tail`.
+    Blocks { after: Height, committed: Height, tail: Vec<(Block, Option<Qc>)> },
+    /// The uncommitted batches at hand, and then at most `room` work from the committed `ranges`.
+    Batches { held: Vec<Batch>, ranges: Vec<BatchRange>, room: u64 },
+}
+
+impl Query {
+    pub fn answer(&self, archive: &impl Archive) -> Vec<(Urgency, Message)> {
+        let messages = match &self.subject {
+            Subject::Blocks { after, committed, tail } => {
+                let heights = (after.0..committed.0).map(|below| Height(below + 1));
+                let archived = heights.map(|height| archive.block(height));
+                let chain = archived.chain(tail.iter().cloned().map(Some));
+                Vec::from_iter(blocks(chain.map_while(|block| block)))
+            }
+            Subject::Batches { held, ranges, room } => {
+                let mut room = Some(*room);
+                let archived = ranges
+                    .iter()
+                    .flat_map(|range| range.walk(|tip| archive.batch(range.lane, tip.sequence)));
+                let archived = archived.take_while(|batch| {
+                    room = room.and_then(|room| room.checked_sub(batch.work()));
+                    room.is_some()
+                });
+                batches(held.iter().cloned().chain(archived))
+            }
+        };
+        messages.into_iter().map(|message| (self.urgency, message)).collect()
+    }
+}
+
+impl BatchRange {
+    /// The range's batches from the latest back, for as long as `find` has them.
+    pub(crate) fn walk(
+        self,
+        find: impl Fn(tallyrun_protocol::Tip) -> Option<Batch>,
+    ) -> impl Iterator<Item = Batch> {
+        let mut tip = self.tip;
+        std::iter::from_fn(move || {
+            let batch = (tip.sequence > self.after).then(|| find(tip))??;
+            (batch.tip() == tip).then(|| tip = batch.parent)?;
+            Some(batch)
+        })
+    }
+}
+
+fn blocks(chain: impl Iterator<Item = (Block, Option<Qc>)>) -> Option<Message> {
+    let (mut blocks, mut last_qc) = (Vec::<Block>::new(), None);
+    for (block, qc) in chain.take(BLOCKS_MAX) {
+        let commits = qc.is_some() && blocks.last().is_some_and(|last| last.view + 1 == block.view);
+        blocks.push(block);
+        last_qc = qc;
+        if commits && blocks.len() >= BLOCKS_WANTED {
+            break;
+        }
+    }
+    (!blocks.is_empty()).then_some(Message::Blocks { blocks, qc: last_qc })
+}
+
+fn batches(all: impl Iterator<Item = Batch>) -> Vec<Message> {
+    let (mut messages, mut batches, mut work) = (Vec::new(), Vec::new(), 0);
+    for batch in all {
+        work += batch.work();
+        batches.push(batch);
+        if work >= MESSAGE_WORK {
+            messages.push(Message::Batches(std::mem::take(&mut batches)));
+            work = 0;
+        }
+    }
+    messages.extend((!batches.is_empty()).then_some(Message::Batches(batches)));
+    messages
+}

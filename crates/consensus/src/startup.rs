@@ -1,0 +1,48 @@
+//! Rule 6. An old disk looks like a good one, so every start is treated as if it had one.
+
+use std::collections::BTreeSet;
+
+use tallyrun_protocol::{Height, ValidatorId, View};
+
+pub enum Startup {
+    /// Waits for a quorum, less ourselves, to say how far they have got. Signs nothing meanwhile.
+    Probing(Probe),
+    /// Times out in each view up to `forgotten`, and fetches the chain.
+    Joining { forgotten: View },
+    /// Knows of every commit that could be proven at the start: the last is at `height`.
+    Joined { forgotten: View, height: Height },
+}
+
+pub struct Probe {
+    /// Keeps out answers from before this start.
+    pub nonce: u64,
+    pub answered: BTreeSet<ValidatorId>,
+    pub next_ms: u64,
+    /// With nothing on disk we know nothing, and must not be counted by others who are starting.
+    pub disk_lost: bool,
+}
+
+impl Startup {
+    pub fn new(nonce: u64, disk_lost: bool) -> Self {
+        Self::Probing(Probe { nonce, answered: BTreeSet::new(), next_ms: 0, disk_lost })
+    }
+
+    pub fn may_answer_probes(&self) -> bool {
+        !matches!(self, Self::Probing(Probe { disk_lost: true, .. }))
+    }
+
+    /// The last view in which we may have voted and forgotten it, once that is known.
+    pub fn forgotten(&self) -> Option<View> {
+        match *self {
+            Self::Probing(_) => None,
+            Self::Joining { forgotten } | Self::Joined { forgotten, .. } => Some(forgotten),
+        }
+    }
+
+    pub fn height(&self) -> Option<Height> {
+        match *self {
+            Self::Joined { height, .. } => Some(height),
+            _ => None,
+        }
+    }
+}
