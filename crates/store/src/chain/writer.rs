@@ -1,0 +1,233 @@
+//! Appending to the chain, and knowing which records a restart would still need.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use tallyrun_consensus::{Evidence, Record, Recovered, Safety};
+use tallyrun_protocol::{Batch, Block, Digest, Height, Qc, Tip, ValidatorId};
+
+use super::{Commit, History, Label};
+use crate::{
+    Result,
+    log::{Log, Place},
+};
+
+/// One proof convicts. A liar must not be able to fill the disk with more.
+const MAX_EVIDENCE_PER_CULPRIT: usize = 4;
+
+#[derive(Debug)]
+pub struct Chain {
+    log: Arc<Log>,
+    history: Arc<History>,
+    root: Option<Root>,
+    safety: Option<Place>,
+    blocks: BTreeMap<(Height, Digest), Place>,
+    batches: BTreeMap<(ValidatorId, Tip), Place>,
+    evidence: Vec<Place>,
+}
+
+/// The last commit.
+#[derive(Debug)]
+struct Root {
+    place: Place,
+    commit: Commit,
+}
+
+impl Root {
+    fn covers(&self, lane: ValidatorId, sequence: u64) -> bool {
+        self.commit.cut.get(lane.index()).is_some_and(|&reached| sequence <= reached)
+    }
+}
+
+impl Chain {
+    pub fn open(dir: &Path, segment_bytes: u32) -> Result<(Self, Recovered)> {
+        let mut scan = Scan::default();
+        let log = Log::open(dir, segment_bytes, |place, record| scan.see(place, record))?;
+        scan.finish(log)
+    }
+
+    pub fn inspect(dir: &Path) -> Result<Arc<History>> {
+        let mut scan = Scan::default();
+        let log = Log::inspect(dir, |place, record| scan.see(place, record))?;
+        Ok(scan.finish(log)?.0.history)
+    }
+
+    pub fn log(&self) -> &Arc<Log> {
+        &self.log
+    }
+
+    pub fn history(&self) -> &Arc<History> {
+        &self.history
+    }
+
+    pub fn append(&mut self, record: &Record) -> Result<()> {
+        match record {
+            Record::Safety(safety) => {
+                self.safety = Some(self.log.append(None, &(Label::Safety, safety)));
+            }
+            Record::Block(block) if block.height > self.height() => {
+                let place = self.log.append(None, &(Label::Block(block.height), block));
+                self.blocks.insert((block.height, block.id()), place);
+            }
+            Record::Batch(batch) if !self.covers(batch.lane, batch.tip().sequence) => {
+                self.place(batch);
+            }
+            Record::Commit(committed) => {
+                assert_eq!(committed.block.height, self.height() + 1, "commits come in order");
+                let batches = committed.batches.iter().map(|batch| (batch.lane, self.place(batch)));
+                let batches = batches.collect();
+                let from = self.root.as_ref().map_or(Height(1), |root| root.commit.unbroken_from);
+                self.commit(&committed.block, committed.qc.as_ref(), from, batches);
+            }
+            Record::Restore(block) if block.height > self.height() => {
+                self.commit(block, None, block.height + 1, Vec::new());
+            }
+            Record::Evidence(evidence) => self.keep(evidence),
+            // The committed chain has passed them.
+            Record::Block(_) | Record::Batch(_) | Record::Restore(_) => {}
+        }
+        if self.log.should_roll() {
+            self.roll()?;
+        }
+        self.log.spill()
+    }
+
+    fn height(&self) -> Height {
+        self.root.as_ref().map_or(Height(0), |root| root.commit.height)
+    }
+
+    fn covers(&self, lane: ValidatorId, sequence: u64) -> bool {
+        self.root.as_ref().is_some_and(|root| root.covers(lane, sequence))
+    }
+
+    fn place(&mut self, batch: &Batch) -> Place {
+        let (lane, tip) = (batch.lane, batch.tip());
+        let label = Label::Batch { lane, sequence: tip.sequence };
+        *self.batches.entry((lane, tip)).or_insert_with(|| self.log.append(None, &(label, batch)))
+    }
+
+    fn commit(
+        &mut self,
+        block: &Block,
+        qc: Option<&Qc>,
+        unbroken_from: Height,
+        batches: Vec<(ValidatorId, Place)>,
+    ) {
+        let height = block.height;
+        let commit = |batches| {
+            let cut = block.cut.iter().map(|tip| tip.sequence).collect();
+            Commit { height, unbroken_from, cut, batches }
+        };
+        let place = self.log.append(Some(height), &(Label::Commit(commit(batches)), block, qc));
+        let root = self.root.insert(Root { place, commit: commit(Vec::new()) });
+        self.blocks.retain(|&(pending, _), _| pending > height);
+        for (lane, reached) in (0..).map(ValidatorId).zip(&root.commit.cut) {
+            let last = Tip { sequence: *reached, batch: Digest([0xff; 32]) };
+            self.batches.extract_if((lane, Tip::START)..=(lane, last), |_, _| true).for_each(drop);
+        }
+        self.history.advance(block, unbroken_from);
+    }
+
+    fn keep(&mut self, evidence: &Evidence) {
+        let mut kept = self.history.evidence.lock();
+        let against = kept.iter().filter(|kept| kept.culprit() == evidence.culprit()).count();
+        if against < MAX_EVIDENCE_PER_CULPRIT && !kept.contains(evidence) {
+            kept.push(evidence.clone());
+            self.evidence.push(self.log.append(None, &(Label::Evidence, evidence)));
+        }
+    }
+
+    fn roll(&mut self) -> Result<()> {
+        let pending = self.blocks.values_mut().chain(self.batches.values_mut());
+        let mut alive: Vec<_> = pending.chain(&mut self.safety).chain(&mut self.evidence).collect();
+        alive.sort_unstable();
+
+        // What lingers is copied forward, a little at a time, or it would pin old segments for ever.
+        let closing = self.log.last_segment();
+        let mut allowance = i64::from(self.log.segment_bytes() / 16);
+        for place in alive.iter_mut().take_while(|place| place.start.segment + 1 < closing) {
+            **place = self.log.copy(**place)?;
+            allowance -= i64::from(place.len);
+            if allowance <= 0 {
+                break;
+            }
+        }
+        let root = self.root.as_ref().map(|root| root.place);
+        self.log.roll(alive.into_iter().map(|place| *place).chain(root).collect());
+        Ok(())
+    }
+}
+
+/// The labels that recovery comes across. Bodies are read only for the records still alive.
+#[derive(Default)]
+struct Scan {
+    root: Option<Root>,
+    others: Vec<(Label, Place)>,
+}
+
+impl Scan {
+    fn see(&mut self, place: Place, record: &[u8]) -> Option<Option<Height>> {
+        match postcard::from_bytes(record).ok()? {
+            Label::Commit(commit) => {
+                Some(Some(self.root.insert(Root { place, commit }).commit.height))
+            }
+            label => {
+                self.others.push((label, place));
+                Some(None)
+            }
+        }
+    }
+
+    fn finish(self, log: Log) -> Result<(Chain, Recovered)> {
+        let log = Arc::new(log);
+        let mut chain = Chain {
+            history: Arc::new(History::new(log.clone())),
+            log: log.clone(),
+            root: self.root,
+            safety: None,
+            blocks: BTreeMap::new(),
+            batches: BTreeMap::new(),
+            evidence: Vec::new(),
+        };
+        let mut recovered = Recovered::default();
+        // The latest first, because a record may have been replaced or copied.
+        for (label, place) in self.others.into_iter().rev() {
+            match label {
+                Label::Safety if chain.safety.is_none() => {
+                    recovered.safety = Some(log.read::<(Label, Safety)>(place)?.1);
+                    chain.safety = Some(place);
+                }
+                Label::Block(height) if height > chain.height() => {
+                    let (_, block): (Label, Block) = log.read(place)?;
+                    chain.blocks.entry((height, block.id())).or_insert_with(|| {
+                        recovered.blocks.push(block);
+                        place
+                    });
+                }
+                Label::Batch { lane, sequence } if !chain.covers(lane, sequence) => {
+                    let (_, batch): (Label, Batch) = log.read(place)?;
+                    chain.batches.entry((lane, batch.tip())).or_insert_with(|| {
+                        recovered.batches.push(batch);
+                        place
+                    });
+                }
+                Label::Evidence => {
+                    let (_, evidence): (Label, Evidence) = log.read(place)?;
+                    let mut kept = chain.history.evidence.lock();
+                    if !kept.contains(&evidence) {
+                        kept.push(evidence);
+                        chain.evidence.push(place);
+                    }
+                }
+                _ => {}
+            }
+        }
+        recovered.blocks.reverse();
+        recovered.batches.reverse();
+        if let Some(root) = &chain.root {
+            let (_, block): (Label, Block) = log.read(root.place)?;
+            chain.history.advance(&block, root.commit.unbroken_from);
+            recovered.root = Some(block);
+        }
+        Ok((chain, recovered))
+    }
+}

@@ -1,0 +1,81 @@
+//! What can go wrong, each in one line that names the remedy.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use tallyrun_protocol::Height;
+
+use crate::folder;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// It may have existed, but this validator does not hold it.
+    #[error("this validator does not hold that part of history; ask another")]
+    Pruned,
+    /// Nothing is lost: what was appended waits in memory, and a later sync may succeed.
+    #[error("no space is left for {}; free some, or set a retention budget", .0.display())]
+    Full(PathBuf),
+    #[error("{} is damaged at byte {offset}; {}", path.display(), remedy(path))]
+    Damaged { path: PathBuf, offset: u64 },
+    /// The system may have dropped the data, so no later sync will claim otherwise.
+    #[error("syncing {} failed ({cause}); check the disk, then start again", path.display())]
+    SyncFailed { path: PathBuf, cause: String },
+    #[error("cannot use {} ({cause}); check the disk and the permissions", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("another process is using {}; stop it, or choose another data folder", .0.display())]
+    Locked(PathBuf),
+    #[error("{} already holds a validator's data; start from it, or choose another folder", .0.display())]
+    Exists(PathBuf),
+    #[error("{} holds no validator's data; check the path", .0.display())]
+    Missing(PathBuf),
+    #[error("{} says \"{found}\" instead of \"{expected}\"; use the program, genesis and keys that wrote it, or another data folder", path.display())]
+    Foreign { path: PathBuf, found: String, expected: String },
+    #[error("executing height {height} again gave other results than before; run `tallyrun audit`, then delete {}", path.display())]
+    Conflict { path: PathBuf, height: Height },
+}
+
+impl Error {
+    pub(crate) fn damaged(path: impl Into<PathBuf>, offset: impl Into<u64>) -> Self {
+        Self::Damaged { path: path.into(), offset: offset.into() }
+    }
+}
+
+fn remedy(file: &Path) -> &'static str {
+    match file.parent().and_then(Path::file_name).and_then(|name| name.to_str()) {
+        Some(folder::IDS) => "stop the validator and delete that folder, which it will rebuild",
+        Some(folder::RESULTS) => {
+            "stop the validator and delete that folder, which it can do without"
+        }
+        _ => "move the data folder aside and start with an empty one, to recover from the peers",
+    }
+}
+
+/// Names the file that an I/O error is about.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+
+    /// For a file that must be there, whole.
+    fn expected_at(self, path: &Path, offset: u64) -> Result<T>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::Full(path.into()),
+            _ => Error::Io { path: path.into(), cause },
+        })
+    }
+
+    fn expected_at(self, path: &Path, offset: u64) -> Result<T> {
+        match self.as_ref().map_err(io::Error::kind) {
+            Err(io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
+                Err(Error::damaged(path, offset))
+            }
+            _ => self.at(path),
+        }
+    }
+}

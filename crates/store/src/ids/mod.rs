@@ -1,0 +1,186 @@
+//! The index from an envelope's id to the heights that may hold it.
+//!
+//! The latest entries are in memory, and the rest in runs over consecutive spans of heights.
+//! Four runs of one level merge into one of the next, so a search reads a few pages from each of
+//! logarithmically many files. All of it derives from the results log and can be rebuilt from it.
+
+mod run;
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeSet,
+    fs, mem,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use parking_lot::RwLock;
+use tallyrun_protocol::{Checkpoint, Digest, EnvelopeResult, Height, Timestamp};
+
+use self::run::{Draft, Entry, Run, Span};
+use crate::{Error, Result, error::At, folder};
+
+const FAN_IN: usize = 4;
+/// A height counts as this many ids, so that even an idle chain has few to re-read at a start.
+const HEIGHT_WEIGHT: u64 = 16;
+
+/// Any thread may search it, one may add to it, and one may do its upkeep.
+#[derive(Debug)]
+pub struct Ids {
+    dir: PathBuf,
+    ids_per_run: u64,
+    parts: RwLock<Parts>,
+}
+
+#[derive(Debug)]
+struct Parts {
+    /// Oldest first, without a gap.
+    runs: Vec<Arc<Run>>,
+    /// On its way to becoming the next run.
+    frozen: Option<Arc<(Span, BTreeSet<Entry>)>>,
+    recent: BTreeSet<Entry>,
+    /// The heights in `recent`: none if `first` is above `last`.
+    recent_span: Span,
+    recent_weight: u64,
+}
+
+impl Ids {
+    /// Takes the runs that cover the heights from `floor` without a gap and without passing `last`.
+    /// The caller must add the heights from the returned one on.
+    pub fn open(
+        dir: &Path,
+        ids_per_run: u64,
+        floor: Height,
+        last: Height,
+    ) -> Result<(Self, Height)> {
+        fs::create_dir_all(dir).at(dir)?;
+        let mut found = Vec::new();
+        for entry in fs::read_dir(dir).at(dir)? {
+            let path = entry.at(dir)?.path();
+            let finished = path.extension().is_some_and(|it| it == Run::EXTENSION);
+            match finished.then(|| Run::open(&path)) {
+                Some(Ok(run)) => found.push(run),
+                None | Some(Err(Error::Damaged { .. })) => drop(folder::remove(&path)?),
+                Some(Err(error)) => return Err(error),
+            }
+        }
+        // An interrupted merge leaves its inputs beside its output, which is to be preferred.
+        found.sort_by_key(|run| (run.span.first, Reverse(run.span.last)));
+        let (mut runs, mut next) = (Vec::new(), floor);
+        for run in found {
+            if (run.span.first..=run.span.last).contains(&next) && run.span.last <= last {
+                next = run.span.last + 1;
+                runs.push(Arc::new(run));
+            } else {
+                folder::remove(&run.path)?;
+            }
+        }
+        // A run for heights that the results have lost must not come back.
+        folder::sync(dir)?;
+        let recent_span = Span { first: next, last: Height(0), last_time: Timestamp(0), level: 0 };
+        let parts =
+            Parts { runs, frozen: None, recent: BTreeSet::new(), recent_span, recent_weight: 0 };
+        Ok((Self { dir: dir.into(), ids_per_run, parts: parts.into() }, next))
+    }
+
+    pub fn add(&self, checkpoint: &Checkpoint, results: &[EnvelopeResult]) {
+        let mut parts = self.parts.write();
+        parts.recent.extend(results.iter().map(|it| (prefix(&it.envelope), checkpoint.height)));
+        parts.recent_span.last = checkpoint.height;
+        parts.recent_span.last_time = checkpoint.time;
+        parts.recent_weight += HEIGHT_WEIGHT + results.len() as u64;
+    }
+
+    /// Every height with a time at or after `since` that holds `id`, and perhaps others.
+    pub fn candidates(&self, id: &Digest, since: Timestamp) -> Result<Vec<Height>> {
+        let prefix = prefix(id);
+        let (mut heights, runs): (Vec<_>, Vec<_>) = {
+            let parts = self.parts.read();
+            let sets = parts.frozen.iter().map(|frozen| &frozen.1).chain([&parts.recent]);
+            let range = (prefix, Height(0))..=(prefix, Height(u64::MAX));
+            let heights = sets.flat_map(|set| set.range(range.clone())).map(|entry| entry.1);
+            let runs = parts.runs.iter().filter(|run| run.span.last_time >= since);
+            (heights.collect(), runs.cloned().collect())
+        };
+        for run in runs {
+            run.find(prefix, &mut heights)?;
+        }
+        Ok(heights)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.parts.read().runs.iter().map(|run| run.bytes()).sum()
+    }
+
+    /// Turns the entries in memory into a run, if there are enough.
+    ///
+    /// A run vouches for its whole span, so `sync_results` must first make those heights durable.
+    /// Otherwise a crash could undo a jump over some, and leave the run claiming them as empty.
+    pub fn flush(&self, sync_results: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Some(frozen) = self.freeze() else { return Ok(()) };
+        sync_results()?;
+        let (span, entries) = &*frozen;
+        let mut draft = Draft::new(&self.dir, *span)?;
+        for &entry in entries {
+            draft.push(entry)?;
+        }
+        let run = Arc::new(draft.finish()?);
+        let mut parts = self.parts.write();
+        parts.runs.push(run);
+        parts.frozen = None;
+        Ok(())
+    }
+
+    fn freeze(&self) -> Option<Arc<(Span, BTreeSet<Entry>)>> {
+        let parts = &mut *self.parts.write();
+        if parts.frozen.is_none() && parts.recent_weight >= self.ids_per_run {
+            parts.frozen = Some(Arc::new((parts.recent_span, mem::take(&mut parts.recent))));
+            parts.recent_span.first = parts.recent_span.last + 1;
+            parts.recent_weight = 0;
+        }
+        parts.frozen.clone()
+    }
+
+    /// Does one merge if any is due, dropping the heights below `floor`, and says whether it did.
+    /// It calls `pause` after each write, and gives up if that returns false.
+    pub fn merge(&self, floor: Height, mut pause: impl FnMut() -> bool) -> Result<bool> {
+        let runs = self.parts.read().runs.clone();
+        let level =
+            runs.chunk_by(|a, b| a.span.level == b.span.level).rfind(|it| it.len() >= FAN_IN);
+        let Some(inputs) = level.map(|runs| &runs[..FAN_IN]) else { return Ok(false) };
+        let (oldest, latest) = (inputs[0].span, inputs[FAN_IN - 1].span);
+
+        let span = Span { first: oldest.first, level: oldest.level + 1, ..latest };
+        let mut draft = Draft::new(&self.dir, span)?;
+        let mut sources: Vec<_> = inputs.iter().map(|run| run.entries()).collect();
+        let mut heads = Vec::new();
+        for source in &mut sources {
+            heads.push(source.next().transpose()?);
+        }
+        while let Some((entry, from)) = (0..FAN_IN).filter_map(|i| Some((heads[i]?, i))).min() {
+            heads[from] = sources[from].next().transpose()?;
+            if entry.1 >= floor && draft.push(entry)? && !pause() {
+                return Ok(false);
+            }
+        }
+        let merged = Arc::new(draft.finish()?);
+        {
+            let runs = &mut self.parts.write().runs;
+            let at = runs.partition_point(|run| run.span.first < span.first);
+            runs.splice(at..at + FAN_IN, [merged]);
+        }
+        inputs.iter().try_for_each(|run| folder::remove(&run.path).map(drop))?;
+        Ok(true)
+    }
+
+    /// Drops the runs that lie wholly below `floor`.
+    pub fn prune(&self, floor: Height) -> Result<()> {
+        let old: Vec<_> =
+            self.parts.write().runs.extract_if(.., |run| run.span.last < floor).collect();
+        old.iter().try_for_each(|run| folder::remove(&run.path).map(drop))
+    }
+}
+
+fn prefix(id: &Digest) -> u64 {
+    u64::from_be_bytes(*id.0.first_chunk().expect("a digest is longer than its prefix"))
+}

@@ -1,0 +1,237 @@
+//! A run: an immutable file of sorted entries, in checksummed pages.
+
+use std::{
+    fs::File,
+    io::Write,
+    mem,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{Height, Timestamp, codec};
+
+use crate::{Error, Result, error::At, folder};
+
+/// The first eight bytes of an envelope's id, and a height that holds an envelope with them.
+pub type Entry = (u64, Height);
+
+const PAGE_BYTES: usize = 4096;
+const BODY_BYTES: usize = PAGE_BYTES - 4;
+const ENTRY_BYTES: usize = 16;
+const PAGE_ENTRIES: u64 = (BODY_BYTES / ENTRY_BYTES) as u64;
+/// Written and synced at a time, so that the chain's syncs never queue behind more.
+const STRIDE_BYTES: usize = 1 << 20;
+/// Ids are hashes, so guessing finds a page in about two reads. Ids can also be chosen to defeat
+/// it, so after this many guesses the search halves.
+const GUESSES: u32 = 4;
+
+/// The heights whose envelopes a run lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub first: Height,
+    pub last: Height,
+    pub last_time: Timestamp,
+    /// How many times its entries have been merged.
+    pub level: u8,
+}
+
+/// Page 0 holds the span and the number of entries.
+#[derive(Debug)]
+pub struct Run {
+    pub path: PathBuf,
+    pub span: Span,
+    entries: u64,
+    file: File,
+}
+
+impl Run {
+    pub const EXTENSION: &str = "run";
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let file = File::open(path).at(path)?;
+        let (span, entries) = postcard::from_bytes(&read_page(&file, path, 0, 0)?)
+            .map_err(|_| Error::damaged(path, 0u64))?;
+        Ok(Self { path: path.into(), span, entries, file })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (1 + self.pages()) * PAGE_BYTES as u64
+    }
+
+    pub fn find(&self, prefix: u64, heights: &mut Vec<Height>) -> Result<()> {
+        // The first entry at or above the prefix is in a page from `low` to `high`, if anywhere.
+        let (mut low, mut high) = (0, self.pages());
+        let (mut low_prefix, mut high_prefix) = (0, u64::MAX);
+        let (mut probes, mut page_at_high) = (0, Vec::new());
+        while low < high {
+            let share = u128::from(prefix - low_prefix) * u128::from(high - low)
+                / (u128::from(high_prefix - low_prefix) + 1);
+            let probe = if probes < GUESSES { low + share as u64 } else { low.midpoint(high) };
+            probes += 1;
+            let page = self.page(probe)?;
+            let (first, last) = (page[0].0, page[page.len() - 1].0);
+            if last < prefix {
+                (low, low_prefix) = (probe + 1, last);
+            } else if first >= prefix {
+                (high, high_prefix, page_at_high) = (probe, first, page);
+            } else {
+                (low, high, page_at_high) = (probe, probe, page);
+            }
+        }
+        let mut page = page_at_high;
+        loop {
+            heights.extend(page.iter().filter(|entry| entry.0 == prefix).map(|entry| entry.1));
+            high += 1;
+            if high >= self.pages() || page.last().is_some_and(|entry| entry.0 > prefix) {
+                return Ok(());
+            }
+            page = self.page(high)?;
+        }
+    }
+
+    /// All entries, in order.
+    pub fn entries(&self) -> impl Iterator<Item = Result<Entry>> {
+        (0..self.pages()).flat_map(|number| {
+            let (page, error) = match self.page(number) {
+                Ok(page) => (page, None),
+                Err(error) => (Vec::new(), Some(Err(error))),
+            };
+            page.into_iter().map(Ok).chain(error)
+        })
+    }
+
+    fn pages(&self) -> u64 {
+        self.entries.div_ceil(PAGE_ENTRIES)
+    }
+
+    fn page(&self, number: u64) -> Result<Vec<Entry>> {
+        let body = read_page(&self.file, &self.path, salt(self.span), 1 + number)?;
+        let count = (self.entries - number * PAGE_ENTRIES).min(PAGE_ENTRIES) as usize;
+        let entries = body.as_chunks::<ENTRY_BYTES>().0[..count].iter();
+        let entries = entries.map(|bytes| u128::from_be_bytes(*bytes));
+        Ok(entries.map(|entry| ((entry >> 64) as u64, Height(entry as u64))).collect())
+    }
+}
+
+/// A run being written. Unless it is finished, it leaves nothing behind.
+pub struct Draft {
+    path: PathBuf,
+    file: File,
+    span: Span,
+    entries: u64,
+    body: Vec<u8>,
+    stride: Vec<u8>,
+}
+
+impl Draft {
+    pub fn new(dir: &Path, span: Span) -> Result<Self> {
+        let path = dir.join(format!("{:012}-{:012}.new", span.first.0, span.last.0));
+        let file = File::create(&path).at(&path)?;
+        Ok(Self { path, file, span, entries: 0, body: Vec::new(), stride: vec![0; PAGE_BYTES] })
+    }
+
+    /// Entries must come in order. Says whether this one made it wait for the disk.
+    pub fn push(&mut self, (prefix, height): Entry) -> Result<bool> {
+        self.body.extend(prefix.to_be_bytes().into_iter().chain(height.0.to_be_bytes()));
+        self.entries += 1;
+        if self.entries.is_multiple_of(PAGE_ENTRIES) {
+            self.end_page();
+        }
+        let full = self.stride.len() >= STRIDE_BYTES;
+        if full {
+            self.file.write_all(&self.stride).and_then(|()| self.file.sync_data()).at(&self.path)?;
+            self.stride.clear();
+        }
+        Ok(full)
+    }
+
+    pub fn finish(mut self) -> Result<Run> {
+        if !self.body.is_empty() {
+            self.end_page();
+        }
+        let header = seal(codec::encode(&(self.span, self.entries)), 0, 0);
+        self.file.write_all(&self.stride).at(&self.path)?;
+        self.file.write_all_at(&header, 0).and_then(|()| self.file.sync_data()).at(&self.path)?;
+        let path = self.path.with_extension(Run::EXTENSION);
+        folder::rename(&self.path, &path)?;
+        Run::open(&path)
+    }
+
+    fn end_page(&mut self) {
+        let number = self.entries.div_ceil(PAGE_ENTRIES);
+        self.stride.extend(seal(mem::take(&mut self.body), salt(self.span), number));
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // What cannot be removed now is removed at the next start.
+        let _ = folder::remove(&self.path);
+    }
+}
+
+/// Ties a page to its run, so that one which the disk kept from an older file does not pass.
+fn salt(span: Span) -> u32 {
+    crc32fast::hash(&codec::encode(&span))
+}
+
+fn checksum(body: &[u8], salt: u32, number: u64) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(salt);
+    hasher.update(&number.to_le_bytes());
+    hasher.update(body);
+    hasher.finalize().to_le_bytes()
+}
+
+fn seal(mut body: Vec<u8>, salt: u32, number: u64) -> Vec<u8> {
+    body.resize(BODY_BYTES, 0);
+    body.extend(checksum(&body, salt, number));
+    body
+}
+
+fn read_page(file: &File, path: &Path, salt: u32, number: u64) -> Result<Vec<u8>> {
+    let (mut page, offset) = (vec![0; PAGE_BYTES], number * PAGE_BYTES as u64);
+    file.read_exact_at(&mut page, offset).expected_at(path, offset)?;
+    if page[BODY_BYTES..] != checksum(&page[..BODY_BYTES], salt, number) {
+        return Err(Error::damaged(path, offset));
+    }
+    page.truncate(BODY_BYTES);
+    Ok(page)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_are_found_however_their_prefixes_are_spread() {
+        let spreads: [fn(u64) -> u64; 4] = [
+            |n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+            |n| 2 * n,
+            |n| u64::MAX - 2 * n,
+            |n| n / 700 * 2,
+        ];
+        let dir = tempfile::tempdir().unwrap();
+        for spread in spreads {
+            for count in [0, 1, PAGE_ENTRIES, PAGE_ENTRIES + 1, 3000] {
+                let mut entries: Vec<_> = (0..count).map(|n| (spread(n), Height(n))).collect();
+                entries.sort();
+                let (first, last) = (Height(0), Height(count));
+                let span = Span { first, last, last_time: Timestamp(0), level: 0 };
+                let mut draft = Draft::new(dir.path(), span).unwrap();
+                for &entry in &entries {
+                    draft.push(entry).unwrap();
+                }
+                let run = draft.finish().unwrap();
+
+                assert_eq!(run.entries().collect::<Result<Vec<_>>>().unwrap(), entries);
+                for prefix in (0..=count).flat_map(|n| [spread(n), spread(n) ^ 1]) {
+                    let mut found = Vec::new();
+                    run.find(prefix, &mut found).unwrap();
+                    let expected = entries.iter().filter(|entry| entry.0 == prefix);
+                    assert_eq!(found, Vec::from_iter(expected.map(|entry| entry.1)));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! A validator's disk.
+//!
+//! It has two sides. The *chain* holds what consensus hands over and must never lose once synced.
+//! The *results* hold what execution made of the chain; they can be computed again, so nothing
+//! waits for them. Memory and the time to open are independent of the length of history.
+//!
+//! | Handle | For | Does |
+//! |---|---|---|
+//! | [`Store`] | the consensus thread | appends records, in memory |
+//! | [`Disk`] | any thread that may block | syncs, prunes, measures space |
+//! | [`Results`] | the execution thread | appends results, in memory |
+//! | [`Reader`] | any thread | reads whatever was appended, synced or not |
+
+mod chain;
+mod error;
+mod folder;
+mod ids;
+mod log;
+mod reader;
+mod results;
+mod store;
+
+pub use error::{Error, Result};
+pub use reader::Reader;
+pub use results::{Lookup, Results};
+pub use store::{Config, Disk, Store};

@@ -1,0 +1,304 @@
+//! An append-only log of checksummed records in numbered segments, searchable by height.
+//!
+//! Appending touches memory alone; whoever syncs does the writing. Each segment opens with the
+//! table of contents of the one before and the places of the records still alive, so there is no
+//! index to keep in step with the log or to hold in memory.
+
+mod frame;
+mod mark;
+mod recovery;
+mod segment;
+mod tail;
+mod writer;
+
+use std::{
+    collections::VecDeque,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tallyrun_protocol::Height;
+
+pub use self::frame::Place;
+use self::{
+    frame::{HEADER, Position},
+    mark::Beginning,
+    segment::{Opening, Segment},
+    tail::Tail,
+    writer::Writer,
+};
+use crate::{Error, Result, folder};
+
+/// With this much unwritten, an appender waits for the disk.
+const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+const CACHED_SEGMENTS: usize = 8;
+
+#[derive(Debug)]
+pub struct Log {
+    dir: PathBuf,
+    segment_bytes: u32,
+    /// Never held while waiting for the disk.
+    tail: Mutex<Tail>,
+    /// Absent if the log is only being inspected.
+    writer: Option<Mutex<Writer>>,
+    segments: Cache<Segment>,
+    openings: Cache<Opening>,
+}
+
+impl Log {
+    fn new(dir: &Path, tail: Tail) -> Self {
+        let (segments, openings) = (Cache::default(), Cache::default());
+        Self {
+            dir: dir.into(),
+            segment_bytes: 0,
+            tail: tail.into(),
+            writer: None,
+            segments,
+            openings,
+        }
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Adds a record, which [`Self::find`] finds if it has a height. Heights must rise.
+    pub fn append(&self, height: Option<Height>, record: &impl Serialize) -> Place {
+        let mut tail = self.tail.lock();
+        let place = tail.push(frame::encoding(record));
+        if let Some(height) = height {
+            assert!(height >= tail.next_height(), "height {height} is appended twice");
+            tail.contents.push((height, place));
+        }
+        place
+    }
+
+    /// Appends a copy of a record that has no height.
+    pub fn copy(&self, place: Place) -> Result<Place> {
+        let payload = self.payload(place)?;
+        Ok(self.tail.lock().push(|buffer| buffer.extend(payload)))
+    }
+
+    pub fn segment_bytes(&self) -> u32 {
+        self.segment_bytes
+    }
+
+    pub fn last_segment(&self) -> u32 {
+        self.segment_range().1
+    }
+
+    pub fn should_roll(&self) -> bool {
+        self.tail.lock().end().offset >= self.segment_bytes
+    }
+
+    /// Begins a segment. The `alive` records are all that it may refer to outside itself, and all
+    /// that will be replayed from before it.
+    pub fn roll(&self, mut alive: Vec<Place>) {
+        alive.sort_unstable();
+        self.tail.lock().roll(alive);
+    }
+
+    /// Keeps memory bounded when nobody asks for a sync, or the disk falls behind.
+    pub fn spill(&self) -> Result<()> {
+        if self.tail.lock().unwritten_bytes() < MAX_UNWRITTEN_BYTES {
+            return Ok(());
+        }
+        self.write(&mut self.writer().lock())
+    }
+
+    /// Makes all that was appended before the call durable.
+    pub fn sync(&self) -> Result<()> {
+        let mut writer = self.writer().lock();
+        self.write(&mut writer)?;
+        writer.sync()
+    }
+
+    fn write(&self, writer: &mut Writer) -> Result<()> {
+        let chunks = self.tail.lock().unwritten();
+        for chunk in chunks {
+            writer.write(&chunk)?;
+            self.tail.lock().written();
+        }
+        Ok(())
+    }
+
+    fn writer(&self) -> &Mutex<Writer> {
+        self.writer.as_ref().expect("only readers are given a log that is being inspected")
+    }
+
+    /// Decodes as much of the start of a record as `T` takes.
+    pub fn read<T: DeserializeOwned>(&self, place: Place) -> Result<T> {
+        postcard::from_bytes(&self.payload(place)?).map_err(|_| self.damaged(place.start))
+    }
+
+    fn payload(&self, place: Place) -> Result<Vec<u8>> {
+        let unwritten = self.tail.lock().get(place).map(<[u8]>::to_vec);
+        let mut bytes = match unwritten {
+            Some(bytes) => bytes,
+            None => self.segment(place.start.segment)?.read(place)?,
+        };
+        frame::payload(&bytes, place.start).ok_or_else(|| self.damaged(place.start))?;
+        bytes.drain(..HEADER);
+        Ok(bytes)
+    }
+
+    /// The lowest height that retention has left.
+    pub fn floor(&self) -> Height {
+        self.tail.lock().beginning.height
+    }
+
+    /// The record at `height`: `None` if the log has not got there, [`Error::Pruned`] if it has
+    /// dropped or skipped it.
+    pub fn find(&self, height: Height) -> Result<Option<Place>> {
+        match self.next_held(height)? {
+            Some((held, _)) if held != height => Err(Error::Pruned),
+            found => Ok(found.map(|(_, place)| place)),
+        }
+    }
+
+    /// The first record at or above `height`, unless retention has passed that.
+    pub fn next_held(&self, height: Height) -> Result<Option<(Height, Place)>> {
+        let search = |contents: &[(Height, Place)]| {
+            contents.get(contents.partition_point(|&(held, _)| held < height)).copied()
+        };
+        {
+            let tail = self.tail.lock();
+            if height < tail.beginning.height {
+                return Err(Error::Pruned);
+            } else if height >= tail.first_height {
+                return Ok(search(&tail.contents));
+            }
+        }
+        let lists = |opening: &Opening| {
+            height < opening.first_height
+                && opening.previous.first().is_some_and(|&(first, _)| first <= height)
+        };
+        let opening = match self.openings.find(|_, opening| lists(opening)) {
+            Some(opening) => opening,
+            None => self.opening(self.segment_of(height)? + 1)?,
+        };
+        // It is missing only if retention passed it meanwhile.
+        search(&opening.previous).map(Some).ok_or(Error::Pruned)
+    }
+
+    /// The last segment that begins at or below `height`.
+    fn segment_of(&self, height: Height) -> Result<u32> {
+        let (mut low, mut high) = self.segment_range();
+        while low < high {
+            let middle = high - (high - low) / 2;
+            match self.opening(middle) {
+                Ok(opening) if opening.first_height > height => high = middle - 1,
+                Ok(_) | Err(Error::Pruned) => low = middle,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(low)
+    }
+
+    fn segment_range(&self) -> (u32, u32) {
+        let tail = self.tail.lock();
+        (tail.beginning.segment, tail.end().segment)
+    }
+
+    fn opening(&self, number: u32) -> Result<Arc<Opening>> {
+        self.openings.get(number, || {
+            let unwritten = self.tail.lock().opening(number);
+            match unwritten {
+                Some(place) => self.read(place),
+                None => self.segment(number)?.opening(),
+            }
+        })
+    }
+
+    fn segment(&self, number: u32) -> Result<Arc<Segment>> {
+        let segment = self.segments.get(number, || Segment::open(&self.dir, number));
+        if number < self.segment_range().0 {
+            // An open file would keep its space from being freed.
+            self.segments.forget_before(number + 1);
+            return Err(Error::Pruned);
+        }
+        segment
+    }
+
+    fn damaged(&self, at: Position) -> Error {
+        Error::damaged(Segment::path(&self.dir, at.segment), at.offset)
+    }
+
+    /// Counts each full segment at the size at which it was due to roll.
+    pub fn bytes(&self) -> u64 {
+        let tail = self.tail.lock();
+        let (end, first) = (tail.end(), tail.beginning.segment);
+        u64::from(end.segment - first) * u64::from(self.segment_bytes) + u64::from(end.offset)
+    }
+
+    /// Drops about `bytes` of the oldest segments, but none that `keep` or a later height needs.
+    pub fn prune(&self, bytes: u64, keep: Height) -> Result<()> {
+        let first = self.segment_range().0;
+        let wanted = u64::from(first).saturating_add(bytes.div_ceil(self.segment_bytes.into()));
+        let limit = self.segment_of(keep)?;
+        let mut beginning = None;
+        for kept in wanted.min(limit.into()) as u32..=limit {
+            let opening = self.opening(kept)?;
+            let segment = opening.alive.first().map_or(kept, |place| place.start.segment);
+            beginning = Some(Beginning { segment, height: opening.first_height });
+            if u64::from(segment) >= wanted {
+                break;
+            }
+        }
+        let Some(beginning) = beginning.filter(|new| new.segment > first) else { return Ok(()) };
+        {
+            // Recovery must not start from a segment that needs the dropped ones.
+            let mut writer = self.writer().lock();
+            self.write(&mut writer)?;
+            writer.sync()?;
+            writer.begin_at(beginning)?;
+            self.tail.lock().beginning = beginning;
+        }
+        self.remove_before(beginning.segment)
+    }
+
+    /// Oldest first, so that the next start finds what an interruption leaves.
+    fn remove_before(&self, first: u32) -> Result<()> {
+        self.segments.forget_before(first);
+        let path = |number| Segment::path(&self.dir, number);
+        let oldest = (0..first).rev().take_while(|&number| path(number).exists()).last();
+        (oldest.unwrap_or(first)..first)
+            .try_for_each(|number| folder::remove(&path(number)).map(drop))
+    }
+}
+
+/// Something about each of the few segments used last.
+#[derive(Debug)]
+struct Cache<T>(Mutex<VecDeque<(u32, Arc<T>)>>);
+
+impl<T> Default for Cache<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> Cache<T> {
+    fn find(&self, wanted: impl Fn(u32, &T) -> bool) -> Option<Arc<T>> {
+        let mut entries = self.0.lock();
+        let index = entries.iter().position(|(number, value)| wanted(*number, value))?;
+        entries.swap(0, index);
+        Some(entries[0].1.clone())
+    }
+
+    fn get(&self, segment: u32, load: impl FnOnce() -> Result<T>) -> Result<Arc<T>> {
+        if let Some(value) = self.find(|number, _| number == segment) {
+            return Ok(value);
+        }
+        let value = Arc::new(load()?);
+        let mut entries = self.0.lock();
+        entries.truncate(CACHED_SEGMENTS - 1);
+        entries.push_front((segment, value.clone()));
+        Ok(value)
+    }
+
+    fn forget_before(&self, first: u32) {
+        self.0.lock().retain(|&(number, _)| number >= first);
+    }
+}

@@ -1,0 +1,107 @@
+//! The end of a log, in memory: what is appended but not yet written.
+
+use std::{collections::VecDeque, mem, sync::Arc};
+
+use tallyrun_protocol::Height;
+
+use super::{
+    frame::{self, Place, Position},
+    mark::Beginning,
+    segment::Opening,
+};
+
+/// Whole frames of one segment.
+#[derive(Debug)]
+pub struct Chunk {
+    pub start: Position,
+    pub bytes: Vec<u8>,
+}
+
+impl Chunk {
+    pub fn end(&self) -> Position {
+        self.start.after(self.bytes.len())
+    }
+
+    fn get(&self, place: Place) -> Option<&[u8]> {
+        let inside = self.start <= place.start && place.start < self.end();
+        inside.then(|| {
+            &self.bytes[(place.start.offset - self.start.offset) as usize..][..place.len as usize]
+        })
+    }
+}
+
+#[derive(Debug)]
+pub struct Tail {
+    pub beginning: Beginning,
+    /// Waiting for the disk or on their way to it, oldest first.
+    sealed: VecDeque<Arc<Chunk>>,
+    growing: Chunk,
+    /// Every height in an earlier segment is below this.
+    pub first_height: Height,
+    /// Where each height of the last segment is, in rising order.
+    pub contents: Vec<(Height, Place)>,
+}
+
+impl Tail {
+    pub fn new(beginning: Beginning, first_height: Height, end: Position) -> Self {
+        let growing = Chunk { start: end, bytes: Vec::new() };
+        Self { beginning, sealed: VecDeque::new(), growing, first_height, contents: Vec::new() }
+    }
+
+    pub fn end(&self) -> Position {
+        self.growing.end()
+    }
+
+    pub fn next_height(&self) -> Height {
+        self.contents.last().map_or(self.first_height, |&(height, _)| height + 1)
+    }
+
+    pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Place {
+        let start = self.end();
+        frame::push(&mut self.growing.bytes, start, write)
+    }
+
+    pub fn roll(&mut self, alive: Vec<Place>) {
+        self.seal();
+        self.growing.start = Position::start_of(self.growing.start.segment + 1);
+        self.first_height = self.next_height();
+        let previous = mem::take(&mut self.contents);
+        self.push(frame::encoding(&Opening { first_height: self.first_height, previous, alive }));
+    }
+
+    /// All that is unwritten. Readers find each chunk here until it is reported [`Self::written`].
+    pub fn unwritten(&mut self) -> Vec<Arc<Chunk>> {
+        self.seal();
+        self.sealed.iter().cloned().collect()
+    }
+
+    fn seal(&mut self) {
+        if !self.growing.bytes.is_empty() {
+            let next = Chunk { start: self.end(), bytes: Vec::new() };
+            self.sealed.push_back(Arc::new(mem::replace(&mut self.growing, next)));
+        }
+    }
+
+    pub fn written(&mut self) {
+        self.sealed.pop_front();
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.chunks().map(|chunk| chunk.bytes.len()).sum()
+    }
+
+    pub fn get(&self, place: Place) -> Option<&[u8]> {
+        self.chunks().find_map(|chunk| chunk.get(place))
+    }
+
+    /// The frame of a segment's opening, if that is not written yet.
+    pub fn opening(&self, segment: u32) -> Option<Place> {
+        let start = Position::start_of(segment);
+        let chunk = self.chunks().find(|chunk| chunk.start == start)?;
+        Some(Place { start, len: frame::claimed_len(chunk.bytes.first_chunk()?) })
+    }
+
+    fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.sealed.iter().map(|chunk| &**chunk).chain([&self.growing])
+    }
+}

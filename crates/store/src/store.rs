@@ -1,0 +1,129 @@
+//! Opening a data folder, and the handles that write to it.
+
+use std::{path::Path, sync::Arc};
+
+use parking_lot::Mutex;
+use tallyrun_consensus::{Record, Recovered, Safety};
+use tallyrun_protocol::{Digest, Height, ValidatorId};
+
+use crate::{
+    Error, Reader, Result, Results,
+    chain::Chain,
+    folder::{self, Folder},
+    log::Log,
+    results::{Executed, Upkeep},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// A folder is refused to any other network or validator than the one that made it.
+    pub network: Digest,
+    pub validator: ValidatorId,
+    /// The size of the chain's files: what a start scans, and what retention drops at a time.
+    pub segment_bytes: u32,
+    /// The most envelope ids to gather in memory before they are written out.
+    pub ids_per_run: u64,
+}
+
+impl Config {
+    pub fn new(network: Digest, validator: ValidatorId) -> Self {
+        Self { network, validator, segment_bytes: 64 << 20, ids_per_run: 1 << 17 }
+    }
+
+    /// All validators see the same envelopes, and should not all be writing them at once.
+    pub(crate) fn staggered_ids_per_run(&self) -> u64 {
+        self.ids_per_run - self.ids_per_run * (u64::from(self.validator.0) * 37 % 128) / 256
+    }
+}
+
+/// The consensus thread's handle. The folder stays locked until this and every [`Disk`] and
+/// [`Results`] are dropped. Dropping does not sync the chain.
+#[derive(Debug)]
+pub struct Store {
+    chain: Chain,
+    _upkeep: Upkeep,
+    disk: Disk,
+}
+
+impl Store {
+    /// Makes the first state of a validator that has never signed anything.
+    pub fn create(dir: &Path, config: Config) -> Result<()> {
+        let (mut store, recovered) = Self::open(dir, config)?;
+        if recovered.safety.is_some() || recovered.root.is_some() {
+            return Err(Error::Exists(dir.into()));
+        }
+        store.append(&Record::Safety(Safety::default()))?;
+        store.disk.sync()
+    }
+
+    /// Everything recovered is durable. A missing or empty folder is a lost disk: it opens, and
+    /// has no [`Recovered::safety`].
+    pub fn open(dir: &Path, config: Config) -> Result<(Self, Recovered)> {
+        let folder = Arc::new(Folder::claim(dir, config.network, config.validator)?);
+        let (chain, recovered) = Chain::open(&dir.join(folder::CHAIN), config.segment_bytes)?;
+        let executed = Arc::new(Executed::open(&dir.join(folder::RESULTS), &config)?);
+        let _upkeep = Upkeep::start(executed.clone())?;
+        let disk = Disk { chain: chain.log().clone(), executed, pruning: Arc::default(), folder };
+        Ok((Self { chain, _upkeep, disk }, recovered))
+    }
+
+    /// Readers see the record at once; it is durable after the next [`Disk::sync`] to begin.
+    ///
+    /// This waits for the disk only when 32 MiB are waiting for it. After [`Error::Full`] the
+    /// record is appended all the same, but the caller should hold back until a sync succeeds.
+    /// Any other error is fatal.
+    pub fn append(&mut self, record: &Record) -> Result<()> {
+        self.chain.append(record)
+    }
+
+    pub fn disk(&self) -> Disk {
+        self.disk.clone()
+    }
+
+    pub fn results(&self) -> Results {
+        let Reader { history, executed } = self.reader();
+        Results { executed, history, _folder: self.disk.folder.clone() }
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader { history: self.chain.history().clone(), executed: self.disk.executed.clone() }
+    }
+}
+
+/// The handle for what blocks.
+#[derive(Clone, Debug)]
+pub struct Disk {
+    chain: Arc<Log>,
+    executed: Arc<Executed>,
+    pruning: Arc<Mutex<()>>,
+    folder: Arc<Folder>,
+}
+
+impl Disk {
+    /// Makes every record appended before the call durable, with one write and one sync, while
+    /// appending goes on. After [`Error::Full`] it may be tried again; any other error is fatal.
+    pub fn sync(&self) -> Result<()> {
+        self.chain.sync()
+    }
+
+    /// The space left on the file system.
+    pub fn free_bytes(&self) -> Result<u64> {
+        self.folder.free_bytes()
+    }
+
+    /// The size of the chain, the results and their index, to within a record a segment.
+    pub fn used_bytes(&self) -> u64 {
+        self.chain.bytes() + self.executed.bytes()
+    }
+
+    /// Drops the oldest history until the rest fits the budget, but keeps the height `keep` and
+    /// all above it whatever their size. `keep` is the oldest snapshot that a restart may use.
+    pub fn prune(&self, budget_bytes: u64, keep: Height) -> Result<()> {
+        let _alone = self.pruning.lock();
+        // The results go in step, so the chain gives up its share of the excess.
+        let used = self.used_bytes().max(1);
+        let share = u128::from(used.saturating_sub(budget_bytes)) * u128::from(self.chain.bytes());
+        self.chain.prune(share.div_ceil(used.into()) as u64, keep)?;
+        self.executed.prune(self.chain.floor())
+    }
+}

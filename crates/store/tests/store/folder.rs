@@ -1,0 +1,61 @@
+//! Who may use a data folder.
+
+use std::fs;
+
+use tallyrun_consensus::Safety;
+use tallyrun_protocol::{Digest, Height, ValidatorId};
+use tallyrun_store::{Config, Error, Reader, Store};
+
+use crate::traffic::*;
+
+#[test]
+fn a_first_state_differs_from_a_lost_disk_and_is_made_only_once() {
+    let (dir, config) = (scratch(), config(2000));
+    assert_eq!(Store::open(dir.path(), config).unwrap().1.safety, None);
+    Store::create(dir.path(), config).unwrap();
+    assert_eq!(Store::open(dir.path(), config).unwrap().1.safety, Some(Safety::default()));
+    assert!(matches!(Store::create(dir.path(), config), Err(Error::Exists(_))));
+}
+
+#[test]
+fn a_folder_is_locked_while_anything_can_write_to_it() {
+    let (dir, config) = (scratch(), config(2000));
+    let disk = Store::open(dir.path(), config).unwrap().0.disk();
+    assert!(matches!(Store::open(dir.path(), config), Err(Error::Locked(_))));
+    assert!(disk.free_bytes().unwrap() > 0);
+    drop(disk);
+    Store::open(dir.path(), config).unwrap();
+}
+
+#[test]
+fn another_network_validator_or_format_is_refused() {
+    let (dir, config) = (scratch(), config(2000));
+    Store::create(dir.path(), config).unwrap();
+    let refused = |config| matches!(Store::open(dir.path(), config), Err(Error::Foreign { .. }));
+    assert!(refused(Config { network: Digest([1; 32]), ..config }));
+    assert!(refused(Config { validator: ValidatorId(1), ..config }));
+
+    let format = dir.path().join("FORMAT");
+    fs::write(&format, fs::read_to_string(&format).unwrap().replace("format 1", "format 2"))
+        .unwrap();
+    assert!(refused(config));
+}
+
+#[test]
+fn a_folder_in_use_can_be_inspected_and_is_left_alone() {
+    let (dir, config) = (scratch(), config(2000));
+    assert!(matches!(Reader::inspect(dir.path(), config.network), Err(Error::Missing(_))));
+    let mut store = Store::open(dir.path(), config).unwrap().0;
+    let records = fill(&mut store, &mut Traffic::new(1), 100);
+    store.results().append(&checkpoint(1), &results(1, 2)).unwrap();
+    store.disk().sync().unwrap();
+    store.results().sync().unwrap();
+    let last = segments(&dir.path().join("chain")).pop().unwrap();
+    let torn = [fs::read(&last).unwrap(), b"half a record".to_vec()].concat();
+    fs::write(&last, &torn).unwrap();
+
+    let reader = Reader::inspect(dir.path(), config.network).unwrap();
+    check_history(&reader, &records);
+    assert_eq!(reader.checkpoint(Height(1)).unwrap(), Some(checkpoint(1)));
+    assert_eq!(fs::read(&last).unwrap(), torn);
+}

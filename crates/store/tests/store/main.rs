@@ -1,0 +1,8 @@
+//! The store through its public interface, on real files.
+
+mod crashes;
+mod folder;
+mod model;
+mod reading;
+mod results;
+mod traffic;

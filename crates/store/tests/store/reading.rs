@@ -1,0 +1,114 @@
+//! Reading the chain, and how long it is kept.
+
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+};
+
+use tallyrun_consensus::Record;
+use tallyrun_protocol::{Height, ValidatorId};
+use tallyrun_store::{Error, Store};
+
+use crate::traffic::*;
+
+#[test]
+fn commits_are_readable_at_once_while_another_thread_syncs_and_prunes() {
+    let (dir, mut traffic) = (scratch(), Traffic::new(1));
+    let mut store = Store::open(dir.path(), config(3000)).unwrap().0;
+    let (disk, reader, done) = (store.disk(), store.reader(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                disk.sync().unwrap();
+                disk.prune(30_000, *reader.committed_heights().end()).unwrap();
+            }
+        });
+        let appender = scope.spawn(|| {
+            let mut records = Vec::new();
+            for _ in 0..300 {
+                records.extend(fill(&mut store, &mut traffic, 20));
+                for committed in commits(&records[records.len().saturating_sub(200)..]) {
+                    let height = committed.block.height;
+                    match reader.committed(height) {
+                        Err(Error::Pruned) => assert!(height < *reader.committed_heights().start()),
+                        read => assert_eq!(read.unwrap().as_ref(), Some(committed)),
+                    }
+                }
+            }
+        });
+        let outcome = appender.join();
+        done.store(true, Relaxed);
+        outcome.unwrap();
+    });
+}
+
+#[test]
+fn history_before_a_restored_block_is_pruned_not_missing() {
+    let (dir, mut traffic) = (scratch(), Traffic::new(2));
+    let mut store = Store::open(dir.path(), config(3000)).unwrap().0;
+    traffic.restore();
+    let restore = traffic.restore();
+    let Record::Restore(root) = &restore else { unreachable!() };
+    store.append(&restore).unwrap();
+
+    let (reader, lane) = (store.reader(), ValidatorId(0));
+    assert_eq!(reader.block(root.height).unwrap(), Some((root.clone(), None)));
+    assert!(matches!(reader.committed(root.height), Err(Error::Pruned)));
+    assert!(matches!(reader.block(Height(1)), Err(Error::Pruned)));
+    assert!(matches!(reader.batch(lane, root.cut[0].sequence), Err(Error::Pruned)));
+    assert_eq!(reader.batch(lane, root.cut[0].sequence + 1).unwrap(), None);
+    assert_eq!(reader.block(root.height + 1).unwrap(), None);
+}
+
+#[test]
+fn retention_meets_its_budget_but_keeps_what_the_snapshot_needs_and_the_evidence() {
+    let (dir, mut traffic, config) = (scratch(), Traffic::new(3), config(100_000));
+    let mut store = Store::open(dir.path(), config).unwrap().0;
+    let records = fill(&mut store, &mut traffic, 20_000);
+    let (disk, reader, evidence) = (store.disk(), store.reader(), store.reader().evidence());
+    let last = *reader.committed_heights().end();
+    for height in 1..=last.0 {
+        store.results().append(&checkpoint(height), &results(height, 1)).unwrap();
+    }
+    assert_eq!(evidence.len(), 4 * usize::from(LANES));
+
+    disk.prune(0, Height(1000)).unwrap();
+    assert!((Height(2)..=Height(1000)).contains(reader.committed_heights().start()));
+    assert!((Height(2)..=Height(1000)).contains(reader.executed_heights().start()));
+
+    disk.prune(2_000_000, last).unwrap();
+    drop((store, disk));
+    let on_disk: u64 = segments(dir.path()).iter().map(|it| fs::metadata(it).unwrap().len()).sum();
+    assert!((1_000_000..2_200_000).contains(&on_disk), "{on_disk} bytes");
+
+    let (store, recovered) = Store::open(dir.path(), config).unwrap();
+    assert_eq!(Summary::of(&recovered), Summary::expected(&records));
+    check_history(&store.reader(), &records);
+    assert!(matches!(store.reader().results(Height(1)), Err(Error::Pruned)));
+    assert!(evidence.iter().all(|proof| store.reader().evidence().contains(proof)));
+}
+
+#[test]
+fn a_height_is_proven_by_the_nearest_certificate_at_or_above_it() {
+    let (dir, mut traffic) = (scratch(), Traffic::new(4));
+    let mut store = Store::open(dir.path(), config(3000)).unwrap().0;
+    for height in 1..=1000 {
+        store.append(&traffic.commit()).unwrap();
+        store.results().append(&checkpoint(height), &[]).unwrap();
+    }
+    let reader = store.reader();
+    for height in (2..1000 - CERTIFICATE_LAG).step_by(2).take(200).chain([996]) {
+        let proof = reader.proof(Height(height - 1)).unwrap().unwrap();
+        assert_eq!(
+            (proof.links, proof.certificate),
+            (vec![checkpoint(height - 1)], certificate(height))
+        );
+    }
+    assert_eq!(reader.proof(Height(1000)).unwrap(), None);
+
+    store.results().certify(&certificate(1002));
+    assert_eq!(reader.proof(Height(1000)).unwrap(), None, "1001 is not executed");
+    store.results().append(&checkpoint(1001), &[]).unwrap();
+    assert_eq!(reader.proof(Height(1000)).unwrap().unwrap().links.len(), 2);
+}

@@ -1,0 +1,148 @@
+//! The recomputable side, above all that it never wrongly calls an envelope absent.
+
+use std::{
+    fs,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use tallyrun_protocol::{Checkpoint, Height, Timestamp};
+use tallyrun_store::{Error, Lookup, Reader, Store};
+
+use crate::traffic::*;
+
+const ENVELOPES: u32 = 30;
+
+fn open(dir: &Path) -> Store {
+    Store::open(dir, config(20_000)).unwrap().0
+}
+
+fn execute(store: &Store, heights: RangeInclusive<u64>) {
+    for height in heights {
+        store.results().append(&checkpoint(height), &results(height, ENVELOPES)).unwrap();
+    }
+}
+
+fn found(height: u64, index: u32) -> Lookup {
+    Lookup::Found { height: Height(height), result: results(height, index + 1).pop().unwrap() }
+}
+
+fn check_found(reader: &Reader, heights: RangeInclusive<u64>) {
+    for (height, index) in heights.flat_map(|height| (0..ENVELOPES).map(move |it| (height, it))) {
+        let since = checkpoint(height).time;
+        assert_eq!(reader.find(&envelope(height, index), since).unwrap(), found(height, index));
+    }
+}
+
+fn runs(dir: &Path) -> Vec<PathBuf> {
+    files(&dir.join("results/ids"))
+}
+
+/// Closing a store writes a run, so this leaves one for every five heights, less what merged.
+fn build(dir: &Path, rounds: u64) {
+    (0..rounds).for_each(|round| execute(&open(dir), 5 * round + 1..=5 * round + 5));
+}
+
+#[test]
+fn envelopes_are_found_in_memory_in_runs_and_after_merges() {
+    let dir = scratch();
+    build(dir.path(), 23);
+    assert_eq!(runs(dir.path()).len(), 1 + 1 + 3, "23 is 113 in base four");
+    let store = open(dir.path());
+    execute(&store, 116..=116);
+    check_found(&store.reader(), 1..=116);
+
+    let mut lookalike = envelope(7, 0);
+    lookalike.0[31] ^= 1;
+    let absent = Lookup::Absent { through: checkpoint(116) };
+    assert_eq!(store.reader().find(&lookalike, Timestamp(0)).unwrap(), absent);
+}
+
+#[test]
+fn nothing_goes_missing_while_it_moves_from_memory_to_a_run() {
+    let dir = scratch();
+    let store = open(dir.path());
+    execute(&store, 1..=20);
+    while !runs(dir.path()).iter().any(|run| run.extension().unwrap() == "run") {
+        check_found(&store.reader(), 20..=20);
+        thread::sleep(Duration::from_micros(100));
+    }
+    check_found(&store.reader(), 1..=20);
+}
+
+#[test]
+fn executing_again_changes_nothing_and_a_different_outcome_is_an_error() {
+    let dir = scratch();
+    build(dir.path(), 2);
+    let store = open(dir.path());
+    let before = store.disk().used_bytes();
+    execute(&store, 3..=10);
+    assert_eq!(store.disk().used_bytes(), before);
+    assert_eq!(store.reader().executed_heights(), Height(1)..=Height(10));
+
+    let other = Checkpoint { work: 1, ..checkpoint(4) };
+    assert!(matches!(store.results().append(&other, &[]), Err(Error::Conflict { .. })));
+}
+
+#[test]
+fn absence_is_claimed_only_for_times_that_the_results_cover() {
+    let dir = scratch();
+    let store = open(dir.path());
+    assert_eq!(store.reader().find(&envelope(0, 0), Timestamp(0)).unwrap(), Lookup::Unknown);
+    execute(&store, 1..=5);
+    execute(&store, 50..=60);
+    drop(store);
+
+    let reader = open(dir.path()).reader();
+    let find = |since| reader.find(&envelope(20, 0), Timestamp(since)).unwrap();
+    assert_eq!(find(checkpoint(50).time.0 - 1), Lookup::Unknown);
+    assert_eq!(find(checkpoint(50).time.0), Lookup::Absent { through: checkpoint(60) });
+    assert!(matches!(reader.results(Height(20)), Err(Error::Pruned)));
+    assert_eq!(reader.executed_heights(), Height(50)..=Height(60));
+    check_found(&reader, 1..=5);
+}
+
+#[test]
+fn a_lost_or_cut_run_is_rebuilt_or_an_error() {
+    let dir = scratch();
+    build(dir.path(), 7);
+    fs::remove_file(&runs(dir.path())[1]).unwrap();
+    check_found(&open(dir.path()).reader(), 1..=35);
+
+    fs::remove_dir_all(dir.path().join("results/ids")).unwrap();
+    check_found(&open(dir.path()).reader(), 1..=35);
+
+    let first = &runs(dir.path())[0];
+    fs::write(first, &fs::read(first).unwrap()[..4096]).unwrap();
+    let lookup = open(dir.path()).reader().find(&envelope(1, 0), Timestamp(0));
+    assert!(lookup.unwrap_err().to_string().ends_with("which it will rebuild"));
+}
+
+#[test]
+fn a_flipped_bit_never_makes_an_envelope_absent() {
+    let dir = scratch();
+    build(dir.path(), 3);
+    let side = dir.path().join("results");
+    let image = Vec::from_iter(files(&side).into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+    let (mut errors, mut unknowns) = (0, 0);
+    for (bytes, path) in &image {
+        for offset in (0..bytes.len()).step_by(37) {
+            fs::remove_dir_all(&side).unwrap();
+            fs::create_dir_all(side.join("ids")).unwrap();
+            image.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+            flip(path, offset);
+
+            let reader = open(dir.path()).reader();
+            for (height, index) in (1..=15).map(|height| (height, offset as u32 % ENVELOPES)) {
+                match reader.find(&envelope(height, index), Timestamp(0)) {
+                    Err(Error::Damaged { .. }) => errors += 1,
+                    Ok(Lookup::Unknown) => unknowns += 1,
+                    lookup => assert_eq!(lookup.unwrap(), found(height, index)),
+                }
+            }
+        }
+    }
+    assert!(errors > 0 && unknowns > 0);
+}
