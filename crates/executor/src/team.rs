@@ -1,0 +1,128 @@
+//! The executor's threads, and the steps that they take a block through.
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+
+use crate::pool::Pool;
+use crate::speculation::Chunk;
+use crate::versions::Versions;
+use crate::{Report, Store, Transaction, frontier, serial};
+
+/// Transactions of about a microsecond each that make it worth waking one more thread.
+const DEFAULT_GRAIN: NonZeroUsize = NonZeroUsize::new(400).unwrap();
+
+/// Threads that sleep until there is a block to run. The caller's thread counts as one of them.
+pub struct Executor {
+    pool: Pool,
+    grain: NonZeroUsize,
+}
+
+impl Executor {
+    /// Starts `threads - 1` threads. Zero is taken as one.
+    pub fn new(threads: usize) -> Self {
+        Self { pool: Pool::new(threads.saturating_sub(1)), grain: DEFAULT_GRAIN }
+    }
+
+    /// The reference: no threads and no speculation.
+    pub fn serial() -> Self {
+        Self::new(1)
+    }
+
+    /// Sets how many transactions it takes to use one more thread. Heavy ones call for fewer.
+    pub fn with_grain(self, grain: NonZeroUsize) -> Self {
+        Self { grain, ..self }
+    }
+
+    pub fn threads(&self) -> usize {
+        self.pool.helpers() + 1
+    }
+}
+
+/// A way to run blocks. Benchmarks wrap an [`Executor`] in their own, to time it or to burden it.
+pub trait Engine {
+    /// As many threads as this many transactions can keep busy.
+    fn team(&self, transactions: usize) -> Team<'_>;
+
+    /// Has the same results, and leaves the same counters, as [`serial`].
+    fn execute<S: Store, T: Transaction<S>>(
+        &self,
+        store: &mut S,
+        transactions: &[T],
+    ) -> Report<T::Failure>;
+}
+
+impl Engine for Executor {
+    fn team(&self, transactions: usize) -> Team<'_> {
+        Team { pool: &self.pool, threads: (transactions / self.grain).clamp(1, self.threads()) }
+    }
+
+    fn execute<S: Store, T: Transaction<S>>(
+        &self,
+        store: &mut S,
+        transactions: &[T],
+    ) -> Report<T::Failure> {
+        self.team(transactions.len()).execute(store, transactions)
+    }
+}
+
+/// Some of an [`Executor`]'s threads.
+#[derive(Clone, Copy)]
+pub struct Team<'a> {
+    pool: &'a Pool,
+    threads: usize,
+}
+
+impl Team<'_> {
+    pub fn threads(&self) -> usize {
+        self.threads
+    }
+
+    /// Calls `task` on every item, in parallel, and returns the outputs in the items' order.
+    pub fn map<I: Send, O: Send>(
+        &self,
+        items: impl IntoIterator<Item = I>,
+        task: impl Fn(I) -> O + Sync,
+    ) -> Vec<O> {
+        self.pool.map(self.threads - 1, items, task)
+    }
+
+    /// Cuts `0..len` into pieces for [`Team::map`]. They shrink towards the end, so that the threads
+    /// finish together, but not below `least`.
+    pub fn split(&self, len: usize, least: usize) -> Vec<Range<usize>> {
+        let shares = 2 * self.threads - 1;
+        let mut pieces = Vec::new();
+        let mut start = 0;
+        while start < len {
+            let end = len.min(start + (len - start).div_ceil(shares).max(least));
+            pieces.push(start..end);
+            start = end;
+        }
+        pieces
+    }
+
+    fn execute<S: Store, T: Transaction<S>>(
+        &self,
+        store: &mut S,
+        transactions: &[T],
+    ) -> Report<T::Failure> {
+        // A lone thread always stands at the frontier, where there is nothing to guess.
+        if self.threads == 1 {
+            return serial(store, transactions);
+        }
+        assert!(u32::try_from(transactions.len()).is_ok());
+
+        let pieces = self.split(transactions.len(), transactions.len() / (16 * self.threads));
+        let chunks = self.map(pieces, |range| Chunk::speculate(store, transactions, range));
+        let versions = self.map(store.shards().iter().enumerate(), |(at, shard)| {
+            Versions::build(shard, at, &chunks)
+        });
+        let (report, last_values) = frontier::validate(store, transactions, &chunks, &versions);
+        self.map(
+            store.shards_mut().iter_mut().zip(versions).zip(last_values),
+            |((shard, versions), last_values)| {
+                versions.apply(shard, &report.results, &last_values);
+            },
+        );
+        report
+    }
+}

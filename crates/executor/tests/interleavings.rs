@@ -1,0 +1,83 @@
+//! The scheduler's own source, compiled against loom, which tries its interleavings one by one.
+//! The planted race swaps one primitive for a subtly broken one.
+
+#![expect(clippy::duplicate_mod, reason = "the same source is built on different primitives")]
+
+use loom::cell::UnsafeCell;
+
+/// Memory that tasks write without a lock, so that loom reports any access the pool fails to order.
+struct Unlocked(UnsafeCell<usize>);
+
+// SAFETY: loom checks every access, and fails the test instead of letting two of them race.
+#[expect(unsafe_code)]
+unsafe impl Sync for Unlocked {}
+
+#[expect(unsafe_code)]
+impl Unlocked {
+    fn increment(&self) -> usize {
+        // SAFETY: as above.
+        self.0.with_mut(|value| unsafe {
+            *value += 1;
+            *value
+        })
+    }
+}
+
+macro_rules! scheduler_on {
+    ($name:ident, $counter:ty) => {
+        #[path = "../src"]
+        mod $name {
+            mod sync {
+                pub use loom::sync::{Arc, Condvar, Mutex};
+                pub use loom::thread;
+                pub type AtomicUsize = $counter;
+            }
+
+            mod pool;
+
+            /// Two steps in a row, of which the second depends on the first, and then a shutdown.
+            pub fn explore(helpers: usize, wanted: usize, preemptions: usize) {
+                let mut model = loom::model::Builder::new();
+                model.preemption_bound = Some(preemptions);
+                model.check(move || {
+                    let pool = std::mem::ManuallyDrop::new(pool::Pool::new(helpers));
+                    let cells = [0; 3].map(|zero| super::Unlocked(super::UnsafeCell::new(zero)));
+                    assert_eq!(pool.map(wanted, &cells, super::Unlocked::increment), [1, 1, 1]);
+                    assert_eq!(pool.map(wanted, &cells[1..], super::Unlocked::increment), [2, 2]);
+                    drop(std::mem::ManuallyDrop::into_inner(pool));
+                });
+            }
+        }
+    };
+}
+
+/// A counter whose increment is a load and then a store.
+struct TornCounter(loom::sync::atomic::AtomicUsize);
+
+impl TornCounter {
+    fn new(value: usize) -> Self {
+        Self(value.into())
+    }
+
+    fn fetch_add(&self, amount: usize, order: std::sync::atomic::Ordering) -> usize {
+        let value = self.0.load(order);
+        self.0.store(value + amount, order);
+        value
+    }
+}
+
+scheduler_on!(sound, loom::sync::atomic::AtomicUsize);
+scheduler_on!(torn_claim, crate::TornCounter);
+
+#[test]
+fn every_task_runs_once_and_steps_never_overlap() {
+    sound::explore(1, 1, 5);
+    sound::explore(2, 2, 2);
+    sound::explore(2, 1, 2);
+}
+
+#[test]
+#[should_panic]
+fn a_planted_race_in_claiming_tasks_is_caught() {
+    torn_claim::explore(1, 1, 2);
+}
