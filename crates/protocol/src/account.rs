@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::record::{self, Record};
 use crate::{AccountId, AssetId, CheckpointProof, Digest, Height, PartyId, ProofError, merkle};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,18 +25,57 @@ impl Account {
     }
 }
 
+/// What a state root is the hash of: everything that execution depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateSummary {
+    /// Ids are dense, so this also says which accounts do not exist.
+    pub accounts: u64,
+    pub accounts_root: Digest,
+    /// Parties, mandates and assets.
+    pub registry: Digest,
+    /// The envelopes that must not commit again.
+    pub seen: Digest,
+}
+
+impl StateSummary {
+    pub fn root(&self) -> Digest {
+        Digest::of("state", self)
+    }
+}
+
 /// Ties an account, or the absence of one, to a state root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountProof {
     pub id: AccountId,
     pub account: Option<Account>,
+    /// The other records in the account's leaf. None if there is no such account.
+    pub neighbours: Vec<Record>,
+    /// From that leaf to the accounts' root. Unused if there is no such account.
     pub path: merkle::Path,
+    pub summary: StateSummary,
 }
 
 impl AccountProof {
     /// The root of a state in which this is true, unless the proof contradicts itself.
     pub fn state_root(&self) -> Option<Digest> {
-        self.path.root(Digest::of("account", &(self.id, &self.account)))
+        let consistent = match &self.account {
+            Some(account) => self.accounts_root(account)? == self.summary.accounts_root,
+            None => self.id.0 >= self.summary.accounts,
+        };
+        consistent.then(|| self.summary.root())
+    }
+
+    fn accounts_root(&self, account: &Account) -> Option<Digest> {
+        let per_leaf = record::PER_LEAF as u64;
+        if self.id.0 >= self.summary.accounts
+            || self.path.index != self.id.0 / per_leaf
+            || self.neighbours.len() != record::PER_LEAF - 1
+        {
+            return None;
+        }
+        let mut records: Vec<_> = self.neighbours.iter().map(|record| record.0).collect();
+        records.insert((self.id.0 % per_leaf) as usize, Record::of(account)?.0);
+        self.path.root(record::hash(records.as_flattened()))
     }
 }
 

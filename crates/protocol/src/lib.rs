@@ -18,11 +18,12 @@ mod expiry;
 mod genesis;
 mod ids;
 pub mod merkle;
+pub mod record;
 mod result;
 mod transaction;
 mod urgency;
 
-pub use account::{Account, AccountProof, CertifiedAccount, Holding};
+pub use account::{Account, AccountProof, CertifiedAccount, Holding, StateSummary};
 pub use batch::{Batch, BatchBody, Tip};
 pub use block::{Block, BlockBody, CommittedBlock, Qc, Schedule};
 pub use checkpoint::{Checkpoint, CheckpointProof, StateCertificate};

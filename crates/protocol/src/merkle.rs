@@ -46,9 +46,14 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(leaves: Vec<Digest>) -> Self {
+        Self::with_hasher(leaves, |level| level.chunks(ARITY).map(node).collect())
+    }
+
+    /// The same tree, by a faster way to take [`node`] of each four digests of a level.
+    pub fn with_hasher(leaves: Vec<Digest>, parents: impl Fn(&[Digest]) -> Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            levels.push(level.chunks(ARITY).map(node).collect());
+            levels.push(parents(level));
         }
         Self { levels }
     }

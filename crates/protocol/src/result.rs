@@ -21,6 +21,8 @@ pub enum Outcome {
     KeyInUse,
     SymbolInUse,
     SupplyExceeded,
+    /// All 2^32 - 1 ids of that kind are taken.
+    LedgerFull,
 }
 
 impl std::fmt::Display for Outcome {

@@ -1,0 +1,106 @@
+//! How an account is hashed. Validators keep accounts in this very form, and hash them in place.
+//!
+//! A record has 64 bytes, with integers little-endian:
+//!
+//! | Bytes  | Up to four securities             | More than four      |
+//! |--------|-----------------------------------|---------------------|
+//! | 0..4   | the member                        | the same            |
+//! | 4      | 1 if frozen                       | the same            |
+//! | 5      | how many securities               | 255                 |
+//! | 8..16  | cash                              | the same            |
+//! | 16..64 | a 12-byte slot for each, in order | their digest, first |
+//!
+//! All other bytes are zero. A leaf of the accounts' tree is the plain BLAKE3 hash of four
+//! consecutive records, in which an account that does not exist is all zeros.
+
+use crate::{Account, AssetId, Digest, codec::byte_array};
+
+pub const PER_LEAF: usize = 4;
+/// The most securities that a record holds itself.
+pub const INLINE: usize = 4;
+/// Stands for the number of securities when there are more.
+pub const MANY: u8 = u8::MAX;
+/// The most securities that are hashed in one piece.
+pub const PAGE: usize = 20;
+/// How many ways more than that are split.
+pub const BRANCHES: usize = 8;
+
+pub const FROZEN_AT: usize = 4;
+pub const COUNT_AT: usize = 5;
+pub const CASH_AT: usize = 8;
+pub const SECURITIES_AT: usize = 16;
+
+byte_array!(Record, 64);
+
+impl Record {
+    /// Nothing, if no ledger could hold this account.
+    pub fn of(account: &Account) -> Option<Self> {
+        let holdings = &account.holdings;
+        if !holdings.is_sorted_by(|a, b| a.asset < b.asset)
+            || holdings.iter().any(|held| held.amount == 0)
+        {
+            return None;
+        }
+        let slots = (holdings.iter().filter(|held| held.asset != AssetId::CASH))
+            .map(|held| Some(slot(held.asset.0.try_into().ok()?, held.amount)))
+            .collect::<Option<Vec<_>>>()?;
+
+        let mut bytes = [0; 64];
+        bytes[..FROZEN_AT].copy_from_slice(&u32::try_from(account.member.0).ok()?.to_le_bytes());
+        bytes[FROZEN_AT] = account.frozen.into();
+        bytes[CASH_AT..SECURITIES_AT]
+            .copy_from_slice(&account.balance(AssetId::CASH).to_le_bytes());
+        if slots.len() <= INLINE {
+            bytes[COUNT_AT] = slots.len() as u8;
+            bytes[SECURITIES_AT..][..size_of_val(&slots[..])].copy_from_slice(slots.as_flattened());
+        } else {
+            bytes[COUNT_AT] = MANY;
+            bytes[SECURITIES_AT..][..32].copy_from_slice(&securities_digest(&slots, 0).0);
+        }
+        Some(Self(bytes))
+    }
+}
+
+/// A security's id in four bytes, then the amount held in eight.
+pub type Slot = [u8; 12];
+
+#[inline]
+pub fn slot(asset: u32, amount: u64) -> Slot {
+    let mut slot = [0; 12];
+    slot[..4].copy_from_slice(&asset.to_le_bytes());
+    slot[4..].copy_from_slice(&amount.to_le_bytes());
+    slot
+}
+
+#[inline]
+pub fn asset_in(&[a, b, c, d, ..]: &Slot) -> u32 {
+    u32::from_le_bytes([a, b, c, d])
+}
+
+#[inline]
+pub fn amount_in(&[_, _, _, _, amount @ ..]: &Slot) -> u64 {
+    u64::from_le_bytes(amount)
+}
+
+/// Which way a security goes at this depth: its id's octal digits, the lowest first.
+#[inline]
+pub fn branch_of(asset: u32, depth: u32) -> usize {
+    (asset >> (depth * BRANCHES.ilog2())) as usize % BRANCHES
+}
+
+pub fn hash(bytes: &[u8]) -> Digest {
+    Digest(blake3::hash(bytes).into())
+}
+
+/// The hash of a page of slots, or of the digests of the branches, so that one change to a large
+/// account rehashes little of it. A page is shorter than eight digests and cannot pass for them.
+fn securities_digest(slots: &[Slot], depth: u32) -> Digest {
+    if slots.len() <= PAGE {
+        return hash(slots.as_flattened());
+    }
+    let mut branches: [Vec<Slot>; BRANCHES] = Default::default();
+    for slot in slots {
+        branches[branch_of(asset_in(slot), depth)].push(*slot);
+    }
+    hash(branches.map(|branch| securities_digest(&branch, depth + 1).0).as_flattened())
+}
