@@ -1,0 +1,70 @@
+//! What each transaction does. Nothing here does I/O, reads a clock or knows how accounts are kept.
+//!
+//! *Payments* (transfers, trades and sweeps) change balances only, and run on the executor's
+//! threads. *Upkeep* changes what payments take for granted: which accounts, assets and keys there
+//! are. It is rare, so it runs alone, between the payments before it and those after.
+
+mod block;
+mod payment;
+mod registry;
+mod upkeep;
+
+use tallyrun_executor::Store;
+use tallyrun_protocol::{AccountId, AssetId, PartyId};
+
+pub use block::{Settlement, settle};
+pub use registry::{Registry, RegistryError};
+
+/// How many accounts, assets or parties there can be. Their ids fit 32 bits.
+pub const MAX_IDS: u64 = u32::MAX as u64;
+
+/// Names what one account holds of one asset. Both exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Balance(u64);
+
+impl Balance {
+    #[inline]
+    pub fn new(account: AccountId, asset: AssetId) -> Self {
+        debug_assert!(account.0 < MAX_IDS && asset.0 < MAX_IDS);
+        Self(account.0 << 32 | asset.0)
+    }
+
+    #[inline]
+    pub fn account(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    #[inline]
+    pub fn asset(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+/// What there is to an account besides its balances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    pub member: PartyId,
+    pub frozen: bool,
+}
+
+/// All that transactions read and change. The balances are the [`Store`]'s counters.
+pub trait Books: Store<Key = Balance> {
+    fn registry(&self) -> &Registry;
+
+    fn registry_mut(&mut self) -> &mut Registry;
+
+    /// The number of accounts, which is also the next one's id.
+    fn accounts(&self) -> u64;
+
+    fn standing(&self, account: AccountId) -> Option<Standing>;
+
+    fn set_frozen(&mut self, account: AccountId, frozen: bool);
+
+    fn open_account(&mut self, member: PartyId);
+
+    /// Takes back the latest [`Books::open_account`] of this block. The account is empty.
+    fn unopen_account(&mut self);
+
+    /// Hints that the account, which need not exist, will be used soon.
+    fn prefetch(&self, account: AccountId);
+}

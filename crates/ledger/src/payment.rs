@@ -1,0 +1,141 @@
+//! The rules for moving assets. Each checks in the order in which outcomes take precedence.
+
+use tallyrun_executor::View;
+use tallyrun_protocol::{AccountId, AssetId, Entry, Outcome, PublicKey, Transaction};
+
+use crate::{Balance, Books, Standing};
+
+/// Transactions that settle together or not at all. Most groups are of one.
+#[derive(Clone, Copy)]
+pub(crate) struct Group<'a> {
+    pub entries: &'a [Entry],
+    pub signers: &'a [PublicKey],
+}
+
+/// The first transaction of a group that could not settle, and why.
+#[derive(Clone, Copy)]
+pub(crate) struct Failure {
+    pub position: u16,
+    pub outcome: Outcome,
+}
+
+pub(crate) fn is_payment(transaction: &Transaction) -> bool {
+    matches!(
+        transaction,
+        Transaction::Transfer { .. } | Transaction::Trade { .. } | Transaction::Sweep { .. }
+    )
+}
+
+/// Moves the balances. Of upkeep it does only that part, once the rest has been done.
+impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
+    type Failure = Failure;
+
+    #[inline]
+    fn execute(&self, view: &mut impl View<B, Failure>) -> Result<(), Failure> {
+        // An envelope has too few bytes for a position to overflow.
+        (0..).zip(self.entries).try_for_each(|(position, entry)| {
+            pay(view, entry.transaction, self.signers, position)
+                .map_err(|outcome| Failure { position, outcome })
+        })
+    }
+
+    #[inline]
+    fn prefetch(&self, books: &B) {
+        for entry in self.entries {
+            if let Transaction::Transfer { from, to, .. }
+            | Transaction::Trade { from, to, .. }
+            | Transaction::Sweep { from, to, .. } = entry.transaction
+            {
+                books.prefetch(from);
+                books.prefetch(to);
+            }
+        }
+    }
+}
+
+#[inline]
+fn pay<B: Books, V: View<B, Failure>>(
+    view: &mut V,
+    transaction: Transaction,
+    signers: &[PublicKey],
+    position: u16,
+) -> Result<(), Outcome> {
+    let debit = |view: &mut V, from, asset, amount| {
+        let outcome = if asset == AssetId::CASH {
+            Outcome::InsufficientCash
+        } else {
+            Outcome::InsufficientSecurities
+        };
+        view.debit(Balance::new(from, asset), amount, Failure { position, outcome });
+    };
+    match transaction {
+        Transaction::Transfer { from, to, asset, quantity } => {
+            check_transfer(view.store(), from, to, asset, signers)?;
+            debit(view, from, asset, quantity);
+            view.credit(Balance::new(to, asset), quantity);
+        }
+        Transaction::Sweep { from, to, asset } => {
+            check_transfer(view.store(), from, to, asset, signers)?;
+            let all = view.read(Balance::new(from, asset));
+            debit(view, from, asset, all);
+            view.credit(Balance::new(to, asset), all);
+        }
+        Transaction::Trade { from, to, asset, quantity, cash } => {
+            check_trade(view.store(), from, to, asset, signers)?;
+            debit(view, from, asset, quantity);
+            debit(view, to, AssetId::CASH, cash);
+            view.credit(Balance::new(to, asset), quantity);
+            view.credit(Balance::new(from, AssetId::CASH), cash);
+        }
+        Transaction::Issue { to, asset, quantity } => {
+            view.credit(Balance::new(to, asset), quantity)
+        }
+        Transaction::Redeem { from, asset, quantity } => debit(view, from, asset, quantity),
+        _ => {}
+    }
+    Ok(())
+}
+
+#[inline]
+fn check_transfer(
+    books: &impl Books,
+    from: AccountId,
+    to: AccountId,
+    asset: AssetId,
+    signers: &[PublicKey],
+) -> Result<(), Outcome> {
+    let (from, to) = find(books, from, to, asset)?;
+    require(books.registry().signed(from.member, signers), Outcome::Unauthorized)?;
+    require(!from.frozen && !to.frozen, Outcome::Frozen)
+}
+
+#[inline]
+fn check_trade(
+    books: &impl Books,
+    from: AccountId,
+    to: AccountId,
+    asset: AssetId,
+    signers: &[PublicKey],
+) -> Result<(), Outcome> {
+    let (from, to) = find(books, from, to, asset)?;
+    let agreed = |side: Standing| books.registry().agreed_to_trade(side.member, signers);
+    require(agreed(from) && agreed(to), Outcome::Unauthorized)?;
+    require(!from.frozen && !to.frozen, Outcome::Frozen)
+}
+
+#[inline]
+fn find(
+    books: &impl Books,
+    from: AccountId,
+    to: AccountId,
+    asset: AssetId,
+) -> Result<(Standing, Standing), Outcome> {
+    let sides = books.standing(from).zip(books.standing(to)).ok_or(Outcome::UnknownAccount)?;
+    books.registry().asset(asset).ok_or(Outcome::UnknownAsset)?;
+    Ok(sides)
+}
+
+#[inline]
+pub(crate) fn require(condition: bool, otherwise: Outcome) -> Result<(), Outcome> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
