@@ -1,0 +1,175 @@
+//! All accounts, the tree over them, and the registry: the books that the ledger works on.
+
+use std::sync::Arc;
+
+use tallyrun_executor::{Store, Team};
+use tallyrun_ledger::{Balance, Books, Registry, Standing};
+use tallyrun_protocol::record::{PER_LEAF, Record};
+use tallyrun_protocol::{Account, AccountId, AccountProof, Digest, PartyId, StateSummary, merkle};
+
+use crate::hashing;
+use crate::memory::{Arena, prefetch};
+use crate::segment::{self, Segment};
+use crate::shard::{Place, SHARDS, Shard};
+
+pub(crate) struct Accounts {
+    count: u64,
+    shards: [Shard; SHARDS],
+    /// The tree over the segments' roots, as of the last rehash.
+    top: merkle::Tree,
+    registry: Arc<Registry>,
+    arena: Arena,
+}
+
+/// How many segments hold this many accounts.
+pub(crate) fn segments_for(accounts: u64) -> usize {
+    (accounts as usize).div_ceil(segment::ACCOUNTS)
+}
+
+/// How many of this many accounts are in the given segment.
+pub(crate) fn accounts_in(segment: usize, accounts: u64) -> usize {
+    (accounts as usize - segment * segment::ACCOUNTS).min(segment::ACCOUNTS)
+}
+
+pub(crate) fn top_tree(segment_roots: Vec<Digest>) -> merkle::Tree {
+    merkle::Tree::with_hasher(segment_roots, hashing::parents)
+}
+
+impl Accounts {
+    /// The segments must be hashed.
+    pub fn new(count: u64, segments: Vec<Segment>, registry: Registry, arena: Arena) -> Self {
+        let top = top_tree(segments.iter().map(Segment::root).collect());
+        let mut shards: [Shard; SHARDS] = std::array::from_fn(|_| Shard::default());
+        for (index, segment) in segments.into_iter().enumerate() {
+            shards[index % SHARDS].segments.push(segment);
+        }
+        Self { count, shards, top, registry: Arc::new(registry), arena }
+    }
+
+    pub fn shared_registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    pub fn root(&self) -> Digest {
+        self.top.root()
+    }
+
+    pub fn segment_roots(&self) -> Vec<Digest> {
+        (0..segments_for(self.count))
+            .map(|index| self.shards[index % SHARDS].segments[index / SHARDS].root())
+            .collect()
+    }
+
+    pub fn segment_mut(&mut self, index: usize) -> &mut Segment {
+        &mut self.shards[index % SHARDS].segments[index / SHARDS]
+    }
+
+    pub fn set_preserving(&mut self, preserving: bool) {
+        for segment in self.shards.iter_mut().flat_map(|shard| &mut shard.segments) {
+            segment.set_preserving(preserving);
+        }
+    }
+
+    pub fn rehash(&mut self, team: Team<'_>) {
+        let changed = self.shards.iter_mut().filter(|shard| shard.has_changed());
+        if !team.map(changed, |shard| shard.rehash(self.count)).is_empty() {
+            self.top = top_tree(self.segment_roots());
+        }
+    }
+
+    #[inline]
+    fn find(&self, id: AccountId) -> Option<(&Segment, u16)> {
+        (id.0 < self.count).then(|| {
+            let Place { shard, segment, offset } = Place::of(id.0 as u32);
+            (&self.shards[shard].segments[segment], offset)
+        })
+    }
+
+    pub fn account(&self, id: AccountId) -> Option<Account> {
+        self.find(id).map(|(segment, offset)| segment.account(offset))
+    }
+
+    pub fn prove(&self, id: AccountId, summary: StateSummary) -> AccountProof {
+        let mut path = merkle::Path { index: id.0 / PER_LEAF as u64, siblings: Vec::new() };
+        let mut neighbours = Vec::new();
+        if let Some((segment, offset)) = self.find(id) {
+            let leaf = usize::from(offset) / PER_LEAF;
+            neighbours.extend(segment.leaf(leaf).as_chunks().0.iter().copied().map(Record));
+            neighbours.remove(usize::from(offset) % PER_LEAF);
+            path.siblings.extend(segment.siblings(leaf));
+            path.siblings.extend(self.top.path(id.0 as usize / segment::ACCOUNTS).siblings);
+        }
+        AccountProof { id, account: self.account(id), neighbours, path, summary }
+    }
+
+    fn set_standing(&mut self, id: AccountId, standing: Standing) {
+        self.shards[Place::of(id.0 as u32).shard].set_standing(id.0 as u32, standing);
+    }
+}
+
+impl Store for Accounts {
+    type Key = Balance;
+    type Shard = Shard;
+
+    #[inline]
+    fn shards(&self) -> &[Shard] {
+        &self.shards
+    }
+
+    #[inline]
+    fn shards_mut(&mut self) -> &mut [Shard] {
+        &mut self.shards
+    }
+
+    #[inline]
+    fn shard_of(balance: Balance) -> usize {
+        Place::of(balance.account()).shard
+    }
+}
+
+impl Books for Accounts {
+    #[inline]
+    fn registry(&self) -> &Registry {
+        &self.registry
+    }
+
+    fn registry_mut(&mut self) -> &mut Registry {
+        Arc::make_mut(&mut self.registry)
+    }
+
+    fn accounts(&self) -> u64 {
+        self.count
+    }
+
+    #[inline]
+    fn standing(&self, id: AccountId) -> Option<Standing> {
+        self.find(id).map(|(segment, offset)| segment.standing(offset))
+    }
+
+    fn set_frozen(&mut self, id: AccountId, frozen: bool) {
+        let standing = self.standing(id).expect("the ledger found the account");
+        self.set_standing(id, Standing { frozen, ..standing });
+    }
+
+    fn open_account(&mut self, member: PartyId) {
+        let Place { shard, segment, .. } = Place::of(self.count as u32);
+        if segment == self.shards[shard].segments.len() {
+            self.shards[shard].segments.push(Segment::new(&self.arena));
+        }
+        self.set_standing(AccountId(self.count), Standing { member, frozen: false });
+        self.count += 1;
+    }
+
+    /// A segment that this leaves empty waits, outside the tree, for the next account.
+    fn unopen_account(&mut self) {
+        self.count -= 1;
+        self.set_standing(AccountId(self.count), Standing { member: PartyId(0), frozen: false });
+    }
+
+    #[inline]
+    fn prefetch(&self, id: AccountId) {
+        if let Some((segment, offset)) = self.find(id) {
+            prefetch(segment.record(offset));
+        }
+    }
+}

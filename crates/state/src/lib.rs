@@ -1,0 +1,200 @@
+//! The ledger's state in memory, with the roots that commit to it.
+//!
+//! A [`State`] is always between two blocks. It executes the next one, proves accounts, and lends
+//! itself to a [`Snapshot`] that another thread writes while execution goes on.
+
+mod accounts;
+mod divergence;
+mod hashing;
+mod memory;
+mod opening;
+mod portfolio;
+mod seen;
+mod segment;
+mod shard;
+mod snapshot;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tallyrun_executor::{Engine, Executor};
+use tallyrun_ledger::{Books, Registry};
+use tallyrun_protocol::{
+    Account, AccountId, AccountProof, Block, Checkpoint, Digest, Envelope, EnvelopeResult, Genesis,
+    Height, Parameters, StateSummary, merkle,
+};
+
+use accounts::Accounts;
+pub use divergence::{AccountDifference, Divergence, Execution, TransactionDifference};
+pub use opening::OpeningError;
+use seen::Seen;
+pub use snapshot::{ChunkError, Rebuild, Snapshot, SnapshotError, SnapshotFile};
+
+pub struct State {
+    network: Digest,
+    parameters: Parameters,
+    checkpoint: Checkpoint,
+    summary: StateSummary,
+    /// Shared with the snapshot that is being written, if there is one.
+    accounts: Arc<RwLock<Accounts>>,
+    registry: Arc<Registry>,
+    seen: Seen,
+}
+
+/// What a block came to.
+pub struct Executed {
+    pub checkpoint: Checkpoint,
+    /// One for each envelope that was not dropped.
+    pub results: Vec<EnvelopeResult>,
+    /// For each result, the position of its envelope among those given.
+    pub kept: Vec<usize>,
+    /// The tree over the results.
+    pub tree: merkle::Tree,
+    pub transactions: usize,
+    /// How many executions were needed beyond one for each transaction or linked group.
+    pub reruns: usize,
+}
+
+impl State {
+    /// The state at height 0. `balances` is the file that the genesis names by its hash, if it does.
+    pub fn genesis(genesis: &Genesis, balances: Option<&Path>) -> Result<Self, OpeningError> {
+        let (accounts, seen) = (opening::accounts(genesis, balances)?, Seen::default());
+        let network = genesis.network();
+        let checkpoint = Checkpoint {
+            height: Height(0),
+            block: network,
+            time: genesis.time,
+            work: 0,
+            results_root: Digest::ZERO,
+            state_root: summarize(&accounts, accounts.registry().digest(), &seen).root(),
+            previous: Digest::ZERO,
+        };
+        Ok(Self::assemble(network, genesis.parameters, checkpoint, accounts, seen))
+    }
+
+    /// Reads a file that [`Snapshot::save`] wrote, and checks all of it against its state root.
+    pub fn load(genesis: &Genesis, path: &Path) -> Result<Self, SnapshotError> {
+        SnapshotFile::open(path)?.load(genesis)
+    }
+
+    fn assemble(
+        network: Digest,
+        parameters: Parameters,
+        checkpoint: Checkpoint,
+        accounts: Accounts,
+        seen: Seen,
+    ) -> Self {
+        let registry = accounts.shared_registry().clone();
+        let summary = summarize(&accounts, registry.digest(), &seen);
+        assert_eq!(summary.root(), checkpoint.state_root);
+        Self {
+            network,
+            parameters,
+            checkpoint,
+            summary,
+            accounts: Arc::new(RwLock::new(accounts)),
+            registry,
+            seen,
+        }
+    }
+
+    /// Executes the next block, given its well-formed and well-signed envelopes in order. Those that
+    /// are for another network, outside their window or already seen are dropped.
+    pub fn execute<'a>(
+        &mut self,
+        block: &Block,
+        envelopes: impl IntoIterator<Item = &'a Envelope>,
+        engine: &impl Engine,
+    ) -> Executed {
+        assert_eq!(block.height, self.checkpoint.height + 1, "blocks execute in order");
+        self.seen.forget_before(block.time);
+        let (kept, envelopes): (Vec<_>, Vec<_>) = (envelopes.into_iter().enumerate())
+            .filter(|(_, envelope)| {
+                envelope.content().network == self.network
+                    && envelope.is_live_at(block.time, &self.parameters)
+                    && self.seen.insert(envelope.id(), envelope.content().expiry)
+            })
+            .unzip();
+        self.seen.rehash();
+        let transactions = envelopes.iter().map(|envelope| envelope.content().entries.len()).sum();
+        let team = engine.team(transactions);
+
+        let mut accounts = self.accounts.write();
+        let settlement = tallyrun_ledger::settle(&mut *accounts, &envelopes, engine);
+        accounts.rehash(team);
+        if !Arc::ptr_eq(&self.registry, accounts.shared_registry()) {
+            self.registry = accounts.shared_registry().clone();
+            self.summary.registry = self.registry.digest();
+        }
+        self.summary = summarize(&accounts, self.summary.registry, &self.seen);
+        drop(accounts);
+
+        let results = settlement.results;
+        let leaves = team.map(results.chunks(64), |some| {
+            some.iter().map(EnvelopeResult::leaf).collect::<Vec<_>>()
+        });
+        let tree = merkle::Tree::with_hasher(leaves.concat(), hashing::parents);
+        self.checkpoint = Checkpoint {
+            height: block.height,
+            block: block.id(),
+            time: block.time,
+            work: block.work,
+            results_root: tree.root(),
+            state_root: self.summary.root(),
+            previous: self.checkpoint.id(),
+        };
+        Executed {
+            checkpoint: self.checkpoint,
+            results,
+            kept,
+            tree,
+            transactions,
+            reruns: settlement.reruns,
+        }
+    }
+
+    /// The checkpoint of the last executed block. At height 0 its `block` is the network's id.
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.checkpoint
+    }
+
+    pub fn summary(&self) -> StateSummary {
+        self.summary
+    }
+
+    /// Parties and assets. A block that changes them puts a new `Arc` here.
+    pub fn registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    pub fn account(&self, id: AccountId) -> Option<Account> {
+        self.accounts.read().account(id)
+    }
+
+    /// Proves the account, or that there is none, against the current checkpoint.
+    pub fn prove(&self, id: AccountId) -> AccountProof {
+        self.accounts.read().prove(id, self.summary)
+    }
+
+    /// Begins a snapshot of the current state, unless an earlier one still exists.
+    pub fn snapshot(&mut self) -> Option<Snapshot> {
+        Snapshot::begin(self)
+    }
+}
+
+fn summarize(accounts: &Accounts, registry: Digest, seen: &Seen) -> StateSummary {
+    StateSummary {
+        accounts: accounts.accounts(),
+        accounts_root: accounts.root(),
+        registry,
+        seen: seen.digest(),
+    }
+}
+
+/// Threads for building a whole state. Past a few, memory is the limit.
+fn builders(accounts: u64) -> Executor {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let worthwhile = accounts.div_ceil(1 << 20).min(8) as usize;
+    Executor::new(cores.min(worthwhile)).with_grain(std::num::NonZeroUsize::MIN)
+}

@@ -1,0 +1,246 @@
+//! A fixed run of consecutive accounts with its part of the Merkle tree.
+//!
+//! The state grows by a segment at a time, so nothing is ever moved. A segment is also a chunk of a
+//! snapshot.
+
+use bytes::BytesMut;
+use foldhash::HashMap;
+use tallyrun_ledger::Standing;
+use tallyrun_protocol::merkle::ARITY;
+use tallyrun_protocol::record::{
+    self, CASH_AT, COUNT_AT, FROZEN_AT, INLINE, MANY, PER_LEAF, SECURITIES_AT, Slot, amount_in,
+    asset_in,
+};
+use tallyrun_protocol::{Account, AssetId, Digest, Holding, PartyId};
+
+use crate::hashing::{self, Children, Leaf};
+use crate::memory::Arena;
+use crate::portfolio::{Portfolio, amount_among};
+
+/// Levels of the tree above the leaves.
+pub(crate) const HEIGHT: usize = 6;
+pub(crate) const LEAVES: usize = ARITY.pow(HEIGHT as u32);
+pub(crate) const ACCOUNTS: usize = LEAVES * PER_LEAF;
+
+const RECORDS_LEN: usize = LEAVES * size_of::<Leaf>();
+const CASH: u32 = AssetId::CASH.0 as u32;
+
+pub(crate) struct Segment {
+    /// The records, and then each level's digests from the leaves' to the root.
+    memory: BytesMut,
+    /// For the records that say [`MANY`].
+    portfolios: HashMap<u16, Portfolio>,
+    /// While a snapshot still needs this segment: the accounts that have changed, as they were.
+    preserved: Option<HashMap<u16, Account>>,
+}
+
+impl Segment {
+    pub fn new(arena: &Arena) -> Self {
+        Self {
+            memory: arena.take(level_start(HEIGHT) + 32),
+            portfolios: HashMap::default(),
+            preserved: None,
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.memory.fill(0);
+        self.portfolios.clear();
+    }
+
+    #[inline]
+    pub fn record(&self, offset: u16) -> &[u8; 64] {
+        &self.memory.as_chunks().0[usize::from(offset)]
+    }
+
+    #[inline]
+    fn record_mut(&mut self, offset: u16) -> &mut [u8; 64] {
+        &mut self.memory.as_chunks_mut().0[usize::from(offset)]
+    }
+
+    #[inline]
+    pub fn standing(&self, offset: u16) -> Standing {
+        let record @ &[a, b, c, d, ..] = self.record(offset);
+        Standing {
+            member: PartyId(u32::from_le_bytes([a, b, c, d]).into()),
+            frozen: record[FROZEN_AT] != 0,
+        }
+    }
+
+    pub fn set_standing(&mut self, offset: u16, Standing { member, frozen }: Standing) {
+        let record = self.record_mut(offset);
+        record[..FROZEN_AT].copy_from_slice(&(member.0 as u32).to_le_bytes());
+        record[FROZEN_AT] = frozen.into();
+    }
+
+    #[inline]
+    pub fn balance(&self, offset: u16, asset: u32) -> u64 {
+        let record = self.record(offset);
+        if asset == CASH {
+            u64::from_le_bytes(*record[CASH_AT..].first_chunk().expect("a record has cash"))
+        } else if record[COUNT_AT] == MANY {
+            self.portfolios[&offset].get(asset)
+        } else {
+            amount_among(record[SECURITIES_AT..].as_chunks().0, asset)
+        }
+    }
+
+    /// Returns whether the record now needs [`Segment::rehash_portfolio`].
+    #[inline]
+    pub fn set_balance(&mut self, offset: u16, asset: u32, amount: u64) -> bool {
+        let record = self.record_mut(offset);
+        if asset == CASH {
+            record[CASH_AT..SECURITIES_AT].copy_from_slice(&amount.to_le_bytes());
+            return false;
+        }
+        if record[COUNT_AT] != MANY && set_inline(record, asset, amount) {
+            return false;
+        }
+        self.set_in_portfolio(offset, asset, amount)
+    }
+
+    fn set_in_portfolio(&mut self, offset: u16, asset: u32, amount: u64) -> bool {
+        let record: &mut [u8; 64] = &mut self.memory.as_chunks_mut().0[usize::from(offset)];
+        let portfolio = self.portfolios.entry(offset).or_insert_with(|| {
+            record[COUNT_AT] = MANY;
+            let slots = record[SECURITIES_AT..].as_chunks().0.to_vec();
+            record[SECURITIES_AT..].fill(0);
+            Portfolio::new(slots)
+        });
+        portfolio.set(asset, amount);
+        if portfolio.len() > INLINE {
+            return true;
+        }
+        record[COUNT_AT] = INLINE as u8;
+        record[SECURITIES_AT..].copy_from_slice(portfolio.slots().as_flattened());
+        self.portfolios.remove(&offset);
+        false
+    }
+
+    pub fn rehash_portfolio(&mut self, offset: u16) {
+        if let Some(digest) = self.portfolios.get_mut(&offset).map(Portfolio::digest) {
+            self.record_mut(offset)[SECURITIES_AT..][..32].copy_from_slice(&digest.0);
+        }
+    }
+
+    pub fn account(&self, offset: u16) -> Account {
+        let Standing { member, frozen } = self.standing(offset);
+        let record = self.record(offset);
+        let many = (record[COUNT_AT] == MANY).then(|| self.portfolios[&offset].slots());
+        let slots = many.as_deref().unwrap_or(record[SECURITIES_AT..].as_chunks().0);
+        let mut holdings = Vec::with_capacity(1 + slots.len());
+        holdings.push(Holding { asset: AssetId::CASH, amount: self.balance(offset, CASH) });
+        holdings.extend(slots.iter().map(|slot| Holding {
+            asset: AssetId(asset_in(slot).into()),
+            amount: amount_in(slot),
+        }));
+        holdings.retain(|held| held.amount > 0);
+        Account { member, frozen, holdings }
+    }
+
+    /// Fills a record that was empty. The account's ids must fit 32 bits.
+    pub fn insert(&mut self, offset: u16, account: &Account) {
+        self.set_standing(offset, Standing { member: account.member, frozen: account.frozen });
+        for held in &account.holdings {
+            self.set_balance(offset, held.asset.0 as u32, held.amount);
+        }
+        if self.record(offset)[COUNT_AT] == MANY {
+            self.rehash_portfolio(offset);
+        }
+    }
+
+    /// Starts or stops keeping accounts as they are now.
+    pub fn set_preserving(&mut self, preserving: bool) {
+        self.preserved = preserving.then(HashMap::default);
+    }
+
+    /// Must come before any change to the account.
+    #[inline]
+    pub fn preserve(&mut self, offset: u16) {
+        if self.preserved.as_ref().is_some_and(|preserved| !preserved.contains_key(&offset)) {
+            let account = self.account(offset);
+            self.preserved.get_or_insert_default().insert(offset, account);
+        }
+    }
+
+    /// The first `len` accounts as they were when preserving started, which now stops.
+    pub fn take_preserved(&mut self, len: usize) -> impl Iterator<Item = Account> {
+        let mut preserved = self.preserved.take().expect("a snapshot takes each segment once");
+        (0..len as u16)
+            .map(move |offset| preserved.remove(&offset).unwrap_or_else(|| self.account(offset)))
+    }
+
+    #[inline]
+    pub fn leaf(&self, index: usize) -> &Leaf {
+        &self.memory.as_chunks().0[index]
+    }
+
+    /// The digests, one level down, that make up a node.
+    #[inline]
+    pub fn children(&self, level: usize, index: usize) -> &Children {
+        &self.memory[level_start(level - 1)..].as_chunks().0[index]
+    }
+
+    #[inline]
+    pub fn digest_mut(&mut self, level: usize, index: usize) -> &mut [u8; 32] {
+        &mut self.memory[level_start(level)..].as_chunks_mut().0[index]
+    }
+
+    pub fn root(&self) -> Digest {
+        Digest(self.memory[level_start(HEIGHT)..].as_chunks().0[0])
+    }
+
+    /// Builds the tree over the first `len` accounts.
+    pub fn hash_all(&mut self, len: usize) {
+        let mut width = len.div_ceil(PER_LEAF);
+        for level in 0..=HEIGHT {
+            let digests = match level {
+                0 => hashing::leaves(&(0..width).map(|index| self.leaf(index)).collect::<Vec<_>>()),
+                _ => hashing::nodes(
+                    &(0..width).map(|index| self.children(level, index)).collect::<Vec<_>>(),
+                ),
+            };
+            self.memory[level_start(level)..][..32 * width].copy_from_slice(digests.as_flattened());
+            width = width.div_ceil(ARITY);
+        }
+    }
+
+    /// The siblings on the way from a leaf to the segment's root.
+    pub fn siblings(&self, leaf: usize) -> impl Iterator<Item = [Digest; ARITY - 1]> {
+        (0..HEIGHT).map(move |level| {
+            let index = leaf / ARITY.pow(level as u32);
+            let digests = self.children(level + 1, index / ARITY).as_chunks().0;
+            std::array::from_fn(|nth| Digest(digests[nth + usize::from(nth >= index % ARITY)]))
+        })
+    }
+}
+
+/// Where a level's digests start. Level 0 has the leaves'.
+#[inline]
+const fn level_start(level: usize) -> usize {
+    RECORDS_LEN + 32 * (LEAVES - (LEAVES >> (2 * level))) * ARITY / (ARITY - 1)
+}
+
+/// Sets a security in the record itself. Returns false if there is no room.
+#[inline]
+fn set_inline(record: &mut [u8; 64], asset: u32, amount: u64) -> bool {
+    let count = usize::from(record[COUNT_AT]);
+    let slots: &mut [Slot] = record[SECURITIES_AT..].as_chunks_mut().0;
+    let at = slots[..count].iter().take_while(|slot| asset_in(slot) < asset).count();
+    match (at < count && asset_in(&slots[at]) == asset, amount > 0) {
+        (true, true) => slots[at] = record::slot(asset, amount),
+        (true, false) => {
+            slots.copy_within(at + 1.., at);
+            slots[INLINE - 1] = Slot::default();
+            record[COUNT_AT] -= 1;
+        }
+        (false, true) if count == INLINE => return false,
+        (false, true) => {
+            slots.copy_within(at..count, at + 1);
+            slots[at] = record::slot(asset, amount);
+            record[COUNT_AT] += 1;
+        }
+        (false, false) => {}
+    }
+    true
+}

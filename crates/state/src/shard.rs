@@ -1,0 +1,123 @@
+//! The segments that one thread writes and rehashes at a time: every [`SHARDS`]th.
+
+use tallyrun_ledger::{Balance, Standing};
+use tallyrun_protocol::merkle::ARITY;
+use tallyrun_protocol::record::PER_LEAF;
+
+use crate::hashing;
+use crate::memory::prefetch;
+use crate::segment::{self, Segment};
+
+pub(crate) const SHARDS: usize = 64;
+
+/// Where an account is kept.
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    pub shard: usize,
+    /// Which of that shard's segments.
+    pub segment: usize,
+    pub offset: u16,
+}
+
+impl Place {
+    #[inline]
+    pub fn of(account: u32) -> Self {
+        let (segment, offset) =
+            (account as usize / segment::ACCOUNTS, account as usize % segment::ACCOUNTS);
+        Self { shard: segment % SHARDS, segment: segment / SHARDS, offset: offset as u16 }
+    }
+}
+
+/// Aligned so that threads on neighbouring shards share no cache line.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct Shard {
+    pub segments: Vec<Segment>,
+    /// The accounts whose leaves must be hashed again, perhaps repeatedly.
+    changed: Vec<u32>,
+    /// Those among them whose portfolios must be too.
+    changed_portfolios: Vec<u32>,
+}
+
+impl Shard {
+    #[inline]
+    fn edit(&mut self, account: u32) -> (&mut Segment, u16) {
+        if self.changed.last() != Some(&account) {
+            self.changed.push(account);
+        }
+        let Place { segment, offset, .. } = Place::of(account);
+        let segment = &mut self.segments[segment];
+        segment.preserve(offset);
+        (segment, offset)
+    }
+
+    pub fn set_standing(&mut self, account: u32, standing: Standing) {
+        let (segment, offset) = self.edit(account);
+        segment.set_standing(offset, standing);
+    }
+
+    pub fn has_changed(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    /// Brings every segment's tree up to date, a level at a time so that the hashes go in batches.
+    /// Accounts from `accounts` on were opened and taken back, and are not in the tree.
+    pub fn rehash(&mut self, accounts: u64) {
+        for changed in [&mut self.changed, &mut self.changed_portfolios] {
+            changed.retain(|&account| u64::from(account) < accounts);
+            changed.sort_unstable();
+            changed.dedup();
+        }
+        for Place { segment, offset, .. } in self.changed_portfolios.drain(..).map(Place::of) {
+            self.segments[segment].rehash_portfolio(offset);
+        }
+
+        let places = self.changed.drain(..).map(Place::of);
+        let mut nodes: Vec<_> =
+            places.map(|place| (place.segment, usize::from(place.offset) / PER_LEAF)).collect();
+        for level in 0..=segment::HEIGHT {
+            nodes.dedup();
+            let stale = nodes.iter().map(|&(segment, index)| (&self.segments[segment], index));
+            let digests = match level {
+                0 => hashing::leaves(
+                    &stale.map(|(segment, index)| segment.leaf(index)).collect::<Vec<_>>(),
+                ),
+                _ => hashing::nodes(
+                    &stale
+                        .map(|(segment, index)| segment.children(level, index))
+                        .collect::<Vec<_>>(),
+                ),
+            };
+            for ((segment, index), digest) in nodes.iter_mut().zip(digests) {
+                *self.segments[*segment].digest_mut(level, *index) = digest;
+                *index /= ARITY;
+            }
+        }
+    }
+}
+
+impl tallyrun_executor::Shard<Balance> for Shard {
+    #[inline]
+    fn get(&self, balance: Balance) -> u64 {
+        let Place { segment, offset, .. } = Place::of(balance.account());
+        self.segments[segment].balance(offset, balance.asset())
+    }
+
+    #[inline]
+    fn update(&mut self, balance: Balance, change: impl FnOnce(u64) -> u64) {
+        let before = self.get(balance);
+        let after = change(before);
+        if after != before {
+            let (segment, offset) = self.edit(balance.account());
+            if segment.set_balance(offset, balance.asset(), after) {
+                self.changed_portfolios.push(balance.account());
+            }
+        }
+    }
+
+    #[inline]
+    fn prefetch(&self, balance: Balance) {
+        let Place { segment, offset, .. } = Place::of(balance.account());
+        prefetch(self.segments[segment].record(offset));
+    }
+}

@@ -1,0 +1,106 @@
+//! A state as a list of chunks, each of which can be checked on its own.
+//!
+//! Chunk 0 is the *manifest*. It hashes to the state root, and holds the digest of every other chunk:
+//! first the segments of accounts, then the pages of seen ids. All validators cut the same state into
+//! the same bytes, so chunks can come from different sources.
+
+mod file;
+mod rebuild;
+
+use std::sync::Arc;
+
+use parking_lot::{RwLock, RwLockWriteGuard};
+use serde::{Deserialize, Serialize};
+use tallyrun_ledger::Registry;
+use tallyrun_protocol::{Checkpoint, Digest, StateSummary, codec};
+
+pub use self::file::{SnapshotError, SnapshotFile};
+pub use self::rebuild::{ChunkError, Rebuild};
+use crate::State;
+use crate::accounts::{Accounts, accounts_in, top_tree};
+use crate::seen::{self, Page};
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    accounts: u64,
+    segments: Vec<Digest>,
+    pages: Vec<Digest>,
+    registry: Arc<Registry>,
+}
+
+impl Manifest {
+    fn state_root(&self) -> Digest {
+        let summary = StateSummary {
+            accounts: self.accounts,
+            accounts_root: top_tree(self.segments.clone()).root(),
+            registry: self.registry.digest(),
+            seen: seen::digest_of(&self.pages),
+        };
+        summary.root()
+    }
+}
+
+/// The state at one height, which stays readable while later blocks execute.
+///
+/// Nothing is copied up front. Until its segment has been written, an account is copied when it first
+/// changes, so a snapshot should be saved or dropped soon.
+pub struct Snapshot {
+    network: Digest,
+    checkpoint: Checkpoint,
+    manifest: Manifest,
+    accounts: Arc<RwLock<Accounts>>,
+    pages: Vec<Arc<Page>>,
+}
+
+impl Snapshot {
+    pub(crate) fn begin(state: &mut State) -> Option<Self> {
+        // Only an earlier snapshot shares the accounts.
+        let accounts = Arc::get_mut(&mut state.accounts)?.get_mut();
+        accounts.set_preserving(true);
+        let manifest = Manifest {
+            accounts: state.summary.accounts,
+            segments: accounts.segment_roots(),
+            pages: state.seen.page_digests().to_vec(),
+            registry: state.registry.clone(),
+        };
+        Some(Self {
+            network: state.network,
+            checkpoint: state.checkpoint,
+            manifest,
+            accounts: state.accounts.clone(),
+            pages: state.seen.pages(),
+        })
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.checkpoint
+    }
+
+    /// The chunks in order. Execution waits for at most the one that is being made.
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> {
+        let (segments, pages) = (self.manifest.segments.len(), self.pages.len());
+        (0..=segments + pages).map(move |index| match index.checked_sub(1) {
+            None => codec::encode(&self.manifest),
+            Some(segment) if segment < segments => self.encode_segment(segment),
+            Some(later) => self.pages[later - segments].bytes().to_vec(),
+        })
+    }
+
+    /// The accounts' canonical bytes, one after another.
+    fn encode_segment(&self, index: usize) -> Vec<u8> {
+        let len = accounts_in(index, self.manifest.accounts);
+        let mut accounts = self.accounts.write();
+        let bytes = (accounts.segment_mut(index).take_preserved(len))
+            .fold(Vec::with_capacity(16 * len), |bytes, account| {
+                codec::encode_into(bytes, &account)
+            });
+        RwLockWriteGuard::unlock_fair(accounts);
+        bytes
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        self.accounts.write().set_preserving(false);
+    }
+}

@@ -1,0 +1,145 @@
+//! A state with a development genesis, and the means to feed it blocks.
+
+use std::num::NonZeroUsize;
+use std::sync::LazyLock;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use tallyrun_executor::Executor;
+use tallyrun_protocol::development::{self, VENUE};
+use tallyrun_protocol::*;
+use tallyrun_state::{Executed, State};
+
+pub const START: Timestamp = Timestamp(1_000_000);
+
+static GENESIS: LazyLock<Genesis> = LazyLock::new(|| development::genesis(1, 0, START));
+
+pub fn genesis(accounts: u64) -> Genesis {
+    Genesis { opening: Opening::Development { accounts }, ..GENESIS.clone() }
+}
+
+pub fn key(party: u64) -> PublicKey {
+    GENESIS.parties[party as usize].key
+}
+
+pub fn transfer(from: u64, to: u64, asset: u64, quantity: u64) -> Transaction {
+    Transaction::Transfer {
+        from: AccountId(from),
+        to: AccountId(to),
+        asset: AssetId(asset),
+        quantity,
+    }
+}
+
+pub fn trade(from: u64, to: u64, asset: u64, quantity: u64, cash: u64) -> Transaction {
+    Transaction::Trade {
+        from: AccountId(from),
+        to: AccountId(to),
+        asset: AssetId(asset),
+        quantity,
+        cash,
+    }
+}
+
+pub fn sweep(from: u64, to: u64, asset: u64) -> Transaction {
+    Transaction::Sweep { from: AccountId(from), to: AccountId(to), asset: AssetId(asset) }
+}
+
+pub fn open(member: u64) -> Transaction {
+    Transaction::OpenAccount { member: PartyId(member) }
+}
+
+pub struct Chain {
+    pub genesis: Genesis,
+    pub state: State,
+    pub executor: Executor,
+    network: Digest,
+    nonce: u64,
+}
+
+impl Chain {
+    pub fn new(accounts: u64, threads: usize) -> Self {
+        let genesis = genesis(accounts);
+        Self::resume(State::genesis(&genesis, None).unwrap(), genesis, threads)
+    }
+
+    pub fn resume(state: State, genesis: Genesis, threads: usize) -> Self {
+        let executor = Executor::new(threads).with_grain(NonZeroUsize::MIN);
+        Self { network: genesis.network(), genesis, state, executor, nonce: 0 }
+    }
+
+    /// The transactions form one linked group, or none.
+    pub fn content(
+        &mut self,
+        signers: &[PublicKey],
+        transactions: &[Transaction],
+        linked: bool,
+    ) -> Content {
+        self.nonce += 1;
+        let entry = |(at, &transaction)| Entry {
+            reference: 0,
+            linked: linked && at + 1 < transactions.len(),
+            transaction,
+        };
+        Content {
+            network: self.network,
+            expiry: self.state.checkpoint().time + 5_000,
+            nonce: self.nonce,
+            signers: signers.to_vec(),
+            entries: transactions.iter().enumerate().map(entry).collect(),
+        }
+    }
+
+    pub fn envelope(
+        &mut self,
+        signers: &[PublicKey],
+        transactions: &[Transaction],
+        linked: bool,
+    ) -> Envelope {
+        seal(self.content(signers, transactions, linked))
+    }
+
+    /// Executes a block made one second after the last.
+    pub fn execute(&mut self, envelopes: &[Envelope]) -> Executed {
+        let last = self.state.checkpoint();
+        let block = Block::new(BlockBody {
+            height: last.height + 1,
+            view: View(last.height.0 + 1),
+            author: ValidatorId(0),
+            parent: last.block,
+            time: last.time + 1_000,
+            cut: Vec::new(),
+            work: 0,
+            schedule: Schedule { next: [ValidatorId(0); 2], recent: Vec::new(), doubt: Vec::new() },
+            certificate: None,
+        });
+        self.state.execute(&block, envelopes, &self.executor)
+    }
+
+    pub fn balance(&self, account: u64, asset: u64) -> u64 {
+        self.state.account(AccountId(account)).unwrap().balance(AssetId(asset))
+    }
+
+    /// Traffic among a few accounts spread over the whole state, whose portfolios grow and shrink.
+    pub fn traffic(&mut self, rng: &mut ChaCha8Rng, envelopes: usize) -> Vec<Envelope> {
+        let accounts = self.state.summary().accounts;
+        let envelope = |_| {
+            let from = 16 + rng.random_range(0..20) * 7919 % 30_000 % (accounts - 16);
+            let (member, asset) = (from % 100, rng.random_range(1..200));
+            let transaction = match rng.random_range(0..10) {
+                0 => open(member),
+                1 => transfer(from, from / 2, 0, rng.random_range(1..10_000_000)),
+                2..6 => sweep(from, 0, asset),
+                _ => trade(1, from, asset, 5, 100),
+            };
+            self.envelope(&[key(member), key(VENUE.0)], &[transaction], false)
+        };
+        (0..envelopes).map(envelope).collect()
+    }
+}
+
+/// Signatures are checked before execution, so these need not be real.
+pub fn seal(content: Content) -> Envelope {
+    let signatures = vec![Signature([0; 64]); content.signers.len()];
+    Envelope::new(content, signatures).unwrap()
+}
