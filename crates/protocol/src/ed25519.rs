@@ -1,11 +1,23 @@
 //! Ed25519 under the ZIP-215 rules, by which single and batched checks always agree.
 //!
-//! Parties sign envelopes with it, and validators whatever need not be aggregated.
+//! Parties sign envelopes with it, and validators whatever need not be aggregated. The message is
+//! always 41 bytes: the byte 8, `tallyrun`, and a digest. Any RFC 8032 library can sign that.
 
-use ed25519_zebra::{SigningKey, VerificationKey, batch};
+use commonware_codec::{Copying, DecodeExt, Encode};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
+use commonware_parallel::Sequential;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
 use crate::{Digest, Envelope, codec::byte_array};
+
+/// The library puts this, after its length, in front of every message.
+const NAMESPACE: &[u8] = b"tallyrun";
+/// Fewer signatures than this are cheaper to check one at a time.
+const SMALLEST_BATCH: usize = 5;
+/// A group that fails is searched in this many parts. Halves would find one bad envelope a little
+/// sooner, but would check a group that is all bad ten times over.
+const PARTS: usize = 8;
 
 byte_array!(PublicKey, 32);
 byte_array!(Signature, 64);
@@ -15,40 +27,98 @@ pub struct SecretKey(SigningKey);
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from(seed))
+        Self(decode(&seed))
     }
 
     pub fn seed(&self) -> [u8; 32] {
-        self.0.into()
+        array(&self.0.encode())
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(VerificationKey::from(&self.0).into())
+        PublicKey(array(&self.0.verifying_key()))
     }
 
     pub fn sign(&self, digest: &Digest) -> Signature {
-        Signature(self.0.sign(&digest.0).into())
+        Signature(array(&self.0.sign(NAMESPACE, &digest.0)))
     }
 }
 
 impl PublicKey {
     pub fn verifies(&self, digest: &Digest, signature: &Signature) -> bool {
-        VerificationKey::try_from(self.0)
-            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
-            .is_ok()
+        Claim::new(self, &digest.0, signature).holds(NAMESPACE)
     }
 }
 
-/// Whether each envelope is well signed, for far less than checking one at a time.
+/// Whether each envelope is well signed, for far less than checking one at a time. A bad signature
+/// costs the others in its group a second batched check, not a single check each.
 ///
 /// `entropy` must be fresh and secret, or bad signatures can be made to cancel out.
 pub fn check_envelopes(envelopes: &[&Envelope], entropy: [u8; 32]) -> Vec<bool> {
-    let mut verifier = batch::Verifier::new();
-    for envelope in envelopes {
-        for (key, signature) in envelope.signed_by() {
-            verifier.queue((key.0.into(), signature.0.into(), &envelope.id().0));
+    let mut verdicts = Vec::with_capacity(envelopes.len());
+    check_group(envelopes, &mut ChaCha20Rng::from_seed(entropy), &mut verdicts);
+    verdicts
+}
+
+fn check_group(group: &[&Envelope], rng: &mut ChaCha20Rng, verdicts: &mut Vec<bool>) {
+    let claims = Vec::from_iter(group.iter().flat_map(|envelope| {
+        envelope.signed_by().map(|(key, signature)| Claim::new(key, envelope.id().0, signature))
+    }));
+    if claims.len() < SMALLEST_BATCH {
+        verdicts.extend(group.iter().map(|envelope| envelope.is_well_signed()));
+    } else if all_hold(&claims, NAMESPACE, rng) {
+        verdicts.extend(group.iter().map(|_| true));
+    } else if group.len() == 1 {
+        verdicts.push(false);
+    } else {
+        for part in group.chunks(group.len().div_ceil(PARTS)) {
+            check_group(part, rng, verdicts);
         }
     }
-    let all_good = verifier.verify(ChaCha20Rng::from_seed(entropy)).is_ok();
-    envelopes.iter().map(|envelope| all_good || envelope.is_well_signed()).collect()
 }
+
+/// That a key signed a message.
+struct Claim<M> {
+    key: VerifyingKey,
+    message: M,
+    signature: signing::Signature,
+}
+
+impl<M: AsRef<[u8]>> Claim<M> {
+    fn new(key: &PublicKey, message: M, signature: &Signature) -> Self {
+        Self { key: decode(&key.0), message, signature: decode(&signature.0) }
+    }
+
+    fn holds(&self, namespace: &[u8]) -> bool {
+        self.key.verify(namespace, self.message.as_ref(), &self.signature)
+    }
+}
+
+fn all_hold<M: AsRef<[u8]> + Sync>(
+    claims: &[Claim<M>],
+    namespace: &[u8],
+    rng: &mut ChaCha20Rng,
+) -> bool {
+    VerifyingKey::verify_batch(
+        rng,
+        claims,
+        |_, Claim { key, message, signature }| BatchEntry {
+            namespace,
+            message: message.as_ref(),
+            public_key: key,
+            signature,
+        },
+        &Sequential,
+    )
+}
+
+/// The library's type for these bytes. It looks inside them only when it checks a signature.
+fn decode<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(Copying(bytes)).expect("any bytes of the right length decode")
+}
+
+fn array<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    bytes.try_into().expect("keys and signatures have fixed lengths")
+}
+
+#[cfg(test)]
+mod tests;
