@@ -11,18 +11,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-struct Noise(u64);
-
-impl Noise {
-    fn fill(&mut self, bytes: &mut [u8]) {
-        for word in bytes.chunks_mut(8) {
-            self.0 ^= self.0 << 13;
-            self.0 ^= self.0 >> 7;
-            self.0 ^= self.0 << 17;
-            word.copy_from_slice(&self.0.to_le_bytes()[..word.len()]);
-        }
-    }
-}
+use log_library::{Noise, cpu_seconds, own};
 
 /// Takes a round of values (a batch for each lane, or a block's ids) and its number.
 type Sink = Box<dyn FnMut(u64, &[u8])>;
@@ -124,7 +113,8 @@ fn open(candidate: &str, dir: &Path) -> Sink {
                 if recent.len() < 1 << 17 {
                     return;
                 }
-                let mut run: Vec<_> = std::mem::take(&mut recent).into_iter().map(u128::to_be_bytes).collect();
+                let mut run: Vec<_> =
+                    std::mem::take(&mut recent).into_iter().map(u128::to_be_bytes).collect();
                 for (level, count) in counts.iter_mut().enumerate() {
                     let path = |n| dir.join(format!("{level}-{n}"));
                     if *count < 3 {
@@ -165,19 +155,9 @@ mod entry {
     }
 }
 
-fn own(file: &str, field: &str) -> f64 {
-    let text = fs::read_to_string(format!("/proc/self/{file}")).unwrap();
-    let line = text.lines().find_map(|line| line.strip_prefix(field)).unwrap();
-    line.split_whitespace().next().unwrap().parse().unwrap()
-}
-
-fn cpu_seconds() -> f64 {
-    let stat = fs::read_to_string("/proc/self/stat").unwrap();
-    stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<f64>().unwrap() / 100.0).sum()
-}
-
 fn main() {
-    let [_, mode, candidate, seconds, dir] = std::env::args().collect::<Vec<_>>().try_into().unwrap();
+    let [_, mode, candidate, seconds, dir] =
+        std::env::args().collect::<Vec<_>>().try_into().unwrap();
     let seconds: u64 = seconds.parse().unwrap();
     let started = Instant::now();
     let mut sink = open(&candidate, dir.as_ref());
@@ -185,7 +165,8 @@ fn main() {
         println!("reopen {:.0?} in {:.0} MiB", started.elapsed(), own("status", "VmHWM:") / 1024.0);
         std::process::exit(0);
     }
-    let (rounds, size) = if candidate.ends_with("index") { (5, 800 * 32) } else { (20, 100 * 1000) };
+    let (rounds, size) =
+        if candidate.ends_with("index") { (5, 800 * 32) } else { (20, 100 * 1000) };
     let (mut noise, mut bytes) = (Noise(0x9e37_79b9_7f4a_7c15), vec![0; size]);
     let mut waits: Vec<Duration> = (0..seconds * rounds)
         .map(|round| {
