@@ -20,7 +20,7 @@ mod pacemaker;
 mod peers;
 mod query;
 mod rules;
-mod schedule;
+pub mod schedule;
 mod startup;
 mod tally;
 mod verifier;

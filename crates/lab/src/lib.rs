@@ -1,5 +1,7 @@
 //! Everything that measures Tallyrun or tries to break it. None of it is in the `tallyrun` binary.
 
 pub mod keyring;
+pub mod liars;
 pub mod market;
+pub mod sim;
 pub mod trace;

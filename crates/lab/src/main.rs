@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use tallyrun_lab::{market::Market, trace};
+use tallyrun_lab::{market::Market, sim, trace};
 
 /// Measures Tallyrun, and tries to break it.
 #[derive(Parser)]
@@ -16,6 +16,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run the consensus core through random faults, in the deterministic simulator.
+    Sim(sim::Args),
+    /// Time the protocol in the simulator, with realistic delays and free CPUs.
+    Forecast(sim::forecast::Args),
     /// Write the `market` workload as a trace.
     Trace {
         /// The CSV file to write.
@@ -36,6 +40,8 @@ enum Command {
 /// `Ok(false)` is a violation or a missed expectation, which the command has already reported.
 fn dispatch(command: Command) -> Result<bool> {
     match command {
+        Command::Sim(args) => Ok(sim::run(args)),
+        Command::Forecast(args) => Ok(sim::forecast::run(&args)),
         Command::Trace { out, accounts, rate, seconds, seed } => {
             let times = (0..rate * seconds).map(|nth| nth * 1_000_000 / rate);
             let rows = times.zip(Market::new(accounts, seed)?);

@@ -1,0 +1,167 @@
+//! Validators that lie.
+//!
+//! A liar is an honest validator in a wrapper that holds its keys, sees what it receives, and
+//! rewrites what it sends. The same wrappers run in the simulator and in real processes.
+
+mod bad_signer;
+mod censor;
+mod client_liar;
+mod double_voter;
+mod equivocator;
+mod false_root;
+mod flooder;
+mod lane_forker;
+mod lazy_leaders;
+mod rogue;
+mod withholder;
+
+use std::{fmt, sync::Arc};
+
+use anyhow::Result;
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use tallyrun_consensus::{Bls, Message, Notary, Now};
+use tallyrun_node::{Hooks, Interceptor, Outgoing};
+use tallyrun_protocol::{Committee, Genesis, ValidatorId, development};
+
+use rogue::Rogue;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    /// As leader, shows different blocks to different voters, some of them against the rules.
+    Equivocator,
+    /// Votes for everything, times out as well, and hides its highest QC.
+    DoubleVoter,
+    /// Votes, but never proposes.
+    MuteLeader,
+    /// Proposes as late as it can get away with.
+    LastMomentLeader,
+    /// As leader, orders nothing from most honest lanes.
+    Censor,
+    /// Shows its batches to a few, and serves nobody's.
+    Withholder,
+    /// Shows different lanes to different validators.
+    LaneForker,
+    /// Sends bad signatures and forged certificates.
+    BadSigner,
+    /// Signs false state roots.
+    FalseRoot,
+    /// Sends far more than anybody wants, mostly about the far future.
+    Flooder,
+    /// Is honest to validators, and forges every kind of answer to clients.
+    ClientLiar,
+}
+
+impl Kind {
+    pub const ALL: [Self; 11] = [
+        Self::Equivocator,
+        Self::DoubleVoter,
+        Self::MuteLeader,
+        Self::LastMomentLeader,
+        Self::Censor,
+        Self::Withholder,
+        Self::LaneForker,
+        Self::BadSigner,
+        Self::FalseRoot,
+        Self::Flooder,
+        Self::ClientLiar,
+    ];
+    /// Those that lie to other validators.
+    pub const TO_PEERS: &[Self] = Self::ALL.split_at(10).0;
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// What a liar has to work with. Its identity key is the development key.
+pub struct Means {
+    pub genesis: Genesis,
+    pub committee: Arc<Committee>,
+    pub me: ValidatorId,
+    pub notary: Box<dyn Notary>,
+    /// All who lie. They spare each other, and pick on the same victims.
+    pub gang: Vec<ValidatorId>,
+    pub seed: u64,
+}
+
+/// What turns validator `me` of a development network into a liar.
+pub fn hooks(
+    kind: Kind,
+    me: ValidatorId,
+    genesis: &Genesis,
+    gang: &[ValidatorId],
+) -> Result<Hooks> {
+    let committee = Arc::new(Committee::new(genesis)?);
+    let key = development::validator_keys(me).voting;
+    let notary = Box::new(Bls { committee: committee.clone(), key });
+    let (genesis, gang, seed) = (genesis.clone(), gang.to_vec(), me.0.into());
+    let means = Means { genesis, committee, me, notary, gang, seed };
+    Ok(match kind {
+        Kind::ClientLiar => {
+            let rogue = Rogue::new(means);
+            let wrap = move |router| client_liar::wrap(router, rogue);
+            Hooks { router: Some(Box::new(wrap)), ..Hooks::default() }
+        }
+        _ => Hooks { messages: Some(Box::new(Liar::new(kind, means))), ..Hooks::default() },
+    })
+}
+
+/// One way to lie to other validators. By default nothing is changed.
+trait Lie: Send {
+    fn hear(&mut self, _rogue: &mut Rogue, _from: ValidatorId, _message: &Message) {}
+
+    fn say(&mut self, rogue: &mut Rogue, honest: Outgoing) {
+        rogue.pass(honest);
+    }
+}
+
+struct Truth;
+
+impl Lie for Truth {}
+
+pub struct Liar {
+    rogue: Rogue,
+    lie: Box<dyn Lie>,
+}
+
+impl Liar {
+    pub fn new(kind: Kind, means: Means) -> Self {
+        let lie: Box<dyn Lie> = match kind {
+            Kind::Equivocator => Box::<equivocator::Equivocator>::default(),
+            Kind::DoubleVoter => Box::<double_voter::DoubleVoter>::default(),
+            Kind::MuteLeader => Box::new(lazy_leaders::Mute),
+            Kind::LastMomentLeader => Box::<lazy_leaders::LastMoment>::default(),
+            Kind::Censor => Box::<censor::Censor>::default(),
+            Kind::Withholder => Box::<withholder::Withholder>::default(),
+            Kind::LaneForker => Box::<lane_forker::LaneForker>::default(),
+            Kind::BadSigner => Box::<bad_signer::BadSigner>::default(),
+            Kind::FalseRoot => Box::new(false_root::FalseRoot),
+            Kind::Flooder => Box::<flooder::Flooder>::default(),
+            Kind::ClientLiar => Box::new(Truth),
+        };
+        Self { rogue: Rogue::new(means), lie }
+    }
+}
+
+impl Interceptor for Liar {
+    fn received(&mut self, now: Now, from: ValidatorId, message: &Message) {
+        self.rogue.note(now, message);
+        self.lie.hear(&mut self.rogue, from, message);
+    }
+
+    fn send(&mut self, now: Now, outgoing: Vec<Outgoing>) -> Vec<Outgoing> {
+        for honest in outgoing {
+            self.rogue.note(now, &honest.message);
+            self.lie.say(&mut self.rogue, honest);
+        }
+        self.rogue.take_due(now)
+    }
+
+    fn deadline(&self) -> Option<u64> {
+        self.rogue.deadline()
+    }
+}

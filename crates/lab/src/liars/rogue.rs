@@ -1,0 +1,181 @@
+//! What all liars share: keys, a memory of recent blocks, and an outbox that can wait.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use tallyrun_consensus::{
+    Certificates, Endorsement, Message, Notary, Now, Proposal, Timeout, Vote, genesis_block,
+};
+use tallyrun_node::Outgoing;
+use tallyrun_protocol::{
+    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Qc, SecretKey,
+    Statement, Tip, Urgency, ValidatorId, View, bls, development,
+};
+
+use super::Means;
+
+const BLOCKS_KEPT: usize = 32;
+
+pub struct Rogue {
+    pub me: ValidatorId,
+    pub committee: Arc<Committee>,
+    pub identity: SecretKey,
+    pub notary: Box<dyn Notary>,
+    pub dice: ChaCha8Rng,
+    pub now: Now,
+    pub honest: Vec<ValidatorId>,
+    pub accomplices: Vec<ValidatorId>,
+    blocks: BTreeMap<(View, Digest), Block>,
+    outbox: BTreeMap<u64, Vec<Outgoing>>,
+}
+
+impl Rogue {
+    pub fn new(Means { genesis, committee, me, notary, gang, seed }: Means) -> Self {
+        let others = committee.validators().filter(|&other| other != me);
+        let (accomplices, honest) = others.partition(|other| gang.contains(other));
+        let first = genesis_block(&genesis);
+        Self {
+            me,
+            committee,
+            identity: development::validator_keys(me).identity,
+            notary,
+            dice: ChaCha8Rng::seed_from_u64(seed),
+            now: Now { ms: 0, wall: genesis.time },
+            honest,
+            accomplices,
+            blocks: [((first.view, first.id()), first)].into(),
+            outbox: BTreeMap::new(),
+        }
+    }
+
+    pub fn note(&mut self, now: Now, message: &Message) {
+        self.now = now;
+        let blocks = match message {
+            Message::Proposal(proposal) => std::slice::from_ref(&proposal.block),
+            Message::Blocks { blocks, .. } => blocks,
+            _ => return,
+        };
+        // Accomplices send blocks that are misshapen, or from a future that would crowd out the rest.
+        let likely = |block: &&Block| {
+            [block.cut.len(), block.schedule.doubt.len()] == [self.committee.size(); 2]
+                && block
+                    .cut
+                    .iter()
+                    .map(|tip| tip.sequence)
+                    .chain([block.work])
+                    .all(|n| n < u64::MAX)
+                && block.time <= now.wall + 60_000
+        };
+        for block in blocks.iter().filter(likely) {
+            self.blocks.insert((block.view, block.id()), block.clone());
+        }
+        while self.blocks.len() > BLOCKS_KEPT {
+            self.blocks.pop_first();
+        }
+    }
+
+    pub fn block(&self, id: Digest) -> Option<Block> {
+        self.recent_blocks().find(|block| block.id() == id).cloned()
+    }
+
+    /// The latest first.
+    pub fn recent_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.blocks.values().rev()
+    }
+
+    pub fn latest_block(&self) -> Block {
+        self.recent_blocks().next().expect("the genesis is only ever replaced").clone()
+    }
+
+    /// The honest validators in two camps, drawn afresh.
+    pub fn divide(&mut self) -> [Vec<ValidatorId>; 2] {
+        let mut first = self.honest.clone();
+        first.shuffle(&mut self.dice);
+        let even = first.len().div_ceil(2);
+        let size = if self.dice.random() { even } else { self.dice.random_range(0..=first.len()) };
+        let second = first.split_off(size);
+        [first, second]
+    }
+
+    pub fn pass(&mut self, outgoing: Outgoing) {
+        self.pass_after(0, outgoing);
+    }
+
+    pub fn pass_after(&mut self, delay_ms: u64, outgoing: Outgoing) {
+        if !outgoing.to.is_empty() {
+            self.outbox.entry(self.now.ms + delay_ms).or_default().push(outgoing);
+        }
+    }
+
+    pub fn tell(&mut self, to: &[ValidatorId], message: Message) {
+        let urgency = match message {
+            Message::Batch(_) | Message::Batches(_) => Urgency::Prompt,
+            _ => Urgency::Urgent,
+        };
+        self.pass(Outgoing { to: to.to_vec(), urgency, message });
+    }
+
+    pub fn tell_honest(&mut self, message: Message) {
+        self.tell(&self.honest.clone(), message);
+    }
+
+    pub fn tell_some(&mut self, message: Message) {
+        let [some, _] = self.divide();
+        self.tell(&some, message);
+    }
+
+    pub fn take_due(&mut self, now: Now) -> Vec<Outgoing> {
+        let later = self.outbox.split_off(&(now.ms + 1));
+        mem::replace(&mut self.outbox, later).into_values().flatten().collect()
+    }
+
+    pub fn deadline(&self) -> Option<u64> {
+        self.outbox.keys().next().copied()
+    }
+
+    pub fn sign(&self, statement: Statement) -> bls::Signature {
+        self.notary.sign(&self.committee.digest(statement))
+    }
+
+    pub fn vote(&self, view: View, block: Digest) -> Message {
+        Message::Vote(Vote { view, block, signature: self.sign(Statement::Vote { view, block }) })
+    }
+
+    pub fn timeout(&self, view: View, high_qc: Option<Qc>) -> Message {
+        let claimed = high_qc.as_ref().map_or(View(0), |qc| qc.view);
+        let signature = self.sign(Statement::Timeout { view, high_qc: claimed });
+        Message::Timeout(Timeout { view, high_qc, signature })
+    }
+
+    pub fn endorsement(&self, checkpoint: Checkpoint) -> Message {
+        Message::Endorsement(Endorsement {
+            checkpoint,
+            signature: self.sign(checkpoint.statement()),
+        })
+    }
+
+    pub fn proposal(&self, body: BlockBody, certificates: Certificates) -> Proposal {
+        let block = Block::new(body);
+        let signature = self.identity.sign(&self.committee.digest(Statement::Proposal(block.id())));
+        Proposal { block, signature, certificates }
+    }
+
+    pub fn batch(&self, parent: Tip, envelopes: Vec<Bytes>) -> Batch {
+        BatchBody::seal(&self.committee, &self.identity, self.me, parent, envelopes)
+    }
+
+    /// Its own signature, passed off as its own alone or as everybody's.
+    pub fn false_quorum(&mut self, statement: Statement) -> Aggregate {
+        let signers = match self.dice.random() {
+            true => self.committee.validators().collect(),
+            false => [self.me].into_iter().collect(),
+        };
+        Aggregate { signers, signature: self.sign(statement) }
+    }
+
+    pub fn any_digest(&mut self) -> Digest {
+        Digest(self.dice.random())
+    }
+}

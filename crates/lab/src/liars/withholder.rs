@@ -1,0 +1,77 @@
+//! Gets leaders to name data that voters lack, and then does not help to find it.
+
+use rand::RngExt;
+use tallyrun_consensus::Message;
+use tallyrun_node::Outgoing;
+use tallyrun_protocol::{Tip, ValidatorId};
+
+use super::{Lie, Rogue};
+
+/// Long enough to earn trust back between attacks.
+const PHASE_MS: u64 = 1_500;
+
+#[derive(Default)]
+pub struct Withholder {
+    phase: Phase,
+    until: u64,
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Behaving,
+    /// Only those about to lead get its batches.
+    Leaders,
+    /// Only these do, and the gang's marks make up the numbers.
+    Only(Vec<ValidatorId>),
+    /// Everybody does, but too late for a vote.
+    Late,
+}
+
+impl Lie for Withholder {
+    fn say(&mut self, rogue: &mut Rogue, mut honest: Outgoing) {
+        if rogue.now.ms >= self.until {
+            self.until = rogue.now.ms + PHASE_MS;
+            self.phase = match rogue.dice.random_range(0..6) {
+                0 => Phase::Behaving,
+                1 => Phase::Late,
+                2 | 3 => Phase::Leaders,
+                _ => {
+                    Phase::Only(rogue.divide().into_iter().min_by_key(Vec::len).unwrap_or_default())
+                }
+            };
+        }
+        match &mut honest.message {
+            Message::Batch(_) => {
+                let leaders = rogue.latest_block().schedule.next;
+                let favoured = |to: &ValidatorId| match &self.phase {
+                    _ if rogue.accomplices.contains(to) => true,
+                    Phase::Behaving => true,
+                    Phase::Leaders | Phase::Late => leaders.contains(to),
+                    Phase::Only(few) => few.contains(to),
+                };
+                let (favoured, rest) = honest.to.iter().copied().partition(favoured);
+                if matches!(self.phase, Phase::Late) {
+                    rogue.pass_after(700, Outgoing { to: rest, ..honest.clone() });
+                }
+                honest.to = favoured;
+            }
+            // It would serve its own lane only to be trusted again.
+            Message::Batches(batches) if matches!(self.phase, Phase::Behaving) => {
+                batches.retain(|batch| batch.lane == rogue.me);
+            }
+            Message::Batches(_) | Message::Blocks { .. } => {
+                honest.to.retain(|to| rogue.accomplices.contains(to));
+            }
+            // Claiming batches that do not exist draws fetches away from those who could answer.
+            Message::Marks(marks) if rogue.dice.random_ratio(1, 3) => {
+                for &lane in &rogue.honest {
+                    let Some(tip) = marks.tips.get_mut(lane.index()) else { continue };
+                    *tip = Tip { sequence: tip.sequence + 2, ..*tip };
+                }
+            }
+            _ => {}
+        }
+        rogue.pass(honest);
+    }
+}

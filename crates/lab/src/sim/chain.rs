@@ -1,0 +1,169 @@
+//! The one chain that all must commit, and the fate of every envelope in it.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use tallyrun_protocol::{
+    Block, Checkpoint, CommittedBlock, Digest, Height, Parameters, StateCertificate, ValidatorId,
+};
+
+use super::violation::{Checked, require};
+
+/// One run of one machine's process, from a start to a crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Life {
+    pub machine: usize,
+    pub number: u32,
+}
+
+pub struct Submission {
+    pub life: Life,
+    pub lane: ValidatorId,
+    pub at: u64,
+    pub height: Option<Height>,
+}
+
+pub struct Link {
+    pub block: Block,
+    /// What executing the block comes to. The roots stand in for a ledger's.
+    pub checkpoint: Checkpoint,
+    /// When the first validator committed it.
+    pub at: u64,
+}
+
+pub struct Chain {
+    parameters: Parameters,
+    pub links: Vec<Link>,
+    /// What honest validators accepted. An envelope begins with its place here.
+    pub submissions: Vec<Submission>,
+    last_ordered: HashMap<Life, usize>,
+}
+
+impl Chain {
+    pub fn new(genesis: Block, parameters: Parameters) -> Self {
+        let checkpoint = checkpoint(&genesis, Digest::ZERO);
+        let links = vec![Link { block: genesis, checkpoint, at: 0 }];
+        Self { parameters, links, submissions: Vec::new(), last_ordered: HashMap::new() }
+    }
+
+    pub fn link(&self, height: Height) -> &Link {
+        &self.links[height.0 as usize]
+    }
+
+    pub fn head(&self) -> &Link {
+        self.links.last().expect("the genesis is there")
+    }
+
+    /// Makes an envelope, and follows it if it is submitted to an honest validator.
+    pub fn envelope(&mut self, submission: Option<Submission>, size: usize) -> Bytes {
+        let mut bytes = vec![0xff; size.max(8)];
+        if let Some(submission) = submission {
+            bytes[..8].copy_from_slice(&(self.submissions.len() as u64).to_le_bytes());
+            self.submissions.push(submission);
+        }
+        bytes.into()
+    }
+
+    /// A validator whose last commit was at `after` commits another block.
+    pub fn commit(&mut self, now: u64, after: Height, committed: &CommittedBlock) -> Checked {
+        let block = &committed.block;
+        require!(block.height == after + 1, Agreement, "{} committed after {after}", block.height);
+        let parent = self.link(after).block.clone();
+        let rival = self.links.get(block.height.0 as usize).map(|link| link.block.id());
+        require!(
+            block.parent == parent.id() && rival.is_none_or(|rival| rival == block.id()),
+            Agreement,
+            "the chain forks at height {}",
+            block.height
+        );
+        require!(
+            committed.qc.as_ref().is_none_or(|qc| (qc.view, qc.block) == (block.view, block.id())),
+            Validity,
+            "height {} is stored with another block's QC",
+            block.height
+        );
+        check_data(&parent, committed)?;
+        if rival.is_none() {
+            self.check_bounds(&parent, block)?;
+            let checkpoint = checkpoint(block, self.head().checkpoint.id());
+            self.links.push(Link { block: block.clone(), checkpoint, at: now });
+            self.note_envelopes(committed)?;
+        }
+        Ok(())
+    }
+
+    pub fn check_certificate(&self, certificate: &StateCertificate) -> Checked {
+        let height = certificate.checkpoint.height;
+        let link = usize::try_from(height.0).ok().and_then(|height| self.links.get(height));
+        let true_one = link.is_some_and(|link| link.checkpoint == certificate.checkpoint);
+        require!(true_one, Agreement, "a false checkpoint is certified at height {height}");
+        Ok(())
+    }
+
+    fn check_bounds(&self, parent: &Block, block: &Block) -> Checked {
+        let (height, work) = (block.height, block.work - parent.work);
+        require!(block.time > parent.time, Validity, "time does not rise at height {height}");
+        require!(block.view > parent.view, Validity, "the view does not rise at height {height}");
+        require!(
+            work <= self.parameters.max_block_work,
+            Validity,
+            "height {height} has {work} work"
+        );
+        let certified = block.certificate.as_ref().map_or(0, |latest| latest.checkpoint.work);
+        require!(
+            work == 0
+                || parent.work.saturating_sub(certified) <= self.parameters.max_uncertified_work,
+            Validity,
+            "height {height} orders work past the bound on uncertified work"
+        );
+        block.certificate.iter().try_for_each(|certificate| self.check_certificate(certificate))
+    }
+
+    fn note_envelopes(&mut self, committed: &CommittedBlock) -> Checked {
+        for batch in &committed.batches {
+            let numbers = batch.envelopes.iter().filter_map(|envelope| envelope.first_chunk());
+            for number in numbers.map(|&bytes| u64::from_le_bytes(bytes) as usize) {
+                // A liar may copy an envelope into its own lane, and an author may seal it twice.
+                let first =
+                    |found: &&mut Submission| found.lane == batch.lane && found.height.is_none();
+                let Some(submission) = self.submissions.get_mut(number).filter(first) else {
+                    continue;
+                };
+                submission.height = Some(committed.block.height);
+                let before = self.last_ordered.insert(submission.life, number);
+                require!(before < Some(number), Order, "lane {} reordered {number}", batch.lane);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The batches must be exactly those between the two cuts, in the order of execution.
+fn check_data(parent: &Block, CommittedBlock { block, batches, .. }: &CommittedBlock) -> Checked {
+    let height = block.height;
+    require!(block.cut.len() == parent.cut.len(), Validity, "height {height} has a misshapen cut");
+    let mut rest = batches.iter().peekable();
+    for lane in block.lane_order() {
+        let mut tip = parent.cut[lane.index()];
+        while let Some(batch) = rest.next_if(|batch| batch.lane == lane && batch.parent == tip) {
+            tip = batch.tip();
+        }
+        require!(tip == block.cut[lane.index()], Data, "height {height} lacks data of lane {lane}");
+    }
+    require!(rest.next().is_none(), Data, "height {height} has batches outside its cut");
+    let work: u64 = batches.iter().map(|batch| batch.work()).sum();
+    require!(block.work == parent.work + work, Validity, "height {height} misstates its work");
+    Ok(())
+}
+
+fn checkpoint(block: &Block, previous: Digest) -> Checkpoint {
+    Checkpoint {
+        height: block.height,
+        block: block.id(),
+        time: block.time,
+        work: block.work,
+        results_root: block.id(),
+        state_root: previous,
+        previous,
+    }
+}

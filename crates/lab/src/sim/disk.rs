@@ -1,0 +1,146 @@
+//! A log that keeps what was synced, and after a crash some prefix of the rest.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tallyrun_consensus::{Archive, Record, Recovered, Safety};
+use tallyrun_protocol::{Batch, Block, CommittedBlock, Digest, Height, Qc, Tip, ValidatorId};
+
+/// What the synced records come to. The default is a disk that has been lost.
+#[derive(Clone, Default)]
+pub struct Image {
+    pub safety: Option<Safety>,
+    pub root: Option<Block>,
+    blocks: BTreeMap<(Height, Digest), Block>,
+    batches: BTreeMap<(ValidatorId, Tip), Batch>,
+    chain: BTreeMap<Height, CommittedBlock>,
+}
+
+impl Image {
+    pub fn first() -> Self {
+        Self { safety: Some(Safety::default()), ..Self::default() }
+    }
+
+    pub fn recovered(&self) -> Recovered {
+        Recovered {
+            safety: self.safety.clone(),
+            root: self.root.clone(),
+            blocks: self.blocks.values().cloned().collect(),
+            batches: self.batches.values().cloned().collect(),
+        }
+    }
+
+    pub fn height(&self) -> Height {
+        self.root.as_ref().map_or(Height(0), |root| root.height)
+    }
+
+    /// The height after which the history is whole.
+    pub fn floor(&self) -> Height {
+        self.chain.first_key_value().map_or(self.height(), |(first, _)| Height(first.0 - 1))
+    }
+
+    pub fn prune(&mut self, through: Height) {
+        self.chain = self.chain.split_off(&(through + 1));
+    }
+
+    pub fn holds_block(&self, block: &Block) -> bool {
+        block.height <= self.height() || self.blocks.contains_key(&(block.height, block.id()))
+    }
+
+    /// Whether a lane is here from `tip` back to the sequence `after`, or committed.
+    pub fn holds_lane(&self, lane: ValidatorId, mut tip: Tip, after: u64) -> bool {
+        while tip.sequence > after.max(self.ordered(lane)) {
+            let Some(batch) = self.batches.get(&(lane, tip)) else { return false };
+            tip = batch.parent;
+        }
+        true
+    }
+
+    /// The work of a lane's batches that are kept but not committed.
+    pub fn loose_work(&self, lane: ValidatorId) -> u64 {
+        let from_lane = self.batches.range((lane, Tip::START)..);
+        from_lane.take_while(|((of, _), _)| *of == lane).map(|(_, batch)| batch.work()).sum()
+    }
+
+    fn ordered(&self, lane: ValidatorId) -> u64 {
+        self.root.as_ref().map_or(0, |root| root.cut[lane.index()].sequence)
+    }
+
+    fn apply(&mut self, record: Record) {
+        match record {
+            Record::Safety(safety) => self.safety = Some(safety),
+            Record::Block(block) if block.height > self.height() => {
+                self.blocks.insert((block.height, block.id()), block);
+            }
+            Record::Batch(batch) if batch.tip().sequence > self.ordered(batch.lane) => {
+                self.batches.insert((batch.lane, batch.tip()), batch);
+            }
+            Record::Commit(committed) => {
+                self.move_root(committed.block.clone());
+                self.chain.insert(committed.block.height, committed);
+            }
+            Record::Restore(block) => {
+                self.chain.clear();
+                self.move_root(block);
+            }
+            Record::Block(_) | Record::Batch(_) | Record::Evidence(_) => {}
+        }
+    }
+
+    fn move_root(&mut self, root: Block) {
+        self.blocks.retain(|&(height, _), _| height > root.height);
+        self.batches.retain(|(lane, tip), _| tip.sequence > root.cut[lane.index()].sequence);
+        self.root = Some(root);
+    }
+}
+
+impl Archive for Image {
+    fn block(&self, height: Height) -> Option<(Block, Option<Qc>)> {
+        self.chain.get(&height).map(|committed| (committed.block.clone(), committed.qc.clone()))
+    }
+
+    fn batch(&self, lane: ValidatorId, sequence: u64) -> Option<Batch> {
+        let reaches = |block: &&CommittedBlock| block.block.cut[lane.index()].sequence >= sequence;
+        let carrier = self.chain.values().rev().take_while(reaches).last()?;
+        let wanted = |batch: &&Batch| batch.lane == lane && batch.tip().sequence == sequence;
+        carrier.batches.iter().find(wanted).cloned()
+    }
+}
+
+pub struct Disk {
+    pub synced: Image,
+    unsynced: VecDeque<Record>,
+    appended: usize,
+}
+
+impl Disk {
+    pub fn new(synced: Image) -> Self {
+        Self { synced, unsynced: VecDeque::new(), appended: 0 }
+    }
+
+    pub fn append(&mut self, record: Record) {
+        self.unsynced.push_back(record);
+        self.appended += 1;
+    }
+
+    /// The position of the log's end, for a later [`Disk::sync`].
+    pub fn end(&self) -> usize {
+        self.appended
+    }
+
+    pub fn sync(&mut self, end: usize) {
+        let count = self.unsynced.len().saturating_sub(self.appended - end);
+        self.unsynced.drain(..count).for_each(|record| self.synced.apply(record));
+    }
+
+    /// Loses up to `lost` of the last records, as far as they were not synced.
+    pub fn lose_power(&mut self, lost: usize) {
+        self.sync(self.appended.saturating_sub(lost));
+        self.unsynced.clear();
+    }
+
+    pub fn was_given(&self, batch: &Batch) -> bool {
+        self.synced.batches.contains_key(&(batch.lane, batch.tip()))
+            || (self.unsynced.iter())
+                .any(|record| matches!(record, Record::Batch(given) if given.id() == batch.id()))
+    }
+}

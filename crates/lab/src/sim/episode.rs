@@ -1,0 +1,256 @@
+//! One seed's run: draw a network, torment it, heal it, and demand that it works.
+
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use tallyrun_consensus::{Config, Tips};
+use tallyrun_protocol::{BatchBody, Digest, Parameters};
+
+use super::{
+    Dice,
+    cast::{Cast, Role},
+    faults::{Fault, up_to_one_of},
+    machine::{Machine, Pace},
+    network::{Network, Weather},
+    violation::{Checked, Violation, require},
+    world::{Load, World},
+};
+use crate::liars::Kind;
+
+/// From healing to the commit of something submitted after it, in every honest lane.
+const RECOVERY_MS: u64 = 5_000;
+/// From then until every honest validator has proven all that was ever accepted.
+const SETTLING_MS: u64 = 10_000;
+/// The clocks of a healthy network are this close to the true time.
+const DRIFT_MS: i64 = 300;
+
+/// What the command line fixes. The seed decides the rest.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Options {
+    /// The size of the network [default: 4, 5, 7 or 10, by the seed]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=300))]
+    pub validators: Option<u16>,
+    /// Run this many validators twice over, and no liars. More than f must be caught.
+    #[arg(long)]
+    pub twins: Option<usize>,
+    /// Judge only what is committed, not whether each signature keeps to the rules.
+    #[arg(long)]
+    pub no_audit: bool,
+    /// Print every fault, event and action.
+    #[arg(long)]
+    pub verbose: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary {
+    pub digest: Digest,
+    pub simulated_ms: u64,
+    pub faults: u64,
+    pub blocks: u64,
+    pub envelopes: u64,
+    pub recovery_ms: u64,
+}
+
+pub fn run(seed: u64, options: Options) -> Checked<Summary> {
+    let mut world = draw_world(Dice::seed_from_u64(seed), options);
+    play(&mut world).map_err(|Violation { promise, detail }| Violation {
+        promise,
+        detail: format!("{detail} (at {} ms; {})", world.now, world.cast),
+    })
+}
+
+fn play(world: &mut World) -> Checked<Summary> {
+    let faults = torment(world)?;
+    check_bounds(world)?;
+    heal(world);
+    let recovery_ms = demand_progress(world)?;
+    demand_settlement(world)?;
+    check_bounds(world)?;
+    Ok(Summary {
+        digest: Digest::of(
+            "run",
+            &(world.digest, world.network.writes, world.dice.random::<u64>()),
+        ),
+        simulated_ms: world.now,
+        faults,
+        blocks: world.chain.head().block.height.0,
+        envelopes: world.chain.submissions.len() as u64,
+        recovery_ms,
+    })
+}
+
+fn draw_world(mut dice: Dice, options: Options) -> World {
+    let validators = *[4, 4, 4, 4, 5, 7, 7, 10].choose(&mut dice).expect("sizes are listed");
+    let validators = options.validators.unwrap_or(validators);
+    let mut parameters = Parameters::for_validators(validators.into());
+    let mut load =
+        Load { gap_ms: 1..=200 + up_to_one_of(&mut dice, &[600, 3_000]), bytes: 8..=200 };
+    if dice.random_ratio(1, 16) {
+        // Limits so tight that lanes fill, blocks fill, and execution holds ordering back.
+        parameters.max_block_work = BatchBody::MAX_WORK;
+        parameters.max_lane_work = BatchBody::MAX_WORK;
+        parameters.max_uncertified_work = 2 * BatchBody::MAX_WORK;
+        load = Load { gap_ms: 1..=200 * u64::from(validators), bytes: 8..=150_000 };
+    }
+    let mut cast = Cast::honest(validators, parameters, Config::default());
+    cast.real_signatures = dice.random_ratio(1, 200);
+    cast.parts.iter_mut().for_each(|part| part.config = draw_config(&mut dice));
+    corrupt(&mut cast, &mut dice, options.twins);
+
+    let farthest = *[40, 100, 200].choose(&mut dice).expect("delays are listed");
+    let mut row =
+        |_| cast.parts.iter().map(|_| dice.random_range(farthest / 4..=farthest)).collect();
+    let delays: Vec<Vec<u64>> = cast.parts.iter().map(&mut row).collect();
+    let network = Network::new(&delays, if dice.random() { 80 } else { 0 });
+    if options.verbose {
+        println!("{load:?}, delays {delays:?}");
+        cast.parts.iter().enumerate().for_each(|(at, part)| println!("m{at} {part:?}"));
+    }
+
+    let mut world = World::new(cast, network, load, dice);
+    world.verbose = options.verbose;
+    world.audit.take_if(|_| options.no_audit);
+    for machine in &mut world.machines {
+        machine.skew_ms = world.dice.random_range(-DRIFT_MS..=DRIFT_MS);
+    }
+    world
+}
+
+fn draw_config(dice: &mut Dice) -> Config {
+    Config {
+        batch_period_ms: dice.random::<bool>().then(|| dice.random_range(1..200)),
+        tips: if dice.random() { Tips::Optimistic } else { Tips::Acknowledged },
+        lazy_endorsements: dice.random(),
+    }
+}
+
+/// Spends some of the f faults on liars and twins, and leaves the rest for lost disks.
+fn corrupt(cast: &mut Cast, dice: &mut Dice, twins: Option<usize>) {
+    let mut suspects: Vec<_> = cast.committee.validators().collect();
+    suspects.shuffle(dice);
+    let max_faulty = cast.committee.max_faulty();
+    let count = dice.random_range(0..=max_faulty + 1).min(max_faulty);
+    let draw_role = |dice: &mut Dice| match Kind::TO_PEERS.choose(dice) {
+        Some(&kind) if twins.is_none() && dice.random_ratio(3, 4) => Role::Liar(kind),
+        _ => Role::Twin,
+    };
+    let shared = dice.random::<bool>().then(|| draw_role(dice));
+    for &suspect in suspects.iter().take(twins.unwrap_or(count)) {
+        cast.corrupt(suspect, shared.unwrap_or_else(|| draw_role(dice)));
+    }
+}
+
+/// Each run uses only some kinds of fault: with all at once, hardly anything would commit.
+fn torment(world: &mut World) -> Checked<u64> {
+    let dice = &mut world.dice;
+    let mut kinds: Vec<_> =
+        (0..dice.random_range(1..8)).map(|_| dice.random_range(0..Fault::KINDS)).collect();
+    kinds.push(Fault::KINDS);
+    let longest_gap = 100 + up_to_one_of(dice, &[300, 1_500, 4_000]);
+    let end = dice.random_range(2_000..15_000);
+    let mut inflicted = 0;
+    while world.now < end {
+        let gap = world.dice.random_range(0..longest_gap);
+        world.run_for(gap)?;
+        let kind = *kinds.choose(&mut world.dice).expect("mending is always a choice");
+        let fault = Fault::draw(kind, world);
+        if fault.inflict(world) {
+            inflicted += 1;
+            if world.verbose {
+                println!("{:>6} {fault:?}", world.now);
+            }
+        }
+    }
+    let gap = world.dice.random_range(0..longest_gap);
+    world.run_for(gap)?;
+    Ok(inflicted)
+}
+
+/// Mends all but the liars and the twins.
+fn heal(world: &mut World) {
+    if world.verbose {
+        println!("{:>6} Heal", world.now);
+    }
+    Fault::Mend.inflict(world);
+    world.network.weather = Weather { jitter_ms: 20, ..Weather::default() };
+    world.network.clear_backlog();
+    for index in 0..world.machines.len() {
+        let machine = &mut world.machines[index];
+        (machine.pace, machine.trip_ms) = (Pace::BRISK, None);
+        machine.skew_ms = machine.skew_ms.clamp(-DRIFT_MS, DRIFT_MS);
+        world.pause(index, 0);
+        world.start_after(index, 0);
+    }
+}
+
+fn demand_progress(world: &mut World) -> Checked<u64> {
+    let healed = world.now;
+    let mut probes: Vec<_> = world.honest().map(|machine| (machine.life.machine, None)).collect();
+    world.run_until(RECOVERY_MS, |world| {
+        probes.retain_mut(|(machine, probe)| {
+            *probe = probe.or_else(|| world.submit(*machine, 8));
+            probe.is_none_or(|probe| world.chain.submissions[probe].height.is_none())
+        });
+        probes.is_empty()
+    })?;
+    let late: Vec<_> = probes.iter().map(|&(lane, _)| lane).collect();
+    require!(late.is_empty(), Progress, "lanes {late:?} commit nothing within 5 s of healing");
+    Ok(world.now - healed)
+}
+
+fn demand_settlement(world: &mut World) -> Checked {
+    world.load = None;
+    let unordered = |world: &World| {
+        let mut submissions = world.chain.submissions.iter();
+        submissions
+            .position(|it| it.height.is_none() && world.machines[it.life.machine].life == it.life)
+    };
+    world.run_until(SETTLING_MS, |world| unordered(world).is_none())?;
+    if let Some(number) = unordered(world) {
+        let lost = &world.chain.submissions[number];
+        require!(false, Progress, "what {} accepted at {} ms never commits", lost.lane, lost.at);
+    }
+
+    let height = world.chain.head().block.height;
+    let current = |machine: &Machine| {
+        machine.process.as_ref().is_some_and(|process| {
+            let status = process.core.status();
+            let proven = process.certified.min(process.executed);
+            status.voting
+                && proven >= height
+                && status.answer_from.is_some_and(|from| from <= proven)
+        })
+    };
+    world.run_until(SETTLING_MS, |world| world.honest().all(current))?;
+    let behind: Vec<_> = world.honest().filter(|it| !current(it)).map(|it| it.part.id.0).collect();
+    require!(behind.is_empty(), Progress, "{behind:?} never catch up with height {height}");
+    Ok(())
+}
+
+/// Whatever a peer sends, an honest validator keeps a bounded amount of it, and blames no friend.
+fn check_bounds(world: &World) -> Checked {
+    let Parameters { max_lane_work, max_block_work, .. } = world.cast.genesis.parameters;
+    for machine in world.honest() {
+        let (id, disk) = (machine.part.id, &machine.disk.synced);
+        let kept = disk.recovered().blocks;
+        let ordered = kept.iter().map(|block| block.work).max().unwrap_or(0);
+        let ordered = ordered.saturating_sub(disk.root.as_ref().map_or(0, |root| root.work));
+        for lane in world.cast.committee.validators() {
+            let work = disk.loose_work(lane);
+            let limit = 4 * max_lane_work + max_block_work + ordered;
+            require!(work <= limit, Bounds, "{id} keeps {work} of uncommitted work from {lane}");
+        }
+        let Some(process) = &machine.process else { continue };
+        let now = tallyrun_consensus::Now { ms: world.now, wall: machine.latest_wall };
+        for (peer, standing) in world.machines.iter().zip(process.core.standings(now)) {
+            require!(
+                !(standing.shunned && peer.is_honest()),
+                Fairness,
+                "{id} shuns {}",
+                peer.part.id
+            );
+        }
+    }
+    Ok(())
+}

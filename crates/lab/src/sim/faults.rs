@@ -1,0 +1,189 @@
+//! What can be done to a running network, and how a seed picks among it.
+
+use rand::{RngExt, seq::IndexedRandom};
+use tallyrun_protocol::Height;
+
+use super::{
+    Dice,
+    disk::{Disk, Image},
+    machine::Pace,
+    network::{Sieve, Weather},
+    world::World,
+};
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    Weather(Weather),
+    /// Machines on different sides do not hear each other, or only those on higher sides do.
+    Partition {
+        sides: Vec<u8>,
+        one_way: bool,
+    },
+    /// Each link fails or not on its own.
+    Fray {
+        percent: u32,
+    },
+    Mend,
+    Pause {
+        machine: usize,
+        ms: u64,
+    },
+    Skew {
+        machine: usize,
+        ms: i64,
+    },
+    Slow {
+        machine: usize,
+        pace: Pace,
+    },
+    Crash {
+        machine: usize,
+        down_ms: u64,
+    },
+    CrashAfterSigning {
+        machine: usize,
+        down_ms: u64,
+    },
+    CrashAll {
+        down_ms: u64,
+    },
+    BackUp,
+    /// A crash, after which the machine comes back with its backup or with nothing.
+    LoseDisk {
+        machine: usize,
+        empty: bool,
+        down_ms: u64,
+    },
+    Prune {
+        machine: usize,
+    },
+    PruneAll,
+}
+
+impl Fault {
+    pub const KINDS: u32 = 17;
+
+    pub fn draw(kind: u32, world: &mut World) -> Self {
+        let (machines, dice) = (world.machines.len(), &mut world.dice);
+        let machine = dice.random_range(0..machines);
+        let down_ms = up_to_one_of(dice, &[5, 100, 1_000, 4_000]);
+        match kind {
+            0 => Self::Weather(storm(dice)),
+            1 | 2 => Self::Weather(Weather { sieve: Some(sieve(dice)), ..Weather::default() }),
+            3 | 4 => {
+                let count = dice.random_range(2..=3);
+                let sides = (0..machines).map(|_| dice.random_range(0..count)).collect();
+                Self::Partition { sides, one_way: kind == 4 }
+            }
+            5 => Self::Fray { percent: dice.random_range(5..50) },
+            6 => Self::Pause { machine, ms: down_ms },
+            7 => Self::Skew { machine, ms: dice.random_range(-20_000..20_000) },
+            8 => {
+                let sync_ms = up_to_one_of(dice, &[8, 200, 1_500]);
+                let execute_ms = up_to_one_of(dice, &[15, 200, 600]);
+                Self::Slow { machine, pace: Pace { sync_ms, execute_ms } }
+            }
+            9 => Self::Crash { machine, down_ms },
+            10 => Self::CrashAfterSigning { machine, down_ms: down_ms.min(100) },
+            11 => Self::CrashAll { down_ms },
+            12 | 13 => Self::LoseDisk { machine, empty: kind == 13, down_ms },
+            14 => Self::BackUp,
+            15 if dice.random() => Self::Prune { machine },
+            15 => Self::PruneAll,
+            _ => Self::Mend,
+        }
+    }
+
+    /// Does nothing, and says so, if the fault is more than the protocol claims to withstand.
+    pub fn inflict(&self, world: &mut World) -> bool {
+        let (everybody, max_faulty) = (0..world.machines.len(), world.cast.committee.max_faulty());
+        match *self {
+            Self::Weather(weather) => world.network.weather = weather,
+            Self::Partition { ref sides, one_way } => world.network.partition(|from, to| {
+                sides[from] > sides[to] || !one_way && sides[from] < sides[to]
+            }),
+            Self::Fray { percent } => {
+                world.network.partition(|_, _| world.dice.random_ratio(percent, 100))
+            }
+            Self::Mend => {
+                world.network.partition(|_, _| false);
+                world.network.weather = Weather::default();
+            }
+            Self::Pause { machine, ms } => world.pause(machine, ms),
+            Self::Skew { machine, ms } => {
+                // A quorum of fast clocks could date a block so far ahead that healing must wait.
+                if machine >= max_faulty && ms > 0 {
+                    return false;
+                }
+                world.machines[machine].skew_ms = ms;
+            }
+            Self::Slow { machine, pace } => world.machines[machine].pace = pace,
+            Self::Crash { machine, down_ms } => crash(world, machine, down_ms),
+            Self::CrashAfterSigning { machine, down_ms } => {
+                world.machines[machine].trip_ms = Some(down_ms)
+            }
+            Self::CrashAll { down_ms } => everybody.for_each(|machine| {
+                let down_ms = world.dice.random_range(down_ms / 2..=down_ms);
+                crash(world, machine, down_ms);
+            }),
+            Self::BackUp => {
+                world.machines.iter_mut().for_each(|it| it.backup = it.disk.synced.clone())
+            }
+            Self::LoseDisk { machine, empty, down_ms } => {
+                let others =
+                    world.honest().filter(|it| it.stale && it.life.machine != machine).count();
+                let honest = world.machines[machine].is_honest();
+                if honest && others + world.cast.faulty().len() >= max_faulty {
+                    return false;
+                }
+                crash(world, machine, down_ms);
+                let host = &mut world.machines[machine];
+                host.disk = Disk::new(if empty { Image::default() } else { host.backup.clone() });
+                host.stale = true;
+                world.audit.iter_mut().for_each(|audit| audit.excuse(host.part.id));
+            }
+            Self::Prune { machine } => prune(world, machine),
+            Self::PruneAll => everybody.for_each(|machine| prune(world, machine)),
+        }
+        true
+    }
+}
+
+fn crash(world: &mut World, machine: usize, down_ms: u64) {
+    world.lose_power(machine);
+    world.start_after(machine, down_ms);
+}
+
+/// History may go as far as a snapshot of a certified state stands in for it.
+fn prune(world: &mut World, machine: usize) {
+    let host = &mut world.machines[machine];
+    let snapshot = host.process.as_ref().map_or(Height(0), |it| it.certified.min(it.executed));
+    host.disk.synced.prune(snapshot);
+}
+
+fn storm(dice: &mut Dice) -> Weather {
+    let mut percent = || up_to_one_of(dice, &[0, 0, 5, 40]) as u32;
+    Weather {
+        loss_percent: percent(),
+        duplicate_percent: percent(),
+        straggler_percent: percent(),
+        jitter_ms: up_to_one_of(dice, &[20, 200, 1_500]),
+        reorders: dice.random(),
+        sieve: None,
+    }
+}
+
+pub fn sieve(dice: &mut Dice) -> Sieve {
+    Sieve {
+        key: dice.random(),
+        deaf_percent: dice.random_range(0..50),
+        split_percent: up_to_one_of(dice, &[0, 50, 100]),
+        delay_ms: dice.random_ratio(2, 3).then(|| up_to_one_of(dice, &[500, 3_000])),
+    }
+}
+
+/// Picks a scale first, so that small values are as common as large ones.
+pub fn up_to_one_of(dice: &mut Dice, limits: &[u64]) -> u64 {
+    let limit = *limits.choose(dice).expect("there is a limit to choose");
+    dice.random_range(limit.min(1)..=limit)
+}

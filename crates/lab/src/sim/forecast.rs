@@ -1,0 +1,267 @@
+//! The simulator as a stopwatch: what the protocol costs in message delays, with CPUs for free.
+
+use std::{fmt, num::NonZero, str::FromStr, sync::Mutex, thread};
+
+use clap::ValueEnum;
+use rand::{SeedableRng, seq::SliceRandom};
+use tallyrun_consensus::{Config, Tips};
+use tallyrun_net::{DelayProfile, Delays};
+use tallyrun_protocol::{Parameters, ValidatorId};
+
+use super::{
+    Dice,
+    cast::{Cast, Role},
+    faults::Fault,
+    machine::Machine,
+    network::Network,
+    violation::Checked,
+    world::{Load, World},
+};
+use crate::liars::Kind;
+
+const WARM_UP_MS: u64 = 4_000;
+const OUTAGE_MS: u64 = 6_000;
+/// After a fault's end, latency is expected to be back to normal within this.
+const SETTLING_MS: u64 = 10_000;
+const DRAIN_MS: u64 = 6_000;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// Among healthy, jitter, one-killed, killed, partition, partition-mute, restart-all, mixed,
+    /// and the liars' names [default: all]
+    #[arg(long, value_delimiter = ',')]
+    cases: Vec<Case>,
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(4..=300))]
+    validators: u16,
+    #[arg(long, default_value = "continents")]
+    delays: DelayProfile,
+    /// How long to measure from the end of the fault.
+    #[arg(long, default_value_t = 16)]
+    seconds: u64,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Order only the batches that a quorum has marked.
+    #[arg(long)]
+    acknowledged_tips: bool,
+    #[arg(long)]
+    batch_period_ms: Option<u64>,
+    #[arg(long)]
+    lazy_endorsements: bool,
+    /// How long a lazy message may wait for another write to the same peer.
+    #[arg(long, default_value_t = 80)]
+    lazy_ms: u64,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Case {
+    Healthy,
+    /// Three times the jitter.
+    Jitter,
+    /// The next leader is killed.
+    OneKilled,
+    /// f are killed at once, the next leaders among them.
+    Killed,
+    /// Two halves, for a while.
+    Partition,
+    /// The same with f mute leaders.
+    PartitionMute,
+    RestartAll,
+    /// f liars of all kinds.
+    Mixed,
+    /// f liars of one kind.
+    Liars(Kind),
+}
+
+impl Case {
+    const NAMED: [(&str, Self); 8] = [
+        ("healthy", Self::Healthy),
+        ("jitter", Self::Jitter),
+        ("one-killed", Self::OneKilled),
+        ("killed", Self::Killed),
+        ("partition", Self::Partition),
+        ("partition-mute", Self::PartitionMute),
+        ("restart-all", Self::RestartAll),
+        ("mixed", Self::Mixed),
+    ];
+
+    fn all() -> Vec<Self> {
+        let liars = Kind::TO_PEERS.iter().copied().map(Self::Liars);
+        Self::NAMED.into_iter().map(|(_, case)| case).chain(liars).collect()
+    }
+
+    fn liars(&self) -> &[Kind] {
+        match self {
+            Self::Liars(kind) => std::slice::from_ref(kind),
+            Self::PartitionMute => &[Kind::MuteLeader],
+            Self::Mixed => Kind::TO_PEERS,
+            _ => &[],
+        }
+    }
+}
+
+impl FromStr for Case {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let named = Self::NAMED.into_iter().find(|&(known, _)| known == name);
+        named.map_or_else(|| Kind::from_str(name, false).map(Self::Liars), |(_, case)| Ok(case))
+    }
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match Self::NAMED.into_iter().find(|(_, case)| case == self) {
+            Some((name, _)) => f.pad(name),
+            None => f.pad(&self.liars()[0].to_string()),
+        }
+    }
+}
+
+/// Prints a line for each case as it finishes, and says whether all kept the promises.
+pub fn run(args: &Args) -> bool {
+    println!(
+        "Submit to certified, in ms, at the worst honest validator: from the fault's end, and"
+    );
+    println!("from 10 s later. Writes are packets a second from each validator.\n");
+    println!(
+        "{:19}   p50    p99  late p50  late p99    gap  recovery  timeouts  blocks/s  writes",
+        ""
+    );
+    let cases = Mutex::new(
+        if args.cases.is_empty() { Case::all() } else { args.cases.clone() }.into_iter(),
+    );
+    let work = || {
+        let mut kept = true;
+        while let Some(case) = cases.lock().ok().and_then(|mut cases| cases.next()) {
+            let line = measure(case, args);
+            kept &= line.is_ok();
+            println!("{case:19}{}", line.unwrap_or_else(|violation| violation.to_string()));
+        }
+        kept
+    };
+    thread::scope(|scope| {
+        let workers: Vec<_> =
+            (0..super::thread_count(args.threads)).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().all(|worker| worker.join().expect("a case panicked"))
+    })
+}
+
+fn measure(case: Case, args: &Args) -> Checked<String> {
+    let mut world = build(case, args);
+    world.run_for(WARM_UP_MS)?;
+    let timeouts_before =
+        if case == Case::RestartAll || !case.liars().is_empty() { 0 } else { timeouts(&world) };
+    strike(case, &mut world)?;
+    let (from, writes_before) = (world.now, world.network.writes);
+    let (late, end) = (from + SETTLING_MS.min(args.seconds * 500), from + args.seconds * 1_000);
+    world.run_for(end - from)?;
+    let writes =
+        (world.network.writes - writes_before) / args.seconds.max(1) / u64::from(args.validators);
+    let timeouts = timeouts(&world) - timeouts_before;
+    let last = world.chain.submissions.len();
+    world.run_until(DRAIN_MS, |world| {
+        let mut recent = world.chain.submissions[..last].iter().rev().take(2_000);
+        recent.all(|it| {
+            it.height.and_then(|at| world.machines[it.life.machine].answerable_since(at)).is_some()
+        })
+    })?;
+
+    let commits =
+        world.chain.links.iter().map(|link| link.at).filter(|at| (from..end).contains(at));
+    let commits: Vec<_> = [from].into_iter().chain(commits).chain([end]).collect();
+    let gap = commits.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
+    let since_fault = world.chain.submissions.iter().filter(|it| it.at >= from);
+    let recovery = since_fault.filter_map(|it| Some(world.chain.link(it.height?).at - from)).min();
+    let [p50, p99] = worst_percentiles(&world, from..end).map(show);
+    let [late_p50, late_p99] = worst_percentiles(&world, late..end).map(show);
+    let (recovery, rate) =
+        (show(recovery.unwrap_or(u64::MAX)), (commits.len() - 2) as f64 / args.seconds as f64);
+    Ok(format!(
+        "{p50:>6}{p99:>7}{late_p50:>10}{late_p99:>10}{gap:>7}{recovery:>10}{timeouts:>10}{rate:>10.1}{writes:>8}"
+    ))
+}
+
+fn build(case: Case, args: &Args) -> World {
+    let mut dice = Dice::seed_from_u64(args.seed);
+    let config = Config {
+        batch_period_ms: args.batch_period_ms,
+        tips: if args.acknowledged_tips { Tips::Acknowledged } else { Tips::Optimistic },
+        lazy_endorsements: args.lazy_endorsements,
+    };
+    let mut cast =
+        Cast::honest(args.validators, Parameters::for_validators(args.validators.into()), config);
+    let everybody = cast.committee.validators();
+    let mut suspects: Vec<_> = everybody.clone().collect();
+    suspects.shuffle(&mut dice);
+    suspects.truncate(cast.committee.max_faulty());
+    for (suspect, &kind) in suspects.into_iter().zip(case.liars().iter().cycle()) {
+        cast.corrupt(suspect, Role::Liar(kind));
+    }
+
+    let delays = Delays {
+        profile: args.delays,
+        jitter_multiplier: if case == Case::Jitter { 3 } else { 1 },
+    };
+    let one_way = |from, to| (delays.one_way(from, to).as_millis() as u64).max(1);
+    let row = |from| everybody.clone().map(|to| one_way(from, to)).collect();
+    let mut network = Network::new(&everybody.clone().map(row).collect::<Vec<_>>(), args.lazy_ms);
+    network.weather.jitter_ms = delays.max_jitter().as_millis() as u64;
+    World::new(cast, network, Load { gap_ms: 20..=30, bytes: 400..=600 }, dice)
+}
+
+/// Returns when the fault has ended, or has become permanent.
+fn strike(case: Case, world: &mut World) -> Checked {
+    match case {
+        Case::OneKilled | Case::Killed => {
+            let mut victims: Vec<ValidatorId> = world.cast.committee.validators().collect();
+            victims.shuffle(&mut world.dice);
+            let leaders = world.honest().find_map(status).map(|it| it.leaders).unwrap_or_default();
+            victims.sort_by_key(|victim| !leaders.iter().skip(1).any(|leader| leader == victim));
+            victims.truncate(if case == Case::Killed {
+                world.cast.committee.max_faulty()
+            } else {
+                1
+            });
+            victims.iter().for_each(|victim| world.lose_power(victim.index()));
+        }
+        Case::Partition | Case::PartitionMute => {
+            world.network.partition(|from, to| from % 2 != to % 2);
+            world.run_for(OUTAGE_MS)?;
+            world.network.partition(|_, _| false);
+        }
+        Case::RestartAll => drop(Fault::CrashAll { down_ms: 100 }.inflict(world)),
+        Case::Healthy | Case::Jitter | Case::Mixed | Case::Liars(_) => {}
+    }
+    Ok(())
+}
+
+fn status(machine: &Machine) -> Option<tallyrun_consensus::Status> {
+    machine.process.as_ref().map(|process| process.core.status())
+}
+
+fn timeouts(world: &World) -> u64 {
+    world.honest().filter_map(status).map(|status| status.timeouts).max().unwrap_or(0)
+}
+
+/// The highest median and the highest p99 of any honest validator that is still up.
+fn worst_percentiles(world: &World, window: std::ops::Range<u64>) -> [u64; 2] {
+    let mut waits = vec![Vec::new(); world.machines.len()];
+    for submission in world.chain.submissions.iter().filter(|it| window.contains(&it.at)) {
+        let machine = &world.machines[submission.life.machine];
+        if machine.life == submission.life {
+            let answered = submission.height.and_then(|height| machine.answerable_since(height));
+            waits[submission.life.machine].push(answered.map_or(u64::MAX, |at| at - submission.at));
+        }
+    }
+    waits.iter_mut().for_each(|waits| waits.sort_unstable());
+    let worst =
+        |percent| waits.iter().filter_map(|waits| waits.get(waits.len() * percent / 100)).max();
+    [50, 99].map(|percent| worst(percent).copied().unwrap_or(u64::MAX))
+}
+
+fn show(ms: u64) -> String {
+    if ms == u64::MAX { "never".into() } else { ms.to_string() }
+}

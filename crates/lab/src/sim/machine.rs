@@ -1,0 +1,150 @@
+//! One simulated computer: a disk, a clock, and the validator that may be running on it.
+
+use rand::RngExt;
+use tallyrun_consensus::{Consensus, Event, Now, Setup};
+use tallyrun_protocol::{Height, Timestamp};
+
+use super::{
+    Dice,
+    cast::{Cast, EPOCH, Part, Role},
+    chain::Life,
+    disk::{Disk, Image},
+};
+use crate::liars::{Liar, Means};
+
+/// The most that a sync, and executing a block, may take.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub sync_ms: u64,
+    pub execute_ms: u64,
+}
+
+impl Pace {
+    pub const BRISK: Self = Self { sync_ms: 8, execute_ms: 15 };
+}
+
+pub struct Machine {
+    pub part: Part,
+    pub life: Life,
+    pub disk: Disk,
+    /// What an operator might one day put back.
+    pub backup: Image,
+    /// Its disk was rolled back or lost, and it is not yet voting again.
+    pub stale: bool,
+    pub pace: Pace,
+    pub skew_ms: i64,
+    /// The furthest that its clock has ever been.
+    pub latest_wall: Timestamp,
+    pub paused_until: u64,
+    /// It loses power right after its next vote or timeout, and starts again this much later.
+    pub trip_ms: Option<u64>,
+    pub process: Option<Process>,
+    /// Since when it could prove results up to each height.
+    pub answerable: Vec<(Height, u64)>,
+}
+
+pub struct Process {
+    pub core: Consensus,
+    pub liar: Option<Liar>,
+    pub inbox: Vec<Event>,
+    pub alarm: Option<u64>,
+    /// When the disk finishes the syncs that it has been given.
+    pub synced_at: u64,
+    pub executing: bool,
+    pub committed: Height,
+    pub executed: Height,
+    pub certified: Height,
+    /// The committed height when it last considered fetching a snapshot.
+    pub reviewed: Height,
+}
+
+impl Machine {
+    pub fn new(index: usize, part: Part) -> Self {
+        Self {
+            part,
+            life: Life { machine: index, number: 0 },
+            disk: Disk::new(Image::first()),
+            backup: Image::first(),
+            stale: false,
+            pace: Pace::BRISK,
+            skew_ms: 0,
+            latest_wall: EPOCH,
+            paused_until: 0,
+            trip_ms: None,
+            process: None,
+            answerable: Vec::new(),
+        }
+    }
+
+    pub fn is_honest(&self) -> bool {
+        self.part.role == Role::Honest
+    }
+
+    pub fn clock(&mut self, ms: u64) -> Now {
+        let wall = Timestamp((EPOCH + ms).0.saturating_add_signed(self.skew_ms));
+        self.latest_wall = wall.max(self.latest_wall);
+        Now { ms, wall }
+    }
+
+    /// Starts the validator from its disk, with the state of a snapshot that may lag behind it.
+    pub fn start(&mut self, cast: &Cast, dice: &mut Dice, ms: u64) {
+        let Part { id, role, config } = self.part;
+        let setup = Setup {
+            genesis: &cast.genesis,
+            committee: cast.committee.clone(),
+            me: id,
+            identity: cast.keys(id).identity.clone(),
+            notary: cast.notary(id),
+            config,
+            nonce: dice.random(),
+        };
+        let core = Consensus::new(setup, self.disk.synced.recovered(), self.clock(ms));
+        let means = |seed| Means {
+            genesis: cast.genesis.clone(),
+            committee: cast.committee.clone(),
+            me: id,
+            notary: cast.notary(id),
+            gang: cast.faulty(),
+            seed,
+        };
+        let liar = match role {
+            Role::Liar(kind) => Some(Liar::new(kind, means(dice.random()))),
+            Role::Honest | Role::Twin => None,
+        };
+        let committed = self.disk.synced.height();
+        let snapshot = Height(committed.0.saturating_sub(dice.random_range(0..6)));
+        self.process = Some(Process {
+            core,
+            liar,
+            inbox: Vec::new(),
+            alarm: None,
+            synced_at: ms,
+            executing: false,
+            committed,
+            executed: snapshot.max(self.disk.synced.floor()),
+            certified: Height(0),
+            reviewed: committed,
+        });
+    }
+
+    pub fn lose_power(&mut self, dice: &mut Dice) {
+        self.disk.lose_power(
+            [usize::MAX, usize::MAX, 0, dice.random_range(1..6)][dice.random_range(0..4)],
+        );
+        self.life.number += 1;
+        (self.process, self.paused_until, self.trip_ms) = (None, 0, None);
+    }
+
+    pub fn note_answerable(&mut self, ms: u64) {
+        let Some(process) = &self.process else { return };
+        let height = process.certified.min(process.executed);
+        if height > self.answerable.last().map_or(Height(0), |&(last, _)| last) {
+            self.answerable.push((height, ms));
+        }
+    }
+
+    pub fn answerable_since(&self, height: Height) -> Option<u64> {
+        let first = self.answerable.partition_point(|&(reached, _)| reached < height);
+        self.answerable.get(first).map(|&(_, ms)| ms)
+    }
+}

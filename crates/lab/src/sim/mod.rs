@@ -1,0 +1,132 @@
+//! The deterministic simulator: the product's own consensus core, in a world drawn from a seed.
+
+mod audit;
+mod cast;
+mod chain;
+mod disk;
+pub mod episode;
+mod faults;
+pub mod forecast;
+mod machine;
+mod narrate;
+mod network;
+mod notary;
+mod violation;
+mod world;
+
+use std::{
+    cell::Cell,
+    num::NonZero,
+    ops::Range,
+    panic,
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering},
+    thread,
+    time::Instant,
+};
+
+use tallyrun_protocol::Digest;
+
+use episode::{Options, Summary};
+pub use notary::ToyNotary;
+pub use violation::{Promise, Violation};
+
+type Dice = rand_chacha::ChaCha8Rng;
+
+thread_local!(static SEED: Cell<Option<u64>> = const { Cell::new(None) });
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// `A..B`, without B, or one seed.
+    #[arg(long, value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    #[command(flatten)]
+    options: Options,
+    /// Stop after this many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    max_failures: usize,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+}
+
+/// Runs the seeds, reports on them, and says whether all passed.
+pub fn run(Args { seeds, options, max_failures, threads }: Args) -> bool {
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        SEED.get().into_iter().for_each(|seed| report_failure(seed, options, "Panic"));
+    }));
+
+    let (began, next, failures) =
+        (Instant::now(), AtomicU64::new(seeds.start), AtomicUsize::new(0));
+    let work = || {
+        let mut passed = Vec::new();
+        while failures.load(Ordering::Relaxed) < max_failures {
+            let seed = next.fetch_add(1, Ordering::Relaxed);
+            if !seeds.contains(&seed) {
+                break;
+            }
+            SEED.set(Some(seed));
+            match episode::run(seed, options) {
+                Ok(summary) => passed.push((seed, summary)),
+                Err(violation) => {
+                    failures.fetch_add(1, Ordering::Relaxed);
+                    report_failure(seed, options, &violation.to_string());
+                }
+            }
+        }
+        passed
+    };
+    let mut passed: Vec<_> = thread::scope(|scope| {
+        let workers: Vec<_> = (0..thread_count(threads)).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("a seed panicked")).collect()
+    });
+    passed.sort_by_key(|&(seed, _)| seed);
+
+    let failures = failures.into_inner();
+    println!("{} seeds passed and {failures} failed in {:.1?}", passed.len(), began.elapsed());
+    report_totals(&passed);
+    failures == 0
+}
+
+fn thread_count(wanted: Option<NonZero<usize>>) -> usize {
+    wanted.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get)
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
+    let number = |text: &str| text.parse::<u64>().map_err(|_| format!("{text:?} is not a seed"));
+    let seeds = match text.split_once("..") {
+        Some((first, end)) => number(first)?..number(end)?,
+        None => number(text)?..number(text)?.saturating_add(1),
+    };
+    if seeds.is_empty() { Err("the range is empty: A..B leaves out B".into()) } else { Ok(seeds) }
+}
+
+fn report_failure(seed: u64, options: Options, what: &str) {
+    let Options { validators, twins, no_audit, verbose: _ } = options;
+    let flags = [
+        validators.map(|validators| format!(" --validators {validators}")),
+        twins.map(|twins| format!(" --twins {twins}")),
+        no_audit.then(|| " --no-audit".into()),
+    ];
+    let flags: String = flags.into_iter().flatten().collect();
+    println!("seed {seed}: {what}\n  replay: tallyrun-lab sim --seeds {seed}{flags} --verbose");
+}
+
+fn report_totals(passed: &[(u64, Summary)]) {
+    let Some((seed, slowest)) = passed.iter().max_by_key(|(_, it)| it.recovery_ms) else { return };
+    let total = |of: fn(&Summary) -> u64| passed.iter().map(|(_, it)| of(it)).sum::<u64>();
+    println!(
+        "{} s simulated, {} faults, {} blocks, {} envelopes",
+        total(|it| it.simulated_ms) / 1_000,
+        total(|it| it.faults),
+        total(|it| it.blocks),
+        total(|it| it.envelopes),
+    );
+    let mean = total(|it| it.recovery_ms) / passed.len() as u64;
+    println!("recovery: {mean} ms on average, {} ms at worst (seed {seed})", slowest.recovery_ms);
+    println!(
+        "digest: {}",
+        Digest::of("runs", &Vec::from_iter(passed.iter().map(|(_, it)| it.digest)))
+    );
+}

@@ -1,0 +1,86 @@
+//! One line for each event and action, for whoever replays a failing seed.
+
+use tallyrun_consensus::{Action, Certificates, Event, Message, Record};
+use tallyrun_protocol::{Batch, Block, Qc};
+
+pub fn event(event: &Event) -> String {
+    match event {
+        Event::Message { from, message: heard } => format!("from {from}: {}", message(heard)),
+        Event::Submit(envelope) => format!("submit {} bytes", envelope.len()),
+        Event::Synced(id) => format!("synced {}", id.0),
+        Event::Executed(checkpoint) => format!("executed {}", checkpoint.height),
+        Event::Restore(root) => format!("snapshot {}", block(root)),
+    }
+}
+
+pub fn action(action: &Action) -> String {
+    match action {
+        Action::Append(Record::Safety(safety)) => {
+            format!("store closed {} {}", safety.closed, certificates(&safety.certificates))
+        }
+        Action::Append(Record::Block(stored)) => format!("store {}", block(stored)),
+        Action::Append(Record::Batch(stored)) => format!("store {}", batch(stored)),
+        Action::Append(Record::Commit(committed)) => format!("commit {}", block(&committed.block)),
+        Action::Append(Record::Restore(root)) => format!("restore {}", block(root)),
+        Action::Append(Record::Evidence(evidence)) => format!("accuse {}", evidence.culprit()),
+        Action::Sync(id) => format!("sync {}", id.0),
+        Action::Send { to, message: sent, .. } => {
+            format!("to {:?}: {}", Vec::from_iter(to.iter().map(|id| id.0)), message(sent))
+        }
+        Action::Certified(certificate) => format!("certified {}", certificate.checkpoint.height),
+        Action::Query(query) => format!("answer {}", query.from),
+    }
+}
+
+fn message(message: &Message) -> String {
+    match message {
+        Message::Proposal(proposal) => {
+            format!("proposal {} {}", block(&proposal.block), certificates(&proposal.certificates))
+        }
+        Message::Vote(vote) => format!("vote v{} {:.4}", vote.view, vote.block),
+        Message::Timeout(timeout) => format!("timeout v{} {}", timeout.view, qc(&timeout.high_qc)),
+        Message::Certificates(shown) => format!("certificates {}", certificates(shown)),
+        Message::Endorsement(endorsement) => format!("endorse {}", endorsement.checkpoint.height),
+        Message::Batch(sent) => batch(sent),
+        Message::Marks(marks) => {
+            format!("marks {:?}", Vec::from_iter(marks.tips.iter().map(|tip| tip.sequence)))
+        }
+        Message::Probe { .. } => "probe".into(),
+        Message::ProbeReply { certificates: shown, .. } => format!("reply {}", certificates(shown)),
+        Message::FetchBlocks { after, toward } => format!("fetch above {after} toward {toward:.4}"),
+        Message::Blocks { blocks, qc: last } => {
+            format!(
+                "blocks {:?} {}",
+                Vec::from_iter(blocks.iter().map(|block| block.height.0)),
+                qc(last)
+            )
+        }
+        Message::FetchBatches(ranges) => ranges.iter().fold("fetch".into(), |line, range| {
+            format!(
+                "{line} {}/{}..{} {:.4}",
+                range.lane, range.after, range.tip.sequence, range.tip.batch
+            )
+        }),
+        Message::Batches(batches) => Vec::from_iter(batches.iter().map(batch)).join(", "),
+    }
+}
+
+fn block(block: &Block) -> String {
+    let cut = Vec::from_iter(block.cut.iter().map(|tip| tip.sequence));
+    let (view, height, author, parent) = (block.view, block.height, block.author, block.parent);
+    format!("block v{view} h{height} {:.4} by {author} on {parent:.4} {cut:?}", block.id())
+}
+
+fn batch(batch: &Batch) -> String {
+    let (lane, sequence) = (batch.lane, batch.tip().sequence);
+    format!("batch {lane}/{sequence} {:.4} on {:.4}", batch.id(), batch.parent.batch)
+}
+
+fn certificates(certificates: &Certificates) -> String {
+    let tc = certificates.tc.as_ref().map(|tc| format!(" tc v{}", tc.view));
+    qc(&certificates.qc) + &tc.unwrap_or_default()
+}
+
+fn qc(qc: &Option<Qc>) -> String {
+    qc.as_ref().map_or("no qc".into(), |qc| format!("qc v{} {:.4}", qc.view, qc.block))
+}

@@ -1,0 +1,270 @@
+//! Simulated time: machines, links and the things that are due to happen to them.
+
+mod driver;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
+
+use rand::RngExt;
+use tallyrun_consensus::{Event, SyncId, genesis_block};
+use tallyrun_protocol::{BatchBody, Digest, Height};
+
+use super::{
+    Dice,
+    audit::Audit,
+    cast::Cast,
+    chain::{Chain, Life, Submission},
+    machine::{Machine, Process},
+    network::{Network, Packet, Passage},
+    violation::Checked,
+};
+
+/// How often a validator asks itself whether it needs a snapshot.
+const REVIEW_MS: u64 = 500;
+
+/// What each machine's clients submit.
+#[derive(Clone, Debug)]
+pub struct Load {
+    pub gap_ms: RangeInclusive<u64>,
+    pub bytes: RangeInclusive<usize>,
+}
+
+enum Due {
+    Arrival { from: usize, to: usize, packet: Packet },
+    Flush { from: usize, to: usize },
+    Submission(usize),
+    Start(Life),
+    Alarm(Life),
+    Synced { life: Life, end: usize, id: Option<SyncId> },
+    Executed(Life, Height),
+    Review(Life),
+    Snapshot(Life, Height),
+}
+
+pub struct World {
+    pub now: u64,
+    pub dice: Dice,
+    pub cast: Cast,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub load: Option<Load>,
+    pub chain: Chain,
+    pub audit: Option<Audit>,
+    /// Prints every event and action.
+    pub verbose: bool,
+    /// Covers who sent and committed what and when, so that any divergence between runs shows.
+    pub digest: Digest,
+    agenda: BTreeMap<u64, Vec<Due>>,
+    /// The machines that have something to do at this instant.
+    woken: BTreeSet<usize>,
+}
+
+impl World {
+    pub fn new(cast: Cast, network: Network, load: Load, dice: Dice) -> Self {
+        let genesis = genesis_block(&cast.genesis);
+        let enough = cast.committee.quorum().saturating_sub(cast.faulty().len());
+        let machines = cast.parts.iter().enumerate().map(|(at, &part)| Machine::new(at, part));
+        let mut world = Self {
+            now: 0,
+            dice,
+            machines: machines.collect(),
+            network,
+            load: Some(load),
+            chain: Chain::new(genesis.clone(), cast.genesis.parameters),
+            audit: Some(Audit::new(genesis, enough)),
+            cast,
+            verbose: false,
+            digest: Digest::ZERO,
+            agenda: BTreeMap::new(),
+            woken: BTreeSet::new(),
+        };
+        for machine in 0..world.machines.len() {
+            let start = world.dice.random_range(0..50);
+            world.start_after(machine, start);
+            world.plan(start, Due::Submission(machine));
+        }
+        world
+    }
+
+    pub fn run_for(&mut self, ms: u64) -> Checked {
+        let end = self.now + ms;
+        while let Some(next) = self.agenda.first_entry().filter(|next| *next.key() <= end) {
+            let (time, all_due) = next.remove_entry();
+            self.now = time;
+            all_due.into_iter().for_each(|due| self.happen(due));
+            while let Some(machine) = self.woken.pop_first() {
+                self.drive(machine)?;
+            }
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    /// Runs until `done`, and says whether that took no longer than `limit_ms`.
+    pub fn run_until(
+        &mut self,
+        limit_ms: u64,
+        mut done: impl FnMut(&mut Self) -> bool,
+    ) -> Checked<bool> {
+        let end = self.now + limit_ms;
+        while !done(self) {
+            if self.now >= end {
+                return Ok(false);
+            }
+            self.run_for(20.min(end - self.now))?;
+        }
+        Ok(true)
+    }
+
+    pub fn honest(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(|machine| machine.is_honest())
+    }
+
+    pub fn lose_power(&mut self, machine: usize) {
+        self.machines[machine].lose_power(&mut self.dice);
+    }
+
+    /// Has no effect on a machine that is running by then, or has run in the meantime.
+    pub fn start_after(&mut self, machine: usize, ms: u64) {
+        self.plan(self.now + ms, Due::Start(self.machines[machine].life));
+    }
+
+    pub fn pause(&mut self, machine: usize, ms: u64) {
+        self.machines[machine].paused_until = self.now + ms;
+        self.plan(self.now + ms, Due::Alarm(self.machines[machine].life));
+    }
+
+    /// Offers an envelope, and gives its place among the chain's submissions if it is taken.
+    pub fn submit(&mut self, machine: usize, bytes: usize) -> Option<usize> {
+        let host = &mut self.machines[machine];
+        let (life, lane, at) = (host.life, host.part.id, self.now);
+        let followed = host.is_honest().then_some(Submission { life, lane, at, height: None });
+        let process = host.process.as_mut().filter(|_| host.paused_until <= at)?;
+        let waiting = process.inbox.iter().map(|event| match event {
+            Event::Submit(envelope) => BatchBody::envelope_work(envelope),
+            _ => 0,
+        });
+        if waiting.sum::<u64>() + bytes as u64 + 32 > process.core.status().lane_room {
+            return None;
+        }
+        let number = self.chain.submissions.len();
+        process.inbox.push(Event::Submit(self.chain.envelope(followed, bytes)));
+        self.plan(at, Due::Alarm(life));
+        Some(number)
+    }
+
+    fn plan(&mut self, at: u64, due: Due) {
+        self.agenda.entry(at).or_default().push(due);
+    }
+
+    fn process(&mut self, life: Life) -> Option<&mut Process> {
+        let machine = &mut self.machines[life.machine];
+        machine.process.as_mut().filter(|_| machine.life == life)
+    }
+
+    fn tell(&mut self, life: Life, event: Event) {
+        if let Some(process) = self.process(life) {
+            process.inbox.push(event);
+            self.woken.insert(life.machine);
+        }
+    }
+
+    fn happen(&mut self, due: Due) {
+        match due {
+            Due::Arrival { from, to, packet } => {
+                let (from, life) = (self.machines[from].part.id, self.machines[to].life);
+                for message in packet {
+                    self.tell(life, Event::Message { from, message: (*message).clone() });
+                }
+            }
+            Due::Flush { from, to } => {
+                let passage = self.network.flush(&mut self.dice, self.now, from, to);
+                self.carry(from, to, passage);
+            }
+            Due::Submission(machine) => {
+                let Some(Load { gap_ms, bytes }) = self.load.clone() else { return };
+                let (gap, bytes) = (self.dice.random_range(gap_ms), self.dice.random_range(bytes));
+                self.submit(machine, bytes);
+                self.plan(self.now + gap, Due::Submission(machine));
+            }
+            Due::Start(life) => self.start(life),
+            Due::Alarm(life) => drop(self.woken.insert(life.machine)),
+            Due::Synced { life, end, id } if self.process(life).is_some() => {
+                self.machines[life.machine].disk.sync(end);
+                id.into_iter().for_each(|id| self.tell(life, Event::Synced(id)));
+            }
+            Due::Synced { .. } => {}
+            Due::Executed(life, height) => self.finish_block(life, height),
+            Due::Review(life) => self.review(life),
+            Due::Snapshot(life, height) => {
+                self.tell(life, Event::Restore(self.chain.link(height).block.clone()));
+            }
+        }
+    }
+
+    fn start(&mut self, life: Life) {
+        let machine = &mut self.machines[life.machine];
+        if machine.life != life || machine.process.is_some() {
+            return;
+        }
+        machine.start(&self.cast, &mut self.dice, self.now);
+        self.execute(life);
+        self.woken.insert(life.machine);
+        self.plan(self.now + REVIEW_MS, Due::Review(life));
+    }
+
+    fn execute(&mut self, life: Life) {
+        let slowest = self.machines[life.machine].pace.execute_ms;
+        let Some(process) = self.process(life) else { return };
+        if !process.executing && process.executed < process.committed {
+            process.executing = true;
+            let next = Due::Executed(life, process.executed + 1);
+            let done = self.now + self.dice.random_range(1..=slowest);
+            self.plan(done, next);
+        }
+    }
+
+    fn finish_block(&mut self, life: Life, height: Height) {
+        let Some(process) = self.process(life) else { return };
+        process.executing = false;
+        // A snapshot may have overtaken it.
+        if process.executed < height {
+            process.executed = height;
+            self.machines[life.machine].note_answerable(self.now);
+            self.tell(life, Event::Executed(self.chain.link(height).checkpoint));
+        }
+        self.execute(life);
+    }
+
+    /// A validator that commits nothing, while a peer has pruned what it needs, takes that peer's
+    /// snapshot. It may have caught up from another by the time that it has it.
+    fn review(&mut self, life: Life) {
+        let Some(process) = self.process(life) else { return };
+        let committed = process.committed;
+        let stuck = std::mem::replace(&mut process.reviewed, committed) == committed;
+        let sources = self.honest().filter(|peer| {
+            peer.process.is_some() && self.network.reaches(peer.life.machine, life.machine)
+        });
+        let snapshot = sources.map(|peer| peer.disk.synced.floor()).max();
+        if let Some(snapshot) = snapshot.filter(|&snapshot| stuck && snapshot > committed) {
+            let done = self.now + self.dice.random_range(50..REVIEW_MS);
+            self.plan(done, Due::Snapshot(life, snapshot));
+        }
+        self.plan(self.now + REVIEW_MS, Due::Review(life));
+    }
+
+    fn carry(&mut self, from: usize, to: usize, passage: Option<Passage>) {
+        match passage {
+            Some(Passage::Waits(until)) => self.plan(until, Due::Flush { from, to }),
+            Some(Passage::Sent(packet, [Some(first), second])) => {
+                if let Some(second) = second {
+                    self.plan(second, Due::Arrival { from, to, packet: packet.clone() });
+                }
+                self.plan(first, Due::Arrival { from, to, packet });
+            }
+            Some(Passage::Sent(..)) | None => {}
+        }
+    }
+}

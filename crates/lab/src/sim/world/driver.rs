@@ -1,0 +1,210 @@
+//! Drives a core as a real validator does, and checks each of its actions on the way out.
+
+use std::{mem, rc::Rc};
+
+use rand::RngExt;
+use tallyrun_consensus::{Action, Event, Message, Now, Record, SyncId};
+use tallyrun_node::{Interceptor, Outgoing};
+use tallyrun_protocol::{Block, Digest, ValidatorId, codec};
+
+use super::{Due, World};
+use crate::sim::{
+    audit::Signer,
+    chain::Life,
+    machine::Process,
+    narrate,
+    violation::{Checked, require},
+};
+
+impl World {
+    /// One wake-up of a validator.
+    pub(super) fn drive(&mut self, index: usize) -> Checked {
+        let machine = &mut self.machines[index];
+        let (life, now) = (machine.life, machine.clock(self.now));
+        let Some(process) = machine.process.as_mut().filter(|_| machine.paused_until <= now.ms)
+        else {
+            return Ok(());
+        };
+        if process.inbox.is_empty() && process.alarm.is_some_and(|alarm| alarm > now.ms) {
+            return Ok(());
+        }
+        for event in process.inbox.drain(..) {
+            if self.verbose {
+                println!("{:>6} m{index} {}", now.ms, narrate::event(&event));
+            }
+            if let (Some(liar), Event::Message { from, message }) = (&mut process.liar, &event) {
+                liar.received(now, *from, message);
+            }
+            process.core.handle(now, event);
+        }
+        let actions = process.core.poll(now);
+        machine.stale = machine.stale && !process.core.status().voting;
+
+        let (mut outgoing, mut committed) = (Vec::new(), Vec::new());
+        for action in actions {
+            if self.verbose {
+                println!("{:>6} m{index}     {}", now.ms, narrate::action(&action));
+            }
+            self.carry_out(life, action, &mut outgoing, &mut committed)?;
+        }
+        let signed = outgoing
+            .iter()
+            .any(|sent| matches!(sent.message, Message::Vote(_) | Message::Timeout(_)));
+        self.send_all(life, now, outgoing)?;
+        if let Some(audit) = &self.audit
+            && self.machines[index].is_honest()
+        {
+            let id = self.machines[index].part.id;
+            committed.iter().try_for_each(|block| audit.committed(id, block))?;
+        }
+        self.set_alarm(life)?;
+        if let Some(down_ms) = self.machines[index].trip_ms.filter(|_| signed) {
+            self.lose_power(index);
+            self.start_after(index, down_ms);
+        }
+        Ok(())
+    }
+
+    fn running(&mut self, life: Life) -> &mut Process {
+        self.process(life).expect("only a running process is driven")
+    }
+
+    fn carry_out(
+        &mut self,
+        life: Life,
+        action: Action,
+        outgoing: &mut Vec<Outgoing>,
+        committed: &mut Vec<Block>,
+    ) -> Checked {
+        match action {
+            Action::Append(record) => {
+                self.check_record(life, &record)?;
+                let moves_root = matches!(record, Record::Commit(_) | Record::Restore(_));
+                if let Record::Commit(commit) = &record {
+                    committed.push(commit.block.clone());
+                }
+                self.machines[life.machine].disk.append(record);
+                if moves_root {
+                    self.sync(life, None);
+                }
+            }
+            Action::Sync(id) => self.sync(life, Some(id)),
+            Action::Send { to, urgency, message } => {
+                outgoing.push(Outgoing { to, urgency, message })
+            }
+            Action::Certified(certificate) => {
+                self.chain.check_certificate(&certificate)?;
+                let height = certificate.checkpoint.height;
+                let before = mem::replace(&mut self.running(life).certified, height);
+                require!(height > before, Contract, "height {height} is certified after {before}");
+                self.machines[life.machine].note_answerable(self.now);
+            }
+            Action::Query(query) => {
+                for (urgency, message) in query.answer(&self.machines[life.machine].disk.synced) {
+                    outgoing.push(Outgoing { to: vec![query.from], urgency, message });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_record(&mut self, life: Life, record: &Record) -> Checked {
+        match record {
+            Record::Block(block) => self.audit.iter_mut().for_each(|audit| audit.learn(block)),
+            Record::Commit(commit) => {
+                let height = commit.block.height;
+                let after = mem::replace(&mut self.running(life).committed, height);
+                self.chain.commit(self.now, after, commit)?;
+                let disk = &self.machines[life.machine].disk;
+                let whole = commit.batches.iter().all(|batch| disk.was_given(batch));
+                require!(whole, Data, "height {height} is committed before its batches are stored");
+                self.digest =
+                    Digest::of("run", &(self.digest, self.now, life.machine, commit.block.id()));
+                self.execute(life);
+            }
+            Record::Restore(block) => {
+                let process = self.running(life);
+                require!(block.height > process.committed, Contract, "a restore goes backwards");
+                (process.committed, process.executed) = (block.height, block.height);
+            }
+            Record::Evidence(evidence) => {
+                let culprit = evidence.culprit();
+                let honest = self.machines[culprit.index()].is_honest();
+                require!(!honest, Fairness, "there is evidence against honest validator {culprit}");
+            }
+            Record::Safety(_) | Record::Batch(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Syncs overlap, as under group commit, but finish in order.
+    fn sync(&mut self, life: Life, id: Option<SyncId>) {
+        let machine = &self.machines[life.machine];
+        let (end, slowest) = (machine.disk.end(), machine.pace.sync_ms);
+        let done = self.now + self.dice.random_range(slowest.div_ceil(4)..=slowest);
+        let process = self.running(life);
+        process.synced_at = process.synced_at.max(done);
+        let done = process.synced_at;
+        self.plan(done, Due::Synced { life, end, id });
+    }
+
+    fn send_all(&mut self, life: Life, now: Now, mut outgoing: Vec<Outgoing>) -> Checked {
+        if let Some(liar) = &mut self.running(life).liar {
+            outgoing = liar.send(now, outgoing);
+        }
+        if outgoing.is_empty() {
+            return Ok(());
+        }
+        let (from, view) = (life.machine, self.running(life).core.status().view);
+        let size = self.cast.committee.size();
+        for Outgoing { to, urgency, message } in outgoing {
+            self.check_message(from, &to, &message)?;
+            let message = Rc::new(message);
+            let twins = (size..self.machines.len())
+                .filter(|&twin| to.contains(&self.machines[twin].part.id));
+            let twins: Vec<_> = twins.collect();
+            for to in to.iter().map(|id| id.index()).chain(twins) {
+                let cargo = (view, urgency, message.clone());
+                let passage = self.network.send(&mut self.dice, now.ms, (from, to), cargo);
+                self.carry(from, to, passage);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_message(&mut self, from: usize, to: &[ValidatorId], message: &Message) -> Checked {
+        let machine = &self.machines[from];
+        let id = machine.part.id;
+        if let (Some(audit), Message::Proposal(proposal)) = (&mut self.audit, message) {
+            audit.learn(&proposal.block);
+        }
+        if !machine.is_honest() {
+            return Ok(());
+        }
+        require!(!to.contains(&id), Contract, "{id} sends to itself");
+        if self.cast.real_signatures {
+            let decoded = codec::decode::<Message>(&codec::encode(message));
+            require!(decoded.as_ref() == Ok(message), Contract, "{id} sends what does not decode");
+        }
+        let latest_time = machine.latest_wall + self.cast.genesis.parameters.max_skew_ms;
+        let signer = Signer { id, disk: &machine.disk.synced, latest_time };
+        self.audit.iter_mut().try_for_each(|audit| audit.sent(signer, message))
+    }
+
+    fn set_alarm(&mut self, life: Life) -> Checked {
+        let (now, process) = (self.now, self.running(life));
+        let wanted = process.core.deadline();
+        require!(
+            wanted > now,
+            Contract,
+            "machine {} would spin: its deadline has passed",
+            life.machine
+        );
+        let lie = process.liar.as_ref().and_then(|liar| liar.deadline());
+        let wanted = lie.map_or(wanted, |lie| lie.clamp(now + 1, wanted));
+        if process.alarm.replace(wanted) != Some(wanted) {
+            self.plan(wanted, Due::Alarm(life));
+        }
+        Ok(())
+    }
+}
