@@ -111,7 +111,7 @@ impl Disk {
         self.folder.free_bytes()
     }
 
-    /// The size of the chain, the results and their index, to within a record a segment.
+    /// The size of the chain, the results and their index.
     pub fn used_bytes(&self) -> u64 {
         self.chain.bytes() + self.executed.bytes()
     }
@@ -120,10 +120,7 @@ impl Disk {
     /// all above it whatever their size. `keep` is the oldest snapshot that a restart may use.
     pub fn prune(&self, budget_bytes: u64, keep: Height) -> Result<()> {
         let _alone = self.pruning.lock();
-        // The results go in step, so the chain gives up its share of the excess.
-        let used = self.used_bytes().max(1);
-        let share = u128::from(used.saturating_sub(budget_bytes)) * u128::from(self.chain.bytes());
-        self.chain.prune(share.div_ceil(used.into()) as u64, keep)?;
+        self.chain.prune(self.used_bytes().saturating_sub(budget_bytes), keep)?;
         self.executed.prune(self.chain.floor())
     }
 }

@@ -29,6 +29,7 @@ pub struct Mark {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beginning {
     pub segment: u32,
+    pub bytes_before: u64,
     /// No record from this height on refers to a segment that is gone.
     pub height: Height,
 }

@@ -226,28 +226,29 @@ impl Log {
         Error::damaged(Segment::path(&self.dir, at.segment), at.offset)
     }
 
-    /// Counts each full segment at the size at which it was due to roll.
     pub fn bytes(&self) -> u64 {
-        let tail = self.tail.lock();
-        let (end, first) = (tail.end(), tail.beginning.segment);
-        u64::from(end.segment - first) * u64::from(self.segment_bytes) + u64::from(end.offset)
+        self.tail.lock().log_bytes()
     }
 
-    /// Drops about `bytes` of the oldest segments, but none that `keep` or a later height needs.
+    /// Drops the oldest segments until `bytes` are freed, but none that `keep` or a later height
+    /// needs.
     pub fn prune(&self, bytes: u64, keep: Height) -> Result<()> {
-        let first = self.segment_range().0;
-        let wanted = u64::from(first).saturating_add(bytes.div_ceil(self.segment_bytes.into()));
-        let limit = self.segment_of(keep)?;
-        let mut beginning = None;
-        for kept in wanted.min(limit.into()) as u32..=limit {
-            let opening = self.opening(kept)?;
-            let segment = opening.alive.first().map_or(kept, |place| place.start.segment);
-            beginning = Some(Beginning { segment, height: opening.first_height });
-            if u64::from(segment) >= wanted {
+        let old = self.tail.lock().beginning;
+        let mut beginning = old;
+        for kept in old.segment + 1..=self.segment_of(keep)? {
+            if beginning.bytes_before - old.bytes_before >= bytes {
                 break;
             }
+            let opening = self.opening(kept)?;
+            let segment = opening.alive.first().map_or(kept, |place| place.start.segment);
+            if segment > beginning.segment {
+                let bytes_before = self.opening(segment)?.bytes_before;
+                beginning = Beginning { segment, bytes_before, height: opening.first_height };
+            }
         }
-        let Some(beginning) = beginning.filter(|new| new.segment > first) else { return Ok(()) };
+        if beginning == old {
+            return Ok(());
+        }
         {
             // Recovery must not start from a segment that needs the dropped ones.
             let mut writer = self.writer().lock();

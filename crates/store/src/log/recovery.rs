@@ -50,7 +50,7 @@ impl Log {
     fn load(dir: &Path, mark: Mark, mut replay: impl Replay) -> Result<Self> {
         let (segment, opening, synced) = last_segment(dir, mark.synced)?;
         let start = Position::start_of(segment.number);
-        let mut log = Self::new(dir, Tail::new(mark.beginning, opening.first_height, start));
+        let mut log = Self::new(dir, Tail::new(mark.beginning, &opening, start));
         for &place in &opening.alive {
             replay(place, &log.payload(place)?).ok_or_else(|| log.damaged(place.start))?;
         }
@@ -65,7 +65,7 @@ impl Log {
             return Err(log.damaged(end));
         }
         let tail = log.tail.get_mut();
-        *tail = Tail::new(mark.beginning, opening.first_height, end);
+        *tail = Tail::new(mark.beginning, &opening, end);
         tail.contents = contents;
         Ok(log)
     }

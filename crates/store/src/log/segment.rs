@@ -18,6 +18,8 @@ use crate::{Error, Result, error::At};
 pub struct Opening {
     /// Every height in an earlier segment is below this.
     pub first_height: Height,
+    /// The size of all earlier segments, dropped or not.
+    pub bytes_before: u64,
     /// Where each height of the segment before this one is, in rising order.
     pub previous: Vec<(Height, Place)>,
     /// The earlier records that still mattered, oldest first.

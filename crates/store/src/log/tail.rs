@@ -38,18 +38,31 @@ pub struct Tail {
     growing: Chunk,
     /// Every height in an earlier segment is below this.
     pub first_height: Height,
+    bytes_before: u64,
     /// Where each height of the last segment is, in rising order.
     pub contents: Vec<(Height, Place)>,
 }
 
 impl Tail {
-    pub fn new(beginning: Beginning, first_height: Height, end: Position) -> Self {
+    pub fn new(beginning: Beginning, opening: &Opening, end: Position) -> Self {
+        let Opening { first_height, bytes_before, .. } = *opening;
         let growing = Chunk { start: end, bytes: Vec::new() };
-        Self { beginning, sealed: VecDeque::new(), growing, first_height, contents: Vec::new() }
+        Self {
+            beginning,
+            sealed: VecDeque::new(),
+            growing,
+            first_height,
+            bytes_before,
+            contents: Vec::new(),
+        }
     }
 
     pub fn end(&self) -> Position {
         self.growing.end()
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.bytes_before + u64::from(self.end().offset) - self.beginning.bytes_before
     }
 
     pub fn next_height(&self) -> Height {
@@ -63,10 +76,12 @@ impl Tail {
 
     pub fn roll(&mut self, alive: Vec<Place>) {
         self.seal();
+        self.bytes_before += u64::from(self.end().offset);
         self.growing.start = Position::start_of(self.growing.start.segment + 1);
         self.first_height = self.next_height();
         let previous = mem::take(&mut self.contents);
-        self.push(frame::encoding(&Opening { first_height: self.first_height, previous, alive }));
+        let Self { first_height, bytes_before, .. } = *self;
+        self.push(frame::encoding(&Opening { first_height, bytes_before, previous, alive }));
     }
 
     /// All that is unwritten. Readers find each chunk here until it is reported [`Self::written`].

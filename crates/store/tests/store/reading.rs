@@ -80,7 +80,7 @@ fn retention_meets_its_budget_but_keeps_what_the_snapshot_needs_and_the_evidence
     disk.prune(2_000_000, last).unwrap();
     drop((store, disk));
     let on_disk: u64 = segments(dir.path()).iter().map(|it| fs::metadata(it).unwrap().len()).sum();
-    assert!((1_000_000..2_200_000).contains(&on_disk), "{on_disk} bytes");
+    assert!((1_000_000..=2_000_000).contains(&on_disk), "{on_disk} bytes");
 
     let (store, recovered) = Store::open(dir.path(), config).unwrap();
     assert_eq!(Summary::of(&recovered), Summary::expected(&records));
