@@ -1,5 +1,6 @@
 //! Everything that measures Tallyrun or tries to break it. None of it is in the `tallyrun` binary.
 
+pub mod exec;
 pub mod keyring;
 pub mod liars;
 pub mod market;

@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use tallyrun_lab::{market::Market, sim, trace};
+use tallyrun_lab::{exec, market::Market, sim, trace};
 
 /// Measures Tallyrun, and tries to break it.
 #[derive(Parser)]
@@ -20,6 +20,10 @@ enum Command {
     Sim(sim::Args),
     /// Time the protocol in the simulator, with realistic delays and free CPUs.
     Forecast(sim::forecast::Args),
+    /// Time blocks from their bytes to their roots, serially and on several threads.
+    Exec(exec::Options),
+    /// Compare parallel with serial execution over random workloads, block sizes and threads.
+    Soak(exec::soak::Options),
     /// Write the `market` workload as a trace.
     Trace {
         /// The CSV file to write.
@@ -42,6 +46,8 @@ fn dispatch(command: Command) -> Result<bool> {
     match command {
         Command::Sim(args) => Ok(sim::run(args)),
         Command::Forecast(args) => Ok(sim::forecast::run(&args)),
+        Command::Exec(options) => exec::run(&options),
+        Command::Soak(options) => exec::soak::run(&options),
         Command::Trace { out, accounts, rate, seconds, seed } => {
             let times = (0..rate * seconds).map(|nth| nth * 1_000_000 / rate);
             let rows = times.zip(Market::new(accounts, seed)?);

@@ -1,0 +1,45 @@
+//! A state that is fed blocks as bytes, with no consensus in front of it.
+
+use anyhow::Result;
+use bytes::Bytes;
+use tallyrun_executor::Engine;
+use tallyrun_protocol::{Block, BlockBody, Envelope, Genesis, Schedule, ValidatorId, View};
+use tallyrun_state::{Executed, State};
+
+pub const BLOCK_INTERVAL_MS: u64 = 200;
+/// About what a transaction comes to in an envelope of ten.
+const BYTES_PER_TRANSACTION: usize = 36;
+
+pub struct Replica {
+    pub state: State,
+}
+
+impl Replica {
+    pub fn new(genesis: &Genesis) -> Result<Self> {
+        Ok(Self { state: State::genesis(genesis, None)? })
+    }
+
+    pub fn execute(&mut self, envelopes: &[Bytes], engine: &impl Engine) -> Executed {
+        let last = self.state.checkpoint();
+        let bytes: usize = envelopes.iter().map(Bytes::len).sum();
+        let block = Block::new(BlockBody {
+            height: last.height + 1,
+            view: View(last.height.0 + 1),
+            author: ValidatorId(0),
+            parent: last.block,
+            time: last.time + BLOCK_INTERVAL_MS,
+            cut: Vec::new(),
+            work: last.work + bytes as u64,
+            schedule: Schedule { next: [ValidatorId(0); 2], recent: Vec::new(), doubt: Vec::new() },
+            certificate: None,
+        });
+        let team = engine.team(bytes.div_ceil(BYTES_PER_TRANSACTION));
+        let parsed = team.map(team.split(envelopes.len(), 8), |piece| {
+            envelopes[piece]
+                .iter()
+                .flat_map(|bytes| Envelope::parse(bytes.clone()))
+                .collect::<Vec<_>>()
+        });
+        self.state.execute(&block, parsed.iter().flatten(), engine)
+    }
+}

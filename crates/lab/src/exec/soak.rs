@@ -1,0 +1,173 @@
+//! `tallyrun-lab soak`: the search for a block on which parallel execution differs from serial.
+//!
+//! A round draws a workload, a number of accounts and a number of threads from its seed, and each of
+//! its blocks draws a size. Rounds run side by side, so that threads are preempted at odd moments.
+
+use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallyrun_executor::{Engine, Executor};
+use tallyrun_protocol::{AccountId, Envelope, Outcome, Timestamp, development};
+use tallyrun_state::{Divergence, Execution};
+
+use super::replica::Replica;
+use super::workload::{Kind, MIN_ACCOUNTS, Packer, Workload};
+
+const ROUND_TRANSACTIONS: usize = 200_000;
+const ROUND_BLOCKS: usize = 400;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Stop starting rounds after this many.
+    #[arg(long, default_value_t = 10_000_000)]
+    transactions: u64,
+    /// The first round's seed. Each later round takes the next.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Rounds to run at once, each with up to 64 threads [default: one for each core].
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+}
+
+#[derive(Default)]
+struct Tally {
+    transactions: AtomicU64,
+    failed: AtomicU64,
+    reruns: AtomicU64,
+    blocks: AtomicU64,
+    rounds: AtomicU64,
+    differences: AtomicU64,
+}
+
+fn add(counter: &AtomicU64, amount: usize) -> u64 {
+    counter.fetch_add(amount as u64, Ordering::Relaxed)
+}
+
+/// Returns whether every block matched.
+pub fn run(options: &Options) -> Result<bool> {
+    let jobs = options.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+    let tally = Tally::default();
+    let read = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+    let job = || {
+        while read(&tally.transactions) < options.transactions && read(&tally.differences) == 0 {
+            let seed = options.seed.wrapping_add(add(&tally.rounds, 1));
+            if let Err(error) = round(seed, &tally, |executor| executor) {
+                add(&tally.differences, 1);
+                println!(
+                    "{error:#}\nto repeat: tallyrun-lab soak --seed {seed} --jobs 1 --transactions 1"
+                );
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..jobs.get()).for_each(|_| _ = scope.spawn(job)));
+    let Tally { transactions, failed, reruns, blocks, rounds, differences } = &tally;
+    println!("{transactions:?} transactions in {blocks:?} blocks and {rounds:?} rounds");
+    println!(
+        "{failed:?} failed, {reruns:?} ran twice, {differences:?} rounds differed from serial"
+    );
+    Ok(read(differences) == 0)
+}
+
+fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) -> Result<()> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let kind = if rng.random() {
+        Kind::Mixed
+    } else {
+        *Kind::value_variants().choose(rng).context("no kinds")?
+    };
+    let (accounts, threads) = (MIN_ACCOUNTS + any_scale(rng, 21) as u64, rng.random_range(1..=64));
+    let genesis = development::genesis(1, accounts, Timestamp(0));
+    let (mut workload, mut packer) = (Workload::new(kind, &genesis, seed)?, Packer::new(&genesis));
+    let (mut serial, mut parallel) = (Replica::new(&genesis)?, Replica::new(&genesis)?);
+    let grain = NonZeroUsize::new(any_scale(rng, 8)).context("a grain is positive")?;
+    let (reference, engine) =
+        (Executor::serial(), engine(Executor::new(threads).with_grain(grain)));
+
+    let (largest, mut done) = (rng.random_range(8..=16), 0);
+    let mut previous = Vec::new();
+    for _ in 0..ROUND_BLOCKS {
+        let mut block = packer.pack(workload.draw(any_scale(rng, largest)));
+        block.extend(previous.choose(rng).cloned());
+        let (expected, found) =
+            (serial.execute(&block, &reference), parallel.execute(&block, &engine));
+        if (expected.checkpoint, &expected.results) != (found.checkpoint, &found.results) {
+            let envelopes: Vec<_> = block.into_iter().flat_map(Envelope::parse).collect();
+            let divergence = Divergence::find(
+                expected.checkpoint.height,
+                &envelopes,
+                Execution { results: &expected.results, state: Some(&serial.state) },
+                Execution { results: &found.results, state: Some(&parallel.state) },
+            );
+            bail!("{kind} on {threads} threads: {}", divergence.context("the roots alone differ")?);
+        }
+        ensure!(
+            found.reruns <= found.transactions,
+            "{kind}: more than two executions a transaction"
+        );
+        // The two share their way of keeping a root up to date, which a proof checks from scratch.
+        let proof = parallel.state.prove(AccountId(rng.random_range(0..MIN_ACCOUNTS)));
+        ensure!(proof.state_root() == Some(found.checkpoint.state_root), "{kind}: a stale root");
+
+        let outcomes = found.results.iter().flat_map(|result| &result.outcomes);
+        add(&tally.failed, outcomes.filter(|&&outcome| outcome != Outcome::Settled).count());
+        add(&tally.transactions, found.transactions);
+        add(&tally.reruns, found.reruns);
+        add(&tally.blocks, 1);
+        (previous, done) = (block, done + found.transactions);
+        if done >= ROUND_TRANSACTIONS {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// From 1 to 2^`bits`, with every order of magnitude about as likely.
+fn any_scale(rng: &mut ChaCha8Rng, bits: u32) -> usize {
+    let limit = 1 << rng.random_range(1..=bits);
+    rng.random_range(limit / 2..=limit)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_executor::{Report, Store, Team, Transaction, serial};
+
+    use super::*;
+
+    #[test]
+    fn a_short_soak_finds_no_difference() {
+        assert!(
+            run(&Options { transactions: 500_000, seed: 0, jobs: NonZeroUsize::new(2) }).unwrap()
+        );
+    }
+
+    /// Runs the second half of each list before the first.
+    struct OutOfOrder(Executor);
+
+    impl Engine for OutOfOrder {
+        fn team(&self, transactions: usize) -> Team<'_> {
+            self.0.team(transactions)
+        }
+
+        fn execute<S: Store, T: Transaction<S>>(
+            &self,
+            store: &mut S,
+            transactions: &[T],
+        ) -> Report<T::Failure> {
+            let (first, second) = transactions.split_at(transactions.len() / 2);
+            let (second, first) = (serial(store, second), serial(store, first));
+            Report { results: [first.results, second.results].concat(), reruns: 0 }
+        }
+    }
+
+    #[test]
+    fn a_planted_reordering_is_caught_and_named() {
+        let error =
+            (0..10).find_map(|seed| round(seed, &Tally::default(), OutOfOrder).err()).unwrap();
+        assert!(error.to_string().contains("differ at height"), "{error}");
+    }
+}

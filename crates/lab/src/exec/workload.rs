@@ -1,0 +1,334 @@
+//! Workloads that each lean on the executor in a different way.
+
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use clap::ValueEnum;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallyrun_protocol::development::{
+    self, ISSUER, MARKET_ACCOUNTS, MEMBERS, VENUE, member_of, security_of,
+};
+use tallyrun_protocol::{
+    AccountId, AssetId, Content, Digest, Entry, Genesis, Opening, PartyId, PublicKey, Role,
+    Signature, Timestamp, Transaction, codec,
+};
+
+use super::replica::BLOCK_INTERVAL_MS;
+use crate::market::{MARKET_ACCOUNT, Market};
+use crate::trace::{self, Row};
+
+/// What a member gathers in 25 ms, on average, when the network does 40,000 a second.
+const ENVELOPE_LEN: usize = 10;
+const LIFETIME_MS: u64 = 30_000;
+pub const MIN_ACCOUNTS: u64 = MARKET_ACCOUNTS + 3 * MEMBERS;
+/// An ordinary account, so it starts with one security only.
+const DRY_ACCOUNT: AccountId = AccountId(MARKET_ACCOUNTS);
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Kind {
+    /// Trades and transfers between accounts drawn evenly.
+    Uniform,
+    /// Skewed accounts, and 30% of the trades on one market account.
+    Market,
+    /// Every transaction is a trade with one solvent account.
+    AllHot,
+    /// Every transaction is a trade with an account that hovers at zero, so order decides.
+    Dry,
+    /// Each transfer spends what the one before paid.
+    Chain,
+    /// Each sweep moves on what the one before brought: every read is a true dependency.
+    Sweeps,
+    /// Every kind of transaction, linked or not, among few accounts. Many fail.
+    Mixed,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("no kind is hidden").get_name())
+    }
+}
+
+/// An envelope before it is dated.
+pub struct Draft {
+    signers: Vec<Signer>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy)]
+enum Signer {
+    Party(PartyId),
+    Key(PublicKey),
+}
+
+impl Draft {
+    fn from_member(member: PartyId, transactions: impl Iterator<Item = Transaction>) -> Self {
+        let entries: Vec<_> = transactions
+            .map(|transaction| Entry { reference: 0, linked: false, transaction })
+            .collect();
+        let trades =
+            entries.iter().any(|entry| matches!(entry.transaction, Transaction::Trade { .. }));
+        Self {
+            signers: [member]
+                .into_iter()
+                .chain(trades.then_some(VENUE))
+                .map(Signer::Party)
+                .collect(),
+            entries,
+        }
+    }
+}
+
+/// Only neighbouring rows share an envelope, so that the order stays the trace's.
+pub fn of_trace(rows: &[Row]) -> Vec<Draft> {
+    let sender = |row: &Row| trace::sender(&row.transaction);
+    let runs =
+        rows.chunk_by(|a, b| sender(a) == sender(b)).flat_map(|run| run.chunks(ENVELOPE_LEN));
+    runs.map(|rows| Draft::from_member(sender(&rows[0]), rows.iter().map(|row| row.transaction)))
+        .collect()
+}
+
+/// Turns drafts into the bytes of one block after another.
+pub struct Packer {
+    network: Digest,
+    keys: Vec<PublicKey>,
+    time: Timestamp,
+    /// Serves as nonce and as reference.
+    transactions: u64,
+}
+
+impl Packer {
+    pub fn new(genesis: &Genesis) -> Self {
+        let keys = genesis.parties.iter().map(|party| party.key).collect();
+        Self { network: genesis.network(), keys, time: genesis.time, transactions: 0 }
+    }
+
+    pub fn pack(&mut self, drafts: Vec<Draft>) -> Vec<Bytes> {
+        self.time = self.time + BLOCK_INTERVAL_MS;
+        drafts.into_iter().map(|draft| self.encode(draft)).collect()
+    }
+
+    fn encode(&mut self, Draft { signers, mut entries }: Draft) -> Bytes {
+        let nonce = self.transactions;
+        self.transactions += entries.len() as u64;
+        (nonce..).zip(&mut entries).for_each(|(reference, entry)| entry.reference = reference);
+        let key = |signer| match signer {
+            Signer::Party(party) => self.keys[party.0 as usize],
+            Signer::Key(key) => key,
+        };
+        let signatures = vec![Signature([0; 64]); signers.len()];
+        let signers = signers.into_iter().map(key).collect();
+        let content = Content {
+            network: self.network,
+            expiry: self.time + LIFETIME_MS,
+            nonce,
+            signers,
+            entries,
+        };
+        codec::encode(&(content, signatures)).into()
+    }
+}
+
+pub struct Workload {
+    kind: Kind,
+    accounts: u64,
+    rng: ChaCha8Rng,
+    market: Market,
+    members: Vec<Market>,
+    /// Who has what the chain passes on.
+    holder: AccountId,
+    governor: PublicKey,
+    /// In `mixed`, one transaction in this many is upkeep.
+    upkeep_every: u32,
+}
+
+impl Workload {
+    pub fn new(kind: Kind, genesis: &Genesis, seed: u64) -> Result<Self> {
+        let Opening::Development { accounts } = genesis.opening else {
+            anyhow::bail!("not a development genesis")
+        };
+        ensure!(accounts >= MIN_ACCOUNTS, "a workload needs at least {MIN_ACCOUNTS} accounts");
+        let market = Market::new(accounts, seed)?;
+        Ok(Self {
+            kind,
+            accounts,
+            rng: ChaCha8Rng::seed_from_u64(!seed),
+            members: (0..MEMBERS).map(|member| market.of_member(PartyId(member))).collect(),
+            market,
+            holder: DRY_ACCOUNT,
+            governor: development::governor_key().public(),
+            upkeep_every: [2_000, 200, 20][seed as usize % 3],
+        })
+    }
+
+    pub fn draw(&mut self, transactions: usize) -> Vec<Draft> {
+        let lens = (0..transactions)
+            .step_by(ENVELOPE_LEN)
+            .map(|start| ENVELOPE_LEN.min(transactions - start));
+        lens.map(|len| self.envelope(len)).collect()
+    }
+
+    fn envelope(&mut self, len: usize) -> Draft {
+        let member = match self.kind {
+            Kind::Market => trace::sender(&self.market.draw()),
+            Kind::Chain | Kind::Sweeps => member_of(self.holder),
+            Kind::Mixed => return self.mixed_envelope(len),
+            Kind::Uniform | Kind::AllHot | Kind::Dry => self.any_member(),
+        };
+        Draft::from_member(member, (1..=len).map(|nth| self.transaction(member, nth == len)))
+    }
+
+    fn transaction(&mut self, member: PartyId, is_last: bool) -> Transaction {
+        let quantity = self.rng.random_range(1..=4);
+        let trade = |from, to, asset| Transaction::Trade {
+            from,
+            to,
+            asset,
+            quantity,
+            cash: 100 * quantity,
+        };
+        match self.kind {
+            Kind::Market => self.members[member.0 as usize].draw(),
+            Kind::Uniform => {
+                let (from, counterpart) =
+                    (self.account_of(member, MARKET_ACCOUNT), self.any_member());
+                let to = self.account_of(counterpart, from);
+                match self.rng.random_ratio(7, 10) {
+                    true => trade(from, to, security_of(from)),
+                    false => Transaction::Transfer { from, to, asset: AssetId::CASH, quantity },
+                }
+            }
+            Kind::AllHot => {
+                let own = self.account_of(member, MARKET_ACCOUNT);
+                let (from, to) =
+                    if self.rng.random() { (own, MARKET_ACCOUNT) } else { (MARKET_ACCOUNT, own) };
+                trade(from, to, security_of(own))
+            }
+            // It is asked for a little more than it buys.
+            Kind::Dry => match self.rng.random_ratio(4, 10) {
+                true => trade(
+                    AccountId(self.rng.random_range(0..MARKET_ACCOUNTS)),
+                    DRY_ACCOUNT,
+                    AssetId(1),
+                ),
+                false => trade(DRY_ACCOUNT, self.account_of(member, DRY_ACCOUNT), AssetId(1)),
+            },
+            Kind::Chain | Kind::Sweeps => {
+                let (from, asset) = (self.holder, security_of(DRY_ACCOUNT));
+                let next_member = if is_last { self.any_member() } else { member };
+                let to = self.account_of(next_member, from);
+                self.holder = to;
+                match self.kind {
+                    Kind::Chain => Transaction::Transfer { from, to, asset, quantity: 1_000 },
+                    _ => Transaction::Sweep { from, to, asset },
+                }
+            }
+            Kind::Mixed if self.rng.random_ratio(1, self.upkeep_every) => self.upkeep(member),
+            Kind::Mixed => self.mixed_payment(member),
+        }
+    }
+
+    fn any_member(&mut self) -> PartyId {
+        PartyId(self.rng.random_range(0..MEMBERS))
+    }
+
+    /// Any of the member's ordinary accounts but one.
+    fn account_of(&mut self, member: PartyId, except: AccountId) -> AccountId {
+        loop {
+            let account = AccountId(
+                member.0 + MEMBERS * self.rng.random_range(0..self.accounts.div_ceil(MEMBERS)),
+            );
+            if (MARKET_ACCOUNTS..self.accounts).contains(&account.0) && account != except {
+                return account;
+            }
+        }
+    }
+
+    /// Each member has a spare key to rotate to and back from, and usually signs with both.
+    fn mixed_envelope(&mut self, len: usize) -> Draft {
+        let member = PartyId(self.rng.random_range(14..24));
+        let mut signers = vec![Signer::Party(member)];
+        let others = [
+            Signer::Key(spare_key(member)),
+            Signer::Party(VENUE),
+            Signer::Party(ISSUER),
+            Signer::Key(self.governor),
+        ];
+        signers.extend(others.into_iter().filter(|_| self.rng.random_ratio(9, 10)));
+        let entry = |nth| Entry {
+            reference: 0,
+            linked: nth < len && self.rng.random_ratio(1, 8),
+            transaction: self.transaction(member, false),
+        };
+        Draft { signers, entries: (1..=len).map(entry).collect() }
+    }
+
+    /// One of the first few accounts, or of the first few to be opened, which may not exist yet.
+    fn mixed_account(&mut self, member: PartyId) -> AccountId {
+        match self.rng.random_range(0..20) {
+            0 => AccountId(self.accounts + self.rng.random_range(0..40)),
+            1..6 => self.account_of(member, MARKET_ACCOUNT),
+            _ => AccountId(member.0 + MEMBERS * self.rng.random_range(0..3)),
+        }
+    }
+
+    fn mixed_asset(&mut self) -> AssetId {
+        AssetId(match self.rng.random_range(0..20) {
+            0 => self.rng.random_range(999..1_004),
+            1..6 => self.rng.random_range(1..200),
+            _ => self.rng.random_range(15..25),
+        })
+    }
+
+    fn mixed_payment(&mut self, member: PartyId) -> Transaction {
+        let (from, counterpart) =
+            (self.mixed_account(member), PartyId(self.rng.random_range(14..24)));
+        let to = Some(self.mixed_account(counterpart))
+            .filter(|&to| to != from)
+            .unwrap_or(MARKET_ACCOUNT);
+        let (asset, quantity, cash) = (
+            self.mixed_asset(),
+            1 << self.rng.random_range(0..10),
+            1 << self.rng.random_range(0..27),
+        );
+        match self.rng.random_range(0..20) {
+            0 => Transaction::Sweep { from, to, asset: AssetId::CASH },
+            1..3 => Transaction::Sweep { from, to, asset },
+            3..8 => Transaction::Transfer { from, to, asset: AssetId::CASH, quantity: cash },
+            8..11 => Transaction::Transfer { from, to, asset, quantity },
+            11..15 => Transaction::Trade { from: AccountId(1), to: from, asset, quantity, cash },
+            _ => Transaction::Trade { from, to, asset, quantity, cash },
+        }
+    }
+
+    fn upkeep(&mut self, member: PartyId) -> Transaction {
+        let (account, asset, quantity) =
+            (self.mixed_account(member), self.mixed_asset(), 1 << self.rng.random_range(0..64));
+        let small = self.rng.random_range(0..30_u8);
+        match self.rng.random_range(0..24) {
+            0..4 => Transaction::OpenAccount { member },
+            4 => Transaction::Freeze { account },
+            5..11 => Transaction::Unfreeze { account },
+            11 => Transaction::CreateAsset {
+                issuer: ISSUER,
+                symbol: format!("X{small}").parse().expect("a valid symbol"),
+                decimals: 0,
+            },
+            12..14 => Transaction::Issue { to: account, asset, quantity },
+            14..16 => Transaction::Redeem { from: account, asset, quantity },
+            16 => Transaction::AdmitParty { role: Role::Member, key: PublicKey([small; 32]) },
+            17 => Transaction::RotateKey { party: member, key: spare_key(member) },
+            18 => Transaction::RotateKey {
+                party: member,
+                key: development::party_key(member).public(),
+            },
+            19 => Transaction::RevokeMandate { member, venue: VENUE },
+            _ => Transaction::GrantMandate { member, venue: VENUE },
+        }
+    }
+}
+
+fn spare_key(member: PartyId) -> PublicKey {
+    PublicKey([100 + member.0 as u8; 32])
+}
