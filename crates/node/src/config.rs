@@ -1,20 +1,17 @@
 //! A validator's settings: one TOML file, in which an unknown key is an error.
 
 use std::{
-    fmt, fs,
+    fs,
     net::{Ipv4Addr, SocketAddr},
     num::NonZeroUsize,
     path::{Path, PathBuf},
-    str::FromStr,
 };
 
 use anyhow::{Result, anyhow};
-use serde::{
-    Deserialize, Serialize,
-    de::{DeserializeOwned, IntoDeserializer, value},
-};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use tallyrun_net::{DelayProfile, Tuning};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub genesis: PathBuf,
@@ -38,14 +35,14 @@ pub struct Config {
     pub development: Development,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Peers {
     pub listen: SocketAddr,
     /// Every validator's `host:port`, this one's too, in the order of the genesis.
     pub addresses: Vec<String>,
-    /// How long data may wait to ride with the next write to the same peer.
-    pub lazy_ms: Option<u64>,
+    #[serde(default)]
+    pub tuning: Tuning,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,11 +66,13 @@ pub struct Admission {
     pub max_lag_work: u64,
     /// Submissions are refused when nothing has committed for this long.
     pub max_commit_gap_ms: u64,
+    /// Submissions are refused while the data folder's disk has less room than this.
+    pub min_free_mib: u64,
 }
 
 impl Default for Admission {
     fn default() -> Self {
-        Self { max_lag_work: 16 << 20, max_commit_gap_ms: 2_000 }
+        Self { max_lag_work: 16 << 20, max_commit_gap_ms: 2_000, min_free_mib: 256 }
     }
 }
 
@@ -107,36 +106,17 @@ impl Default for Log {
 }
 
 /// Settings that only a development network accepts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Development {
-    /// Delays that this validator adds to what it sends its peers.
-    pub delays: Delays,
-    /// Replaces the profile's jitter.
-    pub jitter_ms: Option<u64>,
+    /// Delays that this validator adds to what its peers send it.
+    pub delays: DelayProfile,
+    pub jitter_multiplier: u16,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Delays {
-    #[default]
-    None,
-    /// Five regions, 50 to 200 ms apart one way, with up to 20 ms of jitter.
-    Continents,
-    ContinentsHalf,
-}
-
-impl FromStr for Delays {
-    type Err = value::Error;
-
-    fn from_str(name: &str) -> Result<Self, Self::Err> {
-        Self::deserialize(name.into_deserializer())
-    }
-}
-
-impl fmt::Display for Delays {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(f)
+impl Default for Development {
+    fn default() -> Self {
+        Self { delays: DelayProfile::None, jitter_multiplier: 1 }
     }
 }
 

@@ -17,8 +17,8 @@ use tallyrun_protocol::{Genesis, Opening, ValidatorId, development};
 
 use crate::{
     Config, KeyFile, clock,
-    config::{Api, Delays, Development, Execution, Peers, share_of_cores},
-    genesis_file,
+    config::{Api, DelayProfile, Development, Execution, Peers, share_of_cores},
+    genesis_file, node,
 };
 
 /// Below the ports that systems hand to outgoing connections, one of which could otherwise take a
@@ -29,7 +29,7 @@ const PORTS: Range<u16> = 10_000..32_000;
 pub struct Plan {
     pub validators: u16,
     pub accounts: u64,
-    pub delays: Delays,
+    pub delays: DelayProfile,
     /// Where the search for free ports begins; the APIs get the first ones. By default anywhere.
     pub first_port: Option<u16>,
 }
@@ -106,17 +106,18 @@ fn create(dir: &Path, plan: &Plan, genesis_path: &Path) -> Result<()> {
             peers: Peers {
                 listen: peers[id.index()],
                 addresses: peers.iter().map(SocketAddr::to_string).collect(),
-                lazy_ms: None,
+                tuning: Default::default(),
             },
             api: Api { listen: apis[id.index()], threads: share_of_cores(2 * count) },
             admission: Default::default(),
             execution: Execution { threads, signature_threads: threads },
             consensus: Default::default(),
             log: Default::default(),
-            development: Development { delays: plan.delays, jitter_ms: None },
+            development: Development { delays: plan.delays, ..Default::default() },
         };
         config.write(&config_path)?;
         KeyFile::development_validator(id).write(&dir.join(&config.key))?;
+        node::create_store(&Config::read(&config_path)?, &genesis, id)?;
     }
     genesis_file::write(&genesis, genesis_path)
 }
@@ -146,12 +147,14 @@ mod tests {
     #[test]
     fn laying_out_again_keeps_the_network_and_its_ports() {
         let folder = tempfile::tempdir().unwrap();
-        let plan = Plan { validators: 4, accounts: 100, delays: Delays::None, first_port: None };
+        let plan =
+            Plan { validators: 4, accounts: 100, delays: DelayProfile::None, first_port: None };
         let first = lay_out(folder.path(), &plan).unwrap();
-        let again = lay_out(folder.path(), &Plan { delays: Delays::Continents, ..plan }).unwrap();
+        let again =
+            lay_out(folder.path(), &Plan { delays: DelayProfile::Continents, ..plan }).unwrap();
         assert_eq!(again.genesis, first.genesis);
         assert_eq!(again.validators[3].api_url(), first.validators[3].api_url());
-        assert_eq!(again.validators[3].config.development.delays, Delays::Continents);
+        assert_eq!(again.validators[3].config.development.delays, DelayProfile::Continents);
         assert!(lay_out(folder.path(), &Plan { validators: 7, ..plan }).is_err());
     }
 }

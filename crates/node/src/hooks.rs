@@ -2,18 +2,24 @@
 
 use axum::Router;
 use tallyrun_consensus::{Message, Now};
-use tallyrun_protocol::{Checkpoint, Urgency, ValidatorId};
+use tallyrun_net::BlackHoles;
+use tallyrun_protocol::{Block, Envelope, Urgency, ValidatorId};
 
 pub type Hook<T> = Option<Box<T>>;
 
 #[derive(Default)]
 pub struct Hooks {
     pub messages: Hook<dyn Interceptor>,
-    /// Turns the checkpoint that was computed into the one that is signed.
-    pub endorse: Hook<dyn FnMut(Checkpoint) -> Checkpoint + Send>,
+    pub before_block: Hook<BeforeBlock>,
     /// Wraps the HTTP API.
     pub router: Hook<dyn FnOnce(Router) -> Router + Send>,
+    /// Is handed the means to cut this validator's links.
+    pub black_holes: Hook<dyn FnOnce(BlackHoles) + Send>,
 }
+
+/// Runs on the execution thread before each block. It can slow execution by sleeping, and corrupt
+/// the state by changing the envelopes that are about to be executed.
+pub type BeforeBlock = dyn FnMut(&Block, &mut Vec<Envelope>) + Send;
 
 /// Stands between the consensus core and the links, on the ordering thread.
 pub trait Interceptor: Send {

@@ -1,24 +1,48 @@
 //! The validator: ordering, execution, storage and the HTTP API, wired together.
 //!
+//! | Thread | Modules | Does |
+//! |---|---|---|
+//! | `api` | `api`, `door`, `admission` | admits or refuses envelopes, and answers clients |
+//! | `ordering` | `ordering` | runs the links and the consensus core, and appends to the log |
+//! | `disk` | `disk` | syncs the log |
+//! | `queries` | `queries` | gives peers history |
+//! | `signatures` | `screening` | checks batches between their arrival and their commit |
+//! | `execute` | `execution` | executes committed blocks, and proves accounts |
+//!
+//! They meet in `shared`. `certification` and `tickets` wake a client when its answer is ready.
+//!
 //! Every error that leaves this crate is one line, which names the problem and the remedy.
 
+mod admission;
+mod api;
+mod audit;
+mod certification;
 mod clock;
 pub mod config;
 pub mod devnet;
+mod disk;
+mod door;
+mod execution;
 pub mod genesis_file;
+mod history;
 mod hooks;
 mod key_file;
+mod metrics;
+mod node;
+mod ordering;
+mod own_lane;
+mod peer_message;
+mod problem;
+mod process;
+mod queries;
+mod screening;
+mod shared;
+mod stop;
+mod tickets;
 
+pub use audit::{Audit, audit};
 pub use config::Config;
-pub use hooks::{Hook, Hooks, Interceptor, Outgoing};
+pub use hooks::{BeforeBlock, Hook, Hooks, Interceptor, Outgoing};
 pub use key_file::{KeyFile, Purpose};
-
-/// Creates a validator's first state. Do it once, before the network's first start.
-pub fn init(config: &Config) -> anyhow::Result<()> {
-    Ok(std::fs::create_dir_all(&config.data)?)
-}
-
-/// Runs a validator until SIGTERM or SIGINT. It blocks, so call it outside any async runtime.
-pub fn run(_config: Config, _hooks: Hooks) -> anyhow::Result<()> {
-    anyhow::bail!("this build has no consensus core")
-}
+pub use node::{Node, init};
+pub use process::run;

@@ -12,6 +12,10 @@
 //! | `GET /v1/status` | | [`Status`] |
 //! | `GET /v1/health` | | [`Health`] |
 //! | `GET /v1/genesis` | | [`Genesis`](crate::Genesis) |
+//! | `GET /v1/parties` | | a list of [`Party`](crate::Party), by id |
+//! | `GET /v1/assets` | | a list of [`Asset`](crate::Asset), by id |
+//! | `GET /v1/validators` | | a list of [`ValidatorStatus`] |
+//! | `GET /v1/evidence` | | a list of proofs that a validator equivocated |
 
 use serde::{Deserialize, Serialize};
 
@@ -117,4 +121,20 @@ pub struct Status {
     pub time: Timestamp,
     /// Committed work that is not yet executed.
     pub lag_work: u64,
+}
+
+/// How one validator looks to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValidatorStatus {
+    pub id: ValidatorId,
+    pub name: String,
+    pub connected: bool,
+    /// It is taking part in recent views.
+    pub active: bool,
+    /// The schedule of leaders passes it over.
+    pub benched: bool,
+    /// It sent something that no honest validator sends.
+    pub shunned: bool,
+    pub turns_led: u64,
+    pub turns_missed: u64,
 }

@@ -1,0 +1,150 @@
+//! When the validator answers, and when it takes new work.
+
+use std::time::{Duration, Instant};
+
+use tallyrun_consensus::Status;
+use tallyrun_protocol::{
+    Timestamp,
+    api::{Code, Problem},
+};
+
+use crate::{certification::Progress, config, problem::retry};
+
+/// A validator that lacks the data of more decided blocks than this is catching up.
+const MAX_UNFETCHED_BLOCKS: u64 = 16;
+/// A party may have this many times the remaining room pending. One that sends without pause thus
+/// stops at four fifths of the lane, and what is left goes to those who have little pending.
+const FAIR_SHARE: u64 = 4;
+
+/// What the ordering thread last knew.
+#[derive(Clone, Debug, Default)]
+pub struct Pulse {
+    pub status: Status,
+    pub last_commit: Option<Instant>,
+    /// The time of the last committed block.
+    pub time: Timestamp,
+    /// Committed work that this validator has not executed.
+    pub lag_work: u64,
+    pub backlogged: bool,
+    /// All the work that has gone from the door into the lane.
+    pub submitted_work: u64,
+    pub disk_full: bool,
+}
+
+impl Pulse {
+    /// Refuses until the start-up rule is met, and for good after a divergence.
+    pub fn answering(&self, progress: &Progress) -> Result<(), Problem> {
+        if progress.diverged {
+            let message = "this validator's state differs from the certified one; ask another";
+            return Err(retry(Code::Diverged, message, 60_000));
+        }
+        let reason = match self.status.answer_from {
+            Some(height) if progress.executed >= height => return Ok(()),
+            Some(height) => format!("catching up: at height {} of {height}", progress.executed),
+            None => "starting: a quorum has not yet said how far the chain has got".into(),
+        };
+        Err(retry(Code::CatchingUp, reason, 100))
+    }
+
+    /// Enters the backlog above the bound, and leaves it at half of that.
+    pub fn judge_backlog(&mut self, limits: &config::Admission) {
+        let bound = if self.backlogged { limits.max_lag_work / 2 } else { limits.max_lag_work };
+        self.backlogged = self.worst_lag() > bound;
+    }
+
+    /// Refuses whenever new work would only wait.
+    pub fn accepting(&self, limits: &config::Admission) -> Result<(), Problem> {
+        let max_gap = Duration::from_millis(limits.max_commit_gap_ms);
+        if self.disk_full {
+            Err(retry(Code::DiskFull, "this validator's disk is nearly full", 5_000))
+        } else if self.last_commit.is_none_or(|at| at.elapsed() > max_gap) {
+            Err(retry(Code::NoQuorum, "no quorum: blocks are not committing", 100))
+        } else if self.status.decided.since(self.status.committed) > MAX_UNFETCHED_BLOCKS {
+            let Status { committed, decided, .. } = self.status;
+            let reason = format!("catching up: at height {committed} of {decided}");
+            Err(retry(Code::CatchingUp, reason, 250))
+        } else if self.backlogged {
+            let whose = if self.lag_work == self.worst_lag() { "validator" } else { "network" };
+            let reason = format!("this {whose}'s execution lags by {} bytes", self.worst_lag());
+            Err(retry(Code::Backlog, reason, 250))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Refuses an envelope of `work` that does not fit in the lane, or in its party's share of it.
+    /// The room also shrinks as the lag nears its bound, so the heaviest parties are slowed before
+    /// everybody has to be refused.
+    pub fn fits(
+        &self,
+        limits: &config::Admission,
+        admitted_work: u64,
+        party_work: u64,
+        work: u64,
+    ) -> Result<(), Problem> {
+        let on_its_way = admitted_work - self.submitted_work;
+        let lane_room = self.status.lane_room.saturating_sub(on_its_way);
+        let room = lane_room.min(limits.max_lag_work.saturating_sub(self.worst_lag()));
+        if work > lane_room {
+            Err(retry(Code::QueueFull, "this validator's lane is full", 100))
+        } else if party_work > FAIR_SHARE * room {
+            Err(retry(Code::RateLimited, "this party has its share of the lane pending", 100))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn worst_lag(&self) -> u64 {
+        self.lag_work.max(self.status.uncertified_work)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::Height;
+
+    use super::*;
+
+    fn limits() -> config::Admission {
+        config::Admission { max_lag_work: 1_000, max_commit_gap_ms: 60_000, ..Default::default() }
+    }
+
+    fn committing() -> Pulse {
+        let status = Status { lane_room: 500, ..Status::default() };
+        Pulse { status, last_commit: Some(Instant::now()), ..Pulse::default() }
+    }
+
+    #[test]
+    fn a_backlog_begins_at_the_bound_and_ends_at_half_of_it() {
+        let mut pulse = committing();
+        let steps =
+            [(900, 0, true), (1_001, 0, false), (0, 600, false), (500, 0, true), (0, 1_001, false)];
+        for (own_lag, chain_lag, accepted) in steps {
+            (pulse.lag_work, pulse.status.uncertified_work) = (own_lag, chain_lag);
+            pulse.judge_backlog(&limits());
+            let expected = if accepted { Ok(()) } else { Err(Code::Backlog) };
+            assert_eq!(pulse.accepting(&limits()).map_err(|problem| problem.code), expected);
+        }
+    }
+
+    #[test]
+    fn a_heavy_party_leaves_room_for_a_small_one() {
+        let (pulse, mut heavy) = (committing(), 0);
+        while pulse.fits(&limits(), heavy, heavy, 10).is_ok() {
+            heavy += 10;
+        }
+        assert!((400..500).contains(&heavy));
+        assert_eq!(pulse.fits(&limits(), heavy, 20, 10), Ok(()));
+        assert_eq!(pulse.fits(&limits(), 495, 0, 10).unwrap_err().code, Code::QueueFull);
+    }
+
+    #[test]
+    fn nothing_is_answered_before_the_proven_height_is_executed() {
+        let mut pulse = committing();
+        let at = |height| Progress { executed: Height(height), ..Progress::default() };
+        assert!(pulse.answering(&at(9)).is_err());
+        pulse.status.answer_from = Some(Height(9));
+        assert!(pulse.answering(&at(8)).is_err());
+        assert!(pulse.answering(&at(9)).is_ok());
+    }
+}

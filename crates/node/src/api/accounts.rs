@@ -1,0 +1,53 @@
+//! Reading an account, with its proof.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use serde::Deserialize;
+use tallyrun_protocol::{
+    AccountId, CertifiedAccount, Height,
+    api::{Code, Problem},
+};
+use tokio::time::timeout_at;
+
+use super::{
+    extract::{Path, Query, TimeoutMs},
+    reply::{Format, Reply},
+};
+use crate::{problem::retry, shared::Shared};
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Params {
+    min_height: Height,
+    timeout_ms: TimeoutMs,
+}
+
+pub async fn read(
+    State(shared): State<Arc<Shared>>,
+    Path(id): Path<AccountId>,
+    Query(Params { min_height, timeout_ms }): Query<Params>,
+    format: Format,
+) -> Reply {
+    shared.answering()?;
+    let account = timeout_at(timeout_ms.deadline(), certified(&shared, id, min_height)).await;
+    shared.answering()?;
+    let account = account.map_err(|_| {
+        let certified = shared.certification.progress().certified;
+        let message = format!("no certified state in time; this validator is at {certified}");
+        retry(Code::Behind, message, 250)
+    })??;
+    Ok(format.reply(&account))
+}
+
+/// Proves the account in the latest executed state, then waits until that state is certified.
+async fn certified(
+    shared: &Shared,
+    id: AccountId,
+    min_height: Height,
+) -> Result<CertifiedAccount, Problem> {
+    shared.certification.wait_for(|progress| progress.executed >= min_height).await;
+    let busy = || retry(Code::QueueFull, "too many reads are waiting", 100);
+    let (state, block) = shared.agenda.read(id).await.ok_or_else(busy)?;
+    Ok(CertifiedAccount { state, proof: block.proof().await })
+}

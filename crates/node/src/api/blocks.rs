@@ -1,0 +1,118 @@
+//! The certified chain from any height and index onward, as pages and as a stream.
+
+use std::sync::Arc;
+
+use axum::{body::Body, extract::State, http::header, response::IntoResponse};
+use futures::stream;
+use serde::Deserialize;
+use tallyrun_protocol::{
+    CertifiedBlock, Height,
+    api::{BINARY, Code, Problem},
+    codec,
+};
+use tokio::time::timeout_at;
+
+use super::{
+    extract::{Query, TimeoutMs},
+    reply::{Format, Reply},
+};
+use crate::{history, problem::refuse, shared::Shared};
+
+const MAX_LIMIT: u64 = 1_024;
+/// A page ends with the block that takes its envelopes past this.
+const PAGE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(default)]
+pub struct Params {
+    height: Height,
+    index: u32,
+    /// In blocks.
+    limit: u64,
+    timeout_ms: TimeoutMs,
+}
+
+impl Default for Params {
+    fn default() -> Self {
+        Self { height: Height(1), index: 0, limit: 64, timeout_ms: TimeoutMs::default() }
+    }
+}
+
+/// The page is empty if the first block is not certified in time.
+pub async fn page(
+    State(shared): State<Arc<Shared>>,
+    Query(params): Query<Params>,
+    format: Format,
+) -> Reply {
+    check(&shared, &params)?;
+    let _ = timeout_at(params.timeout_ms.deadline(), certified(&shared, params.height)).await;
+    let page = move |shared: &Shared| Ok(format.reply(&read(shared, params)?));
+    Ok(history::off_thread(&shared, page).await?)
+}
+
+/// The stream breaks off rather than skip a block.
+pub async fn stream(
+    State(shared): State<Arc<Shared>>,
+    Query(params): Query<Params>,
+    format: Format,
+) -> Reply {
+    check(&shared, &params)?;
+    let pages = stream::try_unfold(params, move |params| {
+        let shared = shared.clone();
+        async move {
+            certified(&shared, params.height).await;
+            let next = move |shared: &Shared| {
+                let blocks = read(shared, params)?;
+                let rest =
+                    Params { height: params.height + blocks.len() as u64, index: 0, ..params };
+                let bytes = blocks.iter().fold(Vec::new(), |out, block| append(out, block, format));
+                Ok(Some((bytes, rest)))
+            };
+            history::off_thread(&shared, next).await
+        }
+    });
+    let content_type = if format == Format::Binary { BINARY } else { "application/x-ndjson" };
+    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(pages)).into_response())
+}
+
+fn check(shared: &Shared, params: &Params) -> Result<(), Problem> {
+    if params.height == Height(0) || params.limit == 0 {
+        return Err(refuse(Code::BadRequest, "`height` and `limit` start at 1"));
+    }
+    shared.answering()?;
+    history::check_held(shared, params.height)
+}
+
+async fn certified(shared: &Shared, height: Height) {
+    shared.certification.wait_for(|now| now.certified >= height || now.diverged).await;
+}
+
+fn read(shared: &Shared, params: Params) -> Result<Vec<CertifiedBlock>, Problem> {
+    shared.answering()?;
+    let heights = params.height.0..=shared.certification.progress().certified.0;
+    let (mut blocks, mut bytes) = (Vec::new(), 0);
+    for height in heights.take(params.limit.min(MAX_LIMIT) as usize).map(Height) {
+        let index = if height == params.height { params.index } else { 0 };
+        let block = history::certified_block(shared, height, index)?;
+        bytes += block.envelopes.iter().map(|envelope| envelope.bytes().len()).sum::<usize>();
+        blocks.push(block);
+        if bytes >= PAGE_BYTES {
+            break;
+        }
+    }
+    Ok(blocks)
+}
+
+fn append(mut out: Vec<u8>, block: &CertifiedBlock, format: Format) -> Vec<u8> {
+    match format {
+        Format::Json => {
+            serde_json::to_writer(&mut out, block).expect("a block has a JSON form");
+            out.push(b'\n');
+            out
+        }
+        Format::Binary => {
+            out.extend((codec::encoded_len(block) as u32).to_le_bytes());
+            codec::encode_into(out, block)
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Submitting an envelope, and asking what became of one.
+
+use std::{future::pending, sync::Arc, time::Duration};
+
+use axum::extract::State;
+use serde::Deserialize;
+use tallyrun_protocol::{
+    Digest, Envelope, ExpiryStatement, Timestamp,
+    api::{Fate, Problem, Wait},
+};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::{
+    extract::{Path, Query, Submitted, TimeoutMs},
+    reply::{Format, Reply},
+};
+use crate::{
+    certification::Place,
+    clock,
+    door::Door,
+    history::{self, Search},
+    shared::Shared,
+    tickets::Ticket,
+};
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Params {
+    wait: Wait,
+    timeout_ms: TimeoutMs,
+    expiry: Option<Timestamp>,
+}
+
+pub async fn submit(
+    State((shared, door)): State<(Arc<Shared>, Door)>,
+    Query(params): Query<Params>,
+    format: Format,
+    Submitted(envelope): Submitted,
+) -> Reply {
+    let expiry = Some(envelope.content().expiry);
+    let inquiry = Inquiry::new(&shared, envelope.id(), Params { expiry, ..params });
+    let fate = inquiry.submit(&door, envelope).await;
+    Ok(format.reply(&fate.inspect_err(|problem| shared.metrics.refused(problem.code))?))
+}
+
+pub async fn fate(
+    State(shared): State<Arc<Shared>>,
+    Path(id): Path<Digest>,
+    Query(params): Query<Params>,
+    format: Format,
+) -> Reply {
+    let inquiry = Inquiry::new(&shared, id, params);
+    let search = inquiry.look_up().await?;
+    Ok(format.reply(&inquiry.follow(search).await?))
+}
+
+struct Inquiry<'a> {
+    shared: &'a Arc<Shared>,
+    id: Digest,
+    ticket: Arc<Ticket>,
+    wait: Wait,
+    deadline: Instant,
+    expiry: Option<Timestamp>,
+}
+
+impl<'a> Inquiry<'a> {
+    fn new(shared: &'a Arc<Shared>, id: Digest, params: Params) -> Self {
+        let Params { wait, timeout_ms, expiry } = params;
+        let ticket = Arc::new(shared.tickets.take(id));
+        Self { shared, id, ticket, wait, deadline: timeout_ms.deadline(), expiry }
+    }
+
+    /// An envelope that is already known never reaches the door, so it is never refused there.
+    async fn submit(&self, door: &Door, envelope: Envelope) -> Result<Fate, Problem> {
+        let search = self.look_up().await?;
+        if let Search::Absent | Search::Inconclusive = search {
+            door.admit(envelope, self.ticket.clone()).await?;
+        }
+        self.follow(search).await
+    }
+
+    async fn look_up(&self) -> Result<Search, Problem> {
+        self.shared.answering()?;
+        if self.ticket.is_pending() {
+            return Ok(Search::Coming);
+        }
+        match self.ticket.place.get() {
+            Some(place) => Ok(Search::Found(place.clone())),
+            None => history::search(self.shared, self.id, self.expiry).await,
+        }
+    }
+
+    /// Waits as long as the client wishes, then says how far the envelope has got.
+    async fn follow(&self, search: Search) -> Result<Fate, Problem> {
+        let place = match search {
+            Search::Found(place) => Some(place),
+            _ if self.wait == Wait::None => None,
+            _ => tokio::select! {
+                biased;
+                place = self.ticket.place.wait() => Some(place.clone()),
+                () = sleep_until(self.deadline) => None,
+                () = self.window_closes() => None,
+            },
+        };
+        let fate = match place {
+            Some(place) => self.fate_at(&place).await,
+            None => self.fate_without_place().await?,
+        };
+        self.shared.answering().and(Ok(fate))
+    }
+
+    async fn fate_at(&self, place: &Place) -> Fate {
+        if (self.wait == Wait::Certified || place.block.is_certified())
+            && let Ok(certified) = timeout_at(self.deadline, place.certified()).await
+        {
+            return Fate::Certified(Box::new(certified));
+        }
+        Fate::Committed(place.receipt())
+    }
+
+    /// The window must be seen to be closed before the envelope is seen to be absent from it.
+    async fn fate_without_place(&self) -> Result<Fate, Problem> {
+        let Shared { certification, committee, identity, me, .. } = &**self.shared;
+        let closed = self.expiry.filter(|&at| at < certification.progress().certified_time);
+        let search = match closed {
+            Some(_) => history::search(self.shared, self.id, closed).await?,
+            None => self.look_up().await?,
+        };
+        Ok(match (search, closed) {
+            (Search::Found(place), _) => self.fate_at(&place).await,
+            (Search::Coming, _) => Fate::Pending,
+            (Search::Absent, Some(expiry)) => {
+                Fate::Expired(ExpiryStatement::sign(committee, identity, *me, self.id, expiry))
+            }
+            (Search::Absent | Search::Inconclusive, _) => Fate::Unknown,
+        })
+    }
+
+    /// Ends when a certified block is too late for the envelope. It sleeps first, or every block
+    /// would wake every client.
+    async fn window_closes(&self) {
+        let Some(expiry) = self.expiry else { return pending().await };
+        sleep(Duration::from_millis(expiry.since(clock::wall()))).await;
+        self.shared.certification.wait_for(|progress| progress.certified_time > expiry).await;
+    }
+}

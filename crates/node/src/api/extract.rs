@@ -1,0 +1,97 @@
+//! Reads the parts of a request, and refuses a bad one with a [`Problem`] like any other.
+
+use std::time::Duration;
+
+use axum::{
+    body::Bytes,
+    extract::{self, FromRequest, FromRequestParts, Request},
+    http::{StatusCode, header, request::Parts},
+};
+use serde::{Deserialize, de::DeserializeOwned};
+use tallyrun_protocol::{
+    Content, Envelope, Malformed, Signature,
+    api::{Code, Problem},
+};
+use tokio::time::Instant;
+
+use super::reply::{Format, Refusal};
+use crate::problem::refuse;
+
+/// How long a request may wait for its answer.
+#[derive(Clone, Copy, Deserialize)]
+pub struct TimeoutMs(u64);
+
+impl TimeoutMs {
+    const MAX: u64 = 60_000;
+
+    pub fn deadline(self) -> Instant {
+        Instant::now() + Duration::from_millis(self.0.min(Self::MAX))
+    }
+}
+
+impl Default for TimeoutMs {
+    fn default() -> Self {
+        Self(10_000)
+    }
+}
+
+pub struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let path = extract::Path::from_request_parts(parts, state).await;
+        Ok(Self(path.map_err(|error| refuse(Code::BadRequest, error.body_text()))?.0))
+    }
+}
+
+pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let query = extract::Query::try_from_uri(&parts.uri);
+        Ok(Self(query.map_err(|error| refuse(Code::BadRequest, error.body_text()))?.0))
+    }
+}
+
+/// A well-formed envelope from the body, in the format that its `Content-Type` names.
+pub struct Submitted(pub Envelope);
+
+impl<S: Send + Sync> FromRequest<S> for Submitted {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+        let format = Format::named_in(request.headers(), header::CONTENT_TYPE);
+        let body = Bytes::from_request(request, state).await.map_err(|error| {
+            if error.status() == StatusCode::PAYLOAD_TOO_LARGE {
+                malformed(Malformed::Oversized)
+            } else {
+                refuse(Code::BadRequest, error.body_text())
+            }
+        })?;
+        Ok(Self(match format {
+            // The copy lets go of the connection's whole read buffer.
+            Format::Binary => Envelope::parse(Bytes::copy_from_slice(&body)).map_err(malformed)?,
+            Format::Json => from_json(&body)?,
+        }))
+    }
+}
+
+fn from_json(body: &[u8]) -> Result<Envelope, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Signed {
+        content: Content,
+        signatures: Vec<Signature>,
+    }
+    let Signed { content, signatures } = serde_json::from_slice(body)
+        .map_err(|error| refuse(Code::Malformed, format!("the body is no envelope: {error}")))?;
+    Envelope::new(content, signatures).map_err(malformed)
+}
+
+fn malformed(error: Malformed) -> Problem {
+    refuse(if error == Malformed::Oversized { Code::Oversized } else { Code::Malformed }, error)
+}

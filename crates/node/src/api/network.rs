@@ -1,0 +1,85 @@
+//! This validator's own word on itself, its peers and the registry. None of it is proven.
+
+use std::sync::Arc;
+
+use axum::{
+    extract::State,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use tallyrun_protocol::api::{Status, ValidatorStatus};
+use tokio::sync::oneshot;
+
+use super::reply::{Format, Reply};
+use crate::{history, metrics, ordering::Input, problem::internal, shared::Shared};
+
+pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Response {
+    let progress = shared.certification.progress();
+    let pulse = shared.pulse.lock().clone();
+    format.reply(&Status {
+        network: shared.committee.network(),
+        validator: shared.me,
+        health: shared.health(),
+        view: pulse.status.view,
+        leaders: pulse.status.leaders,
+        timeouts: pulse.status.timeouts,
+        proposed: pulse.status.proposed,
+        committed: pulse.status.committed.max(progress.executed),
+        executed: progress.executed,
+        certified: progress.certified,
+        oldest: history::oldest(&shared),
+        time: pulse.time,
+        lag_work: pulse.lag_work,
+    })
+}
+
+pub async fn health(State(shared): State<Arc<Shared>>, format: Format) -> impl IntoResponse {
+    let health = shared.health();
+    let status = if health.healthy { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (status, format.reply(&health))
+}
+
+pub async fn genesis(State(shared): State<Arc<Shared>>, format: Format) -> Response {
+    format.reply(&shared.genesis)
+}
+
+pub async fn parties(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+    shared.answering()?;
+    let registry = shared.registry.lock().clone();
+    Ok(format.reply(&Vec::from_iter(registry.parties())))
+}
+
+pub async fn assets(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+    shared.answering()?;
+    let registry = shared.registry.lock().clone();
+    Ok(format.reply(&Vec::from_iter(registry.assets())))
+}
+
+pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+    let (reply, standings) = oneshot::channel();
+    shared.tell_ordering(Input::Standings(reply));
+    let standings = standings.await.map_err(internal)?;
+    let links = shared.links.links();
+    let validators = shared.committee.validators().zip(standings).map(|(id, standing)| {
+        let linked = links.iter().any(|(peer, link)| *peer == id && link.connected);
+        ValidatorStatus {
+            id,
+            name: shared.genesis.validators[id.index()].name.clone(),
+            connected: linked || id == shared.me,
+            active: standing.active,
+            benched: standing.benched,
+            shunned: standing.shunned,
+            turns_led: standing.turns_led,
+            turns_missed: standing.turns_missed,
+        }
+    });
+    Ok(format.reply(&Vec::from_iter(validators)))
+}
+
+pub async fn evidence(State(shared): State<Arc<Shared>>, format: Format) -> Response {
+    format.reply(&shared.history.evidence())
+}
+
+pub async fn metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(&shared))
+}

@@ -1,0 +1,87 @@
+//! Turns answers and refusals into HTTP responses.
+
+use std::convert::Infallible;
+
+use axum::{
+    Json,
+    extract::FromRequestParts,
+    http::{HeaderMap, HeaderName, StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use tallyrun_protocol::{
+    api::{BINARY, Code, Problem},
+    codec,
+};
+
+use crate::problem::refuse;
+
+pub type Reply = Result<Response, Refusal>;
+
+/// JSON, unless the client's `Accept` asks for the canonical bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    Json,
+    Binary,
+}
+
+impl Format {
+    pub fn named_in(headers: &HeaderMap, name: HeaderName) -> Self {
+        let value = headers.get(name).and_then(|value| value.to_str().ok());
+        if value.is_some_and(|value| value.starts_with(BINARY)) { Self::Binary } else { Self::Json }
+    }
+
+    pub fn reply(self, body: &impl Serialize) -> Response {
+        match self {
+            Self::Json => Json(body).into_response(),
+            Self::Binary => codec::encode(body).into_response(),
+        }
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Format {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(Self::named_in(&parts.headers, header::ACCEPT))
+    }
+}
+
+pub struct Refusal(pub Problem);
+
+impl From<Problem> for Refusal {
+    fn from(problem: Problem) -> Self {
+        Self(problem)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let Self(problem) = self;
+        let retry = problem.retry_after_ms.map(|ms| [(header::RETRY_AFTER, ms.div_ceil(1_000))]);
+        (status_of(problem.code), retry, Json(problem)).into_response()
+    }
+}
+
+pub async fn wrong_method() -> impl IntoResponse {
+    let problem = refuse(Code::BadRequest, "this path does not take this method");
+    (StatusCode::METHOD_NOT_ALLOWED, Json(problem))
+}
+
+fn status_of(code: Code) -> StatusCode {
+    use Code::*;
+    match code {
+        Malformed | BadSignature | WrongNetwork | Expired | ExpiryTooFar | BadRequest => {
+            StatusCode::BAD_REQUEST
+        }
+        UnknownSigner | Forbidden => StatusCode::FORBIDDEN,
+        NotFound => StatusCode::NOT_FOUND,
+        Pruned => StatusCode::GONE,
+        Oversized => StatusCode::PAYLOAD_TOO_LARGE,
+        RateLimited | QueueFull => StatusCode::TOO_MANY_REQUESTS,
+        Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        Backlog | NoQuorum | CatchingUp | DiskFull | Behind | Diverged => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! Matches what this validator computed with what a quorum certified, whichever comes first.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Instant,
+};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::Histogram;
+use tallyrun_protocol::{
+    CertifiedResult, Checkpoint, CheckpointProof, EnvelopeResult, Height, StateCertificate,
+    Timestamp, api::Receipt, merkle,
+};
+use tokio::sync::{SetOnce, watch};
+
+/// How many certified blocks stay in memory, for clients that ask again.
+const KEPT_BLOCKS: usize = 32;
+/// How many certificates may wait for execution to reach them.
+const MAX_AHEAD: usize = 1024;
+
+/// What executing one block came to.
+pub struct ExecutedBlock {
+    pub checkpoint: Checkpoint,
+    pub results: Vec<EnvelopeResult>,
+    tree: merkle::Tree,
+    executed_at: Instant,
+    /// A proof of this checkpoint or of an earlier one, which its neighbours share.
+    proof: SetOnce<Arc<CheckpointProof>>,
+}
+
+impl ExecutedBlock {
+    pub fn new(checkpoint: Checkpoint, results: Vec<EnvelopeResult>, tree: merkle::Tree) -> Self {
+        Self { checkpoint, results, tree, executed_at: Instant::now(), proof: SetOnce::new() }
+    }
+
+    /// Stands for the block after which a state was loaded. Nobody asks it for a result.
+    pub fn loaded(checkpoint: Checkpoint) -> Self {
+        Self::new(checkpoint, Vec::new(), EnvelopeResult::tree(&[]))
+    }
+
+    pub fn proven(proof: CheckpointProof, results: Vec<EnvelopeResult>) -> Self {
+        let tree = EnvelopeResult::tree(&results);
+        let block = Self::new(*proof.checkpoint(), results, tree);
+        Self { proof: SetOnce::new_with(Some(Arc::new(proof))), ..block }
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.proof.initialized()
+    }
+
+    /// Waits until this block is certified, which it never is if this validator has diverged.
+    pub async fn proof(&self) -> CheckpointProof {
+        let CheckpointProof { links, certificate } = &**self.proof.wait().await;
+        let skipped = links.partition_point(|link| link.height < self.checkpoint.height);
+        CheckpointProof { links: links[skipped..].to_vec(), certificate: certificate.clone() }
+    }
+}
+
+/// Where an envelope stands in the chain.
+#[derive(Clone)]
+pub struct Place {
+    pub block: Arc<ExecutedBlock>,
+    pub position: usize,
+}
+
+impl Place {
+    pub fn receipt(&self) -> Receipt {
+        let first_index = self.block.results[self.position].first_index;
+        Receipt { height: self.block.checkpoint.height, first_index }
+    }
+
+    pub async fn certified(&self) -> CertifiedResult {
+        let proof = self.block.proof().await;
+        let result = self.block.results[self.position].clone();
+        CertifiedResult { result, path: self.block.tree.path(self.position), proof }
+    }
+}
+
+/// How far this validator's own results go. The store has all that are executed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub executed: Height,
+    /// The highest executed height that a certificate has matched.
+    pub certified: Height,
+    pub certified_time: Timestamp,
+    pub diverged: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Divergence {
+    pub computed: Checkpoint,
+    pub certified: Checkpoint,
+}
+
+pub struct Certification {
+    window: Mutex<Window>,
+    progress: watch::Sender<Progress>,
+    wait_seconds: Histogram,
+}
+
+#[derive(Default)]
+struct Window {
+    /// Consecutive blocks up to the last executed, of which the first `proven` are certified.
+    blocks: VecDeque<Arc<ExecutedBlock>>,
+    proven: usize,
+    ahead: BTreeMap<Height, StateCertificate>,
+    divergence: Option<Divergence>,
+}
+
+impl Certification {
+    pub fn new(wait_seconds: Histogram) -> Self {
+        Self { window: Mutex::default(), progress: watch::Sender::default(), wait_seconds }
+    }
+
+    /// Adds the next executed block, or the one at which a state was loaded.
+    pub fn executed(&self, block: Arc<ExecutedBlock>) {
+        let Checkpoint { height, previous, .. } = block.checkpoint;
+        let mut window = self.window.lock();
+        if window.blocks.back().is_some_and(|last| last.checkpoint.id() != previous) {
+            window.blocks.clear();
+            window.proven = 0;
+        }
+        window.blocks.push_back(block);
+        self.progress.send_modify(|progress| progress.executed = height);
+        while let Some(first) = window.ahead.first_entry().filter(|first| *first.key() <= height) {
+            let certificate = first.remove();
+            self.compare(&mut window, certificate);
+        }
+        let old = window.proven.saturating_sub(KEPT_BLOCKS);
+        window.proven -= old;
+        window.blocks.drain(..old);
+    }
+
+    /// Takes a verified certificate for any height.
+    pub fn certified(&self, certificate: StateCertificate) {
+        let height = certificate.checkpoint.height;
+        let mut window = self.window.lock();
+        if window.blocks.back().is_some_and(|last| last.checkpoint.height >= height) {
+            return self.compare(&mut window, certificate);
+        }
+        if window.ahead.len() >= MAX_AHEAD {
+            window.ahead.pop_last();
+        }
+        window.ahead.insert(height, certificate);
+    }
+
+    pub fn block(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
+        let window = self.window.lock();
+        window.position(height).map(|at| window.blocks[at].clone())
+    }
+
+    pub fn divergence(&self) -> Option<Divergence> {
+        self.window.lock().divergence
+    }
+
+    pub fn progress(&self) -> Progress {
+        *self.progress.borrow()
+    }
+
+    pub async fn wait_for(&self, reached: impl FnMut(&Progress) -> bool) -> Progress {
+        *self.progress.subscribe().wait_for(reached).await.expect("the sender is in self")
+    }
+
+    fn compare(&self, window: &mut Window, certificate: StateCertificate) {
+        let certified = certificate.checkpoint;
+        let Some(at) = window.position(certified.height) else { return };
+        if at < window.proven || window.divergence.is_some() {
+            return;
+        }
+        let computed = window.blocks[at].checkpoint;
+        if computed != certified {
+            window.divergence = Some(Divergence { computed, certified });
+            return self.progress.send_modify(|progress| progress.diverged = true);
+        }
+        let links = window.blocks.range(window.proven..at).map(|block| block.checkpoint).collect();
+        let proof = Arc::new(CheckpointProof { links, certificate });
+        for block in window.blocks.range(window.proven..=at) {
+            block.proof.set(proof.clone()).expect("a block is proven once");
+            self.wait_seconds.observe(block.executed_at.elapsed().as_secs_f64());
+        }
+        window.proven = at + 1;
+        self.progress.send_modify(|progress| {
+            (progress.certified, progress.certified_time) = (certified.height, certified.time);
+        });
+    }
+}
+
+impl Window {
+    fn position(&self, height: Height) -> Option<usize> {
+        self.blocks.binary_search_by_key(&height, |block| block.checkpoint.height).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tallyrun_protocol::{Aggregate, Digest, bls};
+
+    use super::*;
+
+    fn chain(length: u64) -> Vec<Arc<ExecutedBlock>> {
+        let mut previous = Digest::ZERO;
+        let block = |height| {
+            let checkpoint = Checkpoint {
+                height: Height(height),
+                block: Digest::ZERO,
+                time: Timestamp(height),
+                work: 0,
+                results_root: Digest::ZERO,
+                state_root: Digest::ZERO,
+                previous,
+            };
+            previous = checkpoint.id();
+            Arc::new(ExecutedBlock::loaded(checkpoint))
+        };
+        (0..length).map(block).collect()
+    }
+
+    fn certificate(checkpoint: Checkpoint) -> StateCertificate {
+        let quorum = Aggregate { signers: Default::default(), signature: bls::Signature([0; 96]) };
+        StateCertificate { checkpoint, quorum }
+    }
+
+    #[test]
+    fn a_certificate_proves_the_heights_below_it_whether_it_comes_early_or_late() {
+        let (certification, chain) = (Certification::new(Histogram::new([])), chain(6));
+        certification.certified(certificate(chain[2].checkpoint));
+        chain.iter().for_each(|block| certification.executed(block.clone()));
+        certification.certified(certificate(chain[4].checkpoint));
+        for (block, links) in chain.iter().zip([2, 1, 0, 1, 0]) {
+            let proof = block.proof().now_or_never().unwrap();
+            assert_eq!(proof.verify_links(), Ok(&block.checkpoint));
+            assert_eq!(proof.links.len(), links);
+        }
+        assert!(chain[5].proof().now_or_never().is_none());
+    }
+
+    #[test]
+    fn another_root_proves_nothing_and_marks_the_validator_diverged() {
+        let (certification, chain) = (Certification::new(Histogram::new([])), chain(3));
+        chain.iter().for_each(|block| certification.executed(block.clone()));
+        let other = Checkpoint { state_root: Digest([1; 32]), ..chain[1].checkpoint };
+        certification.certified(certificate(other));
+        assert!(certification.progress().diverged);
+        assert!(chain.iter().all(|block| block.proof().now_or_never().is_none()));
+    }
+}

@@ -1,0 +1,231 @@
+//! The execution thread: runs committed blocks in order, and proves accounts between two of them.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use parking_lot::{Condvar, Mutex};
+use tallyrun_executor::Executor;
+use tallyrun_protocol::{AccountId, AccountProof, Block, CommittedBlock, Height};
+use tallyrun_state::{Executed, State};
+use tallyrun_store::Results;
+use tokio::sync::oneshot;
+
+use crate::{
+    audit::DIVERGED_STATE,
+    certification::{Divergence, ExecutedBlock},
+    hooks::{BeforeBlock, Hook},
+    ordering::Input,
+    shared::Shared,
+};
+
+/// Past either of these, committed blocks wait in the store instead of in memory.
+const MAX_QUEUED_WORK: u64 = 32 << 20;
+const MAX_QUEUED_BLOCKS: usize = 1_024;
+const MAX_QUEUED_READS: usize = 4_096;
+/// While catching up, a certificate is taken from the chain once in this many heights.
+const CERTIFICATE_STRIDE: u64 = 32;
+
+type Read = (AccountId, oneshot::Sender<(AccountProof, Arc<ExecutedBlock>)>);
+
+/// What the execution thread has to do.
+#[derive(Default)]
+pub struct Agenda {
+    items: Mutex<Items>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct Items {
+    committed: Height,
+    /// In rising order, with gaps where there was no room, each with the time of its commit.
+    blocks: VecDeque<(CommittedBlock, Instant)>,
+    reads: Vec<Read>,
+    closed: bool,
+}
+
+enum Task {
+    Prove(Vec<Read>),
+    Execute(CommittedBlock, Instant),
+    ExecuteFromStore(Height),
+}
+
+impl Agenda {
+    /// Announces that the store holds the chain up to `height`.
+    pub fn stored(&self, height: Height) {
+        let mut items = self.items.lock();
+        items.committed = items.committed.max(height);
+        self.changed.notify_one();
+    }
+
+    /// Hands over a block that has been appended to the store.
+    pub fn commit(&self, committed: CommittedBlock) {
+        let mut items = self.items.lock();
+        items.committed = committed.block.height;
+        let span = |(first, _): &(CommittedBlock, _)| committed.block.work - first.block.work;
+        if items.blocks.front().map_or(0, span) <= MAX_QUEUED_WORK
+            && items.blocks.len() < MAX_QUEUED_BLOCKS
+        {
+            items.blocks.push_back((committed, Instant::now()));
+        }
+        self.changed.notify_one();
+    }
+
+    /// The account in the latest executed state, unless too many are waiting.
+    pub async fn read(&self, id: AccountId) -> Option<(AccountProof, Arc<ExecutedBlock>)> {
+        let (reply, answer) = oneshot::channel();
+        {
+            let mut items = self.items.lock();
+            if items.reads.len() >= MAX_QUEUED_READS {
+                return None;
+            }
+            items.reads.push((id, reply));
+        }
+        self.changed.notify_one();
+        answer.await.ok()
+    }
+
+    pub fn close(&self) {
+        self.items.lock().closed = true;
+        self.changed.notify_all();
+    }
+
+    /// Reads and blocks take turns, so that neither can starve the other.
+    fn next(&self, height: Height, may_read: bool) -> Option<Task> {
+        let mut items = self.items.lock();
+        while !items.closed {
+            let behind = height <= items.committed;
+            if !items.reads.is_empty() && (may_read || !behind) {
+                return Some(Task::Prove(std::mem::take(&mut items.reads)));
+            }
+            items.blocks.retain(|(queued, _)| queued.block.height >= height);
+            match items.blocks.pop_front_if(|(first, _)| first.block.height == height) {
+                Some((block, committed_at)) => return Some(Task::Execute(block, committed_at)),
+                None if behind => return Some(Task::ExecuteFromStore(height)),
+                None => self.changed.wait(&mut items),
+            }
+        }
+        None
+    }
+
+    fn wait_until_closed(&self) {
+        self.changed.wait_while(&mut self.items.lock(), |items| !items.closed);
+    }
+}
+
+pub struct Execution {
+    shared: Arc<Shared>,
+    results: Results,
+    before_block: Hook<BeforeBlock>,
+    executor: Executor,
+    state: State,
+    /// The block that `state` comes after.
+    last: Arc<ExecutedBlock>,
+}
+
+impl Execution {
+    /// Builds the first state, which takes seconds for a large one. Ordering need not wait for it.
+    pub fn start(
+        shared: Arc<Shared>,
+        results: Results,
+        before_block: Hook<BeforeBlock>,
+    ) -> Result<Self> {
+        let started = Instant::now();
+        let state = State::genesis(&shared.genesis, shared.config.balances.as_deref())?;
+        let checkpoint = state.checkpoint();
+        let took = Duration::from_millis(started.elapsed().as_millis() as u64);
+        tracing::info!(height = checkpoint.height.0, ?took, "the state is loaded");
+        let last = Arc::new(ExecutedBlock::loaded(checkpoint));
+        *shared.registry.lock() = state.registry().clone();
+        shared.certification.executed(last.clone());
+        let executor = Executor::new(shared.config.execution.threads.get());
+        Ok(Self { shared, results, before_block, executor, state, last })
+    }
+
+    pub fn run(mut self) -> Result<()> {
+        let mut may_read = true;
+        while let Some(task) = self.shared.agenda.next(self.last.checkpoint.height + 1, may_read) {
+            if let Some(divergence) = self.shared.certification.divergence() {
+                drop(task);
+                self.give_up(divergence);
+                break;
+            }
+            may_read = !matches!(task, Task::Prove(_));
+            match task {
+                Task::Prove(reads) => self.prove(reads),
+                Task::Execute(committed, at) => self.execute(&committed, Some(at))?,
+                Task::ExecuteFromStore(height) => {
+                    let committed = self.shared.history.committed(height)?;
+                    self.execute(&committed.context("the store lacks a committed block")?, None)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn prove(&self, reads: Vec<Read>) {
+        for (id, reply) in reads {
+            // The client may have gone.
+            let _ = reply.send((self.state.prove(id), self.last.clone()));
+        }
+    }
+
+    fn execute(&mut self, committed: &CommittedBlock, committed_at: Option<Instant>) -> Result<()> {
+        let Shared { screening, certification, tickets, registry, metrics, .. } = &*self.shared;
+        let mut envelopes = screening.take(committed);
+        if let Some(hook) = &mut self.before_block {
+            hook(&committed.block, &mut envelopes);
+        }
+        let Executed { checkpoint, results, tree, transactions, .. } =
+            self.state.execute(&committed.block, &envelopes, &self.executor);
+        self.shared.tell_ordering(Input::Executed(checkpoint));
+
+        // In this order: whoever sees the height as executed must find its results in the store.
+        self.results.append(&checkpoint, &results)?;
+        self.last = Arc::new(ExecutedBlock::new(checkpoint, results, tree));
+        *registry.lock() = self.state.registry().clone();
+        certification.executed(self.last.clone());
+        tickets.resolve(&self.last);
+        self.adopt_certificate(&committed.block);
+
+        let ordered: usize = committed.batches.iter().map(|batch| batch.envelopes.len()).sum();
+        metrics.filtered_envelopes.inc_by(ordered.saturating_sub(self.last.results.len()) as u64);
+        metrics.executed_envelopes.inc_by(self.last.results.len() as u64);
+        metrics.executed_transactions.inc_by(transactions as u64);
+        if let Some(at) = committed_at {
+            metrics.stages.execution.observe(at.elapsed().as_secs_f64());
+        }
+        Ok(())
+    }
+
+    /// Consensus reports only new certificates, so old blocks are checked against those they carry.
+    fn adopt_certificate(&self, block: &Block) {
+        let Shared { certification, committee, .. } = &*self.shared;
+        let wanted = certification.progress().certified + CERTIFICATE_STRIDE;
+        let carried = block.certificate.as_ref().filter(|it| it.checkpoint.height >= wanted);
+        if let Some(certificate) = carried.filter(|it| it.verify(committee).is_ok()) {
+            self.results.certify(certificate);
+            certification.certified(certificate.clone());
+        }
+    }
+
+    /// Keeps the state for an audit, and executes no more. Ordering goes on: it needs no state.
+    fn give_up(&mut self, Divergence { computed, certified }: Divergence) {
+        tracing::error!(
+            height = certified.height.0,
+            computed_state_root = %computed.state_root,
+            certified_state_root = %certified.state_root,
+            computed_results_root = %computed.results_root,
+            certified_results_root = %certified.results_root,
+            "DIVERGED from the certified state: answering no more; run `tallyrun audit`"
+        );
+        let path = self.shared.config.data.join(DIVERGED_STATE);
+        if let Some(Err(error)) = self.state.snapshot().map(|snapshot| snapshot.save(&path)) {
+            tracing::error!(%error, "cannot keep the diverged state");
+        }
+        self.shared.agenda.wait_until_closed();
+    }
+}

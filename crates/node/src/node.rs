@@ -1,0 +1,208 @@
+//! Starting a validator's threads, and stopping them.
+
+use std::sync::{Arc, mpsc as std_mpsc};
+
+use anyhow::{Result, anyhow, ensure};
+use parking_lot::Mutex;
+use tallyrun_ledger::Registry;
+use tallyrun_net::{DelayProfile, Delays, Network};
+use tallyrun_protocol::{Committee, Genesis, ValidatorId, ValidatorKeys};
+use tallyrun_store::{self as store, Store};
+use tokio::{runtime, sync::mpsc};
+
+use crate::{
+    Config, Hooks, KeyFile, api,
+    certification::Certification,
+    disk,
+    execution::Execution,
+    genesis_file,
+    metrics::Metrics,
+    ordering::{Helpers, Ordering},
+    queries,
+    screening::Screening,
+    shared::Shared,
+    stop::{Stop, Threads},
+};
+
+/// Creates a validator's first state. Do it once, before the network's first start: a validator
+/// that has run and lost its data must start with an empty folder, so that it knows what it lost.
+pub fn init(config: &Config) -> Result<()> {
+    let Identity { genesis, me, .. } = Identity::load(config)?;
+    genesis_file::check(&genesis)?;
+    create_store(config, &genesis, me)
+}
+
+pub(crate) fn create_store(config: &Config, genesis: &Genesis, me: ValidatorId) -> Result<()> {
+    Ok(Store::create(&config.data, store::Config::new(genesis.network(), me))?)
+}
+
+/// A running validator. Dropping it stops it.
+pub struct Node {
+    threads: Threads,
+}
+
+impl Node {
+    /// Returns once the ports are open.
+    pub fn start(config: Config, hooks: Hooks) -> Result<Self> {
+        let Identity { genesis, keys, me } = Identity::load(&config)?;
+        let links = links_config(&config, &genesis)?;
+        let opened = Store::open(&config.data, store::Config::new(links.network, me))?;
+        let (network, listener) =
+            (Network::bind(config.peers.listen)?, api::bind(config.api.listen)?);
+        let (store, recovered) = &opened;
+        if recovered.safety.is_none() {
+            genesis_file::check(&genesis)?;
+            tracing::warn!("the data folder is empty, so this validator recovers from its peers");
+        }
+        tracing::info!(validator = me.0, network = %links.network, api = %config.api.listen, "starting");
+
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (sender, receiver) = {
+            let _context = runtime.enter();
+            network.start(links, &keys.identity)?
+        };
+        let Hooks { messages, before_block, router, black_holes } = hooks;
+        if let Some(hook) = black_holes {
+            hook(sender.black_holes());
+        }
+        let (to_ordering, inputs) = mpsc::unbounded_channel();
+        let metrics = Metrics::default();
+        let mut node = Self { threads: Threads::default() };
+        let shared = Arc::new(Shared {
+            committee: Arc::new(Committee::new(&genesis)?),
+            me,
+            identity: keys.identity.clone(),
+            links: sender,
+            history: store.reader(),
+            ordering: to_ordering,
+            pulse: Mutex::default(),
+            screening: Screening::new(&genesis, config.execution.signature_threads)?,
+            agenda: Default::default(),
+            certification: Certification::new(metrics.stages.certificate.clone()),
+            registry: Mutex::new(Arc::new(Registry::new(&genesis)?)),
+            tickets: Default::default(),
+            stop: node.threads.stop.clone(),
+            metrics,
+            genesis,
+            config,
+        });
+
+        let (disk, results) = (store.disk(), store.results());
+        let (syncs, sync_requests) = std_mpsc::channel();
+        let (queries, asked) = queries::queue(shared.committee.size());
+        let ordering =
+            Ordering::new(shared.clone(), keys, opened, Helpers { syncs, queries }, messages);
+        node.spawn("ordering", &shared, move |shared| {
+            let _closing = Closing(&shared);
+            // As a spawned task, it wakes the links' task and is woken by it without a system call.
+            let ordering = runtime.spawn(ordering.run(receiver, inputs));
+            runtime.block_on(async {
+                tokio::select! {
+                    ended = ordering => ended?,
+                    () = shared.stop.requested() => Ok(()),
+                }
+            })
+        })?;
+        node.spawn("disk", &shared, move |shared| disk::serve(&shared, &disk, sync_requests))?;
+        node.spawn("queries", &shared, |shared| {
+            queries::serve(&shared, asked);
+            Ok(())
+        })?;
+        node.spawn("signatures", &shared, |shared| {
+            shared.screening.run();
+            Ok(())
+        })?;
+        node.spawn("execute", &shared, |shared| {
+            Execution::start(shared, results, before_block)?.run()
+        })?;
+        node.spawn("api", &shared, |shared| api::serve(&shared, listener, router))?;
+        Ok(node)
+    }
+
+    pub(crate) fn stopper(&self) -> Stop {
+        self.threads.stop.clone()
+    }
+
+    /// Stops the validator and syncs its log. Fails if any of its threads had failed.
+    pub fn stop(mut self) -> Result<()> {
+        self.threads.stop.request();
+        self.threads.join()
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        shared: &Arc<Shared>,
+        work: impl FnOnce(Arc<Shared>) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let shared = shared.clone();
+        self.threads.spawn(name, || work(shared))
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.threads.stop.request();
+        if let Err(error) = self.threads.join() {
+            tracing::error!("{error:#}");
+        }
+    }
+}
+
+/// Releases the threads that wait for the ordering thread, however that ends.
+struct Closing<'a>(&'a Shared);
+
+impl Drop for Closing<'_> {
+    fn drop(&mut self) {
+        self.0.agenda.close();
+        self.0.screening.close();
+    }
+}
+
+/// Who this validator is, and in which network.
+struct Identity {
+    genesis: Genesis,
+    keys: ValidatorKeys,
+    me: ValidatorId,
+}
+
+impl Identity {
+    fn load(config: &Config) -> Result<Self> {
+        let (genesis, key) = (genesis_file::read(&config.genesis)?, KeyFile::read(&config.key)?);
+        key.check_fit_for(&genesis)?;
+        let keys = key.validator_keys()?;
+        let public = (keys.identity.public(), keys.voting.public());
+        let position = (genesis.validators.iter())
+            .position(|validator| (validator.identity_key, validator.voting_key) == public);
+        let me = position.ok_or_else(|| {
+            let (key, genesis) = (config.key.display(), config.genesis.display());
+            anyhow!("the key {key} is no validator's in {genesis}; check both files")
+        })?;
+        Ok(Self { genesis, keys, me: ValidatorId(me as u16) })
+    }
+}
+
+fn links_config(config: &Config, genesis: &Genesis) -> Result<tallyrun_net::Config> {
+    let (addresses, validators) = (&config.peers.addresses, &genesis.validators);
+    ensure!(
+        addresses.len() == validators.len(),
+        "`peers.addresses` has {} entries; give one for each of the genesis's {} validators",
+        addresses.len(),
+        validators.len()
+    );
+    let development = config.development;
+    ensure!(
+        genesis.is_development() || development.delays == DelayProfile::None,
+        "only a development network can have delays; remove `development.delays`"
+    );
+    let keys = validators.iter().map(|validator| validator.identity_key);
+    Ok(tallyrun_net::Config {
+        network: genesis.network(),
+        validators: keys.zip(addresses.iter().cloned()).collect(),
+        delays: Delays {
+            profile: development.delays,
+            jitter_multiplier: development.jitter_multiplier,
+        },
+        tuning: config.peers.tuning.clone(),
+    })
+}

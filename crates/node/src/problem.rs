@@ -1,0 +1,19 @@
+//! The ways in which a request is turned down.
+
+use tallyrun_protocol::api::{Code, Problem};
+
+/// The same request will not succeed here.
+pub fn refuse(code: Code, message: impl ToString) -> Problem {
+    Problem { code, message: message.to_string(), retry_after_ms: None }
+}
+
+/// The same request may succeed here later, or elsewhere now.
+pub fn retry(code: Code, message: impl ToString, after_ms: u64) -> Problem {
+    Problem { retry_after_ms: Some(after_ms), ..refuse(code, message) }
+}
+
+/// The details are for the operator, not for the client.
+pub fn internal(error: impl std::fmt::Display) -> Problem {
+    tracing::error!(%error, "a request failed");
+    retry(Code::Internal, "this validator failed to answer; ask another", 1_000)
+}

@@ -1,0 +1,213 @@
+//! Parses the envelopes of batches and checks their signatures, between arrival and commit.
+//!
+//! A large group of signatures costs a fraction as much for each as single checks do. Consensus hands
+//! over a proposal's batches together, two message delays before it can commit, and they make one
+//! group. This is only a head start: execution screens whatever is not ready, with the same result.
+
+use std::{collections::BTreeMap, num::NonZeroUsize};
+
+use anyhow::Result;
+use parking_lot::{Condvar, Mutex};
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use tallyrun_protocol::{Batch, CommittedBlock, Envelope, Genesis, ed25519};
+
+/// The fewest envelopes that are worth another thread, and the most that are checked as one.
+const SHARE: std::ops::RangeInclusive<usize> = 64..=1024;
+
+pub struct Screening {
+    table: Mutex<Table>,
+    arrived: Condvar,
+    checked: Condvar,
+    helpers: Option<ThreadPool>,
+    max_lane_work: u64,
+}
+
+struct Table {
+    lanes: Vec<Lane>,
+    /// Whether any batch may be waiting.
+    waiting: bool,
+    closed: bool,
+}
+
+#[derive(Default)]
+struct Lane {
+    slots: BTreeMap<u64, (Batch, Stage)>,
+    work: u64,
+    /// It has carried a bad signature, so it is checked apart, where it spoils no group.
+    suspect: bool,
+}
+
+enum Stage {
+    Waiting,
+    Checking,
+    Done(Vec<Envelope>),
+}
+
+impl Screening {
+    pub fn new(genesis: &Genesis, threads: NonZeroUsize) -> Result<Self> {
+        let pool = ThreadPoolBuilder::new().num_threads(threads.get());
+        let helpers = (threads.get() > 1)
+            .then(|| pool.thread_name(|number| format!("signatures-{number}")).build());
+        let lanes = genesis.validators.iter().map(|_| Lane::default()).collect();
+        Ok(Self {
+            table: Mutex::new(Table { lanes, waiting: false, closed: false }),
+            arrived: Condvar::new(),
+            checked: Condvar::new(),
+            helpers: helpers.transpose()?,
+            max_lane_work: genesis.parameters.max_lane_work,
+        })
+    }
+
+    /// Takes note of a batch that may commit. `admitted` is its envelopes, if the door has already
+    /// checked them.
+    pub fn offer(&self, batch: &Batch, admitted: Option<Vec<Envelope>>) {
+        let (sequence, work) = (batch.tip().sequence, batch.work());
+        let mut table = self.table.lock();
+        let lane = &mut table.lanes[batch.lane.index()];
+        if lane.work + work > self.max_lane_work || lane.slots.contains_key(&sequence) {
+            return;
+        }
+        let waits = admitted.is_none();
+        lane.slots.insert(sequence, (batch.clone(), admitted.map_or(Stage::Waiting, Stage::Done)));
+        lane.work += work;
+        table.waiting |= waits;
+    }
+
+    /// Sets the batches offered so far on their way, as one group.
+    pub fn flush(&self) {
+        if self.table.lock().waiting {
+            self.arrived.notify_one();
+        }
+    }
+
+    /// Checks group after group until [`close`](Self::close).
+    pub fn run(&self) {
+        while let Some(group) = self.next_group() {
+            let screened = self.screen(&group);
+            let mut table = self.table.lock();
+            for (batch, envelopes) in group.iter().zip(screened) {
+                if let Some(stage) = table.stage(batch) {
+                    *stage = Stage::Done(envelopes);
+                }
+            }
+            self.checked.notify_all();
+        }
+    }
+
+    pub fn close(&self) {
+        self.table.lock().closed = true;
+        self.arrived.notify_all();
+    }
+
+    /// The block's well-formed, well-signed envelopes, in order.
+    pub fn take(&self, committed: &CommittedBlock) -> Vec<Envelope> {
+        let batches = &committed.batches;
+        let mut table = self.table.lock();
+        let claimed: Vec<bool> = batches.iter().map(|batch| table.claim(batch)).collect();
+        drop(table);
+        let mine = batches.iter().zip(&claimed).filter(|(_, claimed)| **claimed);
+        let mine: Vec<Batch> = mine.map(|(batch, _)| batch.clone()).collect();
+        let mut screened = self.screen(&mine).into_iter();
+
+        let mut table = self.table.lock();
+        let mut envelopes = Vec::with_capacity(batches.iter().map(|it| it.envelopes.len()).sum());
+        for (batch, claimed) in batches.iter().zip(claimed) {
+            if claimed {
+                envelopes.extend(screened.next().expect("each claimed batch was screened"));
+                continue;
+            }
+            loop {
+                match table.stage(batch).expect("only this thread removes a slot") {
+                    Stage::Done(done) => break envelopes.append(done),
+                    _ => self.checked.wait(&mut table),
+                }
+            }
+        }
+        for (lane, tip) in table.lanes.iter_mut().zip(&committed.block.cut) {
+            lane.forget_up_to(tip.sequence);
+        }
+        envelopes
+    }
+
+    fn next_group(&self) -> Option<Vec<Batch>> {
+        let mut table = self.table.lock();
+        self.arrived.wait_while(&mut table, |table| !table.waiting && !table.closed);
+        if table.closed {
+            return None;
+        }
+        table.waiting = false;
+        let mut group = Vec::new();
+        for (batch, stage) in table.lanes.iter_mut().flat_map(|lane| lane.slots.values_mut()) {
+            if let Stage::Waiting = stage {
+                *stage = Stage::Checking;
+                group.push(batch.clone());
+            }
+        }
+        Some(group)
+    }
+
+    /// The good envelopes of each batch.
+    fn screen(&self, batches: &[Batch]) -> Vec<Vec<Envelope>> {
+        let table = self.table.lock();
+        let suspect = Vec::from_iter(batches.iter().map(|it| table.lanes[it.lane.index()].suspect));
+        drop(table);
+        let mut parsed: Vec<Vec<Envelope>> = batches.iter().map(parse).collect();
+        for wanted in [false, true] {
+            let chosen = parsed.iter().zip(&suspect).filter(|(_, suspect)| **suspect == wanted);
+            let mut verdicts = self.check(&Vec::from_iter(chosen.flat_map(|it| it.0))).into_iter();
+            for at in (0..batches.len()).filter(|&at| suspect[at] == wanted) {
+                let before = parsed[at].len();
+                parsed[at].retain(|_| verdicts.next().expect("each envelope has a verdict"));
+                if parsed[at].len() < before {
+                    self.table.lock().lanes[batches[at].lane.index()].suspect = true;
+                }
+            }
+        }
+        parsed
+    }
+
+    fn check(&self, envelopes: &[&Envelope]) -> Vec<bool> {
+        let check = |share: &[&Envelope]| ed25519::check_envelopes(share, rand::random());
+        match &self.helpers {
+            Some(helpers) if envelopes.len() >= 2 * SHARE.start() => {
+                let share = envelopes.len().div_ceil(helpers.current_num_threads());
+                let shares = envelopes.par_chunks(share.clamp(*SHARE.start(), *SHARE.end()));
+                helpers.install(|| shares.flat_map_iter(check).collect())
+            }
+            _ => envelopes.chunks(*SHARE.end()).flat_map(check).collect(),
+        }
+    }
+}
+
+impl Table {
+    /// The batch's stage, unless its slot is empty or holds another fork's batch.
+    fn stage(&mut self, batch: &Batch) -> Option<&mut Stage> {
+        let (held, stage) = self.lanes[batch.lane.index()].slots.get_mut(&batch.tip().sequence)?;
+        (held.id() == batch.id()).then_some(stage)
+    }
+
+    /// Whether it falls to the caller to screen the batch.
+    fn claim(&mut self, batch: &Batch) -> bool {
+        match self.stage(batch) {
+            None => true,
+            Some(stage @ Stage::Waiting) => {
+                *stage = Stage::Checking;
+                true
+            }
+            Some(_) => false,
+        }
+    }
+}
+
+impl Lane {
+    fn forget_up_to(&mut self, sequence: u64) {
+        while let Some(first) = self.slots.first_entry().filter(|first| *first.key() <= sequence) {
+            self.work -= first.remove().0.work();
+        }
+    }
+}
+
+/// The well-formed envelopes of a batch, whose signatures may still be bad.
+pub fn parse(batch: &Batch) -> Vec<Envelope> {
+    batch.envelopes.iter().filter_map(|bytes| Envelope::parse(bytes.clone()).ok()).collect()
+}

@@ -1,0 +1,65 @@
+//! What the validator's threads have in common.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tallyrun_ledger::Registry;
+use tallyrun_protocol::{
+    Committee, Genesis, SecretKey, ValidatorId,
+    api::{Health, Problem},
+};
+use tokio::sync::mpsc;
+
+use crate::{
+    Config, admission::Pulse, certification::Certification, execution::Agenda, metrics::Metrics,
+    ordering::Input, screening::Screening, stop::Stop, tickets::Tickets,
+};
+
+pub struct Shared {
+    pub config: Config,
+    pub genesis: Genesis,
+    pub committee: Arc<Committee>,
+    pub me: ValidatorId,
+    pub identity: SecretKey,
+    pub links: tallyrun_net::Sender,
+    pub history: tallyrun_store::Reader,
+    /// Unbounded, but the ordering thread empties it at every wake-up, and the door sends no more
+    /// than the lane has room for.
+    pub ordering: mpsc::UnboundedSender<Input>,
+    pub pulse: Mutex<Pulse>,
+    pub screening: Screening,
+    pub agenda: Agenda,
+    pub certification: Certification,
+    pub registry: Mutex<Arc<Registry>>,
+    pub tickets: Tickets,
+    pub metrics: Metrics,
+    pub stop: Stop,
+}
+
+impl Shared {
+    pub fn tell_ordering(&self, input: Input) {
+        // It is gone only when the validator is stopping.
+        let _ = self.ordering.send(input);
+    }
+
+    pub fn answering(&self) -> Result<(), Problem> {
+        let progress = self.certification.progress();
+        self.pulse.lock().answering(&progress)
+    }
+
+    pub fn health(&self) -> Health {
+        let pulse = self.pulse.lock().clone();
+        let reachable = 1 + self.links.links().iter().filter(|(_, link)| link.connected).count();
+        let quorum = self.committee.quorum();
+        let refusal = self.answering().and(pulse.accepting(&self.config.admission));
+        let reason = match refusal {
+            _ if reachable < quorum && !self.certification.progress().diverged => Some(format!(
+                "no quorum: {reachable} validators are connected, and it takes {quorum}"
+            )),
+            Err(problem) => Some(problem.message),
+            Ok(()) if !pulse.status.voting => Some("not voting yet after its start".into()),
+            Ok(()) => None,
+        };
+        Health { healthy: reason.is_none(), reason }
+    }
+}

@@ -1,0 +1,7 @@
+//! Whole validators, with real sockets, signatures and disks, seen through their API.
+
+mod answers;
+mod faults;
+mod network;
+mod refusals;
+mod starting;

@@ -1,0 +1,144 @@
+//! A network of validators inside the test's process.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use tallyrun_client::{self as client, Client, Verdict, Verifier};
+use tallyrun_node::{
+    Config, Hooks, Node,
+    config::DelayProfile,
+    devnet::{self, Layout, Plan},
+};
+use tallyrun_protocol::{
+    AccountId, AssetId, CertifiedResult, Entry, Envelope, Transaction,
+    api::{BINARY, Code, Fate, Problem, Status},
+    development,
+};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+/// Only a failing test waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const PAYER: AccountId = AccountId(100);
+pub const PAYEE: AccountId = AccountId(101);
+pub const OPENING_CASH: u64 = 100_000_000;
+
+pub struct Network {
+    nodes: Vec<Option<Node>>,
+    pub layout: Layout,
+    _folder: TempDir,
+}
+
+impl Network {
+    pub fn lay_out(validators: u16) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let plan =
+            Plan { validators, accounts: 1_000, delays: DelayProfile::None, first_port: None };
+        let layout = devnet::lay_out(folder.path(), &plan).unwrap();
+        Self { nodes: (0..validators).map(|_| None).collect(), layout, _folder: folder }
+    }
+
+    pub async fn running(validators: u16) -> Self {
+        let mut network = Self::lay_out(validators);
+        network.start_the_rest().await;
+        network
+    }
+
+    pub fn config(&mut self, validator: usize) -> &mut Config {
+        &mut self.layout.validators[validator].config
+    }
+
+    pub fn start(&mut self, validator: usize, hooks: Hooks) {
+        self.nodes[validator] = Some(Node::start(self.config(validator).clone(), hooks).unwrap());
+    }
+
+    /// Also waits until every validator is healthy.
+    pub async fn start_the_rest(&mut self) {
+        for validator in 0..self.nodes.len() {
+            if self.nodes[validator].is_none() {
+                self.start(validator, Hooks::default());
+            }
+        }
+        for validator in 0..self.nodes.len() {
+            self.until(validator, |status| status.health.healthy).await;
+        }
+    }
+
+    pub fn stop(&mut self, validator: usize) {
+        self.nodes[validator].take().unwrap().stop().unwrap();
+    }
+
+    /// A client that knows of one validator only.
+    pub fn client(&self, validator: usize) -> Client {
+        let config = client::Config::new([self.layout.validators[validator].api_url()]);
+        Client::new(Verifier::new(&self.layout.genesis).unwrap(), config).unwrap()
+    }
+
+    pub fn payment(&self, quantity: u64, lifetime_ms: u64) -> Envelope {
+        let transaction =
+            Transaction::Transfer { from: PAYER, to: PAYEE, asset: AssetId::CASH, quantity };
+        let entries = vec![Entry { reference: 0, linked: false, transaction }];
+        let key = development::party_key(development::member_of(PAYER));
+        let (network, expiry) = (self.layout.genesis.network(), client::now() + lifetime_ms);
+        Envelope::sign(network, expiry, rand::random(), entries, &[&key]).unwrap()
+    }
+
+    pub async fn settle(&self, validator: usize, envelope: &Envelope) -> CertifiedResult {
+        match self.client(validator).submit(envelope, PATIENCE).await {
+            Verdict::Certified(result) => *result,
+            other => panic!("not certified: {other:?}"),
+        }
+    }
+
+    pub async fn until(&self, validator: usize, holds: impl Fn(&Status) -> bool) -> Status {
+        eventually(async || self.get(validator, "/v1/status").await.ok().filter(&holds)).await
+    }
+
+    pub async fn submit(&self, validator: usize, wait: &str, bytes: &[u8]) -> Result<Fate, Code> {
+        let head = format!("POST /v1/envelopes?wait={wait} HTTP/1.0\r\ncontent-type: {BINARY}");
+        parse(self.exchange(validator, &head, bytes).await)
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, validator: usize, path: &str) -> Result<T, Code> {
+        parse(self.exchange(validator, &format!("GET {path} HTTP/1.0"), &[]).await)
+    }
+
+    pub async fn send(&self, validator: usize, head: &str, body: &[u8]) -> TcpStream {
+        let address = self.layout.validators[validator].config.api.listen;
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let head = format!("{head}\r\ncontent-length: {}\r\n\r\n", body.len());
+        socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+        socket
+    }
+
+    /// Whether the request succeeded, and the body of the answer.
+    pub async fn exchange(&self, validator: usize, head: &str, body: &[u8]) -> (bool, String) {
+        let mut answer = String::new();
+        self.send(validator, head, body).await.read_to_string(&mut answer).await.unwrap();
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        (head.starts_with("HTTP/1.0 200"), body.into())
+    }
+}
+
+pub fn parse<T: DeserializeOwned>((succeeded, body): (bool, String)) -> Result<T, Code> {
+    match succeeded {
+        true => Ok(serde_json::from_str(&body).unwrap()),
+        false => Err(serde_json::from_str::<Problem>(&body).unwrap().code),
+    }
+}
+
+pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let attempts = async {
+        loop {
+            match attempt().await {
+                Some(success) => return success,
+                None => sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    timeout(PATIENCE, attempts).await.expect("the condition never held")
+}

@@ -1,0 +1,111 @@
+//! What a validator turns down, and when it takes work again.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tallyrun_node::Hooks;
+use tallyrun_protocol::{
+    Content, Digest, Envelope, SecretKey, Signature, Timestamp,
+    api::{Code, Fate},
+    development,
+};
+
+use crate::network::{Network, PAYER, eventually};
+
+#[tokio::test]
+async fn each_kind_of_bad_submission_gets_its_own_code_and_spoils_nothing() {
+    let network = Network::running(1).await;
+    let good = network.payment(1, 60_000);
+    let member = development::party_key(development::member_of(PAYER));
+    let signed = |key: &SecretKey, content: Content| {
+        let Content { network, expiry, nonce, entries, .. } = content;
+        Envelope::sign(network, expiry, nonce, entries, &[key]).unwrap().bytes().to_vec()
+    };
+    let content = || good.content().clone();
+    let forged = Envelope::new(content(), vec![Signature([1; 64])]).unwrap();
+    for (bytes, code) in [
+        (good.bytes()[..40].to_vec(), Code::Malformed),
+        (vec![0; Envelope::MAX_BYTES + 1], Code::Oversized),
+        (forged.bytes().to_vec(), Code::BadSignature),
+        (signed(&member, Content { network: Digest::ZERO, ..content() }), Code::WrongNetwork),
+        (signed(&member, Content { expiry: Timestamp(1), ..content() }), Code::Expired),
+        (signed(&member, Content { expiry: Timestamp(u64::MAX), ..content() }), Code::ExpiryTooFar),
+        (signed(&SecretKey::from_seed([9; 32]), content()), Code::UnknownSigner),
+    ] {
+        assert_eq!(network.submit(0, "none", &bytes).await, Err(code));
+    }
+    for (path, code) in [
+        ("/v1/envelopes/xyz", Code::BadRequest),
+        ("/v1/accounts/1?min_height=-1", Code::BadRequest),
+        ("/v1/blocks?height=0", Code::BadRequest),
+        ("/v2/status", Code::NotFound),
+    ] {
+        assert_eq!(network.get::<()>(0, path).await, Err(code));
+    }
+    network.settle(0, &good).await;
+}
+
+#[tokio::test]
+async fn without_a_quorum_new_work_is_refused_and_old_results_are_still_given() {
+    let mut network = Network::running(4).await;
+    let (before, during) = (network.payment(1, 100_000), network.payment(2, 100_000));
+    network.settle(0, &before).await;
+    network.stop(2);
+    network.stop(3);
+    let refused = async || {
+        let answer = network.submit(0, "none", network.payment(1, 100_000).bytes()).await;
+        (answer == Err(Code::NoQuorum)).then_some(())
+    };
+    eventually(refused).await;
+    assert_eq!(network.submit(0, "none", during.bytes()).await, Err(Code::NoQuorum));
+    assert!(matches!(network.submit(0, "none", before.bytes()).await, Ok(Fate::Certified(_))));
+    let status = network.until(0, |_| true).await;
+    assert!(status.health.reason.unwrap().contains("no quorum"));
+
+    network.start_the_rest().await;
+    network.settle(0, &during).await;
+}
+
+#[tokio::test]
+async fn a_backlog_refuses_new_work_and_loses_none_that_was_accepted() {
+    let mut network = Network::lay_out(1);
+    network.config(0).admission.max_lag_work = 4_000;
+    let brake = Arc::new(Mutex::new(()));
+    let before_block = Box::new({
+        let brake = brake.clone();
+        move |_: &_, _: &mut _| drop(brake.lock())
+    });
+    network.start(0, Hooks { before_block: Some(before_block), ..Hooks::default() });
+    network.start_the_rest().await;
+
+    let held = brake.lock_arc();
+    let mut accepted = Vec::new();
+    eventually(async || {
+        // As large as the bound, so that no party's share is reached first.
+        let Content { network: id, expiry, nonce, entries, .. } =
+            network.payment(1, 100_000).content().clone();
+        let key = development::party_key(development::member_of(PAYER));
+        let envelope = Envelope::sign(id, expiry, nonce, entries.repeat(600), &[&key]).unwrap();
+        let answer = network.submit(0, "none", envelope.bytes()).await;
+        accepted.extend(answer.is_ok().then_some(envelope));
+        (answer == Err(Code::Backlog)).then_some(())
+    })
+    .await;
+    drop(held);
+
+    for envelope in &accepted {
+        let fate = network.get(0, &format!("/v1/envelopes/{}", envelope.id())).await;
+        assert!(matches!(fate, Ok(Fate::Certified(_))), "{fate:?}");
+    }
+    network.settle(0, &network.payment(1, 100_000)).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_is_nearly_full_refuses_new_work() {
+    let mut network = Network::lay_out(1);
+    network.config(0).admission.min_free_mib = u64::MAX;
+    network.start(0, Hooks::default());
+    network.until(0, |status| status.certified.0 > 0).await;
+    let envelope = network.payment(1, 60_000);
+    assert_eq!(network.submit(0, "none", envelope.bytes()).await, Err(Code::DiskFull));
+}

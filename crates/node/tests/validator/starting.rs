@@ -1,0 +1,36 @@
+//! What keeps a validator from starting is said in one line.
+
+use std::net::TcpListener;
+
+use tallyrun_node::{Config, Hooks, KeyFile, Node, Purpose, init};
+
+use crate::network::Network;
+
+fn assert_refuses(config: &Config, words: &str) {
+    let error = format!("{:#}", Node::start(config.clone(), Hooks::default()).err().unwrap());
+    assert!(error.contains(words) && error.lines().count() == 1, "{error}");
+}
+
+#[test]
+fn a_port_in_use_and_a_folder_in_use_are_named() {
+    let mut network = Network::lay_out(1);
+    let config = network.config(0).clone();
+    for address in [config.api.listen, config.peers.listen] {
+        let _squatter = TcpListener::bind(address).unwrap();
+        assert_refuses(&config, &format!("{address} is already in use"));
+    }
+    network.start(0, Hooks::default());
+    assert_refuses(&config, "another process is using");
+}
+
+#[test]
+fn files_that_do_not_belong_together_are_named() {
+    let mut network = Network::lay_out(2);
+    let (config, other) = (network.config(0).clone(), network.config(1).clone());
+    let stranger = config.key.with_file_name("stranger.key");
+    KeyFile::generate(Purpose::Validator).write(&stranger).unwrap();
+    assert_refuses(&Config { key: stranger, ..config.clone() }, "is no validator's");
+    assert_refuses(&Config { genesis: config.key.clone(), ..config.clone() }, "is not a genesis");
+    assert_refuses(&Config { data: other.data, ..config.clone() }, "instead of \"validator 0\"");
+    assert!(init(&config).unwrap_err().to_string().contains("already holds"));
+}
