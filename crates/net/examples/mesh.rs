@@ -3,6 +3,7 @@
 //!
 //!     cargo run --release -p tallyrun-net --example mesh -- --validators 100
 
+use std::collections::HashMap;
 use std::error::Error;
 use std::net::SocketAddr;
 use std::process::{Command, Stdio};
@@ -44,7 +45,7 @@ struct Options {
 }
 
 const VOTE_BYTES: usize = 200;
-const COLUMNS: [&str; 9] = [
+const COLUMNS: [&str; 10] = [
     "seconds until all links were up",
     "cores",
     "CPU us per frame (sent and received)",
@@ -54,6 +55,7 @@ const COLUMNS: [&str; 9] = [
     "ms that a vote took beyond the delay, jitter included, p50",
     "the same, p99",
     "links lost",
+    "longest silence of any peer, in seconds",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -85,7 +87,7 @@ fn supervise(options: &Options) -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-async fn measure(options: Options, me: ValidatorId) -> Result<[f64; 9], tallyrun_net::Error> {
+async fn measure(options: Options, me: ValidatorId) -> Result<[f64; 10], tallyrun_net::Error> {
     let key = |id: u16| SecretKey::from_seed(Digest::of("mesh", &id).0);
     let address = |id| SocketAddr::from(([127, 0, 0, 1], options.first_port + id));
     let validator = |id| (key(id).public(), address(id).to_string());
@@ -110,6 +112,7 @@ async fn measure(options: Options, me: ValidatorId) -> Result<[f64; 9], tallyrun
     // The margins cover the processes that start first and last.
     let margin = Duration::from_secs(3);
     let (mut frames, mut readings) = (Vec::new(), Vec::new());
+    let (mut last_vote, mut longest_silence) = (HashMap::new(), 0f64);
     for length in [margin, Duration::from_secs(options.seconds), margin] {
         let mut end = std::pin::pin!(sleep_until(Instant::now() + length));
         let mut lateness = Vec::new();
@@ -117,6 +120,8 @@ async fn measure(options: Options, me: ValidatorId) -> Result<[f64; 9], tallyrun
             tokio::select! { () = receiver.recv(&mut frames) => {}, () = &mut end => {} }
             let now = clock();
             for (from, vote) in frames.drain(..).filter(|(_, frame)| frame.len() == VOTE_BYTES) {
+                let previous = last_vote.insert(from, now).unwrap_or(now);
+                longest_silence = longest_silence.max(now - previous);
                 let sent = f64::from_le_bytes(*vote.first_chunk().expect("a vote has a time"));
                 lateness.push(1e3 * (now - sent - delays.one_way(from, me).as_secs_f64()));
             }
@@ -139,6 +144,7 @@ async fn measure(options: Options, me: ValidatorId) -> Result<[f64; 9], tallyrun
         p50,
         p99,
         counters[4],
+        longest_silence,
     ])
 }
 

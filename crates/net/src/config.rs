@@ -44,7 +44,7 @@ impl Tuning {
     }
 
     pub(crate) fn read_interval(&self, validators: usize) -> Duration {
-        let by_size = (validators as u64 / 32).min(8);
+        let by_size = (validators as u64 / 48).min(8);
         Duration::from_millis(self.read_interval_ms.map_or(by_size, u64::from))
     }
 

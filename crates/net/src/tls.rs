@@ -34,9 +34,11 @@ impl Identity {
         let pkcs8 = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &key.seed()].concat());
         let signer = ring::sign::any_eddsa_type(&pkcs8).expect("any 32 bytes are an Ed25519 key");
         #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
-        let provider = Arc::new(ring::default_provider());
+        let mut provider = ring::default_provider();
+        // The default is P-384, which is so slow that a large network healing at once melts.
+        provider.kx_groups = vec![ring::kx_group::X25519];
         Self {
-            provider,
+            provider: Arc::new(provider),
             key: Arc::new(CertifiedKey::new(vec![spki(&key.public())], signer)),
             protocol,
         }
