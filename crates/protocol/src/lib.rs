@@ -18,6 +18,7 @@ mod expiry;
 mod genesis;
 mod ids;
 pub mod merkle;
+mod read_pass;
 pub mod record;
 mod result;
 mod transaction;
@@ -37,6 +38,7 @@ pub use genesis::{
     ValidatorKeys, development,
 };
 pub use ids::{AccountId, AssetId, Epoch, Height, PartyId, Timestamp, ValidatorId, View};
+pub use read_pass::ReadPass;
 pub use result::{CertifiedBlock, CertifiedResult, EnvelopeResult, Outcome};
 pub use transaction::{Role, Symbol, Transaction};
 pub use urgency::Urgency;
