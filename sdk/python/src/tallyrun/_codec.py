@@ -1,0 +1,185 @@
+"""Canonical bytes, derived from the type hints of dataclasses.
+
+A dataclass is its fields in order, a union or an enum is numbered by position, and
+``tuple[T, ...]`` is a list. See "Canonical bytes" in docs/wire.md.
+"""
+
+import dataclasses
+import enum
+import functools
+import types
+import typing
+from collections.abc import Callable
+from typing import Annotated, Any, NamedTuple, TypeVar
+
+from .errors import MalformedError
+
+T = TypeVar("T")
+
+# An integer is annotated with its bits, and a run of bytes with its length.
+U8 = Annotated[int, 8]
+U16 = Annotated[int, 16]
+U32 = Annotated[int, 32]
+U64 = Annotated[int, 64]
+Bytes32 = Annotated[bytes, 32]
+Bytes64 = Annotated[bytes, 64]
+Bytes96 = Annotated[bytes, 96]
+
+
+def encode(value: object, hint: Any = None) -> bytes:
+    out = bytearray()
+    hint = hint or type(value)
+    _codec(hint).write(out, value)
+    return bytes(out)
+
+
+def decode(cls: type[T], data: bytes) -> T:
+    return typing.cast(T, decode_as(cls, data))
+
+
+def decode_as(hint: Any, data: bytes) -> Any:
+    source = _Source(data)
+    value = _codec(hint).read(source)
+    if source.at != len(data):
+        raise MalformedError("something follows the end")
+    return value
+
+
+class _Source:
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.at = 0
+
+    def take(self, count: int) -> bytes:
+        start, self.at = self.at, self.at + count
+        if self.at > len(self.data):
+            raise MalformedError("the bytes end too soon")
+        return self.data[start : self.at]
+
+    def varint(self, bits: int = 64) -> int:
+        value = 0
+        for count, byte in enumerate(self.data[self.at : self.at + 10]):
+            value |= (byte & 0x7F) << (7 * count)
+            if byte < 0x80:
+                if value >> bits or (count and not byte):
+                    break
+                self.at += count + 1
+                return value
+        raise MalformedError("an integer is cut short, padded or too large")
+
+
+def _write_varint(out: bytearray, value: int) -> None:
+    while value >= 0x80:
+        out.append(value & 0x7F | 0x80)
+        value >>= 7
+    out.append(value)
+
+
+class _Codec(NamedTuple):
+    write: Callable[[bytearray, Any], None]
+    read: Callable[[_Source], Any]
+
+
+@functools.cache
+def _codec(hint: Any) -> _Codec:
+    origin, arguments = typing.get_origin(hint), typing.get_args(hint)
+    if origin is Annotated:
+        base, size = arguments
+        return _integer(size) if base is int else _array(size)
+    if origin is tuple:
+        return _list(_codec(arguments[0]))
+    if origin in (types.UnionType, typing.Union):
+        return _union(arguments)
+    if hint is types.NoneType:
+        return _Codec(lambda out, value: None, lambda source: None)
+    if hint is bool:
+        return _choice([False, True])
+    if hint is bytes:
+        return _Codec(_write_bytes, _read_bytes)
+    if hint is str:
+        return _Codec(lambda out, text: _write_bytes(out, text.encode()), _read_text)
+    if issubclass(hint, enum.Enum):
+        return _choice(list(hint))
+    return _struct(hint)
+
+
+def _integer(bits: int) -> _Codec:
+    def write(out: bytearray, value: int) -> None:
+        if not isinstance(value, int) or value >> bits:
+            raise MalformedError(f"{value!r} is not a whole number from 0 to 2^{bits}-1")
+        if bits == 8:
+            out.append(value)
+        else:
+            _write_varint(out, value)
+
+    return _Codec(write, lambda source: source.take(1)[0] if bits == 8 else source.varint(bits))
+
+
+def _array(length: int) -> _Codec:
+    def write(out: bytearray, value: bytes) -> None:
+        if len(value) != length:
+            raise MalformedError(f"expected {length} bytes, not {len(value)}")
+        out += value
+
+    return _Codec(write, lambda source: source.take(length))
+
+
+def _write_bytes(out: bytearray, value: bytes) -> None:
+    _write_varint(out, len(value))
+    out += value
+
+
+def _read_bytes(source: _Source) -> bytes:
+    return source.take(source.varint())
+
+
+def _read_text(source: _Source) -> str:
+    try:
+        return _read_bytes(source).decode()
+    except UnicodeDecodeError as error:
+        raise MalformedError("a string is not UTF-8") from error
+
+
+def _list(item: _Codec) -> _Codec:
+    def write(out: bytearray, values: tuple[Any, ...]) -> None:
+        _write_varint(out, len(values))
+        for value in values:
+            item.write(out, value)
+
+    return _Codec(write, lambda source: tuple(item.read(source) for _ in range(source.varint())))
+
+
+def _choice(options: list[Any]) -> _Codec:
+    def write(out: bytearray, value: Any) -> None:
+        if value not in options:
+            raise MalformedError(f"{value!r} is not allowed here")
+        _write_varint(out, options.index(value))
+
+    def read(source: _Source) -> Any:
+        number = source.varint()
+        if number >= len(options):
+            raise MalformedError(f"variant {number} is unknown to this version of the SDK")
+        return options[number]
+
+    return _Codec(write, read)
+
+
+def _union(variants: tuple[type, ...]) -> _Codec:
+    tag = _choice(sorted(variants, key=lambda variant: variant is not types.NoneType))
+
+    def write(out: bytearray, value: Any) -> None:
+        tag.write(out, type(value))
+        _codec(value.__class__).write(out, value)
+
+    return _Codec(write, lambda source: _codec(tag.read(source)).read(source))
+
+
+def _struct(cls: Any) -> _Codec:
+    hints = typing.get_type_hints(cls, include_extras=True)
+    fields = [(field.name, _codec(hints[field.name])) for field in dataclasses.fields(cls)]
+
+    def write(out: bytearray, value: Any) -> None:
+        for name, field in fields:
+            field.write(out, getattr(value, name))
+
+    return _Codec(write, lambda source: cls(*[field.read(source) for _, field in fields]))

@@ -1,0 +1,115 @@
+"""An account, and the proof that ties it to a state root."""
+
+import struct
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Self
+
+from ._codec import U64, Bytes32, Bytes64, decode, encode
+from ._hashing import Path, digest, plain
+from .proofs import CheckpointProof
+from .transactions import CASH
+
+_RECORDS_PER_LEAF = 4
+_INLINE_SECURITIES = 4
+_PAGE_SECURITIES = 20
+
+
+@dataclass(frozen=True)
+class Holding:
+    asset: U64
+    amount: U64
+
+
+@dataclass(frozen=True)
+class Account:
+    member: U64
+    frozen: bool
+    holdings: tuple[Holding, ...]
+
+    def balance(self, asset: int) -> int:
+        return next((held.amount for held in self.holdings if held.asset == asset), 0)
+
+
+@dataclass(frozen=True)
+class StateSummary:
+    accounts: U64
+    accounts_root: Bytes32
+    registry: Bytes32
+    seen: Bytes32
+
+
+@dataclass(frozen=True)
+class CertifiedAccount:
+    id: U64
+    account: Account | None
+    """``None`` if there is no such account, which is proven too."""
+    neighbours: tuple[Bytes64, ...]
+    path: Path
+    summary: StateSummary
+    proof: CheckpointProof
+
+    @property
+    def height(self) -> int:
+        return self.proof.checkpoint.height
+
+    def balance(self, asset: int) -> int:
+        if self.account is None:
+            raise LookupError(f"there is no account {self.id} at height {self.height}")
+        return self.account.balance(asset)
+
+    def state_root(self) -> bytes | None:
+        """The root of a state in which this is true, unless the proof contradicts itself."""
+        if (self.account is not None) != (self.id < self.summary.accounts):
+            return None
+        if self.account is not None:
+            leaf, place = divmod(self.id, _RECORDS_PER_LEAF)
+            record = _record(self.account)
+            if not record or (self.path.index, len(self.neighbours)) != (leaf, 3):
+                return None
+            records = [*self.neighbours[:place], record, *self.neighbours[place:]]
+            if self.path.root(plain(b"".join(records))) != self.summary.accounts_root:
+                return None
+        return digest("state", encode(self.summary))
+
+    @classmethod
+    def parse(cls, data: bytes) -> Self:
+        return decode(cls, data)
+
+    def __bytes__(self) -> bytes:
+        return encode(self)
+
+    def __repr__(self) -> str:
+        return f"CertifiedAccount(id={self.id}, height={self.height}, account={self.account})"
+
+
+def _record(account: Account) -> bytes | None:
+    """The 64 bytes that stand for the account, unless no ledger could hold it."""
+    holdings = account.holdings
+    if (
+        account.member >> 32
+        or any(held.amount == 0 or held.asset >> 32 for held in holdings)
+        or any(earlier.asset >= later.asset for earlier, later in pairwise(holdings))
+    ):
+        return None
+    securities = [held for held in holdings if held.asset != CASH]
+    if len(securities) <= _INLINE_SECURITIES:
+        count, tail = len(securities), _slots(securities)
+    else:
+        count, tail = 255, _securities_digest(securities, 0)
+    cash = account.balance(CASH)
+    return struct.pack("<I?B2xQ48s", account.member, account.frozen, count, cash, tail)
+
+
+def _slots(securities: Sequence[Holding]) -> bytes:
+    return b"".join(struct.pack("<IQ", held.asset, held.amount) for held in securities)
+
+
+def _securities_digest(securities: Sequence[Holding], depth: int) -> bytes:
+    if len(securities) <= _PAGE_SECURITIES:
+        return plain(_slots(securities))
+    branches: list[list[Holding]] = [[] for _ in range(8)]
+    for held in securities:
+        branches[(held.asset >> 3 * depth) % 8].append(held)
+    return plain(b"".join(_securities_digest(branch, depth + 1) for branch in branches))

@@ -1,0 +1,106 @@
+"""Gathers transactions into envelopes, which cost a signature each however much they hold."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Self
+
+from . import transactions
+from ._codec import encode
+from .client import DEFAULT_TIMEOUT, Client
+from .envelope import Entry, Envelope
+from .keys import SecretKey
+from .proofs import Certified, Outcome
+from .transactions import Transaction
+from .verdicts import Verdict
+
+# That many of the longest entries still fit in an envelope with the most signers.
+_MAX_ENTRIES = 2_000
+
+
+@dataclass(frozen=True)
+class Batched:
+    """What became of one transaction. To retry, submit ``envelope``: never add it again."""
+
+    envelope: Envelope
+    position: int
+    verdict: Verdict
+
+    @property
+    def outcome(self) -> Outcome | None:
+        """``None`` unless the envelope is certified."""
+        verdict = self.verdict
+        return verdict.outcomes[self.position] if isinstance(verdict, Certified) else None
+
+
+class Batcher:
+    """Signs and submits what it has gathered for ``linger`` seconds.
+
+    Envelopes travel side by side, so only transactions in the same one are sure to keep their
+    order. ``save`` is called with each envelope before it is sent; if it raises, nothing is sent.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        keys: Sequence[SecretKey],
+        *,
+        linger: float = 0.025,
+        timeout: float = DEFAULT_TIMEOUT,
+        save: Callable[[Envelope], None] | None = None,
+    ) -> None:
+        self._client = client
+        self._keys = keys
+        self._linger = linger
+        self._timeout = timeout
+        self._save = save
+        self._gathered: list[tuple[Entry, asyncio.Future[Batched]]] = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._sending: set[asyncio.Task[None]] = set()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        """Waits for the verdict on everything that was added."""
+        self.flush()
+        await asyncio.gather(*self._sending)
+
+    def add(self, transaction: Transaction, reference: int = 0) -> asyncio.Future[Batched]:
+        """Raises ``MalformedError`` at once, so that one bad transaction spoils no envelope."""
+        entry = Entry(reference, False, transaction)
+        encode(entry)
+        transactions.check(transaction)
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[Batched] = loop.create_future()
+        self._gathered.append((entry, future))
+        if len(self._gathered) == _MAX_ENTRIES:
+            self.flush()
+        elif self._timer is None:
+            self._timer = loop.call_later(self._linger, self.flush)
+        return future
+
+    def flush(self) -> None:
+        """Sends what has been gathered without waiting for more."""
+        if self._timer:
+            self._timer.cancel()
+        gathered, self._gathered, self._timer = self._gathered, [], None
+        if gathered:
+            task = asyncio.create_task(self._send(gathered))
+            self._sending.add(task)
+            task.add_done_callback(self._sending.discard)
+
+    async def _send(self, gathered: list[tuple[Entry, asyncio.Future[Batched]]]) -> None:
+        try:
+            envelope = self._client.sign([entry for entry, _ in gathered], self._keys)
+            if self._save:
+                self._save(envelope)
+            verdict = await self._client.submit(envelope, timeout=self._timeout)
+        except Exception as error:
+            for _, future in gathered:
+                if not future.done():
+                    future.set_exception(error)
+            return
+        for position, (_, future) in enumerate(gathered):
+            if not future.done():
+                future.set_result(Batched(envelope, position, verdict))

@@ -1,0 +1,75 @@
+"""The client for programs without asyncio."""
+
+import asyncio
+import threading
+from collections.abc import Coroutine, Iterable, Iterator, Sequence
+from typing import Any, Self, TypeVar
+
+from .accounts import CertifiedAccount
+from .client import DEFAULT_TIMEOUT, Client
+from .envelope import Entry, Envelope
+from .keys import SecretKey
+from .proofs import Executed
+from .transactions import Transaction
+from .verdicts import Verdict
+
+T = TypeVar("T")
+
+
+class BlockingClient:
+    """Runs a ``Client`` on a thread of its own, and may be called from any number of others."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="tallyrun", daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._run(self._client.close())
+        self._run(self._loop.shutdown_asyncgens())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    @property
+    def min_height(self) -> int:
+        return self._client.min_height
+
+    def sign(self, entries: Iterable[Entry | Transaction], keys: Sequence[SecretKey]) -> Envelope:
+        return self._client.sign(entries, keys)
+
+    def submit(self, envelope: Envelope, *, timeout: float = DEFAULT_TIMEOUT) -> Verdict:
+        return self._run(self._client.submit(envelope, timeout=timeout))
+
+    def lookup(
+        self, envelope: bytes, expiry: int | None = None, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> Verdict:
+        return self._run(self._client.lookup(envelope, expiry, timeout=timeout))
+
+    def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:
+        return self._run(self._client.account(account, timeout=timeout))
+
+    def follow(
+        self, height: int = 1, index: int = 0, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> Iterator[Executed]:
+        stream = self._client.follow(height, index, timeout=timeout)
+
+        async def step() -> Executed:
+            return await anext(stream)
+
+        while True:
+            yield self._run(step())
+
+    def _run(self, work: Coroutine[Any, Any, T]) -> T:
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()

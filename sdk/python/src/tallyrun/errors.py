@@ -1,0 +1,41 @@
+"""What can go wrong. A submission does not raise these: it returns a verdict."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Problem:
+    """One validator's reason for refusing a request."""
+
+    code: str
+    message: str
+    retry_after_ms: int | None = None
+    """When the same request may succeed there. ``None`` if it will not."""
+
+
+class TallyrunError(Exception):
+    """The base of every error of this package."""
+
+
+class MalformedError(TallyrunError, ValueError):
+    """A value has no canonical bytes, or bytes stand for no value."""
+
+
+class ForgeryError(TallyrunError):
+    """An answer does not prove what it claims."""
+
+
+class UnreachableError(TallyrunError):
+    """A validator gave no answer."""
+
+
+class RefusedError(TallyrunError):
+    """A request was turned down. From a read, this means by every validator, for good."""
+
+    def __init__(self, problem: Problem) -> None:
+        super().__init__(f"{problem.code}: {problem.message}")
+        self.problem = problem
+
+
+class DeadlineError(TallyrunError, TimeoutError):
+    """No validator gave a verified answer in time."""

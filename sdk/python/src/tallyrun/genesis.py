@@ -1,0 +1,114 @@
+"""The genesis: the one thing that a client takes on trust."""
+
+import json
+import os
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Self
+
+from ._codec import U8, U16, U64, Bytes32, Bytes96, encode
+from ._hashing import digest
+from .errors import MalformedError
+from .transactions import Role
+
+
+@dataclass(frozen=True)
+class Parameters:
+    horizon_ms: U64
+    max_skew_ms: U64
+    max_block_work: U64
+    max_lane_work: U64
+    max_uncertified_work: U64
+
+
+@dataclass(frozen=True)
+class Validator:
+    name: str
+    identity_key: Bytes32
+    voting_key: Bytes96
+    possession: Bytes96
+
+
+@dataclass(frozen=True)
+class Governors:
+    keys: tuple[Bytes32, ...]
+    threshold: U16
+
+
+@dataclass(frozen=True)
+class Party:
+    role: Role
+    key: Bytes32
+
+
+@dataclass(frozen=True)
+class Mandate:
+    member: U64
+    venue: U64
+
+
+@dataclass(frozen=True)
+class Asset:
+    symbol: str
+    decimals: U8
+    issuer: U64
+
+
+@dataclass(frozen=True)
+class FileOpening:
+    digest: Bytes32
+
+
+@dataclass(frozen=True)
+class DevelopmentOpening:
+    accounts: U64
+
+
+@dataclass(frozen=True)
+class Genesis:
+    name: str
+    time: U64
+    epoch: U64
+    parameters: Parameters
+    validators: tuple[Validator, ...]
+    governors: Governors
+    parties: tuple[Party, ...]
+    mandates: tuple[Mandate, ...]
+    assets: tuple[Asset, ...]
+    opening: FileOpening | DevelopmentOpening
+
+    @classmethod
+    def read(cls, path: str | os.PathLike[str]) -> Self:
+        """Take this file from the ceremony, never from a validator that it is to check."""
+        try:
+            return cls.from_json(json.loads(Path(path).read_text()))
+        except (ValueError, KeyError, TypeError) as error:
+            raise MalformedError(f"{path} is not a genesis: {error!r}") from error
+
+    @classmethod
+    def from_json(cls, fields: dict[str, Any]) -> Self:
+        unhex, governors, opening = bytes.fromhex, fields["governors"], fields["opening"]
+        keys = ("identity_key", "voting_key", "possession")
+        return cls(
+            fields["name"],
+            fields["time"],
+            fields["epoch"],
+            Parameters(**fields["parameters"]),
+            tuple(
+                Validator(validator["name"], *(unhex(validator[key]) for key in keys))
+                for validator in fields["validators"]
+            ),
+            Governors(tuple(map(unhex, governors["keys"])), governors["threshold"]),
+            tuple(Party(Role(party["role"]), unhex(party["key"])) for party in fields["parties"]),
+            tuple(Mandate(**mandate) for mandate in fields["mandates"]),
+            tuple(Asset(**asset) for asset in fields["assets"]),
+            FileOpening(unhex(opening["file"]["digest"]))
+            if "file" in opening
+            else DevelopmentOpening(**opening["development"]),
+        )
+
+    @cached_property
+    def network(self) -> bytes:
+        """The network's id, which every signature in it covers."""
+        return digest("genesis", encode(self))

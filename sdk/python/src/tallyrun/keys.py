@@ -1,0 +1,63 @@
+"""A party's Ed25519 key."""
+
+import os
+import tomllib
+from pathlib import Path
+from typing import Self
+
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
+
+from ._codec import U64, encode
+from ._hashing import digest
+from .errors import MalformedError
+
+_NAMESPACE = b"\x08tallyrun"
+
+
+def verifies(key: bytes, signed: bytes, signature: bytes) -> bool:
+    try:
+        VerifyKey(key).verify(_NAMESPACE + signed, signature)
+    except BadSignatureError:
+        return False
+    return True
+
+
+class SecretKey:
+    def __init__(self, seed: bytes) -> None:
+        self._key = SigningKey(seed)
+        self.public = bytes(self._key.verify_key)
+
+    @classmethod
+    def generate(cls) -> Self:
+        return cls(os.urandom(32))
+
+    @classmethod
+    def read(cls, path: str | os.PathLike[str]) -> Self:
+        """Reads a party's key file, which must be private to its owner."""
+        file = Path(path)
+        try:
+            fields = tomllib.loads(file.read_text())
+            key, purpose = cls(bytes.fromhex(fields["seed"])), fields["purpose"]
+        except (ValueError, KeyError, TypeError):
+            # The parser's own message could quote the secret.
+            raise MalformedError(f"{file} is not a key file") from None
+        if purpose != "party":
+            raise MalformedError(f"{file} is not a party's key")
+        if os.name == "posix" and file.stat().st_mode & 0o077 and not fields.get("development"):
+            raise PermissionError(f"others have access to {file}; run `chmod 600 {file}`")
+        return key
+
+    @classmethod
+    def development(cls, party: int) -> Self:
+        """A party's key on a development network. Everybody knows it."""
+        return cls(digest("development-party", encode(party, U64)))
+
+    def sign(self, signed: bytes) -> bytes:
+        """Signs a digest, such as an envelope's id."""
+        return self._key.sign(_NAMESPACE + signed).signature
+
+    def read_pass(self, network: bytes, expiry: int) -> str:
+        """The bearer token that lets its holder read as this party until ``expiry``."""
+        claim = self.public + encode(expiry, U64)
+        return (claim + self.sign(digest("read-pass", network + claim))).hex()

@@ -1,0 +1,170 @@
+"""What validators answer about envelopes and blocks. A ``Verifier`` says whether it is true."""
+
+import enum
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Self
+
+from ._codec import U16, U32, U64, Bytes32, Bytes64, Bytes96, decode, encode
+from ._hashing import Path, digest
+from .envelope import Entry, Envelope
+
+
+class Outcome(enum.StrEnum):
+    SETTLED = enum.auto()
+    UNKNOWN_ACCOUNT = enum.auto()
+    UNKNOWN_ASSET = enum.auto()
+    UNAUTHORIZED = enum.auto()
+    FROZEN = enum.auto()
+    INSUFFICIENT_SECURITIES = enum.auto()
+    INSUFFICIENT_CASH = enum.auto()
+    LINKED_FAILURE = enum.auto()
+    UNKNOWN_PARTY = enum.auto()
+    KEY_IN_USE = enum.auto()
+    SYMBOL_IN_USE = enum.auto()
+    SUPPLY_EXCEEDED = enum.auto()
+    LEDGER_FULL = enum.auto()
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    height: U64
+    block: Bytes32
+    time: U64
+    work: U64
+    results_root: Bytes32
+    state_root: Bytes32
+    previous: Bytes32
+
+    @property
+    def id(self) -> bytes:
+        return digest("checkpoint", encode(self))
+
+
+@dataclass(frozen=True)
+class StateCertificate:
+    checkpoint: Checkpoint
+    signers: bytes
+    """Validator ``v`` is bit ``v % 8`` of byte ``v // 8``."""
+    signature: Bytes96
+
+
+@dataclass(frozen=True)
+class CheckpointProof:
+    links: tuple[Checkpoint, ...]
+    certificate: StateCertificate
+
+    @property
+    def checkpoint(self) -> Checkpoint:
+        """The checkpoint that this claims to prove."""
+        return self.links[0] if self.links else self.certificate.checkpoint
+
+
+@dataclass(frozen=True)
+class EnvelopeResult:
+    envelope: Bytes32
+    first_index: U32
+    outcomes: tuple[Outcome, ...]
+    created: tuple[U64, ...]
+    """The id of each account, asset or party that a settled transaction created, in order."""
+
+    @property
+    def leaf(self) -> bytes:
+        return digest("result", encode(self))
+
+
+@dataclass(frozen=True)
+class Certified:
+    """The envelope committed, with these outcomes. Proven and final."""
+
+    result: EnvelopeResult
+    path: Path
+    proof: CheckpointProof
+
+    @property
+    def height(self) -> int:
+        return self.proof.checkpoint.height
+
+    @property
+    def first_index(self) -> int:
+        return self.result.first_index
+
+    @property
+    def outcomes(self) -> tuple[Outcome, ...]:
+        return self.result.outcomes
+
+    @classmethod
+    def parse(cls, data: bytes) -> Self:
+        return decode(cls, data)
+
+    def __bytes__(self) -> bytes:
+        return encode(self)
+
+    def __repr__(self) -> str:
+        outcomes = ", ".join(self.outcomes)
+        return f"Certified(height={self.height}, first_index={self.first_index}, [{outcomes}])"
+
+
+@dataclass(frozen=True)
+class ExpiryStatement:
+    validator: U16
+    envelope: Bytes32
+    expiry: U64
+    signature: Bytes64
+
+
+@dataclass(frozen=True)
+class NotFound:
+    """The validator cannot say."""
+
+
+@dataclass(frozen=True)
+class Pending:
+    """The validator says that it is getting the envelope ordered."""
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The validator's unproven word on where the envelope stands in the chain."""
+
+    height: U64
+    first_index: U32
+
+
+Fate = NotFound | Pending | Receipt | Certified | ExpiryStatement
+
+
+@dataclass(frozen=True)
+class Executed:
+    """One transaction of the chain."""
+
+    height: int
+    index: int
+    envelope: bytes
+    entry: Entry
+    outcome: Outcome
+
+
+@dataclass(frozen=True)
+class CertifiedBlock:
+    results: tuple[EnvelopeResult, ...]
+    envelope_bytes: tuple[bytes, ...]
+    proof: CheckpointProof
+
+    @property
+    def height(self) -> int:
+        return self.proof.checkpoint.height
+
+    @cached_property
+    def envelopes(self) -> tuple[Envelope, ...]:
+        """Those of the last results: of all, unless the reader began inside this block."""
+        return tuple(map(Envelope.parse, self.envelope_bytes))
+
+    def transactions(self, from_index: int = 0) -> Iterator[Executed]:
+        results = self.results[len(self.results) - len(self.envelopes) :]
+        for envelope, result in zip(self.envelopes, results, strict=True):
+            executed = zip(envelope.content.entries, result.outcomes, strict=True)
+            for index, (entry, outcome) in enumerate(executed, result.first_index):
+                if index >= from_index:
+                    yield Executed(self.height, index, result.envelope, entry, outcome)

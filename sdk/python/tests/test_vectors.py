@@ -1,0 +1,150 @@
+"""The SDK against the vectors that the Rust implementation pins."""
+
+import contextlib
+import json
+from collections.abc import Callable, Iterator
+from dataclasses import asdict, replace
+from pathlib import Path
+
+import pytest
+
+import tallyrun as t
+from tallyrun._codec import U32, U64, decode, decode_as, encode
+from tallyrun.proofs import Fate, NotFound, Pending, Receipt
+
+VECTORS = json.loads((Path(__file__).parents[3] / "crates/protocol/tests/vectors.json").read_text())
+GENESIS = t.Genesis.from_json(VECTORS["genesis"])
+VERIFIER = t.Verifier(GENESIS)
+KEYS = [t.SecretKey.development(0), t.SecretKey.development(100)]
+IDS = [bytes.fromhex(envelope["id"]) for envelope in VECTORS["envelopes"]]
+EXPIRY = VECTORS["envelopes"][0]["json"]["content"]["expiry"]
+FATES = VECTORS["fates"]
+
+
+def fate(text: str):
+    return decode_as(Fate, bytes.fromhex(text))
+
+
+def entry(fields: dict) -> t.Entry:
+    [(kind, values)] = fields["transaction"].items()
+    readers = {"key": bytes.fromhex, "role": t.Role}
+    arguments = {
+        "from_" if name == "from" else name: readers.get(name, lambda same: same)(value)
+        for name, value in values.items()
+    }
+    transaction = getattr(t, kind.title().replace("_", ""))(**arguments)
+    return t.Entry(fields["reference"], fields["linked"], transaction)
+
+
+def corruptions(text: str) -> Iterator[bytes]:
+    data = bytes.fromhex(text)
+    for at in range(len(data)):
+        yield data[:at]
+        yield data[:at] + bytes([data[at] ^ 1 << at % 8]) + data[at + 1 :]
+
+
+def survivors(text: str, check: Callable[[bytes], object]) -> list:
+    accepted = []
+    for corrupted in corruptions(text):
+        with contextlib.suppress(t.ForgeryError, t.MalformedError):
+            accepted.append(check(corrupted))
+    return accepted
+
+
+def test_the_genesis_gives_the_network_id():
+    assert GENESIS.network.hex() == VECTORS["network"]
+
+
+@pytest.mark.parametrize("vector", VECTORS["envelopes"])
+def test_signing_gives_the_same_bytes(vector):
+    content = vector["json"]["content"]
+    entries = [entry(fields) for fields in content["entries"]]
+    envelope = t.Envelope.sign(GENESIS.network, EXPIRY, content["nonce"], entries, KEYS)
+    assert (envelope.id.hex(), bytes(envelope).hex()) == (vector["id"], vector["bytes"])
+    assert t.Envelope.parse(bytes(envelope)) == envelope
+
+
+def test_a_read_pass_is_the_same():
+    assert KEYS[0].read_pass(GENESIS.network, EXPIRY) == VECTORS["read_pass"]
+
+
+def test_fates_decode_and_verify():
+    unproven = [fate(FATES[name]) for name in ("unknown", "pending", "committed")]
+    assert unproven == [NotFound(), Pending(), Receipt(300, 1)]
+    VERIFIER.expiry(fate(FATES["expired"]), IDS[0], EXPIRY)
+    for text, envelope, expected in zip(FATES["certified"], IDS, VECTORS["results"], strict=True):
+        certified = fate(text)
+        VERIFIER.result(certified, envelope)
+        assert (certified.height, list(certified.outcomes)) == (300, expected["outcomes"])
+        assert t.Certified.parse(bytes(certified)) == certified
+
+
+@pytest.mark.parametrize("vector", VECTORS["accounts"], ids=lambda vector: vector["id"])
+def test_accounts_verify_for_their_own_id_and_height_only(vector):
+    read = t.CertifiedAccount.parse(bytes.fromhex(vector["bytes"]))
+    VERIFIER.account(read, vector["id"], 300)
+    assert json.loads(json.dumps(read.account and asdict(read.account))) == vector["account"]
+    for account, min_height in [(vector["id"] + 1, 0), (vector["id"], 301)]:
+        with pytest.raises(t.ForgeryError):
+            VERIFIER.account(read, account, min_height)
+
+
+def test_a_block_must_hold_every_envelope_from_the_index_on():
+    block = decode(t.CertifiedBlock, bytes.fromhex(VECTORS["block"]))
+    VERIFIER.blocks([block], 300)
+    tail = replace(block, envelope_bytes=block.envelope_bytes[1:])
+    VERIFIER.blocks([tail], 300, 3)
+    assert [executed.index for executed in tail.transactions(3)] == list(range(3, 17))
+    shuffled = replace(block, envelope_bytes=block.envelope_bytes[::-1])
+    for page, height in [([tail], 300), ([shuffled], 300), ([block], 299), ([block, block], 300)]:
+        with pytest.raises(t.ForgeryError):
+            VERIFIER.blocks(page, height)
+
+
+def test_no_corruption_of_a_proof_is_believed():
+    def result(data):
+        VERIFIER.result(t.Certified.parse(data), IDS[1])
+
+    def account(data):
+        VERIFIER.account(t.CertifiedAccount.parse(data), 5)
+
+    def expiry(data):
+        VERIFIER.expiry(decode(t.ExpiryStatement, data), IDS[0], EXPIRY)
+
+    assert not survivors(FATES["certified"][1][2:], result)
+    assert not survivors(VECTORS["accounts"][5]["bytes"], account)
+    assert not survivors(FATES["expired"][2:], expiry)
+
+
+@pytest.mark.parametrize("signers", [b"", b"\x03", b"\x0f", b"\x1b", b"\x0b\x00"])
+@pytest.mark.parametrize("signature", [None, bytes(96), b"\x40" + bytes(95)])
+def test_a_certificate_needs_exactly_its_signers(signers, signature):
+    true = fate(FATES["certified"][0]).proof.certificate
+    with pytest.raises(t.ForgeryError):
+        VERIFIER.certificate(replace(true, signers=signers, signature=signature or true.signature))
+
+
+@pytest.mark.parametrize("data", [b"\x85\x00", b"\x05\x00", b"\x80", b"\x80\x80\x80\x80\x10"])
+def test_integers_have_one_form_only(data):
+    with pytest.raises(t.MalformedError):
+        decode_as(U32, data)
+
+
+@pytest.mark.parametrize("value", [-1, 2**64, 1.5])
+def test_an_amount_is_a_whole_number_of_64_bits(value):
+    with pytest.raises(t.MalformedError):
+        encode(value, U64)
+
+
+@pytest.mark.parametrize(
+    "transaction",
+    [
+        t.Transfer(1, 1, 0, 5),
+        t.Transfer(1, 2, 0, 0),
+        t.Trade(1, 2, 0, 5, 5),
+        t.Trade(1, 2, 3, 5, 0),
+    ],
+)
+def test_nonsense_is_not_signed(transaction):
+    with pytest.raises(t.MalformedError):
+        t.Envelope.sign(GENESIS.network, EXPIRY, 0, [t.Entry(0, False, transaction)], KEYS)
