@@ -39,6 +39,7 @@ impl Pulse {
             return Err(retry(Code::Diverged, message, 60_000));
         }
         let reason = match self.status.answer_from {
+            _ if !progress.loaded => "starting: loading the state".into(),
             Some(height) if progress.executed >= height => return Ok(()),
             Some(height) => format!("catching up: at height {} of {height}", progress.executed),
             None => "starting: a quorum has not yet said how far the chain has got".into(),
@@ -141,7 +142,8 @@ mod tests {
     #[test]
     fn nothing_is_answered_before_the_proven_height_is_executed() {
         let mut pulse = committing();
-        let at = |height| Progress { executed: Height(height), ..Progress::default() };
+        let at =
+            |height| Progress { loaded: true, executed: Height(height), ..Progress::default() };
         assert!(pulse.answering(&at(9)).is_err());
         pulse.status.answer_from = Some(Height(9));
         assert!(pulse.answering(&at(8)).is_err());

@@ -80,6 +80,8 @@ impl Place {
 /// How far this validator's own results go. The store has all that are executed.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
+    /// Whether there is a state yet. A large one takes seconds to load.
+    pub loaded: bool,
     pub executed: Height,
     /// The highest executed height that a certificate has matched.
     pub certified: Height,
@@ -122,7 +124,7 @@ impl Certification {
             window.proven = 0;
         }
         window.blocks.push_back(block);
-        self.progress.send_modify(|progress| progress.executed = height);
+        self.progress.send_modify(|progress| (progress.loaded, progress.executed) = (true, height));
         while let Some(first) = window.ahead.first_entry().filter(|first| *first.key() <= height) {
             let certificate = first.remove();
             self.compare(&mut window, certificate);

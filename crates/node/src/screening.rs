@@ -211,3 +211,63 @@ impl Lane {
 pub fn parse(batch: &Batch) -> Vec<Envelope> {
     batch.envelopes.iter().filter_map(|bytes| Envelope::parse(bytes.clone()).ok()).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tallyrun_consensus::genesis_block;
+    use tallyrun_protocol::{
+        AccountId, BatchBody, Block, BlockBody, Digest, Entry, PartyId, Signature, Timestamp, Tip,
+        Transaction, ValidatorId, development,
+    };
+
+    use super::*;
+
+    fn envelope(nonce: u64) -> Envelope {
+        let transaction = Transaction::Freeze { account: AccountId(0) };
+        let entries = vec![Entry { reference: 0, linked: false, transaction }];
+        let key = development::party_key(PartyId(0));
+        Envelope::sign(Digest::ZERO, Timestamp(0), nonce, entries, &[&key]).unwrap()
+    }
+
+    /// The lane's first batch: junk, a badly signed copy of its first envelope, and its envelopes.
+    fn batch(lane: u16, envelopes: &[Envelope]) -> Batch {
+        let forged = Envelope::new(envelopes[0].content().clone(), vec![Signature([1; 64])]);
+        let bad = [Bytes::from("junk"), forged.unwrap().bytes().clone()];
+        Batch::new(BatchBody {
+            lane: ValidatorId(lane),
+            parent: Tip::START,
+            envelopes: bad
+                .into_iter()
+                .chain(envelopes.iter().map(|it| it.bytes().clone()))
+                .collect(),
+            signature: Signature([0; 64]),
+        })
+    }
+
+    #[test]
+    fn a_block_yields_the_same_envelopes_whatever_was_checked_ahead() {
+        let genesis = development::genesis(3, 1, Timestamp(0));
+        let good = Vec::from_iter((0..300).map(envelope));
+        let batches = Vec::from_iter((0..).zip(good.chunks(100)).map(|(lane, it)| batch(lane, it)));
+        let cut = batches.iter().map(Batch::tip).collect();
+        let block = Block::new(BlockBody { cut, ..BlockBody::clone(&genesis_block(&genesis)) });
+        let committed = CommittedBlock { block, qc: None, batches: batches.clone() };
+        let fork = batch(1, &[envelope(1_000)]);
+
+        for threads in [1, 3] {
+            let screening = Screening::new(&genesis, NonZeroUsize::new(threads).unwrap()).unwrap();
+            std::thread::scope(|scope| {
+                scope.spawn(|| screening.run());
+                for ahead in [&[], &batches[..], &batches[1..], &[fork.clone(), batches[2].clone()]]
+                {
+                    ahead.iter().for_each(|batch| screening.offer(batch, None));
+                    screening.flush();
+                    assert_eq!(screening.take(&committed), good);
+                    assert!(screening.table.lock().lanes.iter().all(|lane| lane.work == 0));
+                }
+                screening.close();
+            });
+        }
+    }
+}
