@@ -1,6 +1,6 @@
 //! Execution in place, one transaction at a time, with a record of how to undo it.
 
-use crate::{LOOKAHEAD, Report, Shard, Store, Transaction, View};
+use crate::{Report, STRIDE, Shard, Store, Transaction, View};
 
 /// The reference: runs the transactions one after another on the calling thread.
 pub fn serial<S: Store, T: Transaction<S>>(
@@ -9,13 +9,13 @@ pub fn serial<S: Store, T: Transaction<S>>(
 ) -> Report<T::Failure> {
     let mut journal = Journal::default();
     let mut results = Vec::with_capacity(transactions.len());
-    for (index, transaction) in transactions.iter().enumerate() {
-        if let Some(later) = transactions.get(index + LOOKAHEAD) {
-            later.prefetch(store);
+    for stride in transactions.chunks(STRIDE) {
+        store.prefetch(stride.iter().flat_map(T::hints));
+        for transaction in stride {
+            let result = journal.execute(store, transaction);
+            journal.close(store, result.is_ok());
+            results.push(result);
         }
-        let result = journal.execute(store, transaction);
-        journal.close(store, result.is_ok());
-        results.push(result);
     }
     Report { results, reruns: 0 }
 }

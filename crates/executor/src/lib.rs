@@ -35,8 +35,8 @@ mod sync {
     pub use std::thread;
 }
 
-/// How many items ahead of their use a loop asks for their memory.
-const LOOKAHEAD: usize = 8;
+/// How many items a loop asks memory for at once, before it works through them.
+const STRIDE: usize = 64;
 
 /// Counters, divided into shards that different threads can write.
 pub trait Store: Sync {
@@ -49,6 +49,12 @@ pub trait Store: Sync {
 
     /// The position in [`Store::shards`] of the shard that holds `key`.
     fn shard_of(key: Self::Key) -> usize;
+
+    /// A chance to warm the cache for transactions with these [hints](Transaction::hints).
+    fn prefetch(&self, _hints: impl Iterator<Item = Self::Key>) {}
+
+    /// The same for what they read through [`View::store`] alone, which is all that speculation does.
+    fn prefetch_context(&self, _hints: impl Iterator<Item = Self::Key>) {}
 }
 
 /// A part of a [`Store`]. What it holds must depend on its counters' values alone, not on the order
@@ -58,8 +64,8 @@ pub trait Shard<K>: Send + Sync {
 
     fn update(&mut self, key: K, change: impl FnOnce(u64) -> u64);
 
-    /// Hints that `key` will be used soon.
-    fn prefetch(&self, _key: K) {}
+    /// A chance to warm the cache for counters that are about to be used.
+    fn prefetch(&self, _keys: impl Iterator<Item = K>) {}
 }
 
 pub trait Transaction<S: Store>: Sync {
@@ -69,8 +75,10 @@ pub trait Transaction<S: Store>: Sync {
     /// An error undoes every debit and credit.
     fn execute(&self, view: &mut impl View<S, Self::Failure>) -> Result<(), Self::Failure>;
 
-    /// Hints that this transaction will run soon.
-    fn prefetch(&self, _store: &S) {}
+    /// Counters that this will probably touch. They affect speed alone, and need not even exist.
+    fn hints(&self) -> impl Iterator<Item = S::Key> {
+        std::iter::empty()
+    }
 }
 
 /// A transaction's access to the state.

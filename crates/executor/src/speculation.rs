@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{LOOKAHEAD, Shard, Store, Transaction, View};
+use crate::{STRIDE, Shard, Store, Transaction, View};
 
 /// One thing that a transaction did to one counter.
 #[derive(Clone, Copy)]
@@ -63,10 +63,11 @@ impl<K: Copy + Eq, F: Copy> Chunk<K, F> {
         let mut results = Vec::with_capacity(range.len());
         let mut transaction_starts = Vec::with_capacity(range.len() + 1);
         transaction_starts.push(0);
-        transactions.iter().take(LOOKAHEAD).for_each(|transaction| transaction.prefetch(store));
         for (offset, transaction) in transactions.iter().enumerate() {
-            if let Some(later) = transactions.get(offset + LOOKAHEAD) {
-                later.prefetch(store);
+            if offset.is_multiple_of(STRIDE) {
+                store.prefetch_context(
+                    transactions[offset..].iter().take(STRIDE).flat_map(T::hints),
+                );
             }
             recorder.begin((range.start + offset) as u32);
             results.push(transaction.execute(&mut recorder));

@@ -9,7 +9,7 @@ use std::hash::Hash;
 use foldhash::{HashMap, HashMapExt};
 
 use crate::speculation::{Chunk, Kind};
-use crate::{LOOKAHEAD, Shard};
+use crate::{STRIDE, Shard};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Version {
@@ -29,16 +29,11 @@ struct Counter<K> {
     credits: u128,
 }
 
-impl<K: Copy> Counter<K> {
-    /// The counter's value before the block, unless every debit succeeds and nothing depends on the
-    /// value, whichever of the transactions take effect.
-    fn doubt(&self, shard: &impl Shard<K>) -> Option<u64> {
-        if !self.was_read && self.debits == 0 {
-            return None;
-        }
-        let before = shard.get(self.key);
-        let may_wrap = u128::from(before) + self.credits > u128::from(u64::MAX);
-        (self.was_read || self.debits > u128::from(before) || may_wrap).then_some(before)
+impl<K> Counter<K> {
+    /// Whether some transaction's result could depend on which others take effect.
+    fn is_doubtful(&self, before_block: u64) -> bool {
+        let may_wrap = u128::from(before_block) + self.credits > u128::from(u64::MAX);
+        self.was_read || self.debits > u128::from(before_block) || may_wrap
     }
 }
 
@@ -63,7 +58,6 @@ impl<K: Copy + Eq + Hash> Versions<K> {
         let mut versions = Vec::with_capacity(accesses.len());
         for access in &accesses {
             let position = *positions.entry(access.key).or_insert_with(|| {
-                shard.prefetch(access.key);
                 counters.push(Counter {
                     key: access.key,
                     latest: NONE,
@@ -88,11 +82,18 @@ impl<K: Copy + Eq + Hash> Versions<K> {
         }
 
         let (mut doubtful, mut suspects) = (Vec::new(), Vec::new());
-        for counter in &counters {
-            if let Some(before) = counter.doubt(shard) {
-                doubtful.push((counter.key, before));
-                suspects
-                    .extend(chain(&versions, counter.latest).map(|version| version.transaction));
+        let needed: Vec<_> =
+            counters.iter().filter(|counter| counter.was_read || counter.debits > 0).collect();
+        for stride in needed.chunks(STRIDE) {
+            shard.prefetch(stride.iter().map(|counter| counter.key));
+            for counter in stride {
+                let before = shard.get(counter.key);
+                if counter.is_doubtful(before) {
+                    doubtful.push((counter.key, before));
+                    suspects.extend(
+                        chain(&versions, counter.latest).map(|version| version.transaction),
+                    );
+                }
             }
         }
         Self { positions, counters, versions, doubtful, suspects }
@@ -122,8 +123,8 @@ impl<K: Copy + Eq + Hash> Versions<K> {
             }
         }
         for (position, counter) in counters.iter().enumerate() {
-            if let Some(later) = counters.get(position + LOOKAHEAD) {
-                shard.prefetch(later.key);
+            if position.is_multiple_of(STRIDE) {
+                shard.prefetch(counters[position..].iter().take(STRIDE).map(|counter| counter.key));
             }
             let net = chain(&self.versions, counter.latest)
                 .filter(|version| results[version.transaction as usize].is_ok())

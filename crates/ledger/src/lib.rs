@@ -18,14 +18,13 @@ pub use registry::{Registry, RegistryError};
 /// How many accounts, assets or parties there can be. Their ids fit 32 bits.
 pub const MAX_IDS: u64 = u32::MAX as u64;
 
-/// Names what one account holds of one asset. Both exist.
+/// Names what one account holds of one asset. Both exist, unless this is only a hint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Balance(u64);
 
 impl Balance {
     #[inline]
     pub fn new(account: AccountId, asset: AssetId) -> Self {
-        debug_assert!(account.0 < MAX_IDS && asset.0 < MAX_IDS);
         Self(account.0 << 32 | asset.0)
     }
 
@@ -64,7 +63,4 @@ pub trait Books: Store<Key = Balance> {
 
     /// Takes back the latest [`Books::open_account`] of this block. The account is empty.
     fn unopen_account(&mut self);
-
-    /// Hints that the account, which need not exist, will be used soon.
-    fn prefetch(&self, account: AccountId);
 }

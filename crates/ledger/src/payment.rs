@@ -40,16 +40,17 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
     }
 
     #[inline]
-    fn prefetch(&self, books: &B) {
-        for entry in self.entries {
-            if let Transaction::Transfer { from, to, .. }
-            | Transaction::Trade { from, to, .. }
-            | Transaction::Sweep { from, to, .. } = entry.transaction
-            {
-                books.prefetch(from);
-                books.prefetch(to);
+    fn hints(&self) -> impl Iterator<Item = Balance> {
+        // A trade's cash is kept beside the accounts' standing, so it needs no hint of its own.
+        let sides = self.entries.iter().filter_map(|entry| match entry.transaction {
+            Transaction::Transfer { from, to, asset, .. }
+            | Transaction::Trade { from, to, asset, .. }
+            | Transaction::Sweep { from, to, asset } => {
+                Some([from, to].map(|account| Balance::new(account, asset)))
             }
-        }
+            _ => None,
+        });
+        sides.flatten()
     }
 }
 

@@ -92,11 +92,19 @@ pub fn hash(bytes: &[u8]) -> Digest {
     Digest(blake3::hash(bytes).into())
 }
 
-/// The hash of a page of slots, or of the digests of the branches, so that one change to a large
-/// account rehashes little of it. A page is shorter than eight digests and cannot pass for them.
+/// A page of slots, filled up with zeros to the size of a leaf so that both can be hashed in batches.
+#[inline]
+pub fn padded(page: &[Slot]) -> [u8; 256] {
+    let mut bytes = [0; _];
+    bytes[..size_of_val(page)].copy_from_slice(page.as_flattened());
+    bytes
+}
+
+/// The hash of a page, or of the digests of the branches, so that one change to a large account
+/// rehashes little of it. A page ends in 16 zeros or more, which no digest can be made to.
 fn securities_digest(slots: &[Slot], depth: u32) -> Digest {
     if slots.len() <= PAGE {
-        return hash(slots.as_flattened());
+        return hash(&padded(slots));
     }
     let mut branches: [Vec<Slot>; BRANCHES] = Default::default();
     for slot in slots {

@@ -125,6 +125,23 @@ impl Store for Accounts {
     fn shard_of(balance: Balance) -> usize {
         Place::of(balance.account()).shard
     }
+
+    #[inline]
+    fn prefetch(&self, hints: impl Iterator<Item = Balance>) {
+        segment::prefetch_balances(hints.filter_map(|balance| {
+            let (segment, offset) = self.find(AccountId(balance.account().into()))?;
+            Some((segment, offset, balance.asset()))
+        }));
+    }
+
+    #[inline]
+    fn prefetch_context(&self, hints: impl Iterator<Item = Balance>) {
+        for (segment, offset) in
+            hints.filter_map(|balance| self.find(AccountId(balance.account().into())))
+        {
+            prefetch(segment.record(offset));
+        }
+    }
 }
 
 impl Books for Accounts {
@@ -164,12 +181,5 @@ impl Books for Accounts {
     fn unopen_account(&mut self) {
         self.count -= 1;
         self.set_standing(AccountId(self.count), Standing { member: PartyId(0), frozen: false });
-    }
-
-    #[inline]
-    fn prefetch(&self, id: AccountId) {
-        if let Some((segment, offset)) = self.find(id) {
-            prefetch(segment.record(offset));
-        }
     }
 }

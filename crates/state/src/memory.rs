@@ -37,8 +37,9 @@ impl Arena {
 /// Starts to bring `value` into the cache.
 #[inline]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
     for offset in (0..size_of_val(value)).step_by(CACHE_LINE) {
-        prefetch_line(std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset));
+        prefetch_line(start.wrapping_add(offset));
     }
 }
 

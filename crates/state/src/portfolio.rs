@@ -2,20 +2,24 @@
 //!
 //! They are kept in the shape in which [`record`] hashes them, with each part's digest remembered.
 
-use tallyrun_protocol::Digest;
 use tallyrun_protocol::record::{self, BRANCHES, PAGE, Slot, amount_in, asset_in, branch_of};
 
-pub(crate) struct Portfolio {
-    len: u32,
-    /// Nothing, if it has changed since it was last hashed.
-    digest: Option<Digest>,
-    parts: Parts,
-}
+use crate::hashing::{self, Leaf};
+use crate::memory::prefetch;
 
-enum Parts {
+pub(crate) enum Portfolio {
     /// By rising asset.
     Page(Vec<Slot>),
-    Branches(Box<[Portfolio; BRANCHES]>),
+    Fork(Box<Fork>),
+}
+
+#[repr(C)]
+pub(crate) struct Fork {
+    len: u32,
+    /// Which branches have changed since their digests were taken.
+    stale: [bool; BRANCHES],
+    branches: [Portfolio; BRANCHES],
+    digests: Leaf,
 }
 
 impl Portfolio {
@@ -25,29 +29,57 @@ impl Portfolio {
     }
 
     fn at_depth(slots: Vec<Slot>, depth: u32) -> Self {
-        let len = slots.len() as u32;
         if slots.len() <= PAGE {
-            return Self { len, digest: None, parts: Parts::Page(slots) };
+            return Self::Page(slots);
         }
         let mut branches: [Vec<Slot>; BRANCHES] = Default::default();
-        for slot in slots {
-            branches[branch_of(asset_in(&slot), depth)].push(slot);
+        for slot in &slots {
+            branches[branch_of(asset_in(slot), depth)].push(*slot);
         }
-        let branches = Box::new(branches.map(|slots| Self::at_depth(slots, depth + 1)));
-        Self { len, digest: None, parts: Parts::Branches(branches) }
+        let branches = branches.map(|slots| Self::at_depth(slots, depth + 1));
+        Self::Fork(Box::new(Fork {
+            len: slots.len() as u32,
+            stale: [true; BRANCHES],
+            branches,
+            digests: [0; _],
+        }))
     }
 
     pub fn len(&self) -> usize {
-        self.len as usize
+        match self {
+            Self::Page(slots) => slots.len(),
+            Self::Fork(fork) => fork.len as usize,
+        }
     }
 
     pub fn get(&self, asset: u32) -> u64 {
         let (mut node, mut depth) = (self, 0);
         loop {
-            match &node.parts {
-                Parts::Page(slots) => return amount_among(slots, asset),
-                Parts::Branches(branches) => node = &branches[branch_of(asset, depth)],
+            match node {
+                Self::Page(slots) => return amount_among(slots, asset),
+                Self::Fork(fork) => node = &fork.branches[branch_of(asset, depth)],
             }
+            depth += 1;
+        }
+    }
+
+    /// Brings into the cache the way to each of these securities. All take a step before any takes
+    /// its next, so that they wait for memory together.
+    pub fn prefetch(mut walks: Vec<(&Self, u32)>) {
+        let mut depth = 0;
+        while !walks.is_empty() {
+            walks.retain_mut(|(node, asset)| match node {
+                Self::Page(slots) => {
+                    prefetch(&slots[..]);
+                    false
+                }
+                Self::Fork(fork) => {
+                    *node = &fork.branches[branch_of(*asset, depth)];
+                    prefetch(&fork.stale);
+                    prefetch(*node);
+                    true
+                }
+            });
             depth += 1;
         }
     }
@@ -57,21 +89,21 @@ impl Portfolio {
     }
 
     fn set_at_depth(&mut self, asset: u32, amount: u64, depth: u32) {
-        self.digest = None;
-        let was_page = self.len() <= PAGE;
-        match &mut self.parts {
-            Parts::Page(slots) => {
+        let is_misshapen = match self {
+            Self::Page(slots) => {
                 set_among(slots, asset, amount);
-                self.len = slots.len() as u32;
+                slots.len() > PAGE
             }
-            Parts::Branches(branches) => {
-                let branch = &mut branches[branch_of(asset, depth)];
-                self.len -= branch.len;
-                branch.set_at_depth(asset, amount, depth + 1);
-                self.len += branch.len;
+            Self::Fork(fork) => {
+                let at = branch_of(asset, depth);
+                fork.stale[at] = true;
+                fork.len -= fork.branches[at].len() as u32;
+                fork.branches[at].set_at_depth(asset, amount, depth + 1);
+                fork.len += fork.branches[at].len() as u32;
+                fork.len as usize <= PAGE
             }
-        }
-        if was_page != (self.len() <= PAGE) {
+        };
+        if is_misshapen {
             *self = Self::at_depth(self.slots(), depth);
         }
     }
@@ -85,19 +117,44 @@ impl Portfolio {
     }
 
     fn gather(&self, into: &mut Vec<Slot>) {
-        match &self.parts {
-            Parts::Page(slots) => into.extend(slots),
-            Parts::Branches(branches) => branches.iter().for_each(|branch| branch.gather(into)),
+        match self {
+            Self::Page(slots) => into.extend(slots),
+            Self::Fork(fork) => fork.branches.iter().for_each(|branch| branch.gather(into)),
         }
     }
 
-    pub fn digest(&mut self) -> Digest {
-        *self.digest.get_or_insert_with(|| match &mut self.parts {
-            Parts::Page(slots) => record::hash(slots.as_flattened()),
-            Parts::Branches(branches) => {
-                record::hash(branches.each_mut().map(|branch| branch.digest().0).as_flattened())
+    /// The digest of each portfolio. All that has changed at one depth is hashed in one batch.
+    pub fn digests(mut portfolios: Vec<&mut Self>) -> Vec<[u8; 32]> {
+        if portfolios.is_empty() {
+            return Vec::new();
+        }
+        portfolios.iter().for_each(|portfolio| match &**portfolio {
+            Self::Page(slots) => prefetch(&slots[..]),
+            Self::Fork(fork) => prefetch(&**fork),
+        });
+        let mut stale_branches = Vec::new();
+        for portfolio in &mut portfolios {
+            if let Self::Fork(fork) = portfolio {
+                let branches = fork.branches.iter_mut().zip(fork.stale);
+                stale_branches
+                    .extend(branches.filter_map(|(branch, is_stale)| is_stale.then_some(branch)));
             }
-        })
+        }
+        let mut fresh = Self::digests(stale_branches).into_iter();
+
+        let input = |portfolio: &mut Self| match portfolio {
+            Self::Page(slots) => record::padded(slots),
+            Self::Fork(fork) => {
+                let digests =
+                    fork.digests.as_chunks_mut().0.iter_mut().zip(std::mem::take(&mut fork.stale));
+                for (digest, _) in digests.filter(|&(_, is_stale)| is_stale) {
+                    *digest = fresh.next().expect("each stale branch was hashed");
+                }
+                fork.digests
+            }
+        };
+        let inputs: Vec<Leaf> = portfolios.into_iter().map(input).collect();
+        hashing::leaves(&inputs.iter().collect::<Vec<_>>())
     }
 }
 

@@ -14,7 +14,7 @@ use tallyrun_protocol::record::{
 use tallyrun_protocol::{Account, AssetId, Digest, Holding, PartyId};
 
 use crate::hashing::{self, Children, Leaf};
-use crate::memory::Arena;
+use crate::memory::{Arena, prefetch};
 use crate::portfolio::{Portfolio, amount_among};
 
 /// Levels of the tree above the leaves.
@@ -85,7 +85,7 @@ impl Segment {
         }
     }
 
-    /// Returns whether the record now needs [`Segment::rehash_portfolio`].
+    /// Returns whether this changed a portfolio, which then needs [`rehash_portfolios`].
     #[inline]
     pub fn set_balance(&mut self, offset: u16, asset: u32, amount: u64) -> bool {
         let record = self.record_mut(offset);
@@ -117,10 +117,10 @@ impl Segment {
         false
     }
 
-    pub fn rehash_portfolio(&mut self, offset: u16) {
-        if let Some(digest) = self.portfolios.get_mut(&offset).map(Portfolio::digest) {
-            self.record_mut(offset)[SECURITIES_AT..][..32].copy_from_slice(&digest.0);
-        }
+    /// The portfolio that holds this asset for the account, if one does.
+    #[inline]
+    fn portfolio_for(&self, offset: u16, asset: u32) -> Option<&Portfolio> {
+        (asset != CASH && self.record(offset)[COUNT_AT] == MANY).then(|| &self.portfolios[&offset])
     }
 
     pub fn account(&self, offset: u16) -> Account {
@@ -143,9 +143,6 @@ impl Segment {
         self.set_standing(offset, Standing { member: account.member, frozen: account.frozen });
         for held in &account.holdings {
             self.set_balance(offset, held.asset.0 as u32, held.amount);
-        }
-        if self.record(offset)[COUNT_AT] == MANY {
-            self.rehash_portfolio(offset);
         }
     }
 
@@ -192,6 +189,9 @@ impl Segment {
 
     /// Builds the tree over the first `len` accounts.
     pub fn hash_all(&mut self, len: usize) {
+        let many = (0..len as u16).filter(|&offset| self.record(offset)[COUNT_AT] == MANY);
+        let places: Vec<_> = many.map(|offset| (0, offset)).collect();
+        rehash_portfolios(std::slice::from_mut(self), &places);
         let mut width = len.div_ceil(PER_LEAF);
         for level in 0..=HEIGHT {
             let digests = match level {
@@ -212,6 +212,37 @@ impl Segment {
             let digests = self.children(level + 1, index / ARITY).as_chunks().0;
             std::array::from_fn(|nth| Digest(digests[nth + usize::from(nth >= index % ARITY)]))
         })
+    }
+}
+
+/// Brings into the cache what it takes to reach these balances: a segment, an offset and an asset.
+#[inline]
+pub(crate) fn prefetch_balances<'a>(balances: impl Iterator<Item = (&'a Segment, u16, u32)>) {
+    let mut securities = Vec::with_capacity(128);
+    for (segment, offset, asset) in balances {
+        prefetch(segment.record(offset));
+        if asset != CASH {
+            securities.push((segment, offset, asset));
+        }
+    }
+    let walks = securities.into_iter().filter_map(|(segment, offset, asset)| {
+        Some((segment.portfolio_for(offset, asset)?, asset))
+    });
+    Portfolio::prefetch(walks.collect());
+}
+
+/// Writes the digests of the portfolios at these places, a segment and an offset, into their records.
+pub(crate) fn rehash_portfolios(segments: &mut [Segment], places: &[(usize, u16)]) {
+    // They leave their maps for the while, which lets them all be borrowed at once.
+    let mut taken: Vec<_> = (places.iter())
+        .filter_map(|&(segment, offset)| {
+            Some((segment, offset, segments[segment].portfolios.remove(&offset)?))
+        })
+        .collect();
+    let digests = Portfolio::digests(taken.iter_mut().map(|(_, _, portfolio)| portfolio).collect());
+    for ((segment, offset, portfolio), digest) in taken.into_iter().zip(digests) {
+        segments[segment].record_mut(offset)[SECURITIES_AT..][..32].copy_from_slice(&digest);
+        segments[segment].portfolios.insert(offset, portfolio);
     }
 }
 

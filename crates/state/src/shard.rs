@@ -5,7 +5,7 @@ use tallyrun_protocol::merkle::ARITY;
 use tallyrun_protocol::record::PER_LEAF;
 
 use crate::hashing;
-use crate::memory::prefetch;
+
 use crate::segment::{self, Segment};
 
 pub(crate) const SHARDS: usize = 64;
@@ -68,9 +68,9 @@ impl Shard {
             changed.sort_unstable();
             changed.dedup();
         }
-        for Place { segment, offset, .. } in self.changed_portfolios.drain(..).map(Place::of) {
-            self.segments[segment].rehash_portfolio(offset);
-        }
+        let places = self.changed_portfolios.drain(..).map(Place::of);
+        let places: Vec<_> = places.map(|place| (place.segment, place.offset)).collect();
+        segment::rehash_portfolios(&mut self.segments, &places);
 
         let places = self.changed.drain(..).map(Place::of);
         let mut nodes: Vec<_> =
@@ -116,8 +116,10 @@ impl tallyrun_executor::Shard<Balance> for Shard {
     }
 
     #[inline]
-    fn prefetch(&self, balance: Balance) {
-        let Place { segment, offset, .. } = Place::of(balance.account());
-        prefetch(self.segments[segment].record(offset));
+    fn prefetch(&self, balances: impl Iterator<Item = Balance>) {
+        segment::prefetch_balances(balances.map(|balance| {
+            let Place { segment, offset, .. } = Place::of(balance.account());
+            (&self.segments[segment], offset, balance.asset())
+        }));
     }
 }

@@ -96,7 +96,7 @@ impl<S: Store, T: Transaction<S>> Transaction<S> for Heavy<'_, T> {
         result
     }
 
-    fn prefetch(&self, store: &S) {
-        self.0.prefetch(store);
+    fn hints(&self) -> impl Iterator<Item = S::Key> {
+        self.0.hints()
     }
 }
