@@ -108,7 +108,7 @@ def _slots(securities: Sequence[Holding]) -> bytes:
 
 def _securities_digest(securities: Sequence[Holding], depth: int) -> bytes:
     if len(securities) <= _PAGE_SECURITIES:
-        return plain(_slots(securities))
+        return plain(_slots(securities).ljust(256, b"\0"))
     branches: list[list[Holding]] = [[] for _ in range(8)]
     for held in securities:
         branches[(held.asset >> 3 * depth) % 8].append(held)
