@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use tallyrun_protocol::{Entry, Envelope, Height, Malformed, SecretKey, Timestamp};
+use tallyrun_protocol::{Committee, Entry, Envelope, Height, Malformed, SecretKey, Timestamp};
 
 use crate::{Observer, Verifier, link::Link, pace::Pace, roster::Roster};
 
@@ -87,7 +87,11 @@ impl Client {
     /// entries twice pays twice.
     pub fn sign(&self, entries: Vec<Entry>, keys: &[&SecretKey]) -> Result<Envelope, Malformed> {
         let expiry = now() + self.0.lifetime.as_millis() as u64;
-        Envelope::sign(self.0.verifier.committee().network(), expiry, rand::random(), entries, keys)
+        Envelope::sign(self.committee().network(), expiry, rand::random(), entries, keys)
+    }
+
+    pub fn committee(&self) -> &Committee {
+        self.0.verifier.committee()
     }
 
     /// The highest height that this client has verified. No read is answered from below it.

@@ -95,7 +95,7 @@ impl Client {
         let ask = async {
             let exchange = self.exchange(validator, Question::Status);
             let status: Status = exchange.fetch().await?;
-            let ours = status.network == self.0.verifier.committee().network();
+            let ours = status.network == self.committee().network();
             let checked = ours.then_some(()).ok_or(ProofError::WrongSubject);
             exchange.conclude(Answer::Status(&status), checked, None)?;
             Ok(status)

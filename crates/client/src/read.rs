@@ -60,7 +60,17 @@ impl Client {
         id: AccountId,
         within: Duration,
     ) -> Result<CertifiedAccount, ReadError> {
-        let min_height = self.min_height();
+        self.account_from(id, Height(0), within).await
+    }
+
+    /// The same, and also at or above a height that has not been verified, such as a receipt's.
+    pub async fn account_from(
+        &self,
+        id: AccountId,
+        min_height: Height,
+        within: Duration,
+    ) -> Result<CertifiedAccount, ReadError> {
+        let min_height = min_height.max(self.min_height());
         self.read(false, within, |validator| self.ask_account(validator, id, min_height)).await
     }
 

@@ -1,6 +1,10 @@
 //! Sees an envelope through to its fate.
 
-use std::{collections::BTreeMap, future::pending, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -23,6 +27,8 @@ use crate::{
 
 /// The least time between two questions to one validator that bring no news.
 const POLL_PERIOD: Duration = Duration::from_millis(500);
+/// A refusal that takes longer is as bad as no answer.
+const PROMPT_REFUSAL: Duration = Duration::from_millis(600);
 /// How long one validator may hold up an inquiry.
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -78,7 +84,7 @@ impl Client {
 
     /// Asks every validator in turn, f+1 at a time, until there is proof one way or the other.
     async fn inquire(&self, envelope: Digest, expiry: Option<Timestamp>) -> Verdict {
-        let enough = self.0.verifier.committee().max_faulty() + 1;
+        let enough = self.committee().max_faulty() + 1;
         let question = Question::Fate { envelope, expiry, wait: Wait::Certified };
         let mut statements = BTreeMap::new();
         let mut validators = Vec::from_iter(0..self.0.links.len());
@@ -123,6 +129,8 @@ struct Delivery<'a> {
     lead: Option<usize>,
     /// Those with a question open.
     asked: Vec<usize>,
+    /// Those whose attempt has ended.
+    tried: BTreeSet<usize>,
     overdue: u32,
     failures: u32,
     refusals: BTreeMap<usize, Problem>,
@@ -138,6 +146,7 @@ impl<'a> Delivery<'a> {
             envelope,
             lead: None,
             asked: Vec::new(),
+            tried: BTreeSet::new(),
             overdue: 0,
             failures: 0,
             refusals: BTreeMap::new(),
@@ -191,7 +200,7 @@ impl<'a> Delivery<'a> {
                     questions.push(self.ask(attempt, Instant::now() + POLL_PERIOD));
                 }
                 answer => {
-                    self.end_attempt(validator, answer.err());
+                    self.end_attempt(attempt, answer.err());
                     if self.is_turned_down() {
                         return self.inconclusive();
                     }
@@ -205,10 +214,14 @@ impl<'a> Delivery<'a> {
     }
 
     fn choose_lead(&mut self) -> Option<Attempt> {
-        let eligible = |validator| {
+        let roster = &self.client.0.roster;
+        let free = |validator| {
             !self.asked.contains(&validator) && !self.refusals.get(&validator).is_some_and(is_firm)
         };
-        self.lead = if self.has_expired() { None } else { self.client.0.roster.choose(eligible) };
+        // Those that have failed this envelope go last, or the home would be asked for ever.
+        let fresh = |validator| free(validator) && !self.tried.contains(&validator);
+        let best = || roster.choose(fresh).or_else(|| roster.draw(free));
+        self.lead = if self.has_expired() { None } else { best() };
         self.asked.extend(self.lead);
         self.lead.map(|validator| Attempt { validator, sent: Instant::now(), receipt: None })
     }
@@ -249,8 +262,18 @@ impl<'a> Delivery<'a> {
         Box::pin(wait_until(Instant::now() + backoff(self.failures)))
     }
 
-    fn end_attempt(&mut self, validator: usize, failure: Option<Failure>) {
+    fn end_attempt(&mut self, Attempt { validator, sent, .. }: Attempt, failure: Option<Failure>) {
+        // Other failures have been held against the validator already.
+        let wasted_time = match failure {
+            Some(Failure::Refused(_)) => sent.elapsed() > PROMPT_REFUSAL,
+            Some(_) => false,
+            None => true,
+        };
+        if self.lead == Some(validator) && wasted_time && !self.has_expired() {
+            self.client.0.roster.suspect(validator, Fault::Overdue);
+        }
         self.asked.retain(|&asked| asked != validator);
+        self.tried.insert(validator);
         if let Some(Failure::Refused(problem)) = &failure {
             self.refusals.insert(validator, problem.clone());
         } else {
@@ -279,7 +302,7 @@ impl<'a> Delivery<'a> {
     }
 
     fn max_faulty(&self) -> usize {
-        self.client.0.verifier.committee().max_faulty()
+        self.client.committee().max_faulty()
     }
 
     /// Whether there is no point in going on: an honest validator, or every one that this client

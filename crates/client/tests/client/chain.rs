@@ -1,0 +1,70 @@
+//! The truth that the scripted validators share: a block for each envelope, certified at once.
+
+use tallyrun_protocol::{
+    AccountId, Aggregate, CertifiedAccount, CertifiedBlock, CertifiedResult, Checkpoint,
+    CheckpointProof, Committee, Digest, Envelope, EnvelopeResult, Genesis, Height, Outcome,
+    StateCertificate, ValidatorId, bls, development,
+};
+use tallyrun_state::State;
+
+pub struct Chain {
+    pub committee: Committee,
+    state: State,
+    /// From height 1.
+    pub blocks: Vec<CertifiedBlock>,
+}
+
+impl Chain {
+    pub fn new(genesis: &Genesis) -> Self {
+        let (committee, state) = (Committee::new(genesis), State::genesis(genesis, None));
+        let mut chain =
+            Self { committee: committee.unwrap(), state: state.unwrap(), blocks: vec![] };
+        chain.append(Vec::new());
+        chain
+    }
+
+    pub fn commit(&mut self, envelope: &Envelope) -> CertifiedResult {
+        if self.result(envelope.id()).is_none() {
+            self.append(vec![envelope.clone()]);
+        }
+        self.result(envelope.id()).unwrap()
+    }
+
+    pub fn append(&mut self, envelopes: Vec<Envelope>) {
+        let results = Vec::from_iter(envelopes.iter().map(|envelope| EnvelopeResult {
+            envelope: envelope.id(),
+            first_index: 0,
+            outcomes: vec![Outcome::Settled],
+            created: Vec::new(),
+        }));
+        let checkpoint = Checkpoint {
+            height: Height(self.blocks.len() as u64 + 1),
+            time: tallyrun_client::now(),
+            results_root: EnvelopeResult::tree(&results).root(),
+            ..self.state.checkpoint()
+        };
+        let proof = self.certify(checkpoint, self.committee.quorum());
+        self.blocks.push(CertifiedBlock { results, envelopes, proof });
+    }
+
+    pub fn certify(&self, checkpoint: Checkpoint, signers: usize) -> CheckpointProof {
+        let signers = (0..signers as u16).map(ValidatorId);
+        let digest = self.committee.digest(checkpoint.statement());
+        let sign = |signer| development::validator_keys(signer).voting.sign(&digest);
+        let signature = bls::Signature::sum(&Vec::from_iter(signers.clone().map(sign))).unwrap();
+        let quorum = Aggregate { signers: signers.collect(), signature };
+        CheckpointProof { links: Vec::new(), certificate: StateCertificate { checkpoint, quorum } }
+    }
+
+    pub fn result(&self, id: Digest) -> Option<CertifiedResult> {
+        let block =
+            self.blocks.iter().find(|block| block.results.iter().any(|r| r.envelope == id))?;
+        let path = EnvelopeResult::tree(&block.results).path(0);
+        Some(CertifiedResult { result: block.results[0].clone(), path, proof: block.proof.clone() })
+    }
+
+    pub fn account(&self, id: AccountId) -> CertifiedAccount {
+        let proof = self.blocks.last().unwrap().proof.clone();
+        CertifiedAccount { state: self.state.prove(id), proof }
+    }
+}

@@ -1,0 +1,7 @@
+//! The client against scripted validators, which sign real certificates and misbehave on cue.
+
+mod chain;
+mod failover;
+mod forgeries;
+mod stage;
+mod verdicts;

@@ -1,0 +1,212 @@
+//! Four scripted validators behind real sockets, and a client of theirs.
+
+use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    body::Bytes,
+    extract::{Path, Query, State},
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tallyrun_client::{Client, Config, Failure, Observation, Question, Verifier, now};
+use tallyrun_protocol::{
+    AccountId, CertifiedAccount, CertifiedBlock, CertifiedResult, Digest, Entry, Envelope,
+    ExpiryStatement, Genesis, Height, PartyId, Timestamp, Transaction, ValidatorId, View,
+    api::{Code, Fate, Health, Problem, Receipt, Status},
+    codec, development,
+};
+use tokio::net::TcpListener;
+
+use crate::chain::Chain;
+
+/// For calls that must succeed. Only a hang reaches it.
+pub const AMPLE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+pub enum Act {
+    Honest,
+    Refuse(Code, Option<u64>),
+    /// Takes envelopes, and never gets them ordered.
+    Censor,
+    /// Answers in place of the true result, which it does commit.
+    ForgeFate(fn(&Chain, CertifiedResult, &Envelope) -> Fate),
+    ForgeAccount(fn(&Chain, &mut CertifiedAccount)),
+    ForgeBlocks(fn(&mut Vec<CertifiedBlock>)),
+}
+
+pub struct Script {
+    pub chain: Chain,
+    pub acts: [Act; 4],
+    /// What each validator was sent.
+    pub submitted: Vec<(usize, Bytes)>,
+    /// How far the last block's time trails the clock.
+    pub stalled_ms: u64,
+}
+
+pub struct Stage {
+    pub script: Arc<Mutex<Script>>,
+    pub config: Config,
+    /// Every exchange of every client that failed.
+    pub failures: Arc<Mutex<Vec<(usize, Failure)>>>,
+    genesis: Genesis,
+}
+
+type Actor = State<(Arc<Mutex<Script>>, usize)>;
+type Params = Query<HashMap<String, String>>;
+
+impl Stage {
+    pub async fn new(acts: [Act; 4]) -> Self {
+        let genesis = development::genesis(4, 100, Timestamp(0));
+        let script = Script { chain: Chain::new(&genesis), acts, submitted: vec![], stalled_ms: 0 };
+        let script = Arc::new(Mutex::new(script));
+        let mut urls = Vec::new();
+        for me in 0..acts.len() {
+            let router = Router::new()
+                .route("/v1/envelopes", post(submit))
+                .route("/v1/envelopes/{id}", get(fate))
+                .route("/v1/accounts/{id}", get(account))
+                .route("/v1/blocks", get(blocks))
+                .route("/v1/status", get(status))
+                .with_state((script.clone(), me));
+            let (listener, url) = listen().await;
+            tokio::spawn(axum::serve(listener, router).into_future());
+            urls.push(url);
+        }
+        let failures = Arc::new(Mutex::new(Vec::new()));
+        let seen = failures.clone();
+        let observer = move |Observation { validator, question, failure, .. }: Observation| {
+            if !matches!(question, Question::Status) {
+                seen.lock().extend(failure.map(|failure| (validator, failure.clone())));
+            }
+        };
+        let config = Config { observer: Some(Arc::new(observer)), ..Config::new(urls) };
+        Self { script, config, failures, genesis }
+    }
+
+    /// Validator 0 is the home, and plays `act`.
+    pub async fn with_home(act: Act) -> Self {
+        Self::new([act, Act::Honest, Act::Honest, Act::Honest]).await
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(Verifier::new(&self.genesis).unwrap(), self.config.clone()).unwrap()
+    }
+
+    pub fn submissions_to(&self, validator: usize) -> usize {
+        self.script.lock().submitted.iter().filter(|(to, _)| *to == validator).count()
+    }
+
+    pub fn caught_home_forging(&self) -> bool {
+        self.failures.lock().iter().any(|seen| matches!(seen, (0, Failure::Forged(_))))
+    }
+}
+
+pub async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+pub fn envelope(client: &Client) -> Envelope {
+    let transaction = Transaction::OpenAccount { member: PartyId(0) };
+    let entries = vec![Entry { reference: 0, linked: false, transaction }];
+    client.sign(entries, &[&development::party_key(PartyId(0))]).unwrap()
+}
+
+pub fn expired(chain: &Chain, validator: u16, id: Digest, expiry: Timestamp) -> Fate {
+    let validator = ValidatorId(validator);
+    let key = development::validator_keys(validator).identity;
+    Fate::Expired(ExpiryStatement::sign(&chain.committee, &key, validator, id, expiry))
+}
+
+fn reply(body: &impl Serialize) -> Response {
+    codec::encode(body).into_response()
+}
+
+fn refuse(code: Code, retry_after_ms: Option<u64>) -> Response {
+    let problem = Problem { code, message: "no".into(), retry_after_ms };
+    (StatusCode::SERVICE_UNAVAILABLE, Json(problem)).into_response()
+}
+
+async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
+    let envelope = Envelope::parse(bytes.clone()).unwrap();
+    let answer = {
+        let Script { chain, acts, submitted, .. } = &mut *script.lock();
+        submitted.push((me, bytes));
+        match acts[me] {
+            Act::Censor => None,
+            Act::Refuse(code, retry_after_ms) => Some(refuse(code, retry_after_ms)),
+            Act::ForgeFate(forge) => {
+                let truth = chain.commit(&envelope);
+                Some(reply(&forge(chain, truth, &envelope)))
+            }
+            _ => {
+                let height = chain.commit(&envelope).height();
+                Some(reply(&Fate::Committed(Receipt { height, first_index: 0 })))
+            }
+        }
+    };
+    match answer {
+        Some(answer) => answer,
+        None => pending().await,
+    }
+}
+
+async fn fate(State((script, me)): Actor, Path(id): Path<Digest>, query: Params) -> Response {
+    let Script { chain, acts, .. } = &*script.lock();
+    let expiry = query.get("expiry").map(|expiry| expiry.parse::<Timestamp>().unwrap());
+    reply(&match (acts[me], chain.result(id), expiry) {
+        (Act::ForgeFate(_), _, Some(expiry)) => expired(chain, me as u16, id, expiry),
+        (_, Some(result), _) => Fate::Certified(Box::new(result)),
+        (Act::Censor, ..) => Fate::Unknown,
+        (_, None, Some(expiry)) if expiry < now() => expired(chain, me as u16, id, expiry),
+        _ => Fate::Unknown,
+    })
+}
+
+async fn account(State((script, me)): Actor, Path(id): Path<AccountId>) -> Response {
+    let Script { chain, acts, .. } = &*script.lock();
+    let mut account = chain.account(id);
+    match acts[me] {
+        Act::Refuse(code, retry_after_ms) => return refuse(code, retry_after_ms),
+        Act::ForgeAccount(forge) => forge(chain, &mut account),
+        _ => {}
+    }
+    reply(&account)
+}
+
+async fn blocks(State((script, me)): Actor, query: Params) -> Response {
+    let Script { chain, acts, .. } = &*script.lock();
+    let skipped = query["height"].parse::<usize>().unwrap() - 1;
+    let mut page = Vec::from_iter(chain.blocks.iter().skip(skipped).take(3).cloned());
+    match acts[me] {
+        Act::Refuse(code, retry_after_ms) => return refuse(code, retry_after_ms),
+        Act::ForgeBlocks(forge) => forge(&mut page),
+        _ => {}
+    }
+    reply(&page)
+}
+
+async fn status(State((script, me)): Actor) -> Response {
+    let script = script.lock();
+    let height = Height(script.chain.blocks.len() as u64);
+    reply(&Status {
+        network: script.chain.committee.network(),
+        validator: ValidatorId(me as u16),
+        health: Health { healthy: true, reason: None },
+        view: View(height.0),
+        leaders: Vec::new(),
+        timeouts: 0,
+        proposed: height,
+        committed: height,
+        executed: height,
+        certified: height,
+        oldest: Height(1),
+        time: Timestamp(now().0 - script.stalled_ms),
+        lag_work: 0,
+    })
+}
