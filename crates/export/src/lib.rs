@@ -1,0 +1,142 @@
+//! Follows a chain into PostgreSQL, verifying it. The tables are described in `schema.sql`.
+//!
+//! The exporter remembers nothing. Each run of blocks is one database transaction, which also moves
+//! the recorded height from just below the run to its end, or else does nothing. So whichever side
+//! crashes, and however many exporters run, every block is written once.
+
+mod batch;
+mod database;
+mod opening;
+
+use std::{path::Path, time::Duration};
+
+use tallyrun_client::{Client, ReadError};
+use tallyrun_protocol::{CertifiedBlock, Genesis, Height};
+use tokio::{sync::mpsc, time::sleep};
+
+pub use database::Database;
+
+/// A longer run shares more of its balance updates, and holds more in memory.
+const BATCH_TRANSACTIONS: usize = 200_000;
+const BATCH_BLOCKS: usize = 10_000;
+const BLOCKS_AHEAD: usize = 256;
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
+
+pub struct Export<'a> {
+    pub client: &'a Client,
+    pub genesis: &'a Genesis,
+    /// The file that the genesis names, if it does. Only an empty database needs it.
+    pub balances: Option<&'a Path>,
+    pub database: Database,
+    /// The last height to export.
+    pub until: Option<Height>,
+}
+
+pub enum Event {
+    /// The database is empty, and gets the tables and the opening balances.
+    Opening,
+    /// The database is at this height, after so many more transactions.
+    Reached { height: Height, transactions: u64 },
+    /// Something has failed that may recover.
+    Waiting(String),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("PostgreSQL: {}", database::explain(.0))]
+    Postgres(tokio_postgres::Error),
+    #[error("the database holds another network; use an empty database or schema")]
+    OtherNetwork,
+    #[error("the database is in format {0}, which this version does not know; export anew")]
+    Format(i32),
+    #[error("another exporter has moved the database on")]
+    Overtaken,
+    #[error("a balance in the database has fallen below zero, so it was edited; export anew")]
+    Overdrawn,
+    #[error(transparent)]
+    Opening(#[from] tallyrun_state::OpeningError),
+    #[error("cannot follow the chain: {0}")]
+    Chain(ReadError),
+}
+
+/// Not as a source, which reports would repeat after the explanation.
+impl From<tokio_postgres::Error> for Error {
+    fn from(error: tokio_postgres::Error) -> Self {
+        Self::Postgres(error)
+    }
+}
+
+impl Export<'_> {
+    /// Fails if the database cannot be reached at first, and after that only if waiting cannot help.
+    pub async fn run(&self, mut on_event: impl FnMut(Event)) -> Result<(), Error> {
+        let mut connection = Ok(self.database.connect().await?);
+        loop {
+            let failure = match connection {
+                Ok(mut connection) => match self.follow(&mut connection, &mut on_event).await {
+                    Ok(()) => return Ok(()),
+                    Err(failure) => failure,
+                },
+                Err(failure) => failure,
+            };
+            match &failure {
+                Error::Postgres(error) if database::may_pass(error) => {}
+                Error::Overtaken | Error::Chain(ReadError::TimedOut(_)) => {}
+                _ => return Err(failure),
+            }
+            on_event(Event::Waiting(failure.to_string()));
+            sleep(RECONNECT_PAUSE).await;
+            connection = self.database.connect().await;
+        }
+    }
+
+    async fn follow(
+        &self,
+        connection: &mut tokio_postgres::Client,
+        on_event: &mut impl FnMut(Event),
+    ) -> Result<(), Error> {
+        let mut height = opening::resume(connection, self, on_event).await?;
+        on_event(Event::Reached { height, transactions: 0 });
+        let until = self.until.unwrap_or(Height(u64::MAX));
+        let mut blocks = read_ahead(self.client, height + 1, until);
+        while let Some(first) = blocks.recv().await {
+            let mut run = vec![first.map_err(Error::Chain)?];
+            let mut transactions = count(&run[0]);
+            while transactions < BATCH_TRANSACTIONS
+                && run.len() < BATCH_BLOCKS
+                && let Ok(block) = blocks.try_recv()
+            {
+                let block = block.map_err(Error::Chain)?;
+                transactions += count(&block);
+                run.push(block);
+            }
+            height = batch::write(connection, height, &run).await?;
+            on_event(Event::Reached { height, transactions: transactions as u64 });
+        }
+        Ok(())
+    }
+}
+
+/// Fetches and verifies while the database is busy. Ends after `last`, or with an error.
+fn read_ahead(
+    client: &Client,
+    first: Height,
+    last: Height,
+) -> mpsc::Receiver<Result<CertifiedBlock, ReadError>> {
+    let (sender, receiver) = mpsc::channel(BLOCKS_AHEAD);
+    let mut follower = client.follow(first, 0);
+    tokio::spawn(async move {
+        for _ in first.0..=last.0 {
+            let block = follower.next(READ_TIMEOUT).await;
+            let failed = block.is_err();
+            if sender.send(block).await.is_err() || failed {
+                return;
+            }
+        }
+    });
+    receiver
+}
+
+fn count(block: &CertifiedBlock) -> usize {
+    block.results.iter().map(|result| result.outcomes.len()).sum()
+}

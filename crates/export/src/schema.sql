@@ -1,0 +1,99 @@
+-- Everything here changes in one database transaction with `progress`, so any query sees the ledger
+-- exactly as it was at `progress.height`. Amounts count an asset's smallest units.
+
+CREATE TABLE progress (
+    only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
+    format   integer NOT NULL,
+    network  text    NOT NULL,
+    height   bigint  NOT NULL
+);
+
+CREATE TABLE parties (
+    id   bigint PRIMARY KEY,
+    role text   NOT NULL,
+    key  text   NOT NULL
+);
+
+CREATE TABLE assets (
+    id       bigint   PRIMARY KEY,
+    symbol   text     NOT NULL,
+    decimals smallint NOT NULL,
+    issuer   bigint   NOT NULL
+);
+
+CREATE TABLE accounts (
+    id     bigint  NOT NULL,
+    member bigint  NOT NULL,
+    frozen boolean NOT NULL DEFAULT false
+);
+
+-- The spare room lets a row be updated within its page, without touching the index.
+CREATE TABLE balances (
+    account bigint      NOT NULL,
+    asset   bigint      NOT NULL,
+    opening numeric(20) NOT NULL DEFAULT 0,
+    amount  numeric(20) NOT NULL
+) WITH (fillfactor = 80);
+
+CREATE TABLE transactions (
+    height       bigint      NOT NULL,
+    time         timestamptz NOT NULL,
+    -- An id too large for a bigint names nothing, and is found only in `detail`.
+    from_account bigint,
+    to_account   bigint,
+    asset        bigint,
+    index        integer     NOT NULL,
+    -- For a sweep, what it moved.
+    quantity     numeric(20),
+    cash         numeric(20),
+    reference    numeric(20) NOT NULL,
+    linked       boolean     NOT NULL,
+    kind         text        NOT NULL,
+    outcome      text        NOT NULL,
+    envelope     bytea       NOT NULL,
+    -- The id of the account, asset or party that it created.
+    created      bigint,
+    -- The whole transaction, where the columns do not tell all of it.
+    detail       jsonb,
+    PRIMARY KEY (height, index)
+);
+
+CREATE INDEX ON transactions (from_account);
+CREATE INDEX ON transactions (to_account);
+
+-- Each debit and credit. Those of a transaction add up to zero in each asset, unless it issues or
+-- redeems.
+CREATE VIEW postings AS
+    SELECT height, index, time, kind, reference,
+           from_account AS account, to_account AS counterparty, asset, -quantity AS amount
+    FROM transactions WHERE outcome = 'settled' AND from_account IS NOT NULL AND quantity > 0
+UNION ALL
+    SELECT height, index, time, kind, reference, to_account, from_account, asset, quantity
+    FROM transactions WHERE outcome = 'settled' AND to_account IS NOT NULL AND quantity > 0
+UNION ALL
+    SELECT height, index, time, kind, reference, to_account, from_account, 0::bigint, -cash
+    FROM transactions WHERE outcome = 'settled' AND cash > 0
+UNION ALL
+    SELECT height, index, time, kind, reference, from_account, to_account, 0::bigint, cash
+    FROM transactions WHERE outcome = 'settled' AND cash > 0;
+
+-- An amount in whole units, with exactly the asset's decimals.
+CREATE FUNCTION in_units(amount numeric, decimals integer) RETURNS numeric
+    LANGUAGE sql IMMUTABLE AS $$ SELECT amount * ('1e-' || decimals)::numeric $$;
+
+-- Each posting with the balance that it left, in whole units. Select by account.
+CREATE VIEW statement AS
+    SELECT account, height, index, time, kind, reference, counterparty, asset, symbol,
+           in_units(postings.amount, decimals) AS amount,
+           in_units(opening + sum(postings.amount) OVER earlier, decimals) AS balance
+    FROM postings JOIN balances USING (account, asset) JOIN assets ON assets.id = asset
+    WINDOW earlier AS (PARTITION BY account, asset ORDER BY height, index);
+
+-- What all of a member's accounts hold, and have gained since the genesis, in whole units. Select
+-- by member.
+CREATE VIEW positions AS
+    SELECT member, asset, symbol,
+           in_units(sum(amount), decimals) AS held,
+           in_units(sum(amount - opening), decimals) AS net
+    FROM accounts JOIN balances ON account = accounts.id JOIN assets ON assets.id = asset
+    GROUP BY member, asset, symbol, decimals;
