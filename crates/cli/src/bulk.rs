@@ -1,0 +1,160 @@
+//! `tallyrun submit`: a file of transactions, each applied once and in order.
+
+mod journal;
+mod rows;
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+use serde_json::json;
+use tallyrun_client::Verdict;
+use tallyrun_protocol::{Digest, Entry, Height, Outcome};
+
+use self::journal::Journal;
+use crate::{
+    assets::Assets,
+    files,
+    output::{Exit, Output},
+    session::{Connection, Session},
+    signers::Signers,
+};
+
+/// Send a CSV file of transactions, in order; interrupted and run again, it pays nothing twice
+///
+/// The header names the columns: kind (transfer, trade or sweep), from, to, asset, quantity, cash,
+/// and if you like reference (by default the row's number) and linked (true ties a row to the
+/// next). Where the asset is a symbol, amounts have decimals; where an id, they count the smallest
+/// units.
+///
+/// FILE.journal records what has been sent. Keep it with the file: without it, every row is paid
+/// again.
+#[derive(clap::Args)]
+#[command(after_help = "Example file:
+  kind,from,to,asset,quantity,cash
+  trade,100,101,S101,10,523.00
+  transfer,101,102,USD,12.50,
+  sweep,102,103,USD,,")]
+pub struct Args {
+    /// The CSV file
+    file: PathBuf,
+    /// Where to write each row's result [default: FILE with .results.csv]
+    #[arg(long, value_name = "FILE")]
+    results: Option<PathBuf>,
+    #[command(flatten)]
+    signers: Signers,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct RowResult {
+    row: usize,
+    reference: u64,
+    /// The outcome, or `unknown` or `unsent`.
+    result: String,
+    height: Option<Height>,
+    index: Option<u32>,
+    envelope: Option<Digest>,
+}
+
+pub async fn run(args: Args, output: Output) -> Result<Exit> {
+    let session = args.connection.open()?;
+    let bytes = files::read(&args.file)?;
+    let assets = Assets::current(&session).await;
+    let entries = rows::parse(&args.file, &bytes, &assets)?;
+    let mut journal = Journal::open(
+        &args.file.with_added_extension("journal"),
+        session.network.network,
+        Digest::of_bytes("bulk-file", &bytes),
+    )?;
+    let earlier = journal.rows_done();
+    let stopped = tokio::select! {
+        stopped = send(&entries, &mut journal, &args.signers, &session, &assets) => stopped?,
+        _ = tokio::signal::ctrl_c() => Some((Exit::NotKnown, "interrupted".into())),
+    };
+
+    let path = args.results.unwrap_or_else(|| args.file.with_extension("results.csv"));
+    let (mut csv, mut counts) = (csv::Writer::from_writer(Vec::new()), BTreeMap::new());
+    for row in results(&entries, &journal) {
+        csv.serialize(&row)?;
+        *counts.entry(row.result).or_insert(0) += 1;
+    }
+    files::replace(&path, &csv.into_inner()?)?;
+
+    let tally = Vec::from_iter(counts.iter().map(|(result, count)| format!("{count} {result}")));
+    let mut text = format!("{} rows: {}; see {}", entries.len(), tally.join(", "), path.display());
+    if earlier > 0 {
+        text += &format!("\n{earlier} of them were done by an earlier run, and not sent again");
+    }
+    let (exit, reason) = stopped.unzip();
+    if let Some(reason) = &reason {
+        text += &format!("\nstopped: {reason}\nRun the same command again to go on.");
+    }
+    let value = json!({
+        "rows": entries.len(), "counts": counts, "earlier": earlier, "results": path,
+        "stopped": reason,
+    });
+    output.print(&value, text);
+    let all_settled = counts.get(&Outcome::Settled.to_string()) == Some(&entries.len());
+    Ok(exit.unwrap_or(if all_settled { Exit::Done } else { Exit::NotSettled }))
+}
+
+/// Sends one envelope at a time, because a later row may spend what an earlier one brings. Returns
+/// why it stopped early, if it did.
+async fn send(
+    entries: &[Entry],
+    journal: &mut Journal,
+    signers: &Signers,
+    session: &Session,
+    assets: &Assets,
+) -> Result<Option<(Exit, String)>> {
+    let style =
+        ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} rows, {eta} left")?;
+    let progress = ProgressBar::new(entries.len() as u64).with_style(style);
+    // The envelope that an earlier run left may have expired in the meantime. If one of this run's
+    // does, the clock or the network is wrong, and the next would fare no better.
+    let mut signed_here = false;
+    while journal.rows_done() < entries.len() {
+        progress.set_position(journal.rows_done() as u64);
+        let Some(envelope) = &journal.in_doubt else {
+            let entries = &entries[rows::next_envelope(entries, journal.rows_done())];
+            let keys = signers.keys_for(entries, session, assets).await?;
+            journal.signed(&session.client.sign(entries.to_vec(), &Vec::from_iter(&keys))?)?;
+            signed_here = true;
+            continue;
+        };
+        match session.client.submit(envelope, session.timeout).await {
+            Verdict::Certified(result) => journal.certified(result)?,
+            Verdict::Expired(statements) => {
+                journal.expired(statements)?;
+                if signed_here {
+                    return Ok(Some((Exit::Expired, "an envelope expired".into())));
+                }
+            }
+            Verdict::Refused(problem) => return Ok(Some((Exit::Refused, problem.message))),
+            Verdict::Unknown(failure) => {
+                return Ok(Some((Exit::NotKnown, failure.unwrap_or("no result in time".into()))));
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn results(entries: &[Entry], journal: &Journal) -> impl Iterator<Item = RowResult> {
+    let certified = journal.certified.iter().flat_map(|certified| {
+        let result = &certified.result;
+        result.outcomes.iter().zip(result.first_index..).map(|(outcome, index)| {
+            (outcome.to_string(), Some((certified.height(), index)), Some(result.envelope))
+        })
+    });
+    let in_doubt = journal.in_doubt.iter().flat_map(|envelope| {
+        envelope.content().entries.iter().map(|_| ("unknown".into(), None, Some(envelope.id())))
+    });
+    let fates = certified.chain(in_doubt).chain(std::iter::repeat(("unsent".into(), None, None)));
+    entries.iter().zip(fates).zip(1..).map(|((entry, (result, place, envelope)), row)| {
+        let (height, index) = place.unzip();
+        RowResult { row, reference: entry.reference, result, height, index, envelope }
+    })
+}

@@ -1,0 +1,147 @@
+//! What has been signed for a bulk file, and what came of it: a line of JSON for each event.
+//!
+//! An envelope is on disk before it is sent, and rows get a second envelope only when the first is
+//! proven to have expired. So no crash can make a row settle twice.
+
+use std::{
+    fs::{File, TryLockError},
+    io::{Read, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{CertifiedResult, Digest, Envelope, ExpiryStatement};
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Event {
+    Begun { network: Digest, file: Digest },
+    Signed(#[serde(with = "hex")] Vec<u8>),
+    Certified(Box<CertifiedResult>),
+    Expired(Vec<ExpiryStatement>),
+}
+
+pub struct Journal {
+    path: PathBuf,
+    file: File,
+    /// The results of the rows from the first on, an envelope at a time.
+    pub certified: Vec<CertifiedResult>,
+    /// The envelope of the rows after those, if it may have been sent.
+    pub in_doubt: Option<Envelope>,
+}
+
+impl Journal {
+    /// `file` is the hash of the bulk file.
+    pub fn open(path: &Path, network: Digest, file: Digest) -> Result<Self> {
+        let name = path.display();
+        let opened = File::options().read(true).append(true).create(true).open(path);
+        let mut opened = opened.with_context(|| format!("cannot open the journal {name}"))?;
+        match opened.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another process holds {name}; wait for it"),
+            locked => locked?,
+        }
+        let mut bytes = Vec::new();
+        opened.read_to_end(&mut bytes)?;
+        // A line without its end was never synced, so nothing was done on the strength of it.
+        bytes.truncate(bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1));
+        opened.set_len(bytes.len() as u64)?;
+        // An earlier run may have died between a write and its sync.
+        opened.sync_all()?;
+        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
+
+        let mut journal =
+            Self { path: path.into(), file: opened, certified: Vec::new(), in_doubt: None };
+        for event in serde_json::Deserializer::from_slice(&bytes).into_iter() {
+            let event = event.with_context(|| {
+                format!("the journal {name} is damaged; find out what was paid before going on")
+            })?;
+            if let Event::Begun { network: theirs, file: begun } = event {
+                ensure!(
+                    (theirs, begun) == (network, file),
+                    "the journal {name} is of other rows or another network; put the file back as \
+                     it was, and new rows in a new file"
+                );
+            }
+            journal.apply(event)?;
+        }
+        if bytes.is_empty() {
+            journal.record(Event::Begun { network, file })?;
+        }
+        Ok(journal)
+    }
+
+    pub fn rows_done(&self) -> usize {
+        self.certified.iter().map(|certified| certified.result.outcomes.len()).sum()
+    }
+
+    pub fn signed(&mut self, envelope: &Envelope) -> Result<()> {
+        self.record(Event::Signed(envelope.bytes().to_vec()))
+    }
+
+    pub fn certified(&mut self, result: Box<CertifiedResult>) -> Result<()> {
+        self.record(Event::Certified(result))
+    }
+
+    pub fn expired(&mut self, statements: Vec<ExpiryStatement>) -> Result<()> {
+        self.record(Event::Expired(statements))
+    }
+
+    fn record(&mut self, event: Event) -> Result<()> {
+        let line = serde_json::to_string(&event)? + "\n";
+        (self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_data()))
+            .with_context(|| format!("cannot write the journal {}", self.path.display()))?;
+        self.apply(event)
+    }
+
+    fn apply(&mut self, event: Event) -> Result<()> {
+        self.in_doubt = match event {
+            Event::Signed(bytes) => Some(Envelope::parse(bytes.into())?),
+            Event::Certified(result) => {
+                self.certified.push(*result);
+                None
+            }
+            Event::Begun { .. } | Event::Expired(_) => None,
+        };
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tallyrun_protocol::{Entry, PartyId, Timestamp, Transaction, development};
+
+    use super::*;
+
+    #[test]
+    fn whatever_a_crash_leaves_holds_the_whole_envelope_or_none_of_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("journal");
+        let open = || Journal::open(&path, Digest::ZERO, Digest::ZERO).unwrap();
+        let transaction = Transaction::OpenAccount { member: PartyId(0) };
+        let entries = vec![Entry { reference: 1, linked: false, transaction }];
+        let key = development::party_key(PartyId(0));
+        let envelope = Envelope::sign(Digest::ZERO, Timestamp(1), 1, entries, &[&key]).unwrap();
+        open().signed(&envelope).unwrap();
+
+        let whole = fs::read(&path).unwrap();
+        for kept in (0..whole.len()).rev().step_by(37) {
+            fs::write(&path, &whole[..kept]).unwrap();
+            assert_eq!(open().in_doubt, None);
+            open().signed(&envelope).unwrap();
+            assert_eq!(open().in_doubt.as_ref(), Some(&envelope));
+        }
+    }
+
+    #[test]
+    fn a_journal_serves_one_process_and_one_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |file| Journal::open(&folder.path().join("journal"), Digest::ZERO, file);
+        let first = open(Digest::ZERO).unwrap();
+        assert!(open(Digest::ZERO).is_err());
+        drop(first);
+        assert!(open(Digest([1; 32])).is_err());
+    }
+}

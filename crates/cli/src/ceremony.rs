@@ -1,0 +1,169 @@
+//! The genesis ceremony: each validator describes itself, anyone assembles, all compare one hash.
+
+mod descriptor;
+mod registers;
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use serde_json::json;
+use tallyrun_node::genesis_file;
+use tallyrun_protocol::{Digest, Epoch, Genesis, Governors, Opening, Parameters, Role, Timestamp};
+use tallyrun_state::State;
+
+use self::{descriptor::Descriptor, registers::Parties};
+use crate::{
+    files,
+    network::{self, Network},
+    output::{Exit, Output, table},
+};
+
+#[derive(Subcommand)]
+pub enum Command {
+    Describe(descriptor::Args),
+    Assemble(Assemble),
+    /// Check a genesis, and print what it says and the hash to compare
+    Show {
+        /// The genesis
+        file: PathBuf,
+        /// Check the opening balances too
+        #[arg(long, value_name = "CSV")]
+        balances: Option<PathBuf>,
+    },
+}
+
+/// Build genesis.json and network.json; the same inputs give the same hash on any machine
+#[derive(clap::Args)]
+#[command(after_help = "Ids count the rows from 0. Governors are not parties and take no id.
+
+parties.csv                        assets.csv                balances.csv
+  name,role,key,venues               symbol,decimals,issuer    account,member,asset,amount
+  alder,member,3b6a..,exchange       USD,2,bank                0,0,0,100000000
+  exchange,venue,90c1..,             ACME,0,bank               0,0,1,500
+  bank,issuer,77de..,
+  board,governor,e4f2..,
+
+The first asset is cash. `venues` lists, with spaces between, those that a member mandates.
+Balances are in the smallest units, with accounts rising from 0 without gaps.")]
+pub struct Assemble {
+    /// The network's name, as in the descriptors
+    #[arg(long)]
+    name: String,
+    /// When the ledger opens, such as 2027-03-01T08:00:00Z. Nothing commits before then
+    #[arg(long, value_parser = humantime::parse_rfc3339_weak)]
+    time: SystemTime,
+    /// The validators' descriptors, in any order
+    #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
+    validators: Vec<PathBuf>,
+    /// The members, venues, issuers and governors
+    #[arg(long, value_name = "CSV")]
+    parties: PathBuf,
+    /// The assets
+    #[arg(long, value_name = "CSV")]
+    assets: PathBuf,
+    /// The accounts and their opening balances
+    #[arg(long, value_name = "CSV")]
+    balances: PathBuf,
+    /// How many governors it takes to admit a party [default: more than half]
+    #[arg(long, value_name = "N")]
+    threshold: Option<u16>,
+    /// The folder to write to
+    #[arg(long, default_value = ".", value_name = "DIR")]
+    out: PathBuf,
+}
+
+pub fn run(command: Command, output: Output) -> Result<Exit> {
+    match command {
+        Command::Describe(args) => descriptor::run(args, output)?,
+        Command::Assemble(args) => assemble(&args, output)?,
+        Command::Show { file, balances } => {
+            let (value, text) = review(&genesis_file::read(&file)?, balances.as_deref())?;
+            output.print(&value, text);
+        }
+    }
+    Ok(Exit::Done)
+}
+
+fn assemble(args: &Assemble, output: Output) -> Result<()> {
+    let descriptors = args.validators.iter().map(|path| Descriptor::read(path, &args.name));
+    let mut descriptors = descriptors.collect::<Result<Vec<_>>>()?;
+    descriptors.sort_by(|a, b| a.validator.name.cmp(&b.validator.name));
+    let parties = Parties::read(&args.parties)?;
+    let majority = (parties.governors.len() / 2 + 1).try_into()?;
+    let genesis = Genesis {
+        name: args.name.clone(),
+        time: Timestamp(args.time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?),
+        epoch: Epoch(0),
+        parameters: Parameters::for_validators(descriptors.len()),
+        validators: descriptors.iter().map(|each| each.validator.clone()).collect(),
+        assets: parties.read_assets(&args.assets)?,
+        governors: Governors {
+            keys: parties.governors,
+            threshold: args.threshold.unwrap_or(majority),
+        },
+        parties: parties.parties,
+        mandates: parties.mandates,
+        opening: Opening::File { digest: hash(&args.balances)? },
+    };
+    let (value, text) = review(&genesis, Some(&args.balances))?;
+    let network = Network {
+        network: genesis.network(),
+        genesis: "genesis.json".into(),
+        validators: descriptors.into_iter().map(Descriptor::listing).collect(),
+    };
+    fs::create_dir_all(&args.out)
+        .with_context(|| format!("cannot create {}", args.out.display()))?;
+    files::write_json(&args.out.join(&network.genesis), &genesis)?;
+    files::write_json(&args.out.join(network::FILE_NAME), &network)?;
+    output.print(&value, text);
+    Ok(())
+}
+
+/// Checks all that a validator would at its first start, and sums the genesis up.
+fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Value, String)> {
+    genesis_file::check(genesis)?;
+    let state = balances.map(|path| State::genesis(genesis, Some(path))).transpose()?;
+    let accounts = match genesis.opening {
+        Opening::Development { accounts } => Some(accounts),
+        Opening::File { .. } => state.map(|state| state.summary().accounts),
+    };
+    let Genesis { name, time, validators, governors, parties, assets, .. } = genesis;
+    let opens = SystemTime::UNIX_EPOCH + Duration::from_millis(time.0);
+    let count = |role| parties.iter().filter(|party| party.role == role).count();
+    let [members, venues, issuers] = [Role::Member, Role::Venue, Role::Issuer].map(count);
+    let warning = if genesis.is_development() { " (everybody knows its keys)" } else { "" };
+
+    let mut rows = vec![
+        ["name".into(), format!("{name}{warning}")],
+        ["opens".into(), humantime::format_rfc3339_seconds(opens).to_string()],
+    ];
+    rows.extend(validators.iter().enumerate().map(|(id, validator)| {
+        [format!("validator {id}"), format!("{} {}", validator.identity_key, validator.name)]
+    }));
+    rows.extend([
+        ["governors".into(), format!("any {} of {}", governors.threshold, governors.keys.len())],
+        ["parties".into(), format!("members {members}, venues {venues}, issuers {issuers}")],
+        ["assets".into(), assets.len().to_string()],
+        ["accounts".into(), accounts.map_or("give --balances".into(), |count| count.to_string())],
+        ["hash".into(), genesis.network().to_string()],
+    ]);
+    let value = json!({
+        "network": genesis.network(), "name": name, "time": time,
+        "development": genesis.is_development(), "validators": validators, "governors": governors,
+        "parties": parties.len(), "assets": assets.len(), "accounts": accounts,
+    });
+    Ok((value, table(&rows)))
+}
+
+fn hash(path: &Path) -> Result<Digest> {
+    let mut hasher = blake3::Hasher::new();
+    File::open(path)
+        .and_then(|file| hasher.update_reader(file).map(drop))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(Digest(hasher.finalize().into()))
+}

@@ -1,0 +1,71 @@
+//! `tallyrun export`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use tallyrun_export::{Event, Export};
+use tallyrun_protocol::Height;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    output::{Exit, Output},
+    session::Connection,
+};
+
+/// Follow the chain into PostgreSQL, verifying it; every transaction arrives exactly once
+///
+/// Creates the tables if they are missing, and carries on where it stopped. It waits out failures
+/// of the validators and of the database.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tallyrun export --postgres postgresql://localhost/books
+  psql books -c 'SELECT * FROM statement WHERE account = 100'")]
+pub struct Args {
+    /// The database. Add ?sslmode=require for TLS, checked against the system's authorities
+    #[arg(long, env = "TALLYRUN_POSTGRES", hide_env_values = true, value_name = "URL")]
+    postgres: String,
+    /// The opening balances that the genesis names; needed only the first time
+    #[arg(long, value_name = "CSV")]
+    balances: Option<PathBuf>,
+    /// Stop when this height is exported, instead of following for ever
+    #[arg(long, value_name = "HEIGHT")]
+    until: Option<Height>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args, output: Output) -> Result<Exit> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let session = args.connection.open()?;
+    let export = Export {
+        client: &session.client,
+        genesis: &session.genesis,
+        balances: args.balances.as_deref(),
+        database: args.postgres.parse()?,
+        until: args.until,
+    };
+    let style = ProgressStyle::with_template("{spinner} {msg}, {human_pos} transactions")?;
+    let progress = ProgressBar::no_length().with_style(style);
+    let (mut reached, mut exported) = (None, 0);
+    let following = export.run(|event| match event {
+        Event::Opening => eprintln!("writing the opening balances"),
+        Event::Reached { height, transactions } => {
+            (reached, exported) = (Some(height), exported + transactions);
+            progress.set_message(format!("height {height}"));
+            progress.set_position(exported);
+        }
+        Event::Waiting(reason) => progress.suspend(|| eprintln!("waiting: {reason}")),
+    });
+    tokio::select! {
+        ended = following => ended?,
+        _ = tokio::signal::ctrl_c() => {}
+        _ = terminate.recv() => {}
+    }
+    progress.finish_and_clear();
+    let place = reached.map(|height| format!(", up to height {height}")).unwrap_or_default();
+    let text = format!("exported {exported} transactions{place}");
+    output.print(&json!({ "height": reached, "transactions": exported }), text);
+    Ok(Exit::Done)
+}

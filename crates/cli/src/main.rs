@@ -1,0 +1,124 @@
+//! The `tallyrun` command.
+
+mod assets;
+mod bulk;
+mod ceremony;
+mod devnet;
+mod draft;
+mod export;
+mod files;
+mod keys;
+mod network;
+mod output;
+mod query;
+mod report;
+mod session;
+mod signers;
+mod transact;
+mod validator;
+mod verify;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::output::{Exit, Output};
+
+const EPILOGUE: &str = "\
+Start with `tallyrun devnet`, which prints what to try next.
+
+Exit status: 0 done, 1 error, 2 bad usage, 3 certified but not settled, 4 refused, 5 expired,
+6 not known yet. After 4 or 6 a payment may still settle; only after 3 or 5 is it safe to repeat.";
+
+/// Settlement among parties that do not trust each other.
+#[derive(Parser)]
+#[command(name = "tallyrun", version, after_help = EPILOGUE)]
+struct Cli {
+    /// Print JSON instead of text
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Devnet(devnet::Args),
+    #[command(flatten)]
+    Transact(transact::Command),
+    Submit(bulk::Args),
+    Sign(draft::Args),
+    #[command(flatten)]
+    Query(query::Command),
+    Verify(verify::Args),
+    Export(export::Args),
+    /// Make and inspect secret keys
+    #[command(subcommand)]
+    Keys(keys::Command),
+    /// Found a network with parties that do not trust each other
+    #[command(subcommand)]
+    Genesis(ceremony::Command),
+    #[command(flatten)]
+    Validator(validator::Command),
+    /// Print completions for a shell
+    #[command(after_help = "Example:\n  source <(tallyrun completions bash)")]
+    Completions {
+        /// Which shell
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let Cli { json, command } = Cli::parse();
+    let output = Output { json };
+    let exit = run(command, output).unwrap_or_else(|error| {
+        output.error(&error);
+        Exit::Error
+    });
+    ExitCode::from(exit as u8)
+}
+
+fn run(command: Command, output: Output) -> Result<Exit> {
+    match command {
+        Command::Devnet(args) => block_on(devnet::run(args, output)),
+        Command::Transact(command) => block_on(transact::run(command, output)),
+        Command::Submit(args) => block_on(bulk::run(args, output)),
+        Command::Sign(args) => block_on(draft::run(args, output)),
+        Command::Query(command) => block_on(query::run(command, output)),
+        Command::Verify(args) => verify::run(args, output),
+        Command::Export(args) => block_on(export::run(args, output)),
+        Command::Keys(command) => keys::run(command, output),
+        Command::Genesis(command) => ceremony::run(command, output),
+        Command::Validator(command) => validator::run(command, output),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "tallyrun", &mut script);
+            output::line(String::from_utf8(script)?);
+            Ok(Exit::Done)
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(2).enable_all().build()?.block_on(command)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_command_and_argument_has_help() {
+        fn check(command: &clap::Command) {
+            assert!(command.get_about().is_some(), "{command}");
+            for argument in command.get_arguments() {
+                assert!(argument.get_help().is_some(), "{command} {}", argument.get_id());
+            }
+            command.get_subcommands().for_each(check);
+        }
+        check(&Cli::command());
+        Cli::command().debug_assert();
+    }
+}

@@ -1,0 +1,75 @@
+//! `network.json`: where a network's genesis and validators are to be found.
+//!
+//! Only the genesis has to be trusted. A wrong address can cost time, but never a right answer.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tallyrun_node::genesis_file;
+use tallyrun_protocol::{Digest, Genesis};
+
+use crate::files;
+
+pub const FILE_NAME: &str = "network.json";
+
+#[derive(Serialize, Deserialize)]
+pub struct Network {
+    /// The hash of the genesis.
+    pub network: Digest,
+    /// Relative to this file.
+    pub genesis: PathBuf,
+    /// In the order of the genesis.
+    pub validators: Vec<Listing>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Listing {
+    pub name: String,
+    /// A URL, for clients.
+    pub api: String,
+    /// `host:port`, for the other validators.
+    pub peer: String,
+    #[serde(flatten)]
+    pub process: Option<Process>,
+}
+
+/// A validator of a development network, on this machine.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Process {
+    pub pid: u32,
+    pub dir: PathBuf,
+    /// The program and the arguments that start it again.
+    pub command: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct NetworkArg {
+    /// The file that names the network's genesis and validators, or its folder
+    #[arg(long, env = "TALLYRUN_NETWORK", default_value = "devnet", value_name = "PATH")]
+    #[arg(global = true, help_heading = "Network")]
+    network: PathBuf,
+}
+
+impl NetworkArg {
+    pub fn read(&self) -> Result<(Network, Genesis)> {
+        let path = &self.network;
+        let path = if path.is_dir() { &path.join(FILE_NAME) } else { path };
+        ensure!(
+            path.exists(),
+            "there is no network at {}; start one with `tallyrun devnet`, or give --network",
+            path.display()
+        );
+        let mut network: Network = files::read_json(path, "a network file")?;
+        network.genesis = path.parent().unwrap_or(Path::new("")).join(&network.genesis);
+        let genesis = genesis_file::read(&network.genesis)?;
+        ensure!(
+            genesis.network() == network.network
+                && genesis.validators.len() == network.validators.len(),
+            "{} is not the genesis that {} describes; get fresh copies of both",
+            network.genesis.display(),
+            path.display()
+        );
+        Ok((network, genesis))
+    }
+}

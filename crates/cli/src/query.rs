@@ -1,0 +1,120 @@
+//! The commands that only ask.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use futures::future::join_all;
+use serde_json::json;
+use tallyrun_client::now;
+use tallyrun_protocol::{AccountId, Digest, Height, Timestamp};
+
+use crate::{
+    assets::Assets,
+    output::{Exit, Output, table},
+    report::{AccountReport, EnvelopeReport},
+    session::{Connection, Session},
+};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show an account's holdings, proven against the genesis
+    Account {
+        /// The account's id
+        id: AccountId,
+        /// Accept nothing older than this. What your earlier commands saw counts already
+        #[arg(long, default_value = "0", value_name = "HEIGHT")]
+        min_height: Height,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Find out what became of an envelope
+    Result {
+        /// The envelope's id, which is printed before it is sent
+        id: Digest,
+        /// The envelope's expiry, also printed then. It takes this to prove that it has expired
+        #[arg(long, value_name = "UNIX_MS")]
+        expiry: Option<Timestamp>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// List the assets
+    Assets(Connection),
+    /// Show what each validator says of itself; fails unless a quorum is healthy
+    Status(Connection),
+}
+
+pub async fn run(command: Command, output: Output) -> Result<Exit> {
+    match command {
+        Command::Account { id, min_height, connection } => {
+            let session = connection.open()?;
+            let report = AccountReport::of(session.account(id, min_height).await?);
+            output.print(&report, report.text(&Assets::current(&session).await));
+            Ok(Exit::Done)
+        }
+        Command::Result { id, expiry, connection } => {
+            let session = connection.open()?;
+            // Validators attest to whatever window they are asked about.
+            ensure!(
+                expiry.is_none_or(|expiry| expiry >= session.genesis.time),
+                "that expiry is before the genesis; give it in milliseconds, exactly as printed"
+            );
+            let verdict = session.client.lookup(id, expiry, session.timeout).await;
+            let report = EnvelopeReport::of_id(id, expiry, verdict);
+            output.print(&report, report.text(&Assets::of_genesis(&session.genesis)));
+            Ok(report.exit())
+        }
+        Command::Assets(connection) => {
+            let assets = Assets::current(&connection.open()?).await;
+            let mut rows = vec![["ID", "SYMBOL", "DECIMALS", "ISSUER"].map(String::from)];
+            rows.extend(assets.all().iter().enumerate().map(|(id, asset)| {
+                let (symbol, decimals, issuer) = (asset.symbol, asset.decimals, asset.issuer);
+                [id.to_string(), symbol.to_string(), decimals.to_string(), issuer.to_string()]
+            }));
+            output.print(&assets.all(), table(&rows));
+            Ok(Exit::Done)
+        }
+        Command::Status(connection) => Ok(status(&connection.open()?, output).await),
+    }
+}
+
+async fn status(session: &Session, output: Output) -> Exit {
+    let listings = &session.network.validators;
+    let ask = |validator| session.client.status(validator, STATUS_TIMEOUT.min(session.timeout));
+    let answers = join_all((0..listings.len()).map(ask)).await;
+    let healthy = answers.iter().flatten().filter(|status| status.health.healthy).count();
+    let quorum = session.client.committee().quorum();
+
+    let header = ["VALIDATOR", "API", "VIEW", "COMMITTED", "CERTIFIED", "LAST BLOCK", "HEALTH"];
+    let (mut rows, mut validators) = (vec![header.map(String::from)], Vec::new());
+    for (listing, answer) in listings.iter().zip(&answers) {
+        let (name, api, none) = (listing.name.clone(), listing.api.clone(), || "-".to_owned());
+        let error = answer.as_ref().err().map(ToString::to_string);
+        validators.push(
+            json!({ "name": name, "api": api, "status": answer.as_ref().ok(), "error": error }),
+        );
+        rows.push(match answer {
+            Ok(status) => [
+                name,
+                api,
+                status.view.to_string(),
+                status.committed.to_string(),
+                status.certified.to_string(),
+                format!("{:.1} s ago", now().since(status.time) as f64 / 1e3),
+                status.health.reason.clone().unwrap_or("healthy".into()),
+            ],
+            Err(failure) => [name, api, none(), none(), none(), none(), failure.to_string()],
+        });
+    }
+    let (name, network) = (&session.genesis.name, session.network.network);
+    let text = format!(
+        "network {name} {network}\n{}\n{healthy} of {} are healthy; it takes {quorum} to commit",
+        table(&rows),
+        listings.len()
+    );
+    let value = json!({ "network": network, "healthy": healthy, "quorum": quorum, "validators": validators });
+    output.print(&value, text);
+    if healthy >= quorum { Exit::Done } else { Exit::Error }
+}

@@ -1,0 +1,184 @@
+//! Results and accounts as commands print them. `tallyrun verify` reads the JSON back.
+
+use serde::Serialize;
+use tallyrun_client::Verdict;
+use tallyrun_protocol::{
+    Account, AccountId, AssetId, CertifiedAccount, CertifiedResult, CheckpointProof, Digest,
+    Envelope, Height, Outcome, Timestamp, Transaction,
+};
+
+use crate::{assets::Assets, output::Exit};
+
+#[derive(Serialize)]
+pub struct EnvelopeReport {
+    id: Digest,
+    fate: &'static str,
+    #[serde(flatten)]
+    summary: Option<Summary>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expiry: Option<Timestamp>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    envelope: Option<Envelope>,
+    #[serde(flatten)]
+    verdict: Verdict,
+}
+
+/// What a script wants to know of a certified result, without digging through its proof.
+#[derive(Serialize)]
+struct Summary {
+    height: Height,
+    first_index: u32,
+    outcomes: Vec<Outcome>,
+    created: Vec<u64>,
+}
+
+impl EnvelopeReport {
+    pub fn of(envelope: Envelope, verdict: Verdict) -> Self {
+        let report = Self::of_id(envelope.id(), Some(envelope.content().expiry), verdict);
+        Self { envelope: Some(envelope), ..report }
+    }
+
+    pub fn of_id(id: Digest, expiry: Option<Timestamp>, verdict: Verdict) -> Self {
+        let (fate, summary) = match &verdict {
+            Verdict::Certified(certified) => {
+                let result = &certified.result;
+                let summary = Summary {
+                    height: certified.height(),
+                    first_index: result.first_index,
+                    outcomes: result.outcomes.clone(),
+                    created: result.created.clone(),
+                };
+                ("certified", Some(summary))
+            }
+            Verdict::Expired(_) => ("expired", None),
+            Verdict::Refused(_) => ("refused", None),
+            Verdict::Unknown(_) => ("unknown", None),
+        };
+        // A result's proof says nothing about the expiry, and nobody needs it any more.
+        let expiry = expiry.filter(|_| summary.is_none());
+        Self { id, fate, summary, expiry, envelope: None, verdict }
+    }
+
+    pub fn exit(&self) -> Exit {
+        match &self.verdict {
+            Verdict::Certified(certified) => {
+                let settled = certified.result.outcomes.iter().all(|&o| o == Outcome::Settled);
+                if settled { Exit::Done } else { Exit::NotSettled }
+            }
+            Verdict::Expired(_) => Exit::Expired,
+            Verdict::Refused(_) => Exit::Refused,
+            Verdict::Unknown(_) => Exit::NotKnown,
+        }
+    }
+
+    pub fn text(&self, assets: &Assets) -> String {
+        let advice = match self.expiry {
+            Some(expiry) => format!(
+                "It may yet settle. Before you pay again, ask:\n  \
+                 tallyrun result {} --expiry {expiry}",
+                self.id
+            ),
+            None => "To prove that it has expired, give --expiry.".into(),
+        };
+        match &self.verdict {
+            Verdict::Certified(certified) => self.certified_text(certified, assets),
+            Verdict::Expired(statements) => {
+                let premise = self.expiry.filter(|_| self.envelope.is_none());
+                let premise = premise.map(|expiry| format!(", if its expiry is {expiry}"));
+                let (count, premise) = (statements.len(), premise.unwrap_or_default());
+                format!("expired: {count} validators attest that it can never commit{premise}")
+            }
+            Verdict::Refused(problem) => format!("refused: {problem}\n{advice}"),
+            Verdict::Unknown(Some(failure)) => format!("not known yet (last: {failure})\n{advice}"),
+            Verdict::Unknown(None) => format!("not known yet\n{advice}"),
+        }
+    }
+
+    fn certified_text(&self, certified: &CertifiedResult, assets: &Assets) -> String {
+        let result = &certified.result;
+        let mut lines = Vec::new();
+        for (position, outcome) in result.outcomes.iter().enumerate() {
+            let index = result.first_index as usize + position;
+            let entries = self.envelope.as_ref().map(|envelope| &envelope.content().entries);
+            lines.push(match entries.and_then(|entries| entries.get(position)) {
+                Some(entry) => format!("{outcome}: {}", describe(&entry.transaction, assets)),
+                None => format!("{outcome}: transaction {index} of the block"),
+            });
+        }
+        lines.extend(result.created.iter().map(|id| format!("  new id {id}")));
+        let (height, index) = (certified.height(), result.first_index);
+        lines.push(format!("  height {height}, index {index}, {}", witnesses(&certified.proof)));
+        lines.join("\n")
+    }
+}
+
+#[derive(Serialize)]
+pub struct AccountReport {
+    id: AccountId,
+    height: Height,
+    account: Option<Account>,
+    #[serde(flatten)]
+    certified: CertifiedAccount,
+}
+
+impl AccountReport {
+    pub fn of(certified: CertifiedAccount) -> Self {
+        let (id, account) = (certified.state.id, certified.state.account.clone());
+        Self { id, height: certified.height(), account, certified }
+    }
+
+    pub fn text(&self, assets: &Assets) -> String {
+        let Self { id, height, account, certified } = self;
+        let proof = format!("at height {height}, {}", witnesses(&certified.proof));
+        let Some(Account { member, frozen, holdings }) = account else {
+            return format!("there is no account {id} {proof}");
+        };
+        let frozen = if *frozen { ", frozen," } else { "" };
+        let mut lines = vec![format!("account {id} of member {member}{frozen} {proof}")];
+        let amounts = holdings.iter().map(|holding| assets.show(holding.asset, holding.amount));
+        lines.extend(amounts.map(|amount| format!("  {amount}")));
+        if holdings.is_empty() {
+            lines.push("  empty".into());
+        }
+        lines.join("\n")
+    }
+}
+
+fn witnesses(proof: &CheckpointProof) -> String {
+    format!("certified by {} validators", proof.certificate.quorum.signers.count())
+}
+
+pub fn describe(transaction: &Transaction, assets: &Assets) -> String {
+    use Transaction::*;
+    match *transaction {
+        Transfer { from, to, asset, quantity } => {
+            format!("{} from account {from} to account {to}", assets.show(asset, quantity))
+        }
+        Trade { from, to, asset, quantity, cash } => format!(
+            "{} from account {from} to account {to} against {}",
+            assets.show(asset, quantity),
+            assets.show(AssetId::CASH, cash)
+        ),
+        Sweep { from, to, asset } => {
+            format!("all {} from account {from} to account {to}", assets.name(asset))
+        }
+        OpenAccount { member } => format!("open an account for member {member}"),
+        Freeze { account } => format!("freeze account {account}"),
+        Unfreeze { account } => format!("unfreeze account {account}"),
+        CreateAsset { issuer, symbol, decimals } => {
+            format!("create {symbol} with {decimals} decimals for issuer {issuer}")
+        }
+        Issue { to, asset, quantity } => {
+            format!("issue {} to account {to}", assets.show(asset, quantity))
+        }
+        Redeem { from, asset, quantity } => {
+            format!("redeem {} from account {from}", assets.show(asset, quantity))
+        }
+        AdmitParty { role, key } => format!("admit {key} as {role:?}").to_lowercase(),
+        RotateKey { party, key } => format!("give party {party} the key {key}"),
+        GrantMandate { member, venue } => format!("let venue {venue} trade for member {member}"),
+        RevokeMandate { member, venue } => {
+            format!("stop venue {venue} trading for member {member}")
+        }
+    }
+}

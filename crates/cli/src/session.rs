@@ -1,0 +1,86 @@
+//! A command's connection to a network.
+
+use std::{
+    env,
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use tallyrun_client::{Client, Config, Verifier};
+use tallyrun_protocol::{AccountId, CertifiedAccount, Digest, Genesis, Height};
+
+use crate::network::{Network, NetworkArg};
+
+#[derive(clap::Args)]
+pub struct Connection {
+    #[command(flatten)]
+    network: NetworkArg,
+    /// The validator to ask first, by its place in the genesis
+    #[arg(long, env = "TALLYRUN_VALIDATOR", default_value_t = 0, value_name = "N")]
+    #[arg(global = true, help_heading = "Network")]
+    validator: usize,
+    /// How long to wait for a proven answer
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(value_name = "TIME", global = true, help_heading = "Network")]
+    timeout: Duration,
+    /// The authorities to trust for https, in place of the system's
+    #[arg(long, env = "TALLYRUN_CA", value_name = "PEM", global = true, help_heading = "Network")]
+    ca: Option<PathBuf>,
+}
+
+pub struct Session {
+    pub network: Network,
+    pub genesis: Genesis,
+    pub client: Client,
+    pub timeout: Duration,
+}
+
+impl Connection {
+    pub fn open(&self) -> Result<Session> {
+        let (network, genesis) = self.network.read()?;
+        let count = network.validators.len();
+        ensure!(self.validator < count, "--validator must be below {count} in this network");
+        let urls = network.validators.iter().map(|validator| &validator.api);
+        let config =
+            Config { home: self.validator, authorities: self.ca.clone(), ..Config::new(urls) };
+        let client = Client::new(Verifier::new(&genesis)?, config)?;
+        client.raise_min_height(highest_seen(network.network, Height(0)).unwrap_or_default());
+        Ok(Session { network, genesis, client, timeout: self.timeout })
+    }
+}
+
+impl Session {
+    pub async fn account(&self, id: AccountId, min_height: Height) -> Result<CertifiedAccount> {
+        let account = self.client.account_from(id, min_height, self.timeout).await;
+        account.with_context(|| format!("cannot read account {id}; see `tallyrun status`"))
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // A user without a home folder still has `--min-height`.
+        highest_seen(self.network.network, self.client.min_height()).ok();
+    }
+}
+
+/// Records `height`, and returns the highest that any of this user's commands has verified, so that
+/// one command never reads from before what another has shown.
+fn highest_seen(network: Digest, height: Height) -> io::Result<Height> {
+    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
+    let folder = state.ok_or(io::ErrorKind::NotFound)?.join("tallyrun");
+    fs::create_dir_all(&folder)?;
+    let path = folder.join(format!("{network}.height"));
+    let mut file =
+        File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    file.lock()?;
+    let mut text = String::new();
+    file.read_to_string(&mut text)?;
+    let highest = height.max(text.trim().parse().unwrap_or_default());
+    file.write_all_at(format!("{highest}\n").as_bytes(), 0)?;
+    Ok(highest)
+}

@@ -1,0 +1,85 @@
+//! Which keys sign: those given, or on a development network those that the transactions need.
+
+use std::{collections::BTreeSet, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use tallyrun_node::KeyFile;
+use tallyrun_protocol::{
+    AccountId, Entry, Genesis, Height, Opening, PartyId, SecretKey, Transaction, development,
+};
+
+use crate::{assets::Assets, session::Session};
+
+#[derive(clap::Args)]
+pub struct Signers {
+    /// A key to sign with; repeat it for several. A development network needs none
+    #[arg(long = "key", env = "TALLYRUN_KEY", value_name = "FILE")]
+    #[arg(global = true, help_heading = "Signing")]
+    keys: Vec<PathBuf>,
+}
+
+impl Signers {
+    pub async fn keys_for(
+        &self,
+        entries: &[Entry],
+        session: &Session,
+        assets: &Assets,
+    ) -> Result<Vec<SecretKey>> {
+        if self.keys.is_empty() {
+            ensure!(session.genesis.is_development(), "give the key to sign with: --key FILE");
+            return development_keys(entries, session, assets).await;
+        }
+        self.given(&session.genesis)
+    }
+
+    pub fn given(&self, genesis: &Genesis) -> Result<Vec<SecretKey>> {
+        let read = |path: &PathBuf| {
+            let file = KeyFile::read(path)?;
+            file.check_fit_for(genesis)?;
+            file.party_key()
+        };
+        self.keys.iter().map(read).collect()
+    }
+}
+
+async fn development_keys(
+    entries: &[Entry],
+    session: &Session,
+    assets: &Assets,
+) -> Result<Vec<SecretKey>> {
+    use Transaction::*;
+    let (mut parties, mut accounts, mut governed) = (BTreeSet::new(), BTreeSet::new(), false);
+    let issuer = |asset| assets.get(asset).map_or(development::ISSUER, |asset| asset.issuer);
+    for entry in entries {
+        let (party, account) = match entry.transaction {
+            Transfer { from, .. } | Sweep { from, .. } => (None, Some(from)),
+            Trade { from, .. } => (Some(development::VENUE), Some(from)),
+            Freeze { account } | Unfreeze { account } => (None, Some(account)),
+            Issue { asset, .. } => (Some(issuer(asset)), None),
+            Redeem { from, asset, .. } => (Some(issuer(asset)), Some(from)),
+            OpenAccount { member: party }
+            | CreateAsset { issuer: party, .. }
+            | RotateKey { party, .. }
+            | GrantMandate { member: party, .. }
+            | RevokeMandate { member: party, .. } => (Some(party), None),
+            AdmitParty { .. } => {
+                governed = true;
+                continue;
+            }
+        };
+        parties.extend(party);
+        accounts.extend(account);
+    }
+    for account in accounts {
+        parties.insert(development_member(account, session).await?);
+    }
+    let governor = governed.then(development::governor_key);
+    Ok(parties.into_iter().map(development::party_key).chain(governor).collect())
+}
+
+async fn development_member(account: AccountId, session: &Session) -> Result<PartyId> {
+    let generated = matches!(session.genesis.opening, Opening::Development { accounts } if account.0 < accounts);
+    let opened =
+        if generated { None } else { session.account(account, Height(0)).await?.state.account };
+    Ok(opened.map_or(development::member_of(account), |opened| opened.member))
+}

@@ -1,0 +1,267 @@
+//! The commands that send one transaction.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Subcommand, builder::TypedValueParser};
+use tallyrun_protocol::{
+    AccountId, AssetId, Entry, Envelope, PartyId, PublicKey, Role, Symbol, Transaction,
+};
+
+use crate::{
+    assets::Assets,
+    draft::Draft,
+    output::{Exit, Output},
+    report::EnvelopeReport,
+    session::{Connection, Session},
+    signers::Signers,
+};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Move cash or a security from one account to another
+    #[command(after_help = "Example:\n  tallyrun transfer 12.50 USD --from 100 --to 101")]
+    Transfer {
+        #[command(flatten)]
+        amount: Amount,
+        #[command(flatten)]
+        route: Route,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Deliver a security against cash: both legs settle, or neither
+    ///
+    /// Each side's member signs, or a venue that the member has mandated.
+    #[command(after_help = "Example:\n  tallyrun trade 10 S101 --from 100 --to 101 --cash 523.00")]
+    Trade {
+        #[command(flatten)]
+        amount: Amount,
+        #[command(flatten)]
+        route: Route,
+        /// What the receiving account pays in all
+        #[arg(long, value_name = "AMOUNT")]
+        cash: String,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Move an account's whole balance of an asset
+    #[command(after_help = "Example:\n  tallyrun sweep USD --from 100 --to 200")]
+    Sweep {
+        /// A symbol or an id
+        asset: String,
+        #[command(flatten)]
+        route: Route,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Open and freeze accounts, issue assets, admit parties, rotate keys, mandate venues
+    Upkeep {
+        #[command(subcommand)]
+        action: Upkeep,
+        #[command(flatten)]
+        sending: Sending,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum Upkeep {
+    /// Open an account, and print its id. The member signs
+    OpenAccount {
+        /// The member's party id
+        member: PartyId,
+    },
+    /// Stop all movements on an account. Its member signs
+    Freeze {
+        /// The account's id
+        account: AccountId,
+    },
+    /// Allow movements on an account again. Its member signs
+    Unfreeze {
+        /// The account's id
+        account: AccountId,
+    },
+    /// Create an asset, and print its id. The issuer signs
+    CreateAsset {
+        /// Up to 12 capitals, digits, dots and dashes
+        symbol: Symbol,
+        /// The issuer's party id
+        #[arg(long)]
+        issuer: PartyId,
+        /// How many digits of an amount stand after the point
+        #[arg(long, default_value_t = 0)]
+        decimals: u8,
+    },
+    /// Add to an asset's supply. The issuer signs
+    Issue {
+        #[command(flatten)]
+        amount: Amount,
+        /// The account that receives it
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountId,
+    },
+    /// Take from an asset's supply. The issuer and the account's member sign
+    Redeem {
+        #[command(flatten)]
+        amount: Amount,
+        /// The account that gives it up
+        #[arg(long, value_name = "ACCOUNT")]
+        from: AccountId,
+    },
+    /// Admit a party, and print its id. A threshold of the governors signs
+    AdmitParty {
+        /// What the party may do
+        #[arg(value_parser = role())]
+        role: Role,
+        /// As `tallyrun keys show` prints it
+        public_key: PublicKey,
+    },
+    /// Replace a party's key. The party signs with its old one
+    RotateKey {
+        /// The party's id
+        party: PartyId,
+        /// The new one, as `tallyrun keys show` prints it
+        public_key: PublicKey,
+    },
+    /// Let a venue sign trades for a member. The member signs
+    GrantMandate(Mandate),
+    /// Take a venue's mandate away. The member signs
+    RevokeMandate(Mandate),
+}
+
+#[derive(clap::Args)]
+pub struct Amount {
+    /// With decimals if the asset is given by symbol; in the smallest units if by id
+    amount: String,
+    /// A symbol or an id
+    asset: String,
+}
+
+#[derive(clap::Args)]
+pub struct Route {
+    /// The account that delivers
+    #[arg(long, value_name = "ACCOUNT")]
+    from: AccountId,
+    /// The account that receives
+    #[arg(long, value_name = "ACCOUNT")]
+    to: AccountId,
+}
+
+#[derive(clap::Args)]
+pub struct Mandate {
+    /// The member's party id
+    #[arg(long)]
+    member: PartyId,
+    /// The venue's party id
+    #[arg(long)]
+    venue: PartyId,
+}
+
+#[derive(clap::Args)]
+pub struct Sending {
+    /// Your own number for the transaction, which the ledger carries
+    #[arg(long, global = true, default_value_t = 0, value_name = "NUMBER")]
+    reference: u64,
+    #[command(flatten)]
+    signers: Signers,
+    /// Somebody else who must sign, by public key; repeat it for several
+    #[arg(long = "cosigner", global = true, requires = "draft", value_name = "PUBLIC_KEY")]
+    #[arg(help_heading = "Signing")]
+    cosigners: Vec<PublicKey>,
+    /// Write the envelope to this file for `tallyrun sign`, instead of sending it
+    #[arg(long, global = true, value_name = "FILE", help_heading = "Signing")]
+    draft: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+fn role() -> impl TypedValueParser<Value = Role> {
+    clap::builder::PossibleValuesParser::new(["member", "venue", "issuer"])
+        .try_map(|name| serde_json::from_value::<Role>(name.into()))
+}
+
+pub async fn run(command: Command, output: Output) -> Result<Exit> {
+    let (Command::Transfer { sending, .. }
+    | Command::Trade { sending, .. }
+    | Command::Sweep { sending, .. }
+    | Command::Upkeep { sending, .. }) = &command;
+    let session = sending.connection.open()?;
+    let assets = Assets::current(&session).await;
+    let transaction = command.transaction(&assets)?;
+    transaction.check()?;
+    let entries = vec![Entry { reference: sending.reference, linked: false, transaction }];
+    let keys = sending.signers.keys_for(&entries, &session, &assets).await?;
+    let envelope = session.client.sign(entries, &Vec::from_iter(&keys))?;
+    match &sending.draft {
+        Some(path) => {
+            let mut draft = Draft::new(envelope.content().clone(), &sending.cosigners);
+            draft.sign(&keys)?;
+            draft.save(path, output)
+        }
+        None => Ok(send(envelope, &session, &assets, output).await),
+    }
+}
+
+pub async fn send(envelope: Envelope, session: &Session, assets: &Assets, output: Output) -> Exit {
+    // Whoever loses this process must still be able to ask what became of the envelope.
+    eprintln!("sending envelope {} (expiry {})", envelope.id(), envelope.content().expiry);
+    let verdict = session.client.submit(&envelope, session.timeout).await;
+    let report = EnvelopeReport::of(envelope, verdict);
+    output.print(&report, report.text(assets));
+    report.exit()
+}
+
+impl Command {
+    fn transaction(&self, assets: &Assets) -> Result<Transaction> {
+        Ok(match *self {
+            Self::Transfer { ref amount, route: Route { from, to }, .. } => {
+                let (asset, quantity) = amount.resolve(assets)?;
+                Transaction::Transfer { from, to, asset, quantity }
+            }
+            Self::Trade { ref amount, route: Route { from, to }, ref cash, .. } => {
+                let (asset, quantity) = amount.resolve(assets)?;
+                let cash = assets.cash_for(assets.unit(&amount.asset)?).amount(cash)?;
+                Transaction::Trade { from, to, asset, quantity, cash }
+            }
+            Self::Sweep { ref asset, route: Route { from, to }, .. } => {
+                Transaction::Sweep { from, to, asset: assets.unit(asset)?.asset }
+            }
+            Self::Upkeep { ref action, .. } => action.transaction(assets)?,
+        })
+    }
+}
+
+impl Upkeep {
+    fn transaction(&self, assets: &Assets) -> Result<Transaction> {
+        Ok(match *self {
+            Self::OpenAccount { member } => Transaction::OpenAccount { member },
+            Self::Freeze { account } => Transaction::Freeze { account },
+            Self::Unfreeze { account } => Transaction::Unfreeze { account },
+            Self::CreateAsset { symbol, issuer, decimals } => {
+                Transaction::CreateAsset { issuer, symbol, decimals }
+            }
+            Self::Issue { ref amount, to } => {
+                let (asset, quantity) = amount.resolve(assets)?;
+                Transaction::Issue { to, asset, quantity }
+            }
+            Self::Redeem { ref amount, from } => {
+                let (asset, quantity) = amount.resolve(assets)?;
+                Transaction::Redeem { from, asset, quantity }
+            }
+            Self::AdmitParty { role, public_key: key } => Transaction::AdmitParty { role, key },
+            Self::RotateKey { party, public_key: key } => Transaction::RotateKey { party, key },
+            Self::GrantMandate(Mandate { member, venue }) => {
+                Transaction::GrantMandate { member, venue }
+            }
+            Self::RevokeMandate(Mandate { member, venue }) => {
+                Transaction::RevokeMandate { member, venue }
+            }
+        })
+    }
+}
+
+impl Amount {
+    fn resolve(&self, assets: &Assets) -> Result<(AssetId, u64)> {
+        let unit = assets.unit(&self.asset)?;
+        Ok((unit.asset, unit.amount(&self.amount)?))
+    }
+}

@@ -1,0 +1,159 @@
+//! The commands of whoever runs a validator.
+
+use std::{
+    io,
+    net::Ipv4Addr,
+    path::{self, Path, PathBuf},
+    process, thread,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use http::Uri;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use tallyrun_node::{Config, Hooks, KeyFile};
+
+use crate::{
+    network::NetworkArg,
+    output::{Exit, Output},
+};
+
+const TEMPLATE: &str = include_str!("config.toml");
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Print a commented config for one of a network's validators
+    #[command(after_help = "Example:
+  tallyrun config --network . --key validator.key --balances balances.csv > config.toml")]
+    Config {
+        /// The validator's secret key
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// The opening balances that the genesis names
+        #[arg(long, value_name = "CSV")]
+        balances: Option<PathBuf>,
+        /// The folder for the validator's log and snapshots
+        #[arg(long, default_value = "data", value_name = "DIR")]
+        data: PathBuf,
+        #[command(flatten)]
+        network: NetworkArg,
+    },
+    /// Create a validator's first state; once, before the network's first start
+    ///
+    /// Never do this to replace a lost disk. Start the validator on an empty folder instead: it then
+    /// knows that it may have voted before, and catches up first.
+    Init(ConfigArg),
+    /// Run a validator until SIGTERM or Ctrl-C
+    Node {
+        #[command(flatten)]
+        config: ConfigArg,
+        /// Exit when the standard input is closed, as it is when a supervisor dies
+        #[arg(long)]
+        stop_with_stdin: bool,
+    },
+    /// Replay a validator's chain on one thread, and compare every root; it may be running
+    #[command(after_help = "Example:\n  tallyrun audit --config devnet/validator-0/config.toml")]
+    Audit(ConfigArg),
+}
+
+#[derive(clap::Args)]
+pub struct ConfigArg {
+    /// The validator's config
+    #[arg(long, env = "TALLYRUN_CONFIG", default_value = "config.toml", value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl ConfigArg {
+    fn read(&self) -> Result<Config> {
+        Config::read(&self.config)
+    }
+}
+
+pub fn run(command: Command, output: Output) -> Result<Exit> {
+    match command {
+        Command::Config { key, balances, data, network } => {
+            let text = commented_config(&network, &key, balances.as_deref(), &data)?;
+            output.print(&json!({ "config": text }), text.trim_end());
+        }
+        Command::Init(config) => {
+            let config = config.read()?;
+            tallyrun_node::init(&config)?;
+            let text = format!("created {}; start with `tallyrun node`", config.data.display());
+            output.print(&json!({ "data": config.data }), text);
+        }
+        Command::Node { config, stop_with_stdin } => {
+            let mut config = config.read()?;
+            config.log.json |= output.json;
+            if stop_with_stdin {
+                // A validator is built to be killed at any moment, and this cannot hang.
+                thread::spawn(|| {
+                    io::copy(&mut io::stdin(), &mut io::sink()).ok();
+                    process::exit(0);
+                });
+            }
+            tallyrun_node::run(config, Hooks::default())?;
+        }
+        Command::Audit(config) => return audit(&config.read()?, output),
+    }
+    Ok(Exit::Done)
+}
+
+fn audit(config: &Config, output: Output) -> Result<Exit> {
+    let style = ProgressStyle::with_template("{spinner} replayed to height {human_pos}")?;
+    let progress = ProgressBar::no_length().with_style(style);
+    let audit = tallyrun_node::audit(config, |height| progress.set_position(height.0))?;
+    progress.finish_and_clear();
+    let text = match &audit.fault {
+        Some(fault) => format!("the audit failed at height {}: {fault}", audit.height),
+        None => format!(
+            "replayed {} blocks and {} transactions: every root agrees, and certificates prove \
+             them up to height {}",
+            audit.height, audit.transactions, audit.certified
+        ),
+    };
+    output.print(&audit, text);
+    Ok(if audit.fault.is_some() { Exit::Error } else { Exit::Done })
+}
+
+fn commented_config(
+    network: &NetworkArg,
+    key: &Path,
+    balances: Option<&Path>,
+    data: &Path,
+) -> Result<String> {
+    let (network, genesis) = network.read()?;
+    ensure!(
+        balances.is_some() || genesis.is_development(),
+        "a validator needs the opening balances; give --balances"
+    );
+    let identity = KeyFile::read(key)?.validator_keys()?.identity.public();
+    let me = genesis.validators.iter().position(|validator| validator.identity_key == identity);
+    let me = me.with_context(|| format!("no validator in the genesis has the key {identity}"))?;
+    let listing = &network.validators[me];
+    let listen = |address: &str, usual_port| {
+        let uri = address.parse::<Uri>().unwrap_or_default();
+        let loopback = uri.host().and_then(|host| host.parse().ok()).filter(Ipv4Addr::is_loopback);
+        (loopback, uri.port_u16().unwrap_or(usual_port))
+    };
+    let ((peer_host, peer_port), (_, api_port)) =
+        (listen(&listing.peer, 7640), listen(&listing.api, 8640));
+
+    let quoted = |text: &str| toml::Value::from(text).to_string();
+    let file = |path: &Path| anyhow::Ok(quoted(&path::absolute(path)?.display().to_string()));
+    let addresses = network.validators.iter().map(|peer| format!("    {},\n", quoted(&peer.peer)));
+    let balances = match balances {
+        Some(path) => format!("balances = {}", file(path)?),
+        None => "# balances = \"balances.csv\"".into(),
+    };
+    let values = [
+        ("{genesis}", file(&network.genesis)?),
+        ("{balances}", balances),
+        ("{key}", file(key)?),
+        ("{data}", file(data)?),
+        ("{peer}", format!("{}:{peer_port}", peer_host.unwrap_or(Ipv4Addr::UNSPECIFIED))),
+        ("{api_port}", api_port.to_string()),
+        ("{addresses}", addresses.collect()),
+    ];
+    Ok(values.iter().fold(TEMPLATE.into(), |text, (place, value)| text.replace(place, value)))
+}

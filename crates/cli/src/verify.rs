@@ -1,0 +1,108 @@
+//! Checks a saved answer against the genesis, without a network.
+
+use std::{collections::BTreeSet, path::PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tallyrun_client::Verdict;
+use tallyrun_node::genesis_file;
+use tallyrun_protocol::{
+    CertifiedAccount, CertifiedResult, Committee, Envelope, ExpiryStatement, ProofError,
+};
+
+use crate::{
+    assets::Assets,
+    files,
+    network::NetworkArg,
+    output::{Exit, Output},
+    report::{AccountReport, EnvelopeReport},
+};
+
+/// Check a saved result, expiry or read offline, against the genesis
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tallyrun transfer 1 USD --from 100 --to 101 --json > receipt.json
+  tallyrun verify receipt.json")]
+pub struct Args {
+    /// What a command printed with --json, or what the API answered
+    file: PathBuf,
+    /// The genesis, in place of the one that --network names
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    #[command(flatten)]
+    network: NetworkArg,
+}
+
+#[derive(Deserialize)]
+struct SavedEnvelope {
+    envelope: Option<Envelope>,
+    certified: Option<Box<CertifiedResult>>,
+    expired: Option<Vec<ExpiryStatement>>,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Exit> {
+    let genesis = match &args.genesis {
+        Some(path) => genesis_file::read(path)?,
+        None => args.network.read()?.1,
+    };
+    genesis.check()?;
+    let (committee, assets) = (Committee::new(&genesis)?, Assets::of_genesis(&genesis));
+    let saved: Value = files::read_json(&args.file, "JSON")?;
+    let (proven, text) = match saved.get("state") {
+        Some(_) => account(&saved, &committee)
+            .and_then(|report| Ok((agreed(&saved, &report)?, report.text(&assets)))),
+        None => envelope(&saved, &committee)
+            .and_then(|report| Ok((agreed(&saved, &report)?, report.text(&assets)))),
+    }
+    .with_context(|| format!("{} does not verify", args.file.display()))?;
+    let network = committee.network();
+    output.print(
+        &json!({ "verified": true, "network": network, "proven": proven }),
+        format!("verified against network {} {network}\n{text}", genesis.name),
+    );
+    Ok(Exit::Done)
+}
+
+fn account(saved: &Value, committee: &Committee) -> Result<AccountReport> {
+    let certified = CertifiedAccount::deserialize(saved)?;
+    certified.verify_inclusion()?;
+    certified.proof.certificate.verify(committee)?;
+    Ok(AccountReport::of(certified))
+}
+
+fn envelope(saved: &Value, committee: &Committee) -> Result<EnvelopeReport> {
+    let SavedEnvelope { envelope, certified, expired } = SavedEnvelope::deserialize(saved)?;
+    let (id, expiry, verdict) = match (certified, expired) {
+        (Some(certified), _) => {
+            certified.verify_inclusion()?;
+            certified.proof.certificate.verify(committee)?;
+            (certified.result.envelope, None, Verdict::Certified(certified))
+        }
+        (None, Some(statements)) => {
+            let first = *statements.first().ok_or(ProofError::TooFewSigners)?;
+            for statement in &statements {
+                let same = (statement.envelope, statement.expiry) == (first.envelope, first.expiry);
+                ensure!(same, ProofError::WrongSubject);
+                ensure!(statement.is_authentic(committee), ProofError::BadSignature);
+            }
+            let signers = BTreeSet::from_iter(statements.iter().map(|each| each.validator));
+            ensure!(signers.len() > committee.max_faulty(), ProofError::TooFewSigners);
+            (first.envelope, Some(first.expiry), Verdict::Expired(statements))
+        }
+        (None, None) => bail!("it holds no proof of a result, an expiry or an account"),
+    };
+    let Some(envelope) = envelope else { return Ok(EnvelopeReport::of_id(id, expiry, verdict)) };
+    let same_expiry = expiry.is_none_or(|expiry| expiry == envelope.content().expiry);
+    ensure!(envelope.id() == id && same_expiry, ProofError::WrongSubject);
+    Ok(EnvelopeReport::of(envelope, verdict))
+}
+
+/// The report as JSON, if the file claims nothing else: a reader may well look only at the summary.
+fn agreed(saved: &Value, report: &impl Serialize) -> Result<Value> {
+    let proven = serde_json::to_value(report)?;
+    for (field, claim) in saved.as_object().into_iter().flatten() {
+        ensure!(proven.get(field) == Some(claim), "the proof does not bear out its `{field}`");
+    }
+    Ok(proven)
+}
