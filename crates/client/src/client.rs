@@ -22,6 +22,9 @@ pub struct Config {
     pub home: usize,
     /// How long after [`Client::sign`] an envelope expires, if the network allows that long.
     pub lifetime: Duration,
+    /// How long to go on offering an envelope that nobody has taken, for a caller that would rather
+    /// hear of an overload than wait it out. By default for as long as the call may last.
+    pub patience: Option<Duration>,
     /// A PEM file of the authorities to trust for `https`, in place of the system's.
     pub authorities: Option<PathBuf>,
     pub observer: Option<Observer>,
@@ -33,6 +36,7 @@ impl Config {
             urls: urls.into_iter().map(Into::into).collect(),
             home: 0,
             lifetime: Duration::from_secs(60),
+            patience: None,
             authorities: None,
             observer: None,
         }
@@ -59,6 +63,7 @@ pub(crate) struct Shared {
     pub roster: Arc<Roster>,
     pub pace: Pace,
     pub observer: Option<Observer>,
+    pub patience: Option<Duration>,
     lifetime: Duration,
     min_height: AtomicU64,
 }
@@ -78,6 +83,7 @@ impl Client {
             roster,
             pace: Pace::new(),
             observer: config.observer,
+            patience: config.patience,
             lifetime: config.lifetime.min(longest),
             min_height: AtomicU64::new(0),
         })))

@@ -126,6 +126,7 @@ struct Attempt {
 struct Delivery<'a> {
     client: &'a Client,
     envelope: &'a Envelope,
+    began: Instant,
     lead: Option<usize>,
     /// Those with a question open.
     asked: Vec<usize>,
@@ -144,6 +145,7 @@ impl<'a> Delivery<'a> {
         Self {
             client,
             envelope,
+            began: Instant::now(),
             lead: None,
             asked: Vec::new(),
             tried: BTreeSet::new(),
@@ -164,6 +166,9 @@ impl<'a> Delivery<'a> {
                 biased;
                 Some(answered) = questions.next() => answered,
                 () = &mut alarm => {
+                    if self.is_out_of_patience() {
+                        return self.inconclusive();
+                    }
                     self.overdue += u32::from(self.lead.is_some());
                     alarm = match self.choose_lead() {
                         Some(attempt) => {
@@ -310,6 +315,11 @@ impl<'a> Delivery<'a> {
     fn is_turned_down(&self) -> bool {
         let firm = self.refusals.values().filter(|problem| is_firm(problem)).count();
         self.asked.is_empty() && firm > self.max_faulty().min(self.client.0.links.len() - 1)
+    }
+
+    fn is_out_of_patience(&self) -> bool {
+        let untaken = self.failures > 0 && !self.taken && self.asked.is_empty();
+        untaken && self.client.0.patience.is_some_and(|patience| self.began.elapsed() >= patience)
     }
 
     fn inconclusive(&self) -> Verdict {
