@@ -15,10 +15,11 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use tallyrun_protocol::{Genesis, Opening, ValidatorId, development};
 
+pub use crate::node::create_store;
 use crate::{
     Config, KeyFile, clock,
     config::{Api, DelayProfile, Development, Execution, Peers, share_of_cores},
-    genesis_file, node,
+    genesis_file,
 };
 
 /// Below the ports that systems hand to outgoing connections, one of which could otherwise take a
@@ -94,6 +95,35 @@ fn create(dir: &Path, plan: &Plan, genesis_path: &Path) -> Result<()> {
     let addresses = free_addresses(plan.first_port, 2 * count)?;
     let (apis, peers) = addresses.split_at(count);
     for id in (0..plan.validators).map(ValidatorId) {
+        let seat = Seat {
+            id,
+            api: apis[id.index()],
+            listen: peers[id.index()],
+            peers: peers.iter().map(SocketAddr::to_string).collect(),
+            delays: plan.delays,
+            neighbours: count,
+        };
+        create_store(&Config::read(&seat.furnish(dir)?.0)?, &genesis, id)?;
+    }
+    genesis_file::write(&genesis, genesis_path)
+}
+
+/// One validator's place in a development network.
+#[derive(Clone, Debug)]
+pub struct Seat {
+    pub id: ValidatorId,
+    pub api: SocketAddr,
+    pub listen: SocketAddr,
+    pub peers: Vec<String>,
+    pub delays: DelayProfile,
+    /// How many validators share its machine, itself included.
+    pub neighbours: usize,
+}
+
+impl Seat {
+    /// Writes its key and its config into the network's folder, and gives the config as written.
+    pub fn furnish(self, dir: &Path) -> Result<(PathBuf, Config)> {
+        let Self { id, api, listen, peers, delays, neighbours: count } = self;
         let (dir, config_path) = paths(dir, id.0);
         fs::create_dir_all(&dir)
             .map_err(|error| anyhow!("cannot create {}: {error}", dir.display()))?;
@@ -103,23 +133,20 @@ fn create(dir: &Path, plan: &Plan, genesis_path: &Path) -> Result<()> {
             balances: None,
             key: "validator.key".into(),
             data: "data".into(),
-            peers: Peers {
-                listen: peers[id.index()],
-                addresses: peers.iter().map(SocketAddr::to_string).collect(),
-                tuning: Default::default(),
-            },
-            api: Api { listen: apis[id.index()], threads: share_of_cores(2 * count) },
+            peers: Peers { listen, addresses: peers, tuning: Default::default() },
+            api: Api { listen: api, threads: share_of_cores(2 * count) },
             admission: Default::default(),
             execution: Execution { threads, signature_threads: threads },
             consensus: Default::default(),
             log: Default::default(),
-            development: Development { delays: plan.delays, ..Default::default() },
+            development: Development { delays, ..Default::default() },
         };
         config.write(&config_path)?;
+        // A key is never overwritten, but everybody knows this one.
+        fs::remove_file(dir.join(&config.key)).ok();
         KeyFile::development_validator(id).write(&dir.join(&config.key))?;
-        node::create_store(&Config::read(&config_path)?, &genesis, id)?;
+        Ok((config_path, config))
     }
-    genesis_file::write(&genesis, genesis_path)
 }
 
 fn paths(dir: &Path, validator: u16) -> (PathBuf, PathBuf) {
@@ -128,7 +155,7 @@ fn paths(dir: &Path, validator: u16) -> (PathBuf, PathBuf) {
     (dir, config)
 }
 
-fn free_addresses(first_port: Option<u16>, count: usize) -> Result<Vec<SocketAddr>> {
+pub fn free_addresses(first_port: Option<u16>, count: usize) -> Result<Vec<SocketAddr>> {
     let first = first_port.unwrap_or_else(|| rand::random_range(PORTS));
     let free: Vec<_> = (first..PORTS.end)
         .chain(PORTS.start..first)

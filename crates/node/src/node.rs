@@ -32,7 +32,8 @@ pub fn init(config: &Config) -> Result<()> {
     create_store(config, &genesis, me)
 }
 
-pub(crate) fn create_store(config: &Config, genesis: &Genesis, me: ValidatorId) -> Result<()> {
+/// The same for a genesis that is known to be sound.
+pub fn create_store(config: &Config, genesis: &Genesis, me: ValidatorId) -> Result<()> {
     Ok(Store::create(&config.data, store::Config::new(genesis.network(), me))?)
 }
 
