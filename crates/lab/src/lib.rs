@@ -4,5 +4,6 @@ pub mod exec;
 pub mod keyring;
 pub mod liars;
 pub mod market;
+pub mod run;
 pub mod sim;
 pub mod trace;

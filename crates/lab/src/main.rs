@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use tallyrun_lab::{exec, market::Market, sim, trace};
+use tallyrun_lab::{exec, market::Market, run, sim, trace};
 
 /// Measures Tallyrun, and tries to break it.
 #[derive(Parser)]
@@ -16,6 +16,15 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a scenario on real validator processes, and check every promise.
+    Run(run::RunArgs),
+    /// Play one machine's part in a scenario that spans several.
+    Host(run::HostArgs),
+    /// Merge what those machines found into one report.
+    Merge(run::MergeArgs),
+    /// Be one of a run's validators.
+    #[command(hide = true)]
+    Validator(run::validator::Args),
     /// Run the consensus core through random faults, in the deterministic simulator.
     Sim(sim::Args),
     /// Time the protocol in the simulator, with realistic delays and free CPUs.
@@ -44,6 +53,10 @@ enum Command {
 /// `Ok(false)` is a violation or a missed expectation, which the command has already reported.
 fn dispatch(command: Command) -> Result<bool> {
     match command {
+        Command::Run(args) => run::run(args),
+        Command::Host(args) => run::host(args),
+        Command::Merge(args) => run::merge(args),
+        Command::Validator(args) => run::validator::main(args).map(|()| true),
         Command::Sim(args) => Ok(sim::run(args)),
         Command::Forecast(args) => Ok(sim::forecast::run(&args)),
         Command::Exec(options) => exec::run(&options),

@@ -1,0 +1,87 @@
+//! When each member means to send what. It depends on nothing that the network does.
+
+use std::vec;
+
+use anyhow::Result;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tallyrun_protocol::{PartyId, development::MEMBERS};
+
+use super::scenario::Load;
+use crate::{
+    market::Market,
+    trace::{self, Row},
+};
+
+/// The member that sends the larger part of everything, in a phase that has one.
+pub const DOMINANT: PartyId = PartyId(0);
+
+/// One member's rows, by rising time.
+pub type Arrivals = Box<dyn Iterator<Item = Row> + Send>;
+
+/// For each member.
+pub fn of_trace(rows: Vec<Row>) -> Vec<Arrivals> {
+    let mut members = vec![Vec::new(); MEMBERS as usize];
+    for row in rows {
+        members[trace::sender(&row.transaction).0 as usize].push(row);
+    }
+    members.into_iter().map(|rows| Box::new(rows.into_iter()) as Arrivals).collect()
+}
+
+/// For each member. Together they send exactly the rate in every second, each at random moments.
+pub fn of_market(load: &Load, accounts: u64, seed: u64) -> Result<Vec<Arrivals>> {
+    let market = Market::new(accounts, seed)?;
+    let of_member = |member: PartyId| {
+        let load = load.clone();
+        let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+        rng.set_stream(member.0);
+        let times = (0..load.seconds)
+            .flat_map(move |second| moments(second, count_in(&load, second, member), &mut rng));
+        let rows = times.zip(market.of_member(member));
+        Box::new(rows.map(|(at_us, transaction)| Row { at_us, transaction })) as Arrivals
+    };
+    Ok((0..MEMBERS).map(PartyId).map(of_member).collect())
+}
+
+fn moments(second: u64, count: u64, rng: &mut ChaCha8Rng) -> vec::IntoIter<u64> {
+    let span = second * 1_000_000..(second + 1) * 1_000_000;
+    let mut moments = Vec::from_iter((0..count).map(|_| rng.random_range(span.clone())));
+    moments.sort_unstable();
+    moments.into_iter()
+}
+
+/// Cuts the second's total at the members' running shares. The cuts shift from one second to the
+/// next, so that at a low rate the small members still get their turns.
+fn count_in(load: &Load, second: u64, member: PartyId) -> u64 {
+    let total = load.rate_in(second);
+    let dominant = load.phase_in(second).and_then(|phase| phase.dominant_share);
+    let share = |member: PartyId| match dominant {
+        None => Market::share(member),
+        Some(share) if member == DOMINANT => share,
+        Some(share) => (1.0 - share) * Market::share(member) / (1.0 - Market::share(DOMINANT)),
+    };
+    let shift = (second as f64 * std::f64::consts::FRAC_1_SQRT_2).fract();
+    let cut = |members: u64| match members {
+        MEMBERS => total,
+        _ => ((0..members).map(PartyId).map(share).sum::<f64>() * total as f64 + shift) as u64,
+    };
+    cut(member.0 + 1) - cut(member.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_members_send_exactly_the_rate_of_each_phase() {
+        let phases = "[{ name = 'burst', at = 1, lasts = 1, times = 4 }, \
+                      { name = 'giant', at = 2, lasts = 1, dominant_share = 0.7 }]";
+        let load = toml::from_str(&format!("rate = 1000\nseconds = 3\nphase = {phases}")).unwrap();
+        let mut counts = [[0; MEMBERS as usize]; 3];
+        for (member, rows) in of_market(&load, 1_000, 7).unwrap().into_iter().enumerate() {
+            rows.for_each(|row| counts[row.at_us as usize / 1_000_000][member] += 1);
+        }
+        assert_eq!(counts.map(|second| second.iter().sum::<u64>()), [1_000, 4_000, 1_000]);
+        assert_eq!(counts[2][0], 700);
+    }
+}

@@ -1,0 +1,55 @@
+//! Where the wait and the CPU time go, by the validators' own metrics.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::findings::Findings;
+
+const STAGE_SUM: &str = "tallyrun_stage_seconds_sum";
+const STAGE_COUNT: &str = "tallyrun_stage_seconds_count";
+const THREAD_CPU: &str = "tallyrun_thread_cpu_seconds_total";
+/// In their order, after the members' gathering.
+const STAGES: [&str; 5] = ["lane", "proposal", "commit", "execution", "certificate"];
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Slice {
+    pub name: String,
+    pub value: f64,
+}
+
+/// Whether a line of a validator's metrics is one of those used here.
+pub fn is_wanted(line: &str) -> bool {
+    [STAGE_SUM, STAGE_COUNT, THREAD_CPU].iter().any(|name| line.starts_with(name))
+}
+
+/// The mean time in each stage, in milliseconds.
+pub fn stages_ms(findings: &Findings) -> Vec<Slice> {
+    let (sums, counts) = (by_label(findings, STAGE_SUM), by_label(findings, STAGE_COUNT));
+    let mean_ms = |stage| Some(1e3 * sums.get(stage)? / counts.get(stage).filter(|n| **n > 0.0)?);
+    let stages = STAGES.map(|stage| (stage, mean_ms(stage)));
+    let means = [("gathering", findings.gathering.mean_ms())].into_iter().chain(stages);
+    means.filter_map(|(name, ms)| Some(Slice { name: name.into(), value: ms? })).collect()
+}
+
+/// The cores that an average validator spends on each use, the largest first.
+pub fn cores_by_use(findings: &Findings, seconds: u64) -> Vec<Slice> {
+    let validator_seconds = findings.loads.len() as f64 * seconds as f64;
+    let uses = by_label(findings, THREAD_CPU).into_iter().filter(|(_, used)| *used > 0.0);
+    let slice =
+        |(name, used): (&str, f64)| Slice { name: name.into(), value: used / validator_seconds };
+    let mut slices = Vec::from_iter(uses.map(slice));
+    slices.sort_by(|one, other| other.value.total_cmp(&one.value));
+    slices
+}
+
+/// The sum over all validators of a metric that has one label, by that label's value.
+fn by_label<'a>(findings: &'a Findings, metric: &str) -> BTreeMap<&'a str, f64> {
+    let mut sums = BTreeMap::new();
+    for (name, rise) in findings.loads.values().flat_map(|load| &load.counters) {
+        if let Some(label) = name.strip_prefix(metric).and_then(|rest| rest.split('"').nth(1)) {
+            *sums.entry(label).or_default() += rise;
+        }
+    }
+    sums
+}

@@ -1,0 +1,272 @@
+//! The checker: holds the clients' record against the chain, as read back through the API.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{
+    AccountId, CertifiedBlock, Digest, Envelope, EnvelopeResult, Height, Outcome, PartyId,
+    PublicKey,
+    api::Receipt,
+    development::{ISSUER, MEMBERS, party_key},
+};
+
+use super::{
+    model::{self, Model},
+    record::{Custody, End, Read, Record, Sent, Source},
+    violation::{Promise, Promise::*, Violation, Violations},
+};
+
+/// P4's bound on the time from healing to the next commit.
+const HEALING_US: u64 = 5_000_000;
+
+/// How much of the chain a machine executes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// All of it, and so every outcome is checked.
+    Replay,
+    /// Only what settled on the accounts that it read. Another machine vouches for the outcomes.
+    Follow,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Verdict {
+    pub violations: Vec<Violation>,
+    /// The last checkpoint with one of this machine's envelopes. As checkpoints are hash-chained, a
+    /// replay that has the same one has vouched for every outcome that its members were given.
+    pub anchor: Option<(Height, Digest)>,
+    /// The ids of the checkpoints from height 1, if this machine replayed them.
+    pub replayed: Option<Vec<Digest>>,
+}
+
+pub struct Checker<'a> {
+    record: &'a Record,
+    depth: Depth,
+    model: Model,
+    parties: HashMap<PublicKey, PartyId>,
+    /// Sent, and not yet met in the chain.
+    awaited: HashMap<Digest, &'a Sent>,
+    /// Met in the chain: all envelopes in a replay, otherwise this machine's.
+    met: HashSet<Digest>,
+    reads: BTreeMap<Height, Vec<&'a Read>>,
+    read_accounts: HashSet<AccountId, foldhash::fast::FixedState>,
+    checkpoints: Vec<Digest>,
+    anchor: Option<(Height, Digest)>,
+    violations: Violations,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(record: &'a Record, accounts: u64, depth: Depth) -> Self {
+        let mut reads = BTreeMap::<_, Vec<_>>::new();
+        for read in record.all_reads() {
+            reads.entry(read.height).or_default().push(read);
+        }
+        let parties = (0..=ISSUER.0).map(PartyId).map(|party| (party_key(party).public(), party));
+        Self {
+            record,
+            depth,
+            model: Model::new(accounts),
+            parties: parties.collect(),
+            awaited: record.sent.iter().map(|sent| (sent.id, sent)).collect(),
+            met: HashSet::new(),
+            read_accounts: reads.values().flatten().map(|read| read.account).collect(),
+            reads,
+            checkpoints: Vec::new(),
+            anchor: None,
+            violations: Violations::default(),
+        }
+    }
+
+    /// Takes the chain's blocks in order, from height 1.
+    pub fn block(&mut self, block: &CertifiedBlock) {
+        let checkpoint = block.proof.checkpoint();
+        let (height, id) = (checkpoint.height, checkpoint.id());
+        if self.checkpoints.is_empty() {
+            self.check_reads(Height(0), checkpoint.previous);
+        }
+        if height.0 != self.checkpoints.len() as u64 + 1
+            || self.checkpoints.last().is_some_and(|last| *last != checkpoint.previous)
+        {
+            self.violations.add(P2, format_args!("block {height} does not follow the one before"));
+        }
+        if let Err(error) = block.verify_inclusion(0) {
+            self.violations.add(P2, format_args!("block {height}: {error}"));
+        }
+        self.checkpoints.push(id);
+        let mut first_index = 0;
+        for (envelope, result) in block.executed() {
+            let count = envelope.content().entries.len();
+            if (result.first_index, result.outcomes.len()) != (first_index, count) {
+                self.violations.add(P1, format_args!("block {height} misnumbers its transactions"));
+            }
+            let signers = envelope.content().signers.iter();
+            let signers = Vec::from_iter(signers.filter_map(|key| self.parties.get(key).copied()));
+            self.check_envelope(&signers, result, Receipt { height, first_index }, id);
+            self.execute(&signers, envelope, result, height);
+            first_index += count as u32;
+        }
+        self.check_reads(height, id);
+    }
+
+    fn check_envelope(
+        &mut self,
+        signers: &[PartyId],
+        result: &EnvelopeResult,
+        place: Receipt,
+        checkpoint: Digest,
+    ) {
+        let (id, height) = (result.envelope, place.height);
+        let sent = self.awaited.remove(&id);
+        let repeated = match (sent, self.depth) {
+            (None, Depth::Follow) => self.met.contains(&id),
+            _ => !self.met.insert(id),
+        };
+        let mut broke = |promise, what: std::fmt::Arguments| {
+            self.violations.add(promise, format_args!("envelope {id} at height {height} {what}"));
+        };
+        if repeated {
+            return broke(P1, format_args!("is in the chain for the second time"));
+        }
+        let Some(sent) = sent else {
+            let member = signers.iter().find(|signer| signer.0 < MEMBERS);
+            let ours = member.is_none_or(|member| self.record.members.contains(member));
+            if ours && result.outcomes.contains(&Outcome::Settled) {
+                broke(P7, format_args!("moved assets, but no member sent it"));
+            }
+            return;
+        };
+        self.anchor = Some((height, checkpoint));
+        for (validator, receipt) in sent.receipts.iter().filter(|(_, told)| *told != place) {
+            broke(P1, format_args!("is at {place:?}, but validator {validator} gave {receipt:?}"));
+        }
+        match sent.end {
+            End::Certified { place: told, .. } if told != place => {
+                broke(P1, format_args!("is at {place:?}, but was certified at {told:?}"));
+            }
+            End::Certified { leaf, .. } if leaf != result.leaf() => {
+                broke(P7, format_args!("has other outcomes than its member accepted"));
+            }
+            End::Certified { checkpoint: told, .. } if told != checkpoint => {
+                broke(P2, format_args!("was certified under another checkpoint"));
+            }
+            End::Expired => broke(P7, format_args!("committed, but its member accepted an expiry")),
+            _ if sent.custody == Custody::Nobody => {
+                broke(P5, format_args!("committed, although every validator had refused it"));
+            }
+            _ => {}
+        }
+    }
+
+    fn execute(
+        &mut self,
+        signers: &[PartyId],
+        envelope: &Envelope,
+        result: &EnvelopeResult,
+        height: Height,
+    ) {
+        let executed = envelope.content().entries.iter().zip(&result.outcomes);
+        for ((entry, &outcome), index) in executed.zip(result.first_index..) {
+            if self.depth == Depth::Replay {
+                let serial = self.model.execute(signers, &entry.transaction);
+                if serial != outcome {
+                    let what = format_args!("{height}:{index} is {outcome}, but serially {serial}");
+                    self.violations.add(P2, what);
+                }
+            } else if outcome == Outcome::Settled {
+                let was_read = |account| self.read_accounts.contains(&account);
+                let legs = model::legs(&entry.transaction);
+                for leg in legs.filter(|leg| was_read(leg.from) || was_read(leg.to)) {
+                    self.model.post(leg);
+                }
+            }
+        }
+    }
+
+    fn check_reads(&mut self, height: Height, checkpoint: Digest) {
+        for read in self.reads.remove(&height).unwrap_or_default() {
+            let (stale, untrue) = promises_of(read.source);
+            let Read { source, account, floor, .. } = read;
+            let named = format_args!("a read of account {account} at {height} from {source:?}");
+            if height < *floor {
+                self.violations.add(stale, format_args!("{named} is older than {floor}"));
+            }
+            if read.checkpoint != checkpoint {
+                self.violations.add(P2, format_args!("{named} has another root than the chain"));
+            }
+            if read.answer != self.model.account(*account) {
+                self.violations.add(untrue, format_args!("{named} differs from a serial replay"));
+            }
+        }
+    }
+
+    pub fn finish(mut self) -> Verdict {
+        for (height, reads) in &self.reads {
+            let source = reads[0].source;
+            let what = format_args!("{source:?} answered from height {height}, beyond the chain");
+            self.violations.add(promises_of(source).1, what);
+        }
+        for Sent { id, receipts, custody, end, .. } in &self.record.sent {
+            let confirmed = !receipts.is_empty() || matches!(end, End::Certified { .. });
+            if confirmed && self.awaited.contains_key(id) {
+                let what = format_args!("envelope {id} had a receipt, but is not in the chain");
+                self.violations.add(P1, what);
+            }
+            if *custody == Custody::Accepted && matches!(end, End::Unanswered | End::Refused) {
+                let what = format_args!("envelope {id} was accepted, then came to no end");
+                self.violations.add(P5, what);
+            }
+        }
+        for (validator, said) in &self.record.last_words {
+            if let Err(why) = said {
+                let what = format_args!("validator {validator} did not reach the others: {why}");
+                self.violations.add(P2, what);
+            }
+        }
+        self.check_timeline();
+        let replayed = (self.depth == Depth::Replay).then_some(self.checkpoints);
+        Verdict { violations: self.violations.0, anchor: self.anchor, replayed }
+    }
+
+    fn check_timeline(&mut self) {
+        for outage in &self.record.outages_us {
+            if first_commit_us(&self.record.sent, outage.start).is_some_and(|at| at < outage.end) {
+                let what = format_args!("something committed without a quorum, in {outage:?} us");
+                self.violations.add(P4, what);
+            }
+        }
+        for backlog in &self.record.backlogs_us {
+            if first_commit_us(&self.record.sent, backlog.start).is_some_and(|at| at < backlog.end)
+            {
+                let what = format_args!("an envelope was taken past the bound, in {backlog:?} us");
+                self.violations.add(P5, what);
+            }
+        }
+        for &healed in &self.record.healings_us {
+            // The promise is void if the load ended, or the quorum went again, before it was due.
+            let due = healed + HEALING_US;
+            let interrupted =
+                self.record.outages_us.iter().any(|o| (healed..due).contains(&o.start));
+            let binding = !interrupted && self.record.sent.iter().any(|sent| sent.sent_us > healed);
+            if binding && first_commit_us(&self.record.sent, healed).is_none_or(|at| at > due) {
+                let what = format_args!("nothing new committed in the 5 s from {healed} us");
+                self.violations.add(P4, what);
+            }
+        }
+    }
+}
+
+/// When a member first learnt of the commit of anything that was sent from `since_us` on.
+pub fn first_commit_us(sent: &[Sent], since_us: u64) -> Option<u64> {
+    sent.iter().filter(|sent| sent.sent_us >= since_us).filter_map(|sent| sent.committed_us).min()
+}
+
+/// What a stale read from this source breaks, and what an untrue one does.
+fn promises_of(source: Source) -> (Promise, Promise) {
+    match source {
+        Source::Validator(_) => (P3, P3),
+        Source::Returning(_) => (P6, P6),
+        Source::Client => (P3, P7),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,178 @@
+//! Each test plants one fault in an honest history, and expects the checker to name the promise.
+
+use tallyrun_protocol::{
+    Aggregate, AssetId, Checkpoint, CheckpointProof, Entry, StateCertificate, Timestamp,
+    Transaction, ValidatorId, bls, development::opening_account,
+};
+
+use super::*;
+use crate::keyring::Keyring;
+
+const PAYER: AccountId = AccountId(120);
+const VALIDATOR: ValidatorId = ValidatorId(1);
+
+/// Three blocks, each with a payment of 10 that was sent at its second and committed 0.5 s later.
+struct History {
+    chain: Vec<CertifiedBlock>,
+    record: Record,
+}
+
+fn payment(nonce: u64) -> Envelope {
+    let (to, asset) = (AccountId(121), AssetId::CASH);
+    let transaction = Transaction::Transfer { from: PAYER, to, asset, quantity: 10 };
+    let entries = vec![Entry { reference: 0, linked: false, transaction }];
+    Keyring::new(Digest::ZERO).seal(PartyId(20), Timestamp(0), nonce, entries).unwrap()
+}
+
+impl History {
+    fn honest() -> Self {
+        let record = Record { members: vec![PartyId(20)], ..Record::default() };
+        let mut history = Self { chain: Vec::new(), record };
+        for nth in 1..=3 {
+            history.send(nth, Outcome::Settled);
+        }
+        let mut answer = opening_account(PAYER);
+        answer.holdings[0].amount -= 20;
+        let read = Read {
+            source: Source::Validator(VALIDATOR),
+            account: PAYER,
+            floor: Height(2),
+            height: Height(2),
+            checkpoint: history.chain[1].proof.checkpoint().id(),
+            answer: Some(answer),
+        };
+        history.record.reads.push(read.clone());
+        history.record.last_words.push((VALIDATOR, Ok(read)));
+        history.record.outages_us.push(1_600_000..1_900_000);
+        history.record.healings_us.push(1_900_000);
+        history
+    }
+
+    fn send(&mut self, nth: u64, outcome: Outcome) {
+        let block = self.commit(payment(nth), outcome);
+        let place = Receipt { height: block.height(), first_index: 0 };
+        let (result, checkpoint) = (&block.results[0], block.proof.checkpoint().id());
+        let sent = Sent {
+            id: result.envelope,
+            sent_us: nth * 1_000_000,
+            committed_us: Some(nth * 1_000_000 + 500_000),
+            receipts: vec![(VALIDATOR, place)],
+            custody: Custody::Accepted,
+            end: End::Certified { place, leaf: result.leaf(), checkpoint },
+        };
+        self.record.sent.push(sent);
+    }
+
+    fn commit(&mut self, envelope: Envelope, outcome: Outcome) -> &CertifiedBlock {
+        let (outcomes, created) = (vec![outcome], Vec::new());
+        let results =
+            vec![EnvelopeResult { envelope: envelope.id(), first_index: 0, outcomes, created }];
+        let checkpoint = Checkpoint {
+            height: Height(self.chain.len() as u64 + 1),
+            block: Digest::ZERO,
+            time: Timestamp(0),
+            work: 0,
+            results_root: EnvelopeResult::tree(&results).root(),
+            state_root: Digest::ZERO,
+            previous: self.chain.last().map_or(Digest::ZERO, |last| last.proof.checkpoint().id()),
+        };
+        let signature = bls::SecretKey::from_seed([0; 32]).prove_possession();
+        let quorum = Aggregate { signers: Default::default(), signature };
+        let certificate = StateCertificate { checkpoint, quorum };
+        let proof = CheckpointProof { links: Vec::new(), certificate };
+        self.chain.push(CertifiedBlock { results, envelopes: vec![envelope], proof });
+        &self.chain[self.chain.len() - 1]
+    }
+
+    fn broken(&self, depth: Depth) -> Vec<Promise> {
+        let mut checker = Checker::new(&self.record, 1_000, depth);
+        self.chain.iter().for_each(|block| checker.block(block));
+        checker.finish().violations.iter().map(|violation| violation.promise).collect()
+    }
+}
+
+#[track_caller]
+fn catches(promise: Promise, plant: impl FnOnce(&mut History)) {
+    let mut history = History::honest();
+    plant(&mut history);
+    for depth in [Depth::Replay, Depth::Follow] {
+        assert_eq!(history.broken(depth), [promise], "{depth:?}");
+    }
+}
+
+#[test]
+fn an_honest_history_passes() {
+    assert_eq!(History::honest().broken(Depth::Replay), []);
+    assert_eq!(History::honest().broken(Depth::Follow), []);
+}
+
+#[test]
+fn p1_a_lost_a_duplicated_and_a_moved_transaction() {
+    catches(P1, |history| drop(history.chain.pop()));
+    catches(P1, |history| _ = history.commit(payment(1), Outcome::Settled));
+    catches(P1, |history| history.record.sent[0].receipts[0].1.first_index = 1);
+}
+
+#[test]
+fn p2_another_root_and_a_validator_that_stays_behind() {
+    catches(P2, |history| history.record.last_words[0].1.as_mut().unwrap().checkpoint.0[0] ^= 1);
+    catches(P2, |history| history.record.last_words[0].1 = Err("diverged".into()));
+}
+
+#[test]
+fn p2_a_certified_outcome_that_is_not_the_serial_one() {
+    let mut history = History::honest();
+    history.send(4, Outcome::InsufficientCash);
+    assert_eq!(history.broken(Depth::Replay), [P2]);
+}
+
+#[test]
+fn p3_a_stale_an_uncommitted_and_a_wrong_read() {
+    catches(P3, |history| history.record.reads[0].floor = Height(3));
+    catches(P3, |history| history.record.reads[0].height = Height(4));
+    catches(P3, |history| history.record.reads[0].answer = Some(opening_account(PAYER)));
+}
+
+#[test]
+fn p4_a_commit_without_a_quorum_and_a_slow_healing() {
+    catches(P4, |history| history.record.outages_us.push(900_000..1_550_000));
+    catches(P4, |history| {
+        history.record.sent[1..].iter_mut().for_each(|sent| sent.committed_us = Some(6_900_001));
+    });
+}
+
+#[test]
+fn p5_a_dropped_envelope_a_false_refusal_and_an_ignored_bound() {
+    catches(P5, |history| {
+        history.chain.pop();
+        let last = &mut history.record.sent[2];
+        (last.receipts, last.end) = (Vec::new(), End::Unanswered);
+    });
+    catches(P5, |history| {
+        let last = &mut history.record.sent[2];
+        (last.custody, last.end) = (Custody::Nobody, End::Refused);
+    });
+    catches(P5, |history| history.record.backlogs_us.push(900_000..1_550_000));
+}
+
+#[test]
+fn p6_an_answer_before_catching_up() {
+    catches(P6, |history| {
+        let read = &mut history.record.reads[0];
+        (read.source, read.floor) = (Source::Returning(VALIDATOR), Height(3));
+    });
+}
+
+#[test]
+fn p7_a_forged_payment_result_read_and_expiry() {
+    catches(P7, |history| _ = history.commit(payment(9), Outcome::Settled));
+    catches(P7, |history| history.record.sent[0].end = End::Expired);
+    catches(P7, |history| {
+        let End::Certified { leaf, .. } = &mut history.record.sent[0].end else { unreachable!() };
+        *leaf = Digest::ZERO;
+    });
+    catches(P7, |history| {
+        let read = &mut history.record.reads[0];
+        (read.source, read.answer) = (Source::Client, None);
+    });
+}

@@ -1,0 +1,35 @@
+//! The time of a run: microseconds since its load began.
+
+use std::time::{Duration, SystemTime};
+
+use tokio::time::{Instant, sleep_until};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn starting_now() -> Self {
+        Self(Instant::now())
+    }
+
+    /// The start may be past, even before this machine booted.
+    pub fn starting_at(start: SystemTime) -> Self {
+        let now = Instant::now();
+        Self(match start.elapsed() {
+            Ok(since) => now.checked_sub(since).unwrap_or(now),
+            Err(ahead) => now + ahead.duration(),
+        })
+    }
+
+    /// Zero until the start.
+    pub fn now_us(self) -> u64 {
+        self.0.elapsed().as_micros() as u64
+    }
+
+    pub async fn reach(self, at_us: u64) {
+        let at = self.0 + Duration::from_micros(at_us);
+        if at > Instant::now() {
+            sleep_until(at).await;
+        }
+    }
+}

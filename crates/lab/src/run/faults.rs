@@ -1,0 +1,239 @@
+//! Does to this machine's validators what the plan says, when it says.
+
+use std::{collections::BTreeSet, mem, ops::Range, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::ValidatorId;
+use tokio::task::{JoinSet, block_in_place};
+
+use super::{
+    fleet::Fleet,
+    machine::Run,
+    plan::Episode,
+    process::{copy_folder, remove_folder},
+    readers::Readers,
+    scenario::{Cut, Effect},
+};
+
+/// For an order or a firewall rule to take hold, on a busy machine.
+const GRACE_US: u64 = 500_000;
+
+pub struct Faults {
+    run: Arc<Run>,
+    fleet: Arc<Fleet>,
+    readers: Arc<Readers>,
+    state: Mutex<State>,
+    returning: Mutex<JoinSet<Return>>,
+}
+
+/// A restart, and how long it then took the validator to answer a read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Return {
+    pub validator: ValidatorId,
+    pub fault: String,
+    pub answer_ms: u64,
+}
+
+#[derive(Default)]
+struct State {
+    /// Killed or paused.
+    down: BTreeSet<ValidatorId>,
+    /// One side of the partition.
+    cut_off: BTreeSet<ValidatorId>,
+    no_quorum_since_us: Option<u64>,
+    history: History,
+}
+
+/// It is known only to a machine that runs all the validators.
+#[derive(Default)]
+pub struct History {
+    pub outages_us: Vec<Range<u64>>,
+    pub healings_us: Vec<u64>,
+}
+
+impl Faults {
+    pub fn new(run: Arc<Run>, fleet: Arc<Fleet>, readers: Arc<Readers>) -> Arc<Self> {
+        Arc::new(Self { run, fleet, readers, state: Mutex::default(), returning: Mutex::default() })
+    }
+
+    pub async fn inflict_all(self: Arc<Self>) -> Result<History> {
+        let mut episodes = JoinSet::new();
+        for episode in &self.run.plan.episodes {
+            // A lab that was itself restarted has missed some.
+            let missed = self.fleet.resumed && episode.span_us().start < self.run.clock.now_us();
+            if self.fleet.is_whole() || !(episode.fault.external || missed) {
+                episodes.spawn(self.clone().inflict(episode.clone()));
+            }
+        }
+        episodes.join_all().await.into_iter().collect::<Result<()>>()?;
+        let history = mem::take(&mut self.state.lock().history);
+        Ok(if self.fleet.is_whole() { history } else { History::default() })
+    }
+
+    /// Of those that have answered by now, or do so within a moment.
+    pub async fn returns(&self) -> Vec<Return> {
+        let (mut returning, mut returns) = (mem::take(&mut *self.returning.lock()), Vec::new());
+        let moment = Duration::from_secs(2);
+        while let Ok(Some(Ok(one))) = tokio::time::timeout(moment, returning.join_next()).await {
+            returns.push(one);
+        }
+        returns
+    }
+
+    async fn inflict(self: Arc<Self>, mut episode: Episode) -> Result<()> {
+        let (clock, span) = (self.run.clock, episode.span_us());
+        clock.reach(span.start).await;
+        if episode.fault.leaders_first && self.fleet.is_whole() {
+            episode.victims = self.leaders_first(&episode.victims).await;
+        }
+        block_in_place(|| self.begin(&episode))?;
+        if let Effect::Partition(cut @ Cut { flap: Some(seconds), .. }) = episode.fault.effect {
+            let period_us = ((seconds * 1e6) as usize).max(1);
+            for (at_us, nth) in span.clone().step_by(period_us).zip(0..).skip(1) {
+                clock.reach(at_us).await;
+                let side = if nth % 2 == 0 { &episode.victims[..] } else { &[] };
+                block_in_place(|| self.partition(side, cut))?;
+            }
+        }
+        if episode.fault.lasts.is_some() {
+            clock.reach(span.end).await;
+            block_in_place(|| self.end(&episode))?;
+        }
+        Ok(())
+    }
+
+    /// The furthest leader comes first, as the nearest may already have proposed.
+    async fn leaders_first(&self, victims: &[ValidatorId]) -> Vec<ValidatorId> {
+        let mut leaders = Vec::new();
+        for validator in self.fleet.up().filter(|&each| self.run.plan.is_honest(each)) {
+            if let Ok(status) = self.run.status(validator).await {
+                leaders = status.leaders;
+                break;
+            }
+        }
+        let mut chosen = BTreeSet::new();
+        let candidates = leaders.iter().rev().chain(victims).copied();
+        candidates.filter(|&validator| chosen.insert(validator)).take(victims.len()).collect()
+    }
+
+    fn begin(self: &Arc<Self>, Episode { fault, victims }: &Episode) -> Result<()> {
+        let sites = || self.fleet.among(victims);
+        match fault.effect {
+            Effect::Kill | Effect::EmptyDisk | Effect::OldDisk => {
+                let dying = Vec::from_iter(sites().filter_map(|site| site.process.lock().kill()));
+                dying.into_iter().try_for_each(|mut child| child.wait().map(drop))?;
+                self.update(|state| state.down.extend(victims));
+                for site in sites() {
+                    match fault.effect {
+                        Effect::EmptyDisk => remove_folder(&site.config.data)?,
+                        Effect::OldDisk => copy_folder(&site.backup(), &site.config.data)?,
+                        _ => {}
+                    }
+                }
+            }
+            Effect::Backup => {
+                for site in sites() {
+                    let process = site.process.lock();
+                    process.freeze();
+                    copy_folder(&site.config.data, &site.backup())?;
+                    process.signal(Signal::CONT);
+                }
+            }
+            Effect::Pause => {
+                sites().for_each(|site| site.process.lock().signal(Signal::STOP));
+                self.update(|state| state.down.extend(victims));
+            }
+            Effect::FullDisk => sites().try_for_each(|site| self.fleet.set_full(site, true))?,
+            Effect::Slow(share) => {
+                let rate = Some(share * self.run.plan.scenario.load.rate as f64);
+                sites().for_each(|site| site.process.lock().order(|orders| orders.max_rate = rate));
+            }
+            Effect::Partition(cut) => self.partition(victims, cut)?,
+        }
+        Ok(())
+    }
+
+    fn end(self: &Arc<Self>, Episode { fault, victims }: &Episode) -> Result<()> {
+        let sites = || self.fleet.among(victims);
+        let revive = || self.update(|state| state.down.retain(|down| !victims.contains(down)));
+        match fault.effect {
+            Effect::Kill | Effect::EmptyDisk | Effect::OldDisk => {
+                revive();
+                sites().try_for_each(|site| self.restart(site.id, &fault.name))?;
+            }
+            Effect::Backup => {}
+            Effect::Pause => {
+                revive();
+                sites().for_each(|site| site.process.lock().signal(Signal::CONT));
+            }
+            // A validator may stop when a write fails, and then its operator starts it again.
+            Effect::FullDisk => {
+                for site in sites() {
+                    self.fleet.set_full(site, false)?;
+                    if !site.process.lock().is_up() {
+                        self.restart(site.id, &fault.name)?;
+                    }
+                }
+            }
+            Effect::Slow(_) => {
+                sites().for_each(|site| site.process.lock().order(|orders| orders.max_rate = None));
+            }
+            Effect::Partition(cut) => {
+                let healed_us = self.run.clock.now_us();
+                self.partition(&[], cut)?;
+                let mut state = self.state.lock();
+                if state.no_quorum_since_us.is_none() {
+                    state.history.healings_us.push(healed_us);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn restart(self: &Arc<Self>, validator: ValidatorId, fault: &str) -> Result<()> {
+        self.expect_return(validator, fault);
+        self.fleet.among(&[validator]).try_for_each(|site| site.process.lock().start())
+    }
+
+    pub fn expect_return(self: &Arc<Self>, validator: ValidatorId, fault: &str) {
+        let (faults, fault) = (self.clone(), fault.to_owned());
+        let (floor, started_us) = (self.readers.seen(), self.run.clock.now_us());
+        if self.run.plan.is_honest(validator) {
+            self.returning.lock().spawn(async move {
+                faults.readers.await_return(validator, floor).await;
+                let answer_ms = (faults.run.clock.now_us() - started_us) / 1_000;
+                Return { validator, fault, answer_ms }
+            });
+        }
+    }
+
+    /// An empty side heals.
+    fn partition(&self, side: &[ValidatorId], cut: Cut) -> Result<()> {
+        let side = BTreeSet::from_iter(side.iter().copied());
+        let is_lost = |from, to| match (side.contains(&from), side.contains(&to)) {
+            (true, false) => true,
+            (false, true) => !cut.one_way,
+            _ => false,
+        };
+        // The record of an outage must lie within the real one.
+        self.update(|state| state.cut_off.clear());
+        self.fleet.cut(is_lost, cut.firewall)?;
+        self.update(|state| state.cut_off = side);
+        Ok(())
+    }
+
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        let (mut state, now_us) = (self.state.lock(), self.run.clock.now_us());
+        change(&mut state);
+        let up = self.run.plan.validators().filter(|each| !state.down.contains(each));
+        let (one, other): (Vec<_>, Vec<_>) = up.partition(|each| state.cut_off.contains(each));
+        if one.len().max(other.len()) < self.run.verifier.committee().quorum() {
+            state.no_quorum_since_us.get_or_insert(now_us);
+        } else if let Some(since_us) = state.no_quorum_since_us.take() {
+            state.history.outages_us.push(now_us.min(since_us + GRACE_US)..now_us);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! What one machine leaves after a run: counts, histograms and digests, but no transactions.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{PartyId, ValidatorId, development::MEMBERS};
+
+use super::{
+    check::Verdict,
+    faults::Return,
+    histogram::Histogram,
+    member::Diary,
+    plan::Plan,
+    tally::Tally,
+    violation::{Promise, Violation},
+    watch::{Counters, Progress},
+};
+
+const EXTENSION: &str = "findings";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    /// As it was run, in TOML.
+    pub scenario: String,
+    pub seed: u64,
+    /// This machine's index, and how many there are.
+    pub machine: (usize, usize),
+    pub cores: usize,
+    pub ready_ms: Option<u64>,
+    /// By second.
+    pub tallies: BTreeMap<PartyId, Vec<Tally>>,
+    /// Transactions by the second in which they were certified.
+    pub delivered: Vec<u64>,
+    pub gathering: Histogram,
+    pub receipts: Histogram,
+    pub envelopes: usize,
+    pub reads: usize,
+    /// For each setback, the first commit of something sent after its end.
+    pub recovered_us: Vec<Option<u64>>,
+    pub returns: Vec<Return>,
+    pub progress: Progress,
+    /// Of honest validators.
+    pub loads: BTreeMap<ValidatorId, Load>,
+    pub lab_cpu_us: u64,
+    pub verdict: Verdict,
+}
+
+/// What the run cost one validator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Load {
+    pub cpu_us: u64,
+    pub peak_rss_kib: u64,
+    pub counters: Counters,
+}
+
+impl Findings {
+    pub fn new(plan: &Plan) -> Self {
+        let scenario = toml::to_string(&plan.scenario).expect("it was read from TOML");
+        Self { scenario, seed: plan.seed, machine: (0, 1), ..Self::default() }
+    }
+
+    pub fn plan(&self) -> Result<Plan> {
+        Ok(Plan::new(toml::from_str(&self.scenario)?, self.seed))
+    }
+
+    pub fn add_member(&mut self, member: PartyId, diary: Diary) {
+        self.tallies.insert(member, diary.tallies);
+        add_series(&mut self.delivered, &diary.delivered);
+        self.gathering.add(&diary.gathering);
+        self.receipts.add(&diary.receipts);
+    }
+
+    pub fn write(&self, folder: &Path) -> Result<PathBuf> {
+        let path = folder.join(format!("machine-{}.{EXTENSION}", self.machine.0));
+        fs::write(&path, postcard::to_stdvec(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(path)
+    }
+
+    /// From a file, or from all such files in and below a folder.
+    pub fn read_all(path: &Path, all: &mut Vec<Self>) -> Result<()> {
+        let named = || format!("cannot read {}", path.display());
+        if fs::metadata(path).with_context(named)?.is_dir() {
+            fs::read_dir(path)?.try_for_each(|entry| Self::read_all(&entry?.path(), all))?;
+        } else if path.extension().is_some_and(|extension| extension == EXTENSION) {
+            all.push(postcard::from_bytes(&fs::read(path)?).with_context(named)?);
+        }
+        Ok(())
+    }
+
+    /// Joins the machines' findings, and ties each one's outcomes to the replay.
+    pub fn merge(mut machines: Vec<Self>) -> Result<Self> {
+        machines.sort_by_key(|each| each.machine);
+        let first = machines.first().context("there are no findings in those folders")?;
+        let (scenario, seed, count) = (first.scenario.clone(), first.seed, first.machine.1);
+        let one_run = machines.iter().all(|each| (&each.scenario, each.seed) == (&scenario, seed))
+            && machines.is_sorted_by(|one, next| one.machine < next.machine);
+        ensure!(one_run, "these findings are of more than one run; give the folders of one");
+
+        let mut whole = Self { scenario, seed, machine: (0, count), ..Self::default() };
+        let mut flaws = Vec::new();
+        let present = |index: &usize| machines.iter().any(|each| each.machine.0 == *index);
+        let absent = Vec::from_iter((0..count).filter(|index| !present(index)));
+        if !absent.is_empty() {
+            flaws.push((Promise::Run, format!("machines {absent:?} left no findings")));
+        }
+        let replays = machines.iter().filter_map(|each| each.verdict.replayed.clone());
+        let replayed = replays.max_by_key(Vec::len).unwrap_or_default();
+        whole.ready_ms = machines.iter().filter_map(|each| each.ready_ms).max();
+        for machine in machines {
+            if let Some((height, id)) = machine.verdict.anchor {
+                let named = format!("machine {} saw height {height}", machine.machine.0);
+                match replayed.get(height.0 as usize - 1) {
+                    Some(same) if *same == id => {}
+                    Some(_) => flaws.push((Promise::P2, format!("{named} unlike the replay"))),
+                    None => flaws.push((Promise::Run, format!("{named}, past the replay's end"))),
+                }
+            }
+            whole.add(machine);
+        }
+        if whole.tallies.len() as u64 != MEMBERS {
+            flaws.push((Promise::Run, "the record of some members is lost".into()));
+        }
+        let flaws = flaws.into_iter().map(|(promise, detail)| Violation { promise, detail });
+        whole.verdict.violations.extend(flaws);
+        whole.verdict.replayed = Some(replayed);
+        Ok(whole)
+    }
+
+    fn add(&mut self, machine: Self) {
+        self.cores = self.cores.max(machine.cores);
+        self.tallies.extend(machine.tallies);
+        add_series(&mut self.delivered, &machine.delivered);
+        self.gathering.add(&machine.gathering);
+        self.receipts.add(&machine.receipts);
+        self.envelopes += machine.envelopes;
+        self.reads += machine.reads;
+        self.recovered_us.resize(machine.recovered_us.len(), None);
+        for (first, its) in self.recovered_us.iter_mut().zip(machine.recovered_us) {
+            *first = first.iter().copied().chain(its).min();
+        }
+        self.returns.extend(machine.returns);
+        self.progress.add(&machine.progress);
+        self.loads.extend(machine.loads);
+        self.lab_cpu_us += machine.lab_cpu_us;
+        self.verdict.violations.extend(machine.verdict.violations);
+    }
+}
+
+fn add_series(sum: &mut Vec<u64>, other: &[u64]) {
+    sum.resize(sum.len().max(other.len()), 0);
+    sum.iter_mut().zip(other).for_each(|(sum, other)| *sum += other);
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::{Digest, Height};
+
+    use super::*;
+
+    fn flaws(plant: impl FnOnce(&mut Vec<Findings>)) -> Vec<Promise> {
+        let ids = [Digest([1; 32]), Digest([2; 32])];
+        let mut machines = Vec::from_iter((0..2).map(|index| Findings {
+            machine: (index, 2),
+            tallies: (index as u64..MEMBERS).step_by(2).map(|m| (PartyId(m), Vec::new())).collect(),
+            ..Findings::default()
+        }));
+        machines[0].verdict.replayed = Some(ids.to_vec());
+        machines[1].verdict.anchor = Some((Height(2), ids[1]));
+        plant(&mut machines);
+        let violations = Findings::merge(machines).unwrap().verdict.violations;
+        violations.iter().map(|violation| violation.promise).collect()
+    }
+
+    #[test]
+    fn every_machine_must_be_there_and_agree_with_the_replay() {
+        assert_eq!(flaws(|_| {}), []);
+        assert_eq!(
+            flaws(|all| all[1].verdict.anchor = Some((Height(2), Digest::ZERO))),
+            [Promise::P2]
+        );
+        assert_eq!(flaws(|all| all[0].verdict.replayed = None), [Promise::Run]);
+        assert_eq!(flaws(|all| drop(all.pop())), [Promise::Run, Promise::Run]);
+    }
+}

@@ -1,0 +1,185 @@
+//! The validators that run on this machine: their folders and their processes.
+
+use std::{
+    env, fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+use tallyrun_node::{
+    Config,
+    devnet::{self, Seat},
+    genesis_file,
+};
+use tallyrun_protocol::{Genesis, ValidatorId};
+use toml::Table;
+
+use super::{
+    plan::Plan,
+    process::{Process, remove_folder},
+    sandbox::Sandbox,
+    scenario::{Effect, one_line, overlay},
+};
+
+/// Where a validator is reached.
+#[derive(Clone, Debug)]
+pub struct Address {
+    pub host: String,
+    pub api_port: u16,
+    pub peer_port: u16,
+}
+
+/// Where on this machine, and in what network, a fleet is to stand.
+pub struct Ground<'a> {
+    pub genesis: &'a Genesis,
+    /// Of all validators.
+    pub addresses: &'a [Address],
+    pub own: &'a [ValidatorId],
+    pub listen: Ipv4Addr,
+    /// A folder for this run alone.
+    pub data: &'a Path,
+    pub logs: &'a Path,
+    pub sandbox: Option<Sandbox>,
+}
+
+pub struct Fleet {
+    pub sites: Vec<Site>,
+    /// The folders were there already: this machine has been restarted during the run.
+    pub resumed: bool,
+    addresses: Vec<Address>,
+    data: PathBuf,
+    sandbox: Option<Sandbox>,
+}
+
+pub struct Site {
+    pub id: ValidatorId,
+    pub config: Config,
+    pub process: Mutex<Process>,
+    /// Its data is on a file system of its own, which can be filled.
+    pub own_disk: bool,
+}
+
+impl Site {
+    pub fn backup(&self) -> PathBuf {
+        self.config.data.with_file_name("backup")
+    }
+}
+
+impl Fleet {
+    /// Writes all but the data afresh, because a loss of power may have taken it.
+    pub fn lay_out(plan: &Plan, ground: &Ground) -> Result<Self> {
+        let resumed = ground.data.exists();
+        for folder in [ground.data, ground.logs] {
+            fs::create_dir_all(folder)
+                .with_context(|| format!("cannot create {}", folder.display()))?;
+        }
+        genesis_file::write(ground.genesis, &ground.data.join("genesis.json"))?;
+        let sites = ground.own.iter().map(|&id| Site::lay_out(plan, ground, id, resumed));
+        Ok(Self {
+            sites: sites.collect::<Result<_>>()?,
+            resumed,
+            addresses: ground.addresses.to_vec(),
+            data: ground.data.into(),
+            sandbox: ground.sandbox,
+        })
+    }
+
+    /// Whether the whole network is on this machine.
+    pub fn is_whole(&self) -> bool {
+        self.sites.len() == self.addresses.len()
+    }
+
+    pub fn among<'a>(&'a self, ids: &'a [ValidatorId]) -> impl Iterator<Item = &'a Site> {
+        self.sites.iter().filter(|site| ids.contains(&site.id))
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        let up = self.sites.iter().filter(|site| site.process.lock().is_up());
+        Vec::from_iter(up.map(|site| site.id)).into_iter()
+    }
+
+    /// From now on, what goes from one validator to another is lost if and only if `is_lost`.
+    pub fn cut(
+        &self,
+        is_lost: impl Fn(ValidatorId, ValidatorId) -> bool,
+        firewall: bool,
+    ) -> Result<()> {
+        let all = (0..self.addresses.len() as u16).map(ValidatorId);
+        if let Some(sandbox) = self.sandbox.filter(|_| firewall) {
+            let pairs = all.clone().flat_map(|from| all.clone().map(move |to| (from, to)));
+            let lost = pairs.filter(|&(from, to)| is_lost(from, to));
+            return sandbox.drop_packets(lost, |id| self.addresses[id.index()].peer_port);
+        }
+        for site in &self.sites {
+            let unreachable = all.clone().filter(|&to| is_lost(site.id, to)).collect();
+            site.process.lock().order(|orders| orders.unreachable = unreachable);
+        }
+        Ok(())
+    }
+
+    pub fn set_full(&self, site: &Site, full: bool) -> Result<()> {
+        self.sandbox.expect("laying out has checked").set_full(&site.config.data, full)
+    }
+
+    pub fn stop(&self) {
+        let dying = Vec::from_iter(self.sites.iter().filter_map(|site| site.process.lock().kill()));
+        dying.into_iter().for_each(|mut child| drop(child.wait()));
+    }
+
+    pub fn remove_data(&self) -> Result<()> {
+        for site in self.sites.iter().filter(|site| site.own_disk) {
+            self.sandbox.iter().try_for_each(|sandbox| sandbox.unmount_disk(&site.config.data))?;
+        }
+        remove_folder(&self.data).with_context(|| format!("cannot remove {}", self.data.display()))
+    }
+}
+
+impl Site {
+    fn lay_out(plan: &Plan, ground: &Ground, id: ValidatorId, resumed: bool) -> Result<Self> {
+        let (network, own) = (&plan.scenario.network, &ground.addresses[id.index()]);
+        let route = ground.sandbox.map(|sandbox| sandbox.route_of(id).to_string());
+        let peer =
+            |peer: &Address| format!("{}:{}", route.as_ref().unwrap_or(&peer.host), peer.peer_port);
+        let seat = Seat {
+            id,
+            api: SocketAddr::from((ground.listen, own.api_port)),
+            listen: SocketAddr::from((ground.listen, own.peer_port)),
+            peers: ground.addresses.iter().map(peer).collect(),
+            delays: network.delays,
+            neighbours: ground.own.len(),
+        };
+        let (path, config) = seat.furnish(ground.data)?;
+        let mut table = Table::try_from(config)?;
+        overlay(&mut table, &network.config);
+        let config: Config =
+            table.try_into().map_err(one_line).context("the validators' configuration")?;
+        config.write(&path)?;
+        let config = Config::read(&path)?;
+
+        let fills = plan.episodes.iter().filter(|episode| episode.fault.effect == Effect::FullDisk);
+        let own_disk = fills.flat_map(|episode| &episode.victims).any(|&victim| victim == id);
+        if own_disk {
+            let remedy = "run it on one Linux machine, as root or under `unshare --map-root-user`";
+            let sandbox = ground.sandbox.ok_or(anyhow!("a full disk needs mounts: {remedy}"))?;
+            fs::create_dir_all(&config.data)?;
+            sandbox.mount_disk(&config.data)?;
+        }
+        if !resumed {
+            devnet::create_store(&config, ground.genesis, id)?;
+        }
+
+        let mut arguments = vec!["validator".into(), path.display().to_string(), id.to_string()];
+        if let Some(kind) = plan.liars.get(&id) {
+            arguments.push(format!("--liar={kind}"));
+            arguments.extend(plan.liars.keys().map(|liar| format!("--gang={liar}")));
+        }
+        let log = ground.logs.join(format!("validator-{id}.log"));
+        if !resumed {
+            fs::write(&log, "")?;
+        }
+        let process = Mutex::new(Process::new(env::current_exe()?, arguments, log));
+        Ok(Self { id, config, process, own_disk })
+    }
+}

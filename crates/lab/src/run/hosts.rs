@@ -1,0 +1,84 @@
+//! The file of hosts: which machine runs which validators and members, and which one replays.
+//!
+//! ```text
+//! alpha.example                                  # one validator, and its members
+//! beta.example validators=3
+//! load.example validators=0 members replays      # all members are here
+//! ```
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, bail, ensure};
+use tallyrun_protocol::{Genesis, PartyId, ValidatorId, development::MEMBERS};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Host {
+    pub name: String,
+    pub validators: Vec<ValidatorId>,
+    pub members: Vec<PartyId>,
+    pub replays: bool,
+}
+
+pub fn read(path: &Path) -> Result<Vec<Host>> {
+    let hosts = fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
+    hosts.with_context(|| format!("hosts file {}", path.display()))
+}
+
+fn parse(text: &str) -> Result<Vec<Host>> {
+    let (mut hosts, mut room, mut drivers) = (Vec::new(), Vec::new(), Vec::new());
+    for (line, number) in text.lines().zip(1..) {
+        let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
+        let Some(name) = words.next() else { continue };
+        let (mut host, mut validators) = (Host { name: name.into(), ..Host::default() }, 1_u16);
+        for word in words {
+            match (word, word.strip_prefix("validators=").map(str::parse)) {
+                ("members", _) => drivers.push(hosts.len()),
+                ("replays", _) => host.replays = true,
+                (_, Some(Ok(count))) => validators = count,
+                _ => bail!("line {number}: `{word}` is not validators=N, members or replays"),
+            }
+        }
+        hosts.push(host);
+        room.push(validators);
+    }
+
+    // Dealt like cards, so that a machine's validators share a region if five divides the machines.
+    let rounds = 0..room.iter().copied().max().unwrap_or(0);
+    let seats =
+        rounds.flat_map(|round| (0..room.len()).zip(&room).filter(move |(_, has)| **has > round));
+    let seats = Vec::from_iter(seats.map(|(host, _)| host));
+    let most = Genesis::MAX_VALIDATORS;
+    ensure!((1..=most).contains(&seats.len()), "the hosts must have 1 to {most} validators in all");
+    for (&host, validator) in seats.iter().zip(0..) {
+        hosts[host].validators.push(ValidatorId(validator));
+    }
+    let drivers = if drivers.is_empty() { seats } else { drivers };
+    for (member, &host) in (0..MEMBERS).zip(drivers.iter().cycle()) {
+        hosts[host].members.push(PartyId(member));
+    }
+    if !hosts.iter().any(|host| host.replays) {
+        hosts.last_mut().expect("there are seats").replays = true;
+    }
+    Ok(hosts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_is_beside_its_validator_and_the_last_machine_replays() {
+        let hosts = parse("a validators=3\n\nb # one\nc validators=0").unwrap();
+        assert_eq!(hosts[0].validators, [0, 2, 3].map(ValidatorId));
+        assert!(hosts[1].members.len() == 25 && hosts[1].members.iter().all(|m| m.0 % 4 == 1));
+        assert_eq!(Vec::from_iter(hosts.iter().map(|host| host.replays)), [false, false, true]);
+    }
+
+    #[test]
+    fn machines_marked_for_members_get_them_all() {
+        let hosts = parse("a replays\nb validators=0 members").unwrap();
+        assert_eq!((hosts[0].members.len(), hosts[1].members.len()), (0, 100));
+        assert!(hosts[0].replays && !hosts[1].replays);
+        assert!(parse("a validator=2").unwrap_err().to_string().starts_with("line 1"));
+    }
+}

@@ -1,0 +1,241 @@
+//! One machine's part in a run: its validators, its members, its faults and its check.
+
+use std::{
+    fs, mem,
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use tallyrun_client::{Client, Config, Verifier};
+use tallyrun_protocol::{
+    AccountId, CertifiedAccount, Genesis, Height, PartyId, Timestamp, ValidatorId, api::Status,
+};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    arrivals::Arrivals,
+    check::{Depth, first_commit_us},
+    clock::Clock,
+    faults::Faults,
+    findings::{Findings, Load},
+    fleet::{Address, Fleet, Site},
+    member::Member,
+    plan::Plan,
+    process::Usage,
+    readback,
+    readers::Readers,
+    record::Record,
+    violation::{Promise, Violation},
+    watch::Watch,
+};
+use crate::keyring::Keyring;
+
+/// For all validators to be healthy at the start, and to have caught up at the end.
+const READY_WITHIN: Duration = Duration::from_secs(120);
+const STATUS_WITHIN: Duration = Duration::from_secs(1);
+const READ_WITHIN: Duration = Duration::from_secs(3);
+
+/// What all parts of a run on this machine share.
+pub struct Run {
+    pub plan: Arc<Plan>,
+    pub clock: Clock,
+    pub urls: Vec<String>,
+    pub verifier: Arc<Verifier>,
+    pub keyring: Keyring,
+    /// For questions to one particular validator.
+    observer: Client,
+}
+
+/// What this machine is to do.
+pub struct Part {
+    pub members: Vec<(PartyId, Arrivals)>,
+    pub depth: Depth,
+    /// When the load begins. By default, once all validators are healthy.
+    pub start: Option<SystemTime>,
+    /// How long after the load other machines may still need this one's validators.
+    pub linger: Duration,
+    pub committed: Option<PathBuf>,
+}
+
+impl Run {
+    pub fn end_us(&self) -> u64 {
+        self.plan.scenario.load.seconds * 1_000_000
+    }
+
+    pub async fn status(&self, validator: ValidatorId) -> Result<Status> {
+        Ok(self.observer.status(validator.index(), STATUS_WITHIN).await?)
+    }
+
+    pub async fn metrics(&self, validator: ValidatorId) -> Result<String> {
+        let page = self.observer.unverified(validator.index(), "/metrics", STATUS_WITHIN).await?;
+        Ok(String::from_utf8(page)?)
+    }
+
+    /// The validator's bare answer, which a client might have rejected.
+    pub async fn read(
+        &self,
+        validator: ValidatorId,
+        account: AccountId,
+        min_height: Height,
+    ) -> Result<CertifiedAccount> {
+        let path = format!("/v1/accounts/{account}?min_height={min_height}&timeout_ms=2000");
+        let body = self.observer.unverified(validator.index(), &path, READ_WITHIN).await?;
+        Ok(serde_json::from_slice(&body)?)
+    }
+}
+
+pub fn play(
+    plan: Plan,
+    genesis: &Genesis,
+    addresses: &[Address],
+    fleet: &Arc<Fleet>,
+    part: Part,
+) -> Result<Findings> {
+    let cores = thread::available_parallelism()?.get();
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads((cores / 4).clamp(2, 8)).enable_all().build()?;
+    let urls =
+        Vec::from_iter(addresses.iter().map(|to| format!("http://{}:{}", to.host, to.api_port)));
+    let verifier = Verifier::new(genesis)?;
+    let findings = runtime.block_on(async {
+        let mut run = Run {
+            plan: Arc::new(plan),
+            clock: Clock::starting_now(),
+            observer: Client::new(verifier.clone(), Config::new(&urls))?,
+            keyring: Keyring::new(genesis.network()),
+            urls,
+            verifier,
+        };
+        fleet.sites.iter().try_for_each(|site| site.process.lock().start())?;
+        let ready_ms = if fleet.resumed { None } else { ready(&run, fleet, part.start).await? };
+        run.clock = part.start.map_or_else(Clock::starting_now, Clock::starting_at);
+        anyhow::Ok(Findings { cores, ready_ms, ..conduct(Arc::new(run), fleet, part).await? })
+    });
+    fleet.stop();
+    runtime.shutdown_background();
+    findings
+}
+
+/// How long the slowest honest validator took to become healthy. A run with a set start goes
+/// ahead whether they have or not.
+async fn ready(run: &Run, fleet: &Fleet, start: Option<SystemTime>) -> Result<Option<u64>> {
+    let deadline = Instant::now() + READY_WITHIN;
+    for site in fleet.sites.iter().filter(|site| run.plan.is_honest(site.id)) {
+        loop {
+            let why = match run.status(site.id).await {
+                Ok(status) if status.health.healthy => break,
+                Ok(status) => status.health.reason.unwrap_or_default(),
+                Err(error) => error.to_string(),
+            };
+            if let Some(crash) = fleet.sites.iter().find_map(crash_of) {
+                bail!(crash);
+            }
+            match start {
+                Some(start) if start <= SystemTime::now() => return Ok(None),
+                None if Instant::now() > deadline => {
+                    bail!("validator {} is not ready: {why}", site.id)
+                }
+                _ => sleep(Duration::from_millis(50)).await,
+            }
+        }
+    }
+    Ok(Some(run.clock.now_us() / 1_000))
+}
+
+async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findings> {
+    let (mut members, mut sending) = (Vec::new(), Vec::new());
+    for (id, arrivals) in part.members {
+        let member = Member::new(id, run.clone())?;
+        sending.push(tokio::spawn(member.clone().send_all(arrivals)));
+        members.push(member);
+    }
+    let readers = Readers::new(run.clone(), members.clone());
+    let faults = Faults::new(run.clone(), fleet.clone(), readers.clone());
+    if fleet.resumed {
+        fleet.sites.iter().for_each(|site| faults.expect_return(site.id, "machine restarted"));
+    }
+    let reading = tokio::spawn(readers.clone().read_during_load());
+    let watching = tokio::spawn(Watch::keep(run.clone(), fleet.clone()));
+    let (history, (loads, lab_cpu_us, crashes)) =
+        tokio::try_join!(faults.clone().inflict_all(), async { Ok(supervise(&run, fleet).await) })?;
+    let mut watched = watching.await?;
+    reading.await?;
+    join_all(sending).await.into_iter().collect::<Result<(), _>>()?;
+
+    let honest = Vec::from_iter(fleet.up().filter(|&id| run.plan.is_honest(id)));
+    let last_words = join_all(honest.iter().map(|&id| readers.last_word(id, READY_WITHIN))).await;
+    let mut findings = Findings::new(&run.plan);
+    findings.returns = faults.returns().await;
+    let mut record = Record {
+        members: members.iter().map(|member| member.id).collect(),
+        sent: Vec::new(),
+        reads: mem::take(&mut *readers.reads.lock()),
+        outages_us: history.outages_us,
+        healings_us: history.healings_us,
+        backlogs_us: watched.backlogs_us,
+        last_words: honest.into_iter().zip(last_words).collect(),
+    };
+    for member in &members {
+        let mut diary = mem::take(&mut *member.diary.lock());
+        record.sent.append(&mut diary.sent);
+        findings.add_member(member.id, diary);
+    }
+
+    // Other machines' members may finish later than ours, and the replay must cover them too.
+    let overtime = if part.depth == Depth::Replay { part.linger / 3 } else { Duration::ZERO };
+    let until = part.start.map_or(Timestamp(0), |start| {
+        timestamp(start + Duration::from_micros(run.end_us()) + overtime)
+    });
+    let verdict = readback::check(&run, &record, part.depth, until, part.committed.as_deref());
+    findings.verdict = verdict.await.context("cannot check the run")?;
+    let crashes = crashes.into_iter().chain(fleet.sites.iter().filter_map(crash_of));
+    let crashes = crashes.map(|detail| Violation { promise: Promise::Run, detail });
+    findings.verdict.violations.extend(crashes);
+
+    for (site, cpu_us) in fleet.sites.iter().zip(loads) {
+        if let Some(counters) = watched.counters.remove(&site.id) {
+            let peak_rss_kib = site.process.lock().usage().peak_rss_kib;
+            findings.loads.insert(site.id, Load { cpu_us, peak_rss_kib, counters });
+        }
+    }
+    let ends_us = run.plan.setbacks().map(|episode| episode.span_us().end);
+    findings.recovered_us = ends_us.map(|end_us| first_commit_us(&record.sent, end_us)).collect();
+    (findings.progress, findings.lab_cpu_us) = (watched.progress, lab_cpu_us);
+    (findings.envelopes, findings.reads) = (record.sent.len(), record.all_reads().count());
+    run.clock.reach(run.end_us() + part.linger.as_micros() as u64).await;
+    Ok(findings)
+}
+
+/// Through the load: the CPU time of each validator and of the lab, and who stopped unbidden.
+async fn supervise(run: &Run, fleet: &Fleet) -> (Vec<u64>, u64, Vec<String>) {
+    let cpu_us = || {
+        let validators = fleet.sites.iter().map(|site| site.process.lock().usage().cpu_us);
+        (Vec::from_iter(validators), Usage::of(std::process::id()).unwrap_or_default().cpu_us)
+    };
+    run.clock.reach(0).await;
+    let (before, mut crashes) = (cpu_us(), Vec::new());
+    for at_us in (0..=run.end_us()).step_by(250_000) {
+        run.clock.reach(at_us).await;
+        crashes.extend(fleet.sites.iter().filter_map(crash_of));
+    }
+    let after = cpu_us();
+    let used = after.0.iter().zip(before.0).map(|(after, before)| after.saturating_sub(before));
+    (used.collect(), after.1 - before.1, crashes)
+}
+
+fn crash_of(site: &Site) -> Option<String> {
+    let mut process = site.process.lock();
+    let status = process.exited()?;
+    let log = fs::read_to_string(process.log()).unwrap_or_default();
+    let last = log.lines().rfind(|line| !line.starts_with("note:")).unwrap_or_default();
+    let gave_up_on_its_disk = site.own_disk && status.code().is_some();
+    (!gave_up_on_its_disk).then(|| format!("validator {} stopped ({status}): {last}", site.id))
+}
+
+pub fn timestamp(time: SystemTime) -> Timestamp {
+    Timestamp(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+}

@@ -1,0 +1,228 @@
+//! A member: gathers its transactions into envelopes, sees each through with the SDK, and writes
+//! down what happened. It never waits for an answer before it sends more.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tallyrun_client::{Answer, Client, Config, Failure, Observation, Question, Verdict, now};
+use tallyrun_protocol::{
+    AccountId, Digest, Entry, Envelope, Outcome, PartyId, ValidatorId, api::Fate,
+};
+use tokio::task::JoinSet;
+
+use super::{
+    arrivals::Arrivals,
+    histogram::Histogram,
+    machine::Run,
+    model,
+    plan::Plan,
+    record::{Custody, End, Sent},
+    tally::Tally,
+};
+
+/// Timers ring up to a millisecond late, and a member may gather for 25.
+const GATHER_US: u64 = 24_000;
+/// Fits an envelope whatever the numbers in them.
+const MOST_ENTRIES: usize = 4_000;
+const LIFETIME: Duration = Duration::from_secs(30);
+/// How long after the load, or an envelope's expiry, its fate may still be found out.
+const LAST_CALL: Duration = Duration::from_secs(30);
+
+pub struct Member {
+    pub id: PartyId,
+    pub client: Client,
+    run: Arc<Run>,
+    /// An account that its latest envelope changes.
+    latest_account: AtomicU64,
+    /// By envelope in flight, for those few that get more than receipts and a result.
+    heard: Arc<Mutex<HashMap<Digest, Heard>>>,
+    /// Proving an expiry takes f+1 requests, so a member does a few at a time.
+    inquiries: tokio::sync::Semaphore,
+    pub diary: Mutex<Diary>,
+}
+
+#[derive(Debug, Default)]
+pub struct Diary {
+    pub sent: Vec<Sent>,
+    /// By second.
+    pub tallies: Vec<Tally>,
+    /// Transactions by the second in which they were certified.
+    pub delivered: Vec<u64>,
+    /// From the intended time to the envelope's leaving.
+    pub gathering: Histogram,
+    /// From the intended time to the first honest receipt.
+    pub receipts: Histogram,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    refused: bool,
+    pending: bool,
+    reached_a_liar: bool,
+}
+
+impl Member {
+    pub fn new(id: PartyId, run: Arc<Run>) -> Result<Arc<Self>> {
+        let heard = Arc::new(Mutex::new(HashMap::new()));
+        let (notes, plan) = (heard.clone(), run.plan.clone());
+        let config = Config {
+            home: id.0 as usize % run.urls.len(),
+            patience: plan.scenario.load.patience.map(Duration::from_secs_f64),
+            observer: Some(Arc::new(move |observation| note(&notes, &plan, observation))),
+            ..Config::new(&run.urls)
+        };
+        let tallies = vec![Tally::default(); run.plan.scenario.load.seconds as usize];
+        Ok(Arc::new(Self {
+            id,
+            client: Client::new(run.verifier.clone(), config)?,
+            run,
+            latest_account: AtomicU64::new(id.0),
+            heard,
+            inquiries: tokio::sync::Semaphore::new(2),
+            diary: Mutex::new(Diary { tallies, ..Diary::default() }),
+        }))
+    }
+
+    pub fn latest_account(&self) -> AccountId {
+        AccountId(self.latest_account.load(Relaxed))
+    }
+
+    /// Returns when every envelope has come to its end.
+    pub async fn send_all(self: Arc<Self>, arrivals: Arrivals) {
+        let single = self.run.plan.scenario.load.one_per_envelope;
+        let (gather_us, most) = if single { (0, 1) } else { (GATHER_US, MOST_ENTRIES) };
+        let (mut arrivals, mut in_flight, mut nonce) = (arrivals.peekable(), JoinSet::new(), 0);
+        while let Some(first) = arrivals.peek() {
+            let closes_us = first.at_us + gather_us;
+            self.run.clock.reach(closes_us).await;
+            // An entry's reference is its intended time, so the chain itself tells it.
+            let due = std::iter::from_fn(|| arrivals.next_if(|row| row.at_us <= closes_us));
+            let entries = Vec::from_iter(due.take(most).map(|row| Entry {
+                reference: row.at_us,
+                linked: false,
+                transaction: row.transaction,
+            }));
+            self.offer(&entries);
+            let expiry = now() + LIFETIME.as_millis() as u64;
+            let envelope = self.run.keyring.seal(self.id, expiry, nonce, entries);
+            in_flight.spawn(self.clone().see_through(envelope.expect("rows are well formed")));
+            nonce += 1;
+            while in_flight.try_join_next().is_some() {}
+            tokio::task::consume_budget().await;
+        }
+        in_flight.join_all().await;
+    }
+
+    fn offer(&self, entries: &[Entry]) {
+        let mut diary = self.diary.lock();
+        entries.iter().for_each(|entry| diary.tallies[second(entry.reference)].offered += 1);
+        if let Some(leg) = model::legs(&entries[0].transaction).next() {
+            self.latest_account.store(leg.from.0, Relaxed);
+        }
+    }
+
+    async fn see_through(self: Arc<Self>, envelope: Envelope) {
+        let Run { clock, plan, .. } = &*self.run;
+        let (id, expiry, sent_us) = (envelope.id(), envelope.content().expiry, clock.now_us());
+        let (mut receipts, mut committed_us) = (Vec::new(), None);
+        let on_receipt = |validator, receipt| {
+            let validator = ValidatorId(validator as u16);
+            if plan.is_honest(validator) {
+                receipts.push((validator, receipt));
+                committed_us.get_or_insert(clock.now_us());
+            }
+        };
+        let mut verdict = self.client.submit_with_receipts(&envelope, LIFETIME, on_receipt).await;
+
+        let heard = self.heard.lock().remove(&id).unwrap_or_default();
+        let proven = matches!(verdict, Verdict::Certified(_) | Verdict::Expired(_));
+        // The client stops short without a proof only if nobody took the envelope.
+        let given_up = !proven && now() < expiry;
+        if !proven && !given_up {
+            clock.reach(self.run.end_us()).await;
+            let last_call = self.run.end_us().max(sent_us + LIFETIME.as_micros() as u64);
+            let inquiry = async {
+                let _turn = self.inquiries.acquire().await;
+                self.client.lookup(id, Some(expiry), LAST_CALL).await
+            };
+            tokio::select! {
+                found = inquiry => verdict = found,
+                () = clock.reach(last_call + LAST_CALL.as_micros() as u64) => {}
+            }
+        }
+
+        let custody = match heard {
+            _ if heard.pending || !receipts.is_empty() => Custody::Accepted,
+            Heard { reached_a_liar: false, .. } if given_up => Custody::Nobody,
+            _ => Custody::Unknown,
+        };
+        let (end, outcomes) = match &verdict {
+            Verdict::Certified(certified) => {
+                committed_us.get_or_insert(clock.now_us());
+                (End::from(&**certified), &certified.result.outcomes[..])
+            }
+            Verdict::Expired(_) => (End::Expired, &[][..]),
+            _ if given_up => (End::Refused, &[][..]),
+            _ => (End::Unanswered, &[][..]),
+        };
+        let sent = Sent { id, sent_us, committed_us, receipts, custody, end };
+        let entries = &envelope.content().entries;
+        self.diary.lock().enter(sent, entries, outcomes, heard.refused, clock.now_us());
+    }
+}
+
+impl Diary {
+    fn enter(
+        &mut self,
+        sent: Sent,
+        entries: &[Entry],
+        outcomes: &[Outcome],
+        refused: bool,
+        now_us: u64,
+    ) {
+        for (position, &Entry { reference: intended_us, .. }) in entries.iter().enumerate() {
+            let tally = &mut self.tallies[second(intended_us)];
+            match sent.end {
+                End::Certified { .. } => tally.waits.record(now_us - intended_us),
+                End::Refused => tally.refused += 1,
+                End::Expired => tally.expired += 1,
+                End::Unanswered => {}
+            }
+            tally.settled += u64::from(outcomes.get(position) == Some(&Outcome::Settled));
+            tally.refused_once += u64::from(refused);
+            self.gathering.record(sent.sent_us - intended_us);
+            if let Some(committed_us) = sent.committed_us {
+                self.receipts.record(committed_us - intended_us);
+            }
+        }
+        self.delivered.resize(self.delivered.len().max(second(now_us) + 1), 0);
+        self.delivered[second(now_us)] += outcomes.len() as u64;
+        self.sent.push(sent);
+    }
+}
+
+fn second(at_us: u64) -> usize {
+    (at_us / 1_000_000) as usize
+}
+
+fn note(heard: &Mutex<HashMap<Digest, Heard>>, plan: &Plan, observation: Observation) {
+    let Question::Submit(envelope) = observation.question else { return };
+    let honest = plan.is_honest(ValidatorId(observation.validator as u16));
+    let refused = matches!(observation.failure, Some(Failure::Refused(_)));
+    let pending = honest && matches!(observation.answer, Some(Answer::Fate(Fate::Pending)));
+    if refused || pending {
+        let mut heard = heard.lock();
+        let heard = heard.entry(envelope.id()).or_default();
+        heard.refused |= refused;
+        heard.pending |= pending;
+        heard.reached_a_liar |= !honest;
+    }
+}

@@ -1,0 +1,280 @@
+//! Runs a scenario on real validator processes: one harness for speed and for faults.
+//!
+//! A run on one machine is a run across machines with a single host. Each machine plays its part
+//! and leaves findings, and the merged findings make the report.
+
+mod arrivals;
+mod breakdown;
+mod chart;
+mod check;
+mod clock;
+mod expect;
+mod faults;
+mod findings;
+mod fleet;
+mod histogram;
+mod hosts;
+mod machine;
+mod member;
+mod model;
+mod page;
+mod plan;
+mod process;
+mod readback;
+mod readers;
+mod record;
+mod report;
+mod sandbox;
+mod scenario;
+mod tally;
+pub mod validator;
+mod violation;
+mod watch;
+
+use std::{
+    fs,
+    net::Ipv4Addr,
+    path::{self, Path, PathBuf},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tallyrun_net::DelayProfile;
+use tallyrun_node::devnet;
+use tallyrun_protocol::{PartyId, development};
+
+use self::{
+    check::Depth,
+    findings::Findings,
+    fleet::{Address, Fleet, Ground},
+    machine::{Part, timestamp},
+    page::Page,
+    plan::Plan,
+    report::Report,
+    sandbox::Sandbox,
+    scenario::{Cut, Effect, Overrides, Scenario},
+};
+use crate::trace;
+
+/// What a run takes, on one machine or on several.
+#[derive(Debug, clap::Args)]
+struct Common {
+    scenario: PathBuf,
+    /// The folder for the results and the validators' logs.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The folder in which the validators' data goes [default: the one for the results].
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Keep the data even if no promise was broken.
+    #[arg(long)]
+    keep: bool,
+    /// Also write the chain, as read back from the API, to committed.csv.
+    #[arg(long)]
+    committed: bool,
+    #[command(flatten)]
+    overrides: Overrides,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RunArgs {
+    #[command(flatten)]
+    common: Common,
+    /// Decides the load, the victims and the liars [default: a fresh one].
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Send this trace instead of the market workload. It sets the length of the run.
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct HostArgs {
+    #[command(flatten)]
+    common: Common,
+    /// A line for each machine: `NAME [validators=N] [members] [replays]`.
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// This machine's place in that file, from 0.
+    #[arg(long)]
+    index: usize,
+    /// The same on all machines.
+    #[arg(long)]
+    seed: u64,
+    /// When the load begins, in seconds since 1970. The same on all machines.
+    #[arg(long)]
+    start: u64,
+    /// How many seconds after the load the validators stay up, for the other machines' checks.
+    #[arg(long, default_value_t = 45)]
+    linger: u64,
+    /// Validator v serves its API on this port plus 2v, and its peers on the next.
+    #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..60_000))]
+    first_port: u16,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct MergeArgs {
+    /// The machines' folders of results, or a folder above them.
+    #[arg(required = true)]
+    findings: Vec<PathBuf>,
+    /// The folder for the report.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+/// Whether every promise held and every expectation was met.
+pub fn run(RunArgs { common, seed, trace }: RunArgs) -> Result<bool> {
+    let mut scenario = Scenario::read(&common.scenario, &common.overrides)?;
+    let sandbox = sandbox_for(&scenario)?;
+    // Small enough for any reader of JSON to keep exact.
+    let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let arrivals = match trace.as_deref().map(trace::read).transpose()? {
+        Some(rows) => {
+            let last = rows.last().context("the trace has no rows; add some")?;
+            ensure!(last.at_us < 86_400_000_000, "the trace lasts over a day; start at_us at 0");
+            scenario.set_length(last.at_us / 1_000_000 + 1);
+            arrivals::of_trace(rows)
+        }
+        None => arrivals::of_market(&scenario.load, scenario.network.accounts, seed)?,
+    };
+    let plan = Plan::new(scenario, seed);
+    let (network, now) = (&plan.scenario.network, SystemTime::now());
+    let ports = devnet::free_addresses(None, 2 * usize::from(network.validators))?;
+    let address = |pair: &[std::net::SocketAddr]| Address {
+        host: Ipv4Addr::LOCALHOST.to_string(),
+        api_port: pair[0].port(),
+        peer_port: pair[1].port(),
+    };
+    let ground = Ground {
+        genesis: &development::genesis(network.validators, network.accounts, timestamp(now)),
+        addresses: &Vec::from_iter(ports.chunks(2).map(address)),
+        own: &Vec::from_iter(plan.validators()),
+        listen: if sandbox.is_some() { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST },
+        data: &common.data_folder(timestamp(now).0)?,
+        logs: &common.out.join("logs"),
+        sandbox,
+    };
+    let part = Part {
+        members: (0..).map(PartyId).zip(arrivals).collect(),
+        depth: Depth::Replay,
+        start: None,
+        linger: Duration::ZERO,
+        committed: common.committed_file(),
+    };
+    let findings = Findings::merge(vec![common.play(&plan, &ground, part)?])?;
+    publish(&Report::new(&plan, &findings, trace.is_some()), &common.out)
+}
+
+/// Plays one machine's part. Tells whether this machine saw every promise hold.
+pub fn host(args: HostArgs) -> Result<bool> {
+    let HostArgs { mut common, hosts, index, seed, start, linger, first_port } = args;
+    let hosts = hosts::read(&hosts)?;
+    let own =
+        hosts.get(index).with_context(|| format!("the hosts are 0 to {}", hosts.len() - 1))?;
+    let mut seats = Vec::from_iter(
+        hosts.iter().flat_map(|host| host.validators.iter().map(|&id| (id, host.name.clone()))),
+    );
+    seats.sort();
+    let addresses = Vec::from_iter(seats.into_iter().map(|(id, host)| {
+        let api_port = first_port + 2 * id.0;
+        Address { host, api_port, peer_port: api_port + 1 }
+    }));
+    let validators = *common.overrides.validators.get_or_insert(addresses.len() as u16);
+    ensure!(
+        addresses.len() == usize::from(validators),
+        "the hosts file sets the number of validators"
+    );
+    common.overrides.delays.get_or_insert(DelayProfile::None);
+    let plan = Plan::new(Scenario::read(&common.scenario, &common.overrides)?, seed);
+
+    let (accounts, begins) = (plan.scenario.network.accounts, Duration::from_secs(start));
+    // Blocks must be later than the genesis, and validators start some time before the load.
+    let born = SystemTime::UNIX_EPOCH + begins.saturating_sub(Duration::from_secs(86_400));
+    let ground = Ground {
+        genesis: &development::genesis(validators, accounts, timestamp(born)),
+        addresses: &addresses,
+        own: &own.validators,
+        listen: Ipv4Addr::UNSPECIFIED,
+        data: &common.data_folder(format_args!("{start}-{index}"))?,
+        logs: &common.out.join("logs"),
+        sandbox: None,
+    };
+    // Members cannot take up where they left off: their record went with the last process.
+    let drives = |member: &PartyId| own.members.contains(member) && !ground.data.exists();
+    let arrivals =
+        (0..).map(PartyId).zip(arrivals::of_market(&plan.scenario.load, accounts, seed)?);
+    let part = Part {
+        members: arrivals.filter(|(member, _)| drives(member)).collect(),
+        depth: if own.replays { Depth::Replay } else { Depth::Follow },
+        start: Some(SystemTime::UNIX_EPOCH + begins),
+        linger: Duration::from_secs(linger),
+        committed: common.committed_file().filter(|_| own.replays),
+    };
+    let findings = Findings { machine: (index, hosts.len()), ..common.play(&plan, &ground, part)? };
+    let violations = &findings.verdict.violations;
+    violations.iter().for_each(|violation| println!("VIOLATION {violation}"));
+    println!("{} violations; wrote {}", violations.len(), findings.write(&common.out)?.display());
+    Ok(violations.is_empty())
+}
+
+/// Whether every promise held and every expectation was met, on all machines together.
+pub fn merge(MergeArgs { findings, out }: MergeArgs) -> Result<bool> {
+    let mut machines = Vec::new();
+    findings.iter().try_for_each(|path| Findings::read_all(path, &mut machines))?;
+    let findings = Findings::merge(machines)?;
+    publish(&Report::new(&findings.plan()?, &findings, false), &out)
+}
+
+impl Common {
+    fn data_folder(&self, tag: impl std::fmt::Display) -> Result<PathBuf> {
+        Ok(path::absolute(self.data.as_ref().unwrap_or(&self.out).join(format!("data-{tag}")))?)
+    }
+
+    fn committed_file(&self) -> Option<PathBuf> {
+        self.committed.then(|| self.out.join("committed.csv"))
+    }
+
+    fn play(&self, plan: &Plan, ground: &Ground, part: Part) -> Result<Findings> {
+        let Scenario { name, network, load, .. } = &plan.scenario;
+        eprintln!(
+            "{name}: {} validators, {} accounts, delays {}, {} s, seed {}",
+            network.validators, network.accounts, network.delays, load.seconds, plan.seed
+        );
+        // Each member may come to hold a connection to each validator.
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+
+        let fleet = Arc::new(Fleet::lay_out(plan, ground)?);
+        let findings = machine::play(plan.clone(), ground.genesis, ground.addresses, &fleet, part)?;
+        if self.keep || !findings.verdict.violations.is_empty() {
+            eprintln!("the validators' data is kept in {}", ground.data.display());
+        } else {
+            fleet.remove_data()?;
+        }
+        Ok(findings)
+    }
+}
+
+fn sandbox_for(scenario: &Scenario) -> Result<Option<Sandbox>> {
+    let has = |test: fn(&Effect) -> bool| scenario.faults.iter().any(|fault| test(&fault.effect));
+    let firewall = has(|effect| matches!(effect, Effect::Partition(Cut { firewall: true, .. })));
+    let wanted = firewall || has(|effect| *effect == Effect::FullDisk);
+    let sandbox = if wanted { Sandbox::enter()? } else { None };
+    if firewall && sandbox.is_none() {
+        eprintln!("a firewall needs root on Linux, so the validators' own links will drop instead");
+    }
+    Ok(sandbox)
+}
+
+fn publish(report: &Report, out: &Path) -> Result<bool> {
+    let write = || {
+        fs::create_dir_all(out)?;
+        fs::write(out.join("report.json"), serde_json::to_string_pretty(report)? + "\n")?;
+        fs::write(out.join("report.html"), Page(report).to_string())
+    };
+    write().with_context(|| format!("cannot write the report in {}", out.display()))?;
+    println!("{report}");
+    Ok(report.passed())
+}

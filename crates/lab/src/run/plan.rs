@@ -1,0 +1,167 @@
+//! What the seed decides: who lies, who the victims are and, in mayhem, what befalls them.
+//!
+//! Every machine of a run computes the same plan.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rand_chacha::ChaCha8Rng;
+use tallyrun_protocol::ValidatorId;
+
+use super::scenario::{Cut, Effect, Fault, Scenario, Who};
+use crate::liars::Kind;
+
+/// Between two rounds of mayhem: what P4 allows for healing, and a little more.
+const CALM_SECONDS: f64 = 6.0;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub scenario: Scenario,
+    pub seed: u64,
+    pub liars: BTreeMap<ValidatorId, Kind>,
+    pub episodes: Vec<Episode>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Episode {
+    pub fault: Fault,
+    pub victims: Vec<ValidatorId>,
+}
+
+impl Plan {
+    pub fn new(scenario: Scenario, seed: u64) -> Self {
+        let count = scenario.network.validators;
+        let mut rng = ChaCha8Rng::seed_from_u64(seed.rotate_left(32));
+        let mut order = Vec::from_iter((0..count).map(ValidatorId));
+        order.shuffle(&mut rng);
+
+        let mut liars = BTreeMap::new();
+        if let Some(cast) = &scenario.liars {
+            let mut kinds =
+                if cast.kinds.is_empty() { Kind::ALL.to_vec() } else { cast.kinds.clone() };
+            kinds.shuffle(&mut rng);
+            let chosen = order[..cast.who.count(count)].iter().copied();
+            liars.extend(chosen.zip(kinds.into_iter().cycle()));
+        }
+
+        let mut faults = scenario.faults.clone();
+        if scenario.mayhem {
+            faults.extend(mayhem(scenario.load.seconds as f64, &mut rng));
+        }
+        // Liars and bad disks come from the front of one order, so that together they never exceed
+        // f. What safety does not count as faulty may hit anybody.
+        let episode = |fault: Fault| {
+            let mut victims = order.clone();
+            let harmless =
+                matches!(fault.effect, Effect::Kill | Effect::Pause | Effect::Partition(_));
+            if harmless && fault.lasts.is_some() {
+                victims.shuffle(&mut rng);
+            }
+            victims.truncate(fault.who.count(count));
+            Episode { fault, victims }
+        };
+        let episodes = faults.into_iter().map(episode).collect();
+        Self { scenario, seed, liars, episodes }
+    }
+
+    pub fn validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        (0..self.scenario.network.validators).map(ValidatorId)
+    }
+
+    pub fn is_honest(&self, validator: ValidatorId) -> bool {
+        !self.liars.contains_key(&validator)
+    }
+
+    /// The episodes after which the network has something to recover from.
+    pub fn setbacks(&self) -> impl Iterator<Item = &Episode> {
+        self.episodes.iter().filter(|episode| episode.fault.effect != Effect::Backup)
+    }
+
+    /// The seconds of the fault or phase with this name.
+    pub fn span_of(&self, name: &str) -> Option<Range<f64>> {
+        let fault = self.episodes.iter().find(|episode| episode.fault.name == name);
+        let phase = self.scenario.load.phases.iter().find(|phase| phase.name == name);
+        let phase = phase.map(|phase| phase.at as f64..(phase.at + phase.lasts) as f64);
+        fault.map(Episode::span).or(phase)
+    }
+}
+
+impl Episode {
+    /// In seconds. A fault that is never undone ends as it begins.
+    pub fn span(&self) -> Range<f64> {
+        self.fault.at..self.fault.at + self.fault.lasts.unwrap_or(0.0)
+    }
+
+    pub fn span_us(&self) -> Range<u64> {
+        (self.span().start * 1e6) as u64..(self.span().end * 1e6) as u64
+    }
+}
+
+/// Rounds in which some processes suffer, half the time with a partition on top.
+fn mayhem(seconds: f64, rng: &mut ChaCha8Rng) -> Vec<Fault> {
+    const MENU: [(&str, Effect, &[Who]); 4] = [
+        ("kill", Effect::Kill, &[Who::One, Who::Third, Who::Half, Who::All]),
+        ("pause", Effect::Pause, &[Who::One, Who::Third, Who::Half]),
+        ("old disk", Effect::OldDisk, &[Who::One, Who::Third]),
+        ("empty disk", Effect::EmptyDisk, &[Who::One, Who::Third]),
+    ];
+    let fault = |name: &str, at, lasts, who, effect| Fault {
+        name: name.into(),
+        at,
+        lasts,
+        who,
+        leaders_first: false,
+        effect,
+        external: false,
+    };
+    let mut faults = vec![fault("backup", 1.0, None, Who::Third, Effect::Backup)];
+    let mut at = 3.0;
+    loop {
+        let (lasts, overhang) = (rng.random_range(0.2..4.0), rng.random_range(2.0..4.0));
+        if at + lasts + overhang + 1.0 > seconds {
+            return faults;
+        }
+        let (name, effect, whos) = MENU[rng.random_range(0..MENU.len())];
+        faults.push(fault(name, at, Some(lasts), *whos.choose(rng).expect("listed"), effect));
+        if rng.random() {
+            let (lead, cut) =
+                (rng.random_range(0.0..lasts), Cut { one_way: rng.random(), ..Cut::default() });
+            let who = if rng.random() { Who::Third } else { Who::Half };
+            let partition = Effect::Partition(cut);
+            faults.push(fault(
+                "partition",
+                at + lead,
+                Some(lasts - lead + overhang),
+                who,
+                partition,
+            ));
+            at += overhang;
+        }
+        at += lasts + CALM_SECONDS;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn liars_and_bad_disks_together_never_exceed_a_third() {
+        let scenario: Scenario = toml::from_str(
+            "name = 'test'\nmayhem = true\nliars = { who = 'one' }\n\
+             network = { validators = 16, accounts = 1000 }\nload = { rate = 1, seconds = 300 }",
+        )
+        .unwrap();
+        for seed in 0..50 {
+            let Plan { liars, episodes, .. } = Plan::new(scenario.clone(), seed);
+            let bad = |e: &Episode| matches!(e.fault.effect, Effect::OldDisk | Effect::EmptyDisk);
+            let victims = episodes.into_iter().filter(bad).flat_map(|episode| episode.victims);
+            assert!(BTreeSet::from_iter(victims.chain(liars.into_keys())).len() <= 5);
+        }
+    }
+}

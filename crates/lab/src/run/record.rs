@@ -1,0 +1,105 @@
+//! What one machine's clients sent and got back through the API. The checker sees nothing else.
+//!
+//! Times are microseconds since the load began.
+
+use std::ops::Range;
+
+use tallyrun_protocol::{
+    Account, AccountId, CertifiedAccount, CertifiedResult, Digest, Height, PartyId, ValidatorId,
+    api::Receipt,
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    /// The members for which this is the whole record.
+    pub members: Vec<PartyId>,
+    pub sent: Vec<Sent>,
+    pub reads: Vec<Read>,
+    /// When the lab had left no quorum standing.
+    pub outages_us: Vec<Range<u64>>,
+    /// When each partition healed.
+    pub healings_us: Vec<u64>,
+    /// When every validator, by its own status, lagged far past its bound.
+    pub backlogs_us: Vec<Range<u64>>,
+    /// What each honest validator showed at the end, or why it showed nothing.
+    pub last_words: Vec<(ValidatorId, Result<Read, String>)>,
+}
+
+impl Record {
+    pub fn all_reads(&self) -> impl Iterator<Item = &Read> {
+        self.reads.iter().chain(self.last_words.iter().filter_map(|(_, said)| said.as_ref().ok()))
+    }
+}
+
+/// One envelope.
+#[derive(Clone, Debug)]
+pub struct Sent {
+    pub id: Digest,
+    pub sent_us: u64,
+    /// When its member first learnt from an honest validator, or a proof, that it had committed.
+    pub committed_us: Option<u64>,
+    /// From honest validators.
+    pub receipts: Vec<(ValidatorId, Receipt)>,
+    pub custody: Custody,
+    pub end: End,
+}
+
+/// Whether any validator took the envelope, as far as its member can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Custody {
+    /// All that it reached are honest, and refused it.
+    Nobody,
+    Unknown,
+    /// An honest validator said that it had.
+    Accepted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Certified { place: Receipt, leaf: Digest, checkpoint: Digest },
+    Refused,
+    Expired,
+    Unanswered,
+}
+
+impl From<&CertifiedResult> for End {
+    fn from(certified: &CertifiedResult) -> Self {
+        Self::Certified {
+            place: Receipt {
+                height: certified.height(),
+                first_index: certified.result.first_index,
+            },
+            leaf: certified.result.leaf(),
+            checkpoint: certified.proof.checkpoint().id(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub source: Source,
+    pub account: AccountId,
+    /// The least height that the answer may have.
+    pub floor: Height,
+    pub height: Height,
+    pub checkpoint: Digest,
+    pub answer: Option<Account>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The bare answer of an honest validator, which was given the floor as `min_height`.
+    Validator(ValidatorId),
+    /// The first answer after a restart, to a request without `min_height`. The floor had been
+    /// certified before that restart.
+    Returning(ValidatorId),
+    /// What a member's client accepted, from whichever validator. It had seen the floor.
+    Client,
+}
+
+impl Read {
+    pub fn new(source: Source, account: AccountId, floor: Height, got: CertifiedAccount) -> Self {
+        let (height, checkpoint) = (got.height(), got.proof.checkpoint().id());
+        Self { source, account, floor, height, checkpoint, answer: got.state.account }
+    }
+}

@@ -1,0 +1,317 @@
+//! The figures of a run. In JSON, what is infinite or was not measured is `null`.
+
+use std::{collections::BTreeMap, fmt, ops::Range};
+
+use serde::Serialize;
+use tallyrun_net::DelayProfile;
+use tallyrun_protocol::{PartyId, ValidatorId};
+
+use super::{
+    breakdown::{self, Slice},
+    expect::Judgement,
+    faults::Return,
+    findings::Findings,
+    plan::Plan,
+    tally::Tally,
+    violation::Violation,
+};
+use crate::liars::Kind;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub scenario: String,
+    pub validators: u16,
+    pub accounts: u64,
+    pub delays: DelayProfile,
+    pub seconds: u64,
+    pub seed: u64,
+    /// Whether the load came from a trace.
+    pub trace: bool,
+    pub machines: usize,
+    /// Of the largest machine.
+    pub cores: usize,
+    pub offered: u64,
+    pub certified: u64,
+    pub refused: u64,
+    pub expired: u64,
+    pub unanswered: u64,
+    pub settled: u64,
+    pub refused_once: u64,
+    pub throughput: f64,
+    pub latency_ms: Latency,
+    pub receipt_latency_ms: ReceiptLatency,
+    pub blocks_per_second: f64,
+    pub views: u64,
+    pub timeouts: u64,
+    pub longest_commit_gap_ms: u64,
+    pub recovery_ms: Vec<Option<f64>>,
+    /// In blocks.
+    pub max_execution_lag: u64,
+    pub max_lag_work: u64,
+    pub transactions_per_envelope: f64,
+    pub cpu_us_per_tx: f64,
+    pub peak_rss_mib: f64,
+    /// What the generator and the clients took.
+    pub lab_cores: f64,
+    pub ready_ms: Option<u64>,
+    pub stages_ms: Vec<Slice>,
+    pub cores_by_use: Vec<Slice>,
+    pub liars: BTreeMap<ValidatorId, Kind>,
+    pub returns: Vec<Return>,
+    pub checked: Checked,
+    pub violations: Vec<Violation>,
+    pub expectations: Vec<Judgement>,
+    /// The faults and the phases.
+    pub marks: Vec<Mark>,
+    pub timeline: Timeline,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Latency {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub p999: Option<f64>,
+    pub max: Option<f64>,
+    pub worst_member_p99: Option<f64>,
+    pub worst_10s_p99: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ReceiptLatency {
+    pub p50: f64,
+    pub p99: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Checked {
+    pub envelopes: usize,
+    pub reads: usize,
+    pub blocks: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Mark {
+    pub name: String,
+    pub seconds: Range<f64>,
+}
+
+/// By second. Waits are by intended time, and `certified` is by the time of the answer.
+#[derive(Debug, Serialize)]
+pub struct Timeline {
+    pub offered: Vec<u64>,
+    pub certified: Vec<u64>,
+    pub refused: Vec<u64>,
+    pub p50_ms: Vec<Option<f64>>,
+    pub p99_ms: Vec<Option<f64>>,
+    pub lag_blocks: Vec<u64>,
+}
+
+/// The transactions that were meant to be sent in some seconds.
+pub struct Window<'a> {
+    pub findings: &'a Findings,
+    pub seconds: Range<usize>,
+}
+
+impl Window<'_> {
+    pub fn members(&self) -> impl Iterator<Item = (PartyId, Tally)> {
+        let tallies = self.findings.tallies.iter();
+        tallies.map(|(&member, seconds)| (member, Tally::sum(&seconds[self.seconds.clone()])))
+    }
+
+    pub fn all(&self) -> Tally {
+        Tally::sum(&self.by_second())
+    }
+
+    pub fn worst_member_p99(&self) -> Option<f64> {
+        worst(self.members().map(|(_, tally)| tally.wait_ms(990)))
+    }
+
+    pub fn worst_10s_p99(&self) -> Option<f64> {
+        let seconds = self.by_second();
+        worst(seconds.windows(seconds.len().clamp(1, 10)).map(|ten| Tally::sum(ten).wait_ms(990)))
+    }
+
+    fn by_second(&self) -> Vec<Tally> {
+        let members = self.findings.tallies.values();
+        let sum = |second: usize| Tally::sum(members.clone().map(|tallies| &tallies[second]));
+        self.seconds.clone().map(sum).collect()
+    }
+}
+
+pub fn worst(values: impl Iterator<Item = Option<f64>>) -> Option<f64> {
+    values.flatten().reduce(f64::max)
+}
+
+impl Report {
+    pub fn new(plan: &Plan, findings: &Findings, trace: bool) -> Self {
+        let (scenario, progress) = (&plan.scenario, &findings.progress);
+        let seconds = scenario.load.seconds;
+        let window = Window { findings, seconds: 0..seconds as usize };
+        let (all, by_second) = (window.all(), window.by_second());
+        let loads = findings.loads.values();
+        let busiest_us = loads.clone().map(|load| load.cpu_us).max().unwrap_or(0);
+        let peak_rss_kib = loads.map(|load| load.peak_rss_kib).max().unwrap_or(0);
+        let recoveries = plan.setbacks().zip(&findings.recovered_us);
+        let faults = plan.episodes.iter().map(|episode| (&episode.fault.name, episode.span()));
+        let phases = scenario.load.phases.iter();
+        let phases = phases.filter_map(|phase| Some((&phase.name, plan.span_of(&phase.name)?)));
+        let mut report = Self {
+            scenario: scenario.name.clone(),
+            validators: scenario.network.validators,
+            accounts: scenario.network.accounts,
+            delays: scenario.network.delays,
+            seconds,
+            seed: plan.seed,
+            trace,
+            machines: findings.machine.1,
+            cores: findings.cores,
+            offered: all.offered,
+            certified: all.certified(),
+            refused: all.refused,
+            expired: all.expired,
+            unanswered: all.unanswered(),
+            settled: all.settled,
+            refused_once: all.refused_once,
+            throughput: all.certified() as f64 / seconds as f64,
+            latency_ms: Latency {
+                p50: all.wait_ms(500),
+                p99: all.wait_ms(990),
+                p999: all.wait_ms(999),
+                max: all.wait_ms(1_000),
+                worst_member_p99: window.worst_member_p99(),
+                worst_10s_p99: window.worst_10s_p99(),
+            },
+            receipt_latency_ms: ReceiptLatency {
+                p50: findings.receipts.quantile_ms(500, all.offered),
+                p99: findings.receipts.quantile_ms(990, all.offered),
+            },
+            blocks_per_second: progress.blocks() as f64 / seconds as f64,
+            views: progress.views,
+            timeouts: progress.timeouts,
+            longest_commit_gap_ms: progress.longest_gap_ms(seconds * 1_000),
+            recovery_ms: Vec::from_iter(recoveries.map(|(episode, at_us)| {
+                at_us.map(|at_us| (at_us - episode.span_us().end).div_ceil(1_000) as f64)
+            })),
+            max_execution_lag: progress.lag_blocks.iter().copied().max().unwrap_or(0),
+            max_lag_work: progress.max_lag_work,
+            transactions_per_envelope: all.offered as f64 / findings.envelopes as f64,
+            cpu_us_per_tx: busiest_us as f64 / all.certified() as f64,
+            peak_rss_mib: peak_rss_kib as f64 / 1024.0,
+            lab_cores: findings.lab_cpu_us as f64 / 1e6 / seconds as f64,
+            ready_ms: findings.ready_ms,
+            stages_ms: breakdown::stages_ms(findings),
+            cores_by_use: breakdown::cores_by_use(findings, seconds),
+            liars: plan.liars.clone(),
+            returns: findings.returns.clone(),
+            checked: Checked {
+                envelopes: findings.envelopes,
+                reads: findings.reads,
+                blocks: findings.verdict.replayed.as_ref().map_or(0, Vec::len),
+            },
+            violations: findings.verdict.violations.clone(),
+            expectations: Vec::new(),
+            marks: Vec::from_iter(
+                faults.chain(phases).map(|(name, seconds)| Mark { name: name.clone(), seconds }),
+            ),
+            timeline: Timeline {
+                offered: by_second.iter().map(|second| second.offered).collect(),
+                certified: findings.delivered.clone(),
+                refused: by_second.iter().map(|second| second.refused).collect(),
+                p50_ms: by_second.iter().map(|second| second.wait_ms(500)).collect(),
+                p99_ms: by_second.iter().map(|second| second.wait_ms(990)).collect(),
+                lag_blocks: progress.lag_blocks.clone(),
+            },
+        };
+        let expectations = scenario.expectations.iter();
+        report.expectations =
+            expectations.map(|each| each.judge(plan, findings, &report)).collect();
+        report
+    }
+
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.expectations.iter().all(|each| each.met != Some(false))
+    }
+}
+
+/// A figure for people to read.
+pub struct Figure(pub Option<f64>);
+
+impl fmt::Display for Figure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            None => f.write_str("not measured"),
+            Some(value) if !value.is_finite() => f.write_str("infinite"),
+            Some(value) if value >= 100.0 || value.fract() == 0.0 => write!(f, "{value:.0}"),
+            Some(value) if value >= 1.0 => write!(f, "{value:.1}"),
+            Some(value) => write!(f, "{value:.3}"),
+        }
+    }
+}
+
+impl Judgement {
+    pub fn word(&self) -> &'static str {
+        match self.met {
+            Some(true) => "met",
+            Some(false) => "MISSED",
+            None => "skipped",
+        }
+    }
+}
+
+/// The summary. Its last line has the number that matters.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered, certified, refused, expired, unanswered, settled, .. } = self;
+        let figure = |value| Figure(Some(value));
+        let slices = |slices: &[Slice]| {
+            let each =
+                slices.iter().map(|Slice { name, value }| format!("{name} {}", figure(*value)));
+            Vec::from_iter(each).join(", ")
+        };
+        writeln!(
+            f,
+            "offered {offered} = certified {certified} + refused {refused} + expired {expired} \
+             + unanswered {unanswered}; settled {settled}"
+        )?;
+        writeln!(
+            f,
+            "{:.0} tx/s, {:.1} blocks/s, {} timeouts, longest commit gap {} ms, lag {} blocks",
+            self.throughput,
+            self.blocks_per_second,
+            self.timeouts,
+            self.longest_commit_gap_ms,
+            self.max_execution_lag
+        )?;
+        writeln!(f, "mean ms: {}", slices(&self.stages_ms))?;
+        writeln!(f, "cores of a validator: {}", slices(&self.cores_by_use))?;
+        writeln!(
+            f,
+            "busiest validator {:.1} us/tx, {:.0} MiB; the lab {:.2} cores",
+            self.cpu_us_per_tx, self.peak_rss_mib, self.lab_cores
+        )?;
+        if !self.recovery_ms.is_empty() {
+            let each =
+                self.recovery_ms.iter().map(|ms| figure(ms.unwrap_or(f64::INFINITY)).to_string());
+            writeln!(f, "recovery ms: {}", Vec::from_iter(each).join(", "))?;
+        }
+        if let Some(slowest) = self.returns.iter().map(|one| one.answer_ms).max() {
+            writeln!(f, "{} restarts, all answering within {slowest} ms", self.returns.len())?;
+        }
+        let Checked { envelopes, reads, blocks } = self.checked;
+        writeln!(f, "checked {envelopes} envelopes and {reads} reads against {blocks} blocks")?;
+        self.violations.iter().take(20).try_for_each(|each| writeln!(f, "VIOLATION {each}"))?;
+        for each in &self.expectations {
+            writeln!(f, "{} {}: {}", each.word(), each.expected, Figure(each.measured))?;
+        }
+        write!(
+            f,
+            "{} {}, seed {}: {} violations, p50 {} ms, worst_member_p99 {} ms",
+            if self.passed() { "PASSED" } else { "FAILED" },
+            self.scenario,
+            self.seed,
+            self.violations.len(),
+            Figure(self.latency_ms.p50),
+            Figure(self.latency_ms.worst_member_p99),
+        )
+    }
+}

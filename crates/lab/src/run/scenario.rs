@@ -1,0 +1,306 @@
+//! A scenario: the network, the load, the faults and what is expected. Times are in seconds.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use tallyrun_net::DelayProfile;
+use tallyrun_protocol::Genesis;
+use toml::{Table, Value};
+
+use super::expect::Expectation;
+use crate::liars::Kind;
+
+/// What `--small` changes, before the scenario's own `[small]` table.
+const SMALL: &str = "network = { validators = 4, accounts = 10_000 }\nload = { rate = 200 }";
+const SMALL_SECONDS: u64 = 15;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// The file's name, unless it gives another.
+    pub name: String,
+    pub network: Network,
+    pub load: Load,
+    pub liars: Option<Liars>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+    /// Draw the faults from the seed.
+    #[serde(default)]
+    pub mayhem: bool,
+    #[serde(default, rename = "expect")]
+    pub expectations: Vec<Expectation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    pub validators: u16,
+    pub accounts: u64,
+    #[serde(default)]
+    pub delays: DelayProfile,
+    /// Laid over every validator's configuration.
+    #[serde(default)]
+    pub config: Table,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Load {
+    pub rate: u64,
+    pub seconds: u64,
+    #[serde(default)]
+    pub one_per_envelope: bool,
+    /// How long a member goes on offering an envelope that is refused. By default until it expires.
+    pub patience: Option<f64>,
+    #[serde(default, rename = "phase")]
+    pub phases: Vec<Phase>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    pub at: u64,
+    pub lasts: u64,
+    /// Multiplies the rate.
+    pub times: Option<u64>,
+    /// The part of everything that one member sends.
+    pub dominant_share: Option<f64>,
+}
+
+/// They lie from the start, and take the kinds in turn.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Liars {
+    pub who: Who,
+    /// All kinds if empty.
+    #[serde(default)]
+    pub kinds: Vec<Kind>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub name: String,
+    pub at: f64,
+    /// For ever if absent.
+    pub lasts: Option<f64>,
+    pub who: Who,
+    /// Begin with those about to lead. Across machines it has no effect, as they could disagree.
+    #[serde(default)]
+    pub leaders_first: bool,
+    pub effect: Effect,
+    /// Across machines somebody else causes this fault, and the lab only measures the recovery.
+    #[serde(default)]
+    pub external: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Who {
+    One,
+    /// As many as may be faulty: f.
+    Third,
+    Half,
+    All,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Effect {
+    /// SIGKILL, and a restart at the end.
+    Kill,
+    /// The same, with the data folder deleted in between.
+    EmptyDisk,
+    /// The same, with the data folder put back as the last `Backup` found it.
+    OldDisk,
+    /// Copies the data folder, with the validator paused meanwhile.
+    Backup,
+    Pause,
+    FullDisk,
+    /// Execution manages only this part of the scenario's rate.
+    Slow(f64),
+    /// Cuts the victims off from the rest.
+    Partition(Cut),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cut {
+    /// Only what the victims send is lost.
+    pub one_way: bool,
+    /// Heal and cut again, this many seconds each.
+    pub flap: Option<f64>,
+    /// Have the kernel drop the packets, if the lab may. Otherwise the validators' own links do.
+    pub firewall: bool,
+}
+
+/// What the command line changes in a scenario.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Overrides {
+    #[arg(long)]
+    pub validators: Option<u16>,
+    #[arg(long)]
+    pub accounts: Option<u64>,
+    /// none, continents or continents-half.
+    #[arg(long, value_name = "PROFILE")]
+    pub delays: Option<DelayProfile>,
+    /// Transactions a second.
+    #[arg(long)]
+    pub rate: Option<u64>,
+    /// If that shortens the run, its faults and phases shrink with it.
+    #[arg(long)]
+    pub seconds: Option<u64>,
+    /// Make a third of the validators liars of these kinds.
+    #[arg(long, value_name = "KIND", value_delimiter = ',')]
+    pub liars: Vec<Kind>,
+    /// Give each transaction an envelope, and so signatures, of its own.
+    #[arg(long)]
+    pub one_per_envelope: bool,
+    /// Change every validator's configuration, as in `--set execution.threads=4`.
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub set: Vec<Table>,
+    /// Four validators, a light load and at most 15 s. Checks the promises, but no speed.
+    #[arg(long)]
+    pub small: bool,
+}
+
+impl Scenario {
+    pub fn read(path: &Path, overrides: &Overrides) -> Result<Self> {
+        let read = || {
+            let mut table = parse(&fs::read_to_string(path)?)?;
+            let name = path.file_stem().unwrap_or_default().to_string_lossy();
+            table.entry("name").or_insert(name.as_ref().into());
+            let small = table.remove("small");
+            if overrides.small {
+                overlay(&mut table, &SMALL.parse()?);
+                overlay(
+                    &mut table,
+                    small.as_ref().and_then(Value::as_table).unwrap_or(&Table::new()),
+                );
+            }
+            let mut scenario: Self = table.try_into().map_err(one_line)?;
+            scenario.apply(overrides);
+            scenario.check()?;
+            anyhow::Ok(scenario)
+        };
+        read().with_context(|| format!("scenario {}", path.display()))
+    }
+
+    fn apply(&mut self, overrides: &Overrides) {
+        let Self { network, load, .. } = self;
+        network.validators = overrides.validators.unwrap_or(network.validators);
+        network.accounts = overrides.accounts.unwrap_or(network.accounts);
+        network.delays = overrides.delays.unwrap_or(network.delays);
+        overrides.set.iter().for_each(|setting| overlay(&mut network.config, setting));
+        load.rate = overrides.rate.unwrap_or(load.rate);
+        load.one_per_envelope |= overrides.one_per_envelope;
+        if !overrides.liars.is_empty() {
+            self.liars = Some(Liars { who: Who::Third, kinds: overrides.liars.clone() });
+        }
+        if overrides.small {
+            self.expectations.retain(|expectation| !expectation.metric.is_speed());
+        }
+        let small = overrides.small.then_some(SMALL_SECONDS.min(self.load.seconds));
+        self.set_length(overrides.seconds.or(small).unwrap_or(self.load.seconds));
+    }
+
+    pub fn set_length(&mut self, seconds: u64) {
+        let scale = (seconds as f64 / self.load.seconds as f64).min(1.0);
+        self.load.seconds = seconds;
+        for Fault { at, lasts, .. } in &mut self.faults {
+            (*at, *lasts) = (*at * scale, lasts.map(|lasts| lasts * scale));
+        }
+        for Phase { at, lasts, .. } in &mut self.load.phases {
+            (*at, *lasts) = ((*at as f64 * scale) as u64, (*lasts as f64 * scale).ceil() as u64);
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        let (Load { rate, seconds, patience, phases, .. }, most) =
+            (&self.load, Genesis::MAX_VALIDATORS);
+        let validators = usize::from(self.network.validators);
+        ensure!((1..=most).contains(&validators), "a network needs 1 to {most} validators");
+        ensure!(*rate > 0 && *seconds > 0, "the rate and the seconds must be above zero");
+        ensure!(patience.is_none_or(|patience| patience >= 0.0), "patience cannot be negative");
+        for Phase { name, dominant_share, .. } in phases {
+            let share = dominant_share.unwrap_or(0.0);
+            ensure!((0.0..=1.0).contains(&share), "phase {name}: a share is between 0 and 1");
+        }
+        for (nth, Fault { name, at, lasts, effect, .. }) in self.faults.iter().enumerate() {
+            let inside =
+                *at >= 0.0 && (*at..=*seconds as f64).contains(&(at + lasts.unwrap_or(0.0)));
+            ensure!(inside, "fault {name} must begin and end within the load");
+            let ends = lasts.is_some() || matches!(effect, Effect::Kill | Effect::Backup);
+            ensure!(ends, "fault {name} must say how long it lasts");
+            let backed_up = self.faults[..nth].iter().any(|fault| fault.effect == Effect::Backup);
+            ensure!(*effect != Effect::OldDisk || backed_up, "fault {name} needs a backup first");
+        }
+        let names = self.faults.iter().map(|fault| &fault.name);
+        let names = Vec::from_iter(names.chain(phases.iter().map(|phase| &phase.name)));
+        for name in self.expectations.iter().flat_map(Expectation::names) {
+            ensure!(names.contains(&name), "an expectation names {name}, but no fault or phase is");
+        }
+        Ok(())
+    }
+}
+
+impl Load {
+    pub fn phase_in(&self, second: u64) -> Option<&Phase> {
+        self.phases.iter().find(|phase| (phase.at..phase.at + phase.lasts).contains(&second))
+    }
+
+    pub fn rate_in(&self, second: u64) -> u64 {
+        self.rate * self.phase_in(second).and_then(|phase| phase.times).unwrap_or(1)
+    }
+}
+
+impl Who {
+    pub fn count(self, validators: u16) -> usize {
+        let validators = usize::from(validators);
+        match self {
+            Self::One => 1,
+            Self::Third => (validators - 1) / 3,
+            Self::Half => validators / 2,
+            Self::All => validators,
+        }
+    }
+}
+
+/// Sets in `base` every value that `changes` has, however deep.
+pub fn overlay(base: &mut Table, changes: &Table) {
+    for (key, change) in changes {
+        match (base.get_mut(key), change) {
+            (Some(Value::Table(base)), Value::Table(changes)) => overlay(base, changes),
+            _ => drop(base.insert(key.clone(), change.clone())),
+        }
+    }
+}
+
+fn parse(text: &str) -> Result<Table> {
+    text.parse().map_err(|error: toml::de::Error| {
+        let before = &text[..error.span().map_or(0, |span| span.start)];
+        anyhow!("line {}: {}", 1 + before.matches('\n').count(), error.message())
+    })
+}
+
+pub fn one_line(error: toml::de::Error) -> anyhow::Error {
+    anyhow!("{}", error.to_string().trim().replace('\n', " "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_scenario_reads_at_full_size_and_small() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+        for file in fs::read_dir(folder).unwrap() {
+            let path = file.unwrap().path();
+            Scenario::read(&path, &Overrides::default()).unwrap();
+            let small = Scenario::read(&path, &Overrides { small: true, ..Default::default() });
+            assert!(small.unwrap().expectations.iter().all(|each| !each.metric.is_speed()));
+        }
+    }
+}

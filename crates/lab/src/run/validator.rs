@@ -1,0 +1,90 @@
+//! The inside of a validator's process: the product's node, with the lab's hooks in it.
+
+use std::{
+    io,
+    path::PathBuf,
+    process,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyrun_net::BlackHoles;
+use tallyrun_node::{Config, Hooks, genesis_file};
+use tallyrun_protocol::{Envelope, ValidatorId};
+
+use crate::liars::{self, Kind};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    config: PathBuf,
+    id: ValidatorId,
+    #[arg(long)]
+    liar: Option<Kind>,
+    /// All the liars.
+    #[arg(long)]
+    gang: Vec<ValidatorId>,
+}
+
+/// What the lab writes to a validator's input, as a line of JSON. Each replaces the last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Orders {
+    /// Nothing that it sends reaches these peers.
+    pub unreachable: Vec<ValidatorId>,
+    /// The most transactions that it executes in a second.
+    pub max_rate: Option<f64>,
+}
+
+#[derive(Default)]
+struct Controls {
+    orders: Orders,
+    links: Option<BlackHoles>,
+}
+
+pub fn main(Args { config, id, liar, gang }: Args) -> Result<()> {
+    let controls = Arc::new(Mutex::new(Controls::default()));
+    let listener = controls.clone();
+    thread::Builder::new().name("lab".into()).spawn(move || obey(&listener))?;
+
+    let config = Config::read(&config)?;
+    let mut hooks = match liar {
+        Some(kind) => liars::hooks(kind, id, &genesis_file::read(&config.genesis)?, &gang)?,
+        None => Hooks::default(),
+    };
+    let brake = controls.clone();
+    hooks.before_block = Some(Box::new(move |_, envelopes| slow_down(&brake, envelopes)));
+    hooks.black_holes = Some(Box::new(move |links| {
+        let mut controls = controls.lock();
+        links.set(&controls.orders.unreachable);
+        controls.links = Some(links);
+    }));
+    tallyrun_node::run(config, hooks)
+}
+
+/// The input ends when the lab does, however it does.
+fn obey(controls: &Mutex<Controls>) -> ! {
+    let orders = serde_json::Deserializer::from_reader(io::stdin().lock()).into_iter::<Orders>();
+    for orders in orders.map_while(Result::ok) {
+        let mut controls = controls.lock();
+        controls.links.iter().for_each(|links| links.set(&orders.unreachable));
+        controls.orders = orders;
+    }
+    process::exit(0)
+}
+
+/// Sleeps in slices, so that a slowdown ends when the plan says and not a long block later.
+fn slow_down(controls: &Mutex<Controls>, envelopes: &[Envelope]) {
+    let max_rate = || controls.lock().orders.max_rate;
+    let Some(rate) = max_rate() else { return };
+    let transactions: usize =
+        envelopes.iter().map(|envelope| envelope.content().entries.len()).sum();
+    let until = Instant::now() + Duration::from_secs_f64(transactions as f64 / rate);
+    while let Some(left) = until.checked_duration_since(Instant::now())
+        && max_rate().is_some()
+    {
+        thread::sleep(left.min(Duration::from_millis(50)));
+    }
+}

@@ -1,0 +1,197 @@
+//! Follows this machine's honest validators through their status and metrics, for the report.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{Height, ValidatorId, View, api::Status};
+use tokio::time::sleep;
+
+use super::{fleet::Fleet, machine::Run};
+
+/// Between two requests for a status, among all the machine's validators together.
+const POLL_US: u64 = 4_000;
+/// The same for one validator.
+const PERIOD_US: Range<u64> = 40_000..500_000;
+const SCRAPE_US: u64 = 5_000_000;
+
+/// The chain's progress during the load.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// When a height was first seen committed, in milliseconds. Not every height is here.
+    pub commits_ms: BTreeMap<Height, u64>,
+    /// The most, in each second, that a validator had yet to execute.
+    pub lag_blocks: Vec<u64>,
+    pub max_lag_work: u64,
+    /// The most that one validator went through.
+    pub views: u64,
+    pub timeouts: u64,
+}
+
+/// How much each of a validator's Prometheus counters rose during the load.
+pub type Counters = BTreeMap<String, f64>;
+
+pub struct Watch {
+    run: Arc<Run>,
+    /// Twice the bound past which submissions must be refused, so that sampling cannot miss a dip.
+    far_behind_work: u64,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    progress: Progress,
+    far_behind: BTreeMap<ValidatorId, bool>,
+    backlog_since_us: Option<u64>,
+    backlogs_us: Vec<Range<u64>>,
+}
+
+/// What the watch found.
+pub struct Watched {
+    pub progress: Progress,
+    pub counters: BTreeMap<ValidatorId, Counters>,
+    /// When all validators of the network lagged far past their bound.
+    pub backlogs_us: Vec<Range<u64>>,
+}
+
+impl Watch {
+    /// Returns when the load ends.
+    pub async fn keep(run: Arc<Run>, fleet: Arc<Fleet>) -> Watched {
+        let bound = fleet.sites.first().map_or(0, |site| site.config.admission.max_lag_work);
+        let watch = Arc::new(Self { run, far_behind_work: 2 * bound, state: Mutex::default() });
+        let seconds = watch.run.plan.scenario.load.seconds as usize;
+        watch.state.lock().progress.lag_blocks = vec![0; seconds];
+
+        let ids = fleet.sites.iter().map(|site| site.id);
+        let honest = Vec::from_iter(ids.filter(|&id| watch.run.plan.is_honest(id)));
+        let count = honest.len() as u64;
+        let period_us = (POLL_US * count).clamp(PERIOD_US.start, PERIOD_US.end);
+        let mut tasks = tokio::task::JoinSet::new();
+        for (validator, nth) in honest.into_iter().zip(0..) {
+            let (watch, offset_us) = (watch.clone(), period_us * nth / count);
+            tasks.spawn(async move {
+                let polls = watch.poll(validator, offset_us, period_us);
+                (validator, tokio::join!(polls, watch.scrape(validator, offset_us)).1)
+            });
+        }
+        let counters = tasks.join_all().await.into_iter().collect();
+        let State { progress, backlogs_us, .. } = std::mem::take(&mut *watch.state.lock());
+        Watched { progress, counters, backlogs_us }
+    }
+
+    async fn poll(&self, validator: ValidatorId, offset_us: u64, period_us: u64) {
+        let (mut first_view, mut timeouts) = (None::<View>, Rise::default());
+        self.run.clock.reach(offset_us).await;
+        while self.run.clock.now_us() < self.run.end_us() {
+            let (asked_us, status) =
+                (self.run.clock.now_us(), self.run.status(validator).await.ok());
+            self.note_backlog(validator, asked_us, status.as_ref());
+            if let Some(status) = status {
+                timeouts.sample(status.timeouts as f64);
+                let views = status.view.since(*first_view.get_or_insert(status.view));
+                self.note_progress(&status, views, timeouts.total as u64);
+            }
+            sleep(Duration::from_micros(period_us)).await;
+        }
+    }
+
+    fn note_progress(&self, status: &Status, views: u64, timeouts: u64) {
+        let (progress, now_ms) = (&mut self.state.lock().progress, self.run.clock.now_us() / 1_000);
+        if progress.commits_ms.last_key_value().is_none_or(|(top, _)| *top < status.committed) {
+            progress.commits_ms.insert(status.committed, now_ms);
+        }
+        if let Some(lag) = progress.lag_blocks.get_mut(now_ms as usize / 1_000) {
+            *lag = status.committed.since(status.executed).max(*lag);
+        }
+        progress.max_lag_work = progress.max_lag_work.max(status.lag_work);
+        progress.views = progress.views.max(views);
+        progress.timeouts = progress.timeouts.max(timeouts);
+    }
+
+    fn note_backlog(&self, validator: ValidatorId, asked_us: u64, status: Option<&Status>) {
+        let mut state = self.state.lock();
+        let far_behind = status.is_some_and(|status| status.lag_work > self.far_behind_work);
+        state.far_behind.insert(validator, far_behind);
+        if state.far_behind.values().filter(|far| **far).count() == self.run.urls.len() {
+            state.backlog_since_us.get_or_insert(self.run.clock.now_us());
+        } else if let Some(since_us) = state.backlog_since_us.take() {
+            state.backlogs_us.push(since_us..asked_us.saturating_sub(2 * PERIOD_US.end));
+        }
+    }
+
+    async fn scrape(&self, validator: ValidatorId, offset_us: u64) -> Counters {
+        let mut counters = BTreeMap::<String, Rise>::new();
+        let times = (offset_us..self.run.end_us()).step_by(SCRAPE_US as usize);
+        for at_us in times.chain([self.run.end_us()]) {
+            self.run.clock.reach(at_us).await;
+            let Ok(page) = self.run.metrics(validator).await else { continue };
+            let samples = page.lines().filter(|line| super::breakdown::is_wanted(line));
+            for (name, value) in samples.filter_map(|line| line.rsplit_once(' ')) {
+                counters.entry(name.into()).or_default().sample(value.parse().unwrap_or(0.0));
+            }
+        }
+        counters.into_iter().map(|(name, rise)| (name, rise.total)).collect()
+    }
+}
+
+/// How much a counter has risen since its first sample. A restart takes it back to zero.
+#[derive(Default)]
+struct Rise {
+    last: Option<f64>,
+    total: f64,
+}
+
+impl Rise {
+    fn sample(&mut self, value: f64) {
+        let last = self.last.replace(value).unwrap_or(value);
+        self.total += if value < last { value } else { value - last };
+    }
+}
+
+impl Progress {
+    pub fn add(&mut self, other: &Self) {
+        for (&height, &ms) in &other.commits_ms {
+            self.commits_ms.entry(height).and_modify(|first| *first = ms.min(*first)).or_insert(ms);
+        }
+        self.lag_blocks.resize(self.lag_blocks.len().max(other.lag_blocks.len()), 0);
+        self.lag_blocks
+            .iter_mut()
+            .zip(&other.lag_blocks)
+            .for_each(|(own, &its)| *own = its.max(*own));
+        self.max_lag_work = self.max_lag_work.max(other.max_lag_work);
+        self.views = self.views.max(other.views);
+        self.timeouts = self.timeouts.max(other.timeouts);
+    }
+
+    pub fn blocks(&self) -> u64 {
+        let (first, last) = (self.commits_ms.keys().next(), self.commits_ms.keys().next_back());
+        last.zip(first).map_or(0, |(last, first)| last.since(*first))
+    }
+
+    /// The longest time, up to `end_ms`, in which no validator was seen to commit anything new.
+    pub fn longest_gap_ms(&self, end_ms: u64) -> u64 {
+        let (mut later_ms, mut longest) = (end_ms, 0);
+        for &ms in self.commits_ms.values().rev() {
+            longest = longest.max(later_ms.saturating_sub(ms));
+            later_ms = later_ms.min(ms);
+        }
+        longest.max(later_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_ends_when_any_machine_sees_a_new_height_or_the_load_ends() {
+        let seen = |commits: &[(u64, u64)]| Progress {
+            commits_ms: commits.iter().map(|&(height, ms)| (Height(height), ms)).collect(),
+            ..Progress::default()
+        };
+        let mut progress = seen(&[(1, 0), (2, 900), (4, 1_000)]);
+        progress.add(&seen(&[(1, 50), (3, 600)]));
+        assert_eq!((progress.longest_gap_ms(1_100), progress.blocks()), (600, 3));
+        assert_eq!(progress.longest_gap_ms(3_000), 2_000);
+    }
+}

@@ -1,0 +1,87 @@
+//! Whole runs of the lab, on real validator processes.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+    time::SystemTime,
+};
+
+use serde_json::Value;
+
+const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
+
+fn lab(folder: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tallyrun-lab"));
+    command.current_dir(folder).args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+#[track_caller]
+fn succeeds(output: std::process::Output) {
+    let said = [output.stdout, output.stderr].concat();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&said));
+}
+
+fn report(folder: &Path) -> Value {
+    serde_json::from_slice(&fs::read(folder.join("out/report.json")).unwrap()).unwrap()
+}
+
+#[test]
+fn every_receipt_survives_the_killing_of_all_validators() {
+    let folder = tempfile::tempdir().unwrap();
+    succeeds(lab(folder.path(), &["run", SMOKE, "--out=out", "--rate=200"]).output().unwrap());
+    let report = report(folder.path());
+    assert_eq!(report["certified"], 2_000);
+    assert_eq!(report["returns"].as_array().unwrap().len(), 4);
+    assert!(report["recovery_ms"][0].is_number());
+    let left =
+        fs::read_dir(folder.path().join("out")).unwrap().map(|file| file.unwrap().file_name());
+    assert!(left.into_iter().all(|name| !name.to_string_lossy().starts_with("data")));
+}
+
+#[test]
+fn a_trace_comes_back_from_the_chain_with_its_outcomes() {
+    let folder = tempfile::tempdir().unwrap();
+    let rows = [
+        ("10,transfer,20,21,0,5,0", "settled"),
+        ("10,transfer,20,21,0,5,0", "settled"),
+        ("20,trade,3,121,7,10,900", "settled"),
+        ("30,trade,22,23,9,1,1", "insufficient_securities"),
+        ("40,transfer,24,18446744073709551615,0,1,0", "unknown_account"),
+        ("900000,sweep,25,26,1001,0,0", "unknown_asset"),
+    ];
+    let trace = rows.map(|(row, _)| row).join("\n");
+    let trace = format!("at_us,kind,from,to,asset,quantity,cash\n{trace}\n");
+    fs::write(folder.path().join("trace.csv"), trace).unwrap();
+    let arguments = ["run", SMOKE, "--out=out", "--trace=trace.csv", "--committed"];
+    succeeds(lab(folder.path(), &arguments).output().unwrap());
+
+    let committed = fs::read_to_string(folder.path().join("out/committed.csv")).unwrap();
+    let mut lines = Vec::from_iter(committed.lines());
+    assert_eq!(lines.remove(0), "at_us,kind,from,to,asset,quantity,cash,height,index,outcome");
+    lines.sort();
+    assert_eq!(lines.len(), rows.len());
+    for (line, (row, outcome)) in lines.iter().zip(rows) {
+        assert!(line.starts_with(row) && line.ends_with(outcome), "{line}");
+    }
+}
+
+#[test]
+fn the_findings_of_several_machines_merge_into_one_report() {
+    let folder = tempfile::tempdir().unwrap();
+    let hosts = "localhost validators=3\nlocalhost\nlocalhost validators=0 replays\n";
+    fs::write(folder.path().join("hosts"), hosts).unwrap();
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
+    let first_port = 2_000 + std::process::id() % 500 * 8;
+    let machines = [0, 1, 2].map(|index| {
+        let own = format!("--index={index} --start={start} --first-port={first_port}");
+        let shared = "--hosts=hosts --seed=1 --out=found --rate=100 --seconds=4 --linger=15";
+        let mut command = lab(folder.path(), &["host", SMOKE]);
+        command.args(own.split(' ')).args(shared.split(' ')).spawn().unwrap()
+    });
+    machines.map(|machine| machine.wait_with_output().unwrap()).into_iter().for_each(succeeds);
+    succeeds(lab(folder.path(), &["merge", "found", "--out=out"]).output().unwrap());
+    let report = report(folder.path());
+    assert_eq!((&report["machines"], &report["certified"]), (&3.into(), &400.into()));
+}
