@@ -190,7 +190,7 @@ impl Consensus {
             proposed: self.chain.nodes().map(|node| node.block.height).fold(root.height, Ord::max),
             decided: decided.height,
             committed: root.height,
-            answer_from: self.startup.height(),
+            answer_from: self.startup.answer_from(),
             voting: self.may_take_part(self.rules.view())
                 && self.high_block().is_some()
                 && decided.height <= root.height + 1,

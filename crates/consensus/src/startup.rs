@@ -10,7 +10,10 @@ pub enum Startup {
     /// Times out in each view up to `forgotten`, and fetches the chain.
     Joining { forgotten: View },
     /// Knows of every commit that could be proven at the start: the last is at `height`.
-    Joined { forgotten: View, height: Height },
+    ///
+    /// A crash can take the proof of a commit, but not the QC of the committed block. So nothing
+    /// committed before the start is above `answer_from`, the height of the highest QC.
+    Joined { forgotten: View, height: Height, answer_from: Height },
 }
 
 pub struct Probe {
@@ -36,6 +39,13 @@ impl Startup {
         match *self {
             Self::Probing(_) => None,
             Self::Joining { forgotten } | Self::Joined { forgotten, .. } => Some(forgotten),
+        }
+    }
+
+    pub fn answer_from(&self) -> Option<Height> {
+        match *self {
+            Self::Joined { answer_from, .. } => Some(answer_from),
+            _ => None,
         }
     }
 
