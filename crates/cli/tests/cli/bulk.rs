@@ -1,0 +1,70 @@
+use rustix::process::Signal;
+use tallyrun_protocol::{
+    AccountId, AssetId, Digest, Entry, Envelope, PartyId, Transaction, development,
+};
+
+use crate::shell::{OPENING_CASH, Shell, wait_for};
+
+const HEADER: &str = "kind,from,to,asset,quantity,cash,linked\n";
+
+#[test]
+fn rows_settle_in_order_and_each_gets_its_result() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    let rows = "trade,100,101,S101,10,523.00,\nsweep,101,102,S101,,,\n\
+                transfer,102,103,S101,4,,true\ntransfer,102,103,S101,7,,\n";
+    shell.write("day.csv", &format!("{HEADER}{rows}"));
+    assert!(shell.expect(3, "submit day.csv").contains("2 settled"));
+    let results = shell.read("day.results.csv");
+    let outcomes = Vec::from_iter(results.lines().map(|line| line.split(',').nth(2).unwrap()));
+    assert_eq!(outcomes[1..], ["settled", "settled", "linked_failure", "insufficient_securities"]);
+
+    shell.expect(3, "submit day.csv");
+    assert_eq!((shell.read("day.results.csv"), shell.balance(102, 101)), (results, 10));
+    shell.write("day.csv", &format!("{HEADER}{rows}{rows}"));
+    shell.fails("submit day.csv", "other rows");
+}
+
+#[test]
+fn killed_again_and_again_it_pays_each_row_once() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--delays continents-half");
+    let rows = 12_000;
+    shell.write("day.csv", &format!("{HEADER}{}", "transfer,100,101,0,1,,\n".repeat(rows)));
+    let signed = || shell.read("day.csv.journal").matches("\"signed\"").count();
+    for envelopes in 1..=3 {
+        let job = shell.spawn("submit day.csv");
+        wait_for(|| signed() >= envelopes);
+        job.stop(Signal::KILL);
+    }
+    // As if it had died after the last envelope committed, but before it heard of that.
+    shell.ok("submit day.csv");
+    let journal = shell.read("day.csv.journal");
+    shell.write("day.csv.journal", &journal[..journal.len() - 10]);
+
+    assert_eq!(shell.json("submit day.csv")["counts"]["settled"], rows);
+    assert_eq!(shell.balance(100, 0), OPENING_CASH - rows as u64);
+}
+
+#[test]
+fn rows_whose_envelope_has_provably_expired_are_signed_anew() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    let file = format!("{HEADER}transfer,100,101,0,1,,\n");
+    shell.write("day.csv", &file);
+
+    let network: Digest = serde_json::from_value(shell.json("status")["network"].take()).unwrap();
+    let (from, to, asset) = (AccountId(100), AccountId(101), AssetId::CASH);
+    let transaction = Transaction::Transfer { from, to, asset, quantity: 1 };
+    let entries = vec![Entry { reference: 1, linked: false, transaction }];
+    let key = development::party_key(PartyId(0));
+    let stale = Envelope::sign(network, tallyrun_client::now(), 1, entries, &[&key]).unwrap();
+    let file = Digest::of_bytes("bulk-file", file.as_bytes());
+    let begun = serde_json::json!({ "begun": { "network": network, "file": file } });
+    let signed = serde_json::json!({ "signed": hex::encode(stale.bytes()) });
+    shell.write("day.csv.journal", &format!("{begun}\n{signed}\n"));
+
+    shell.ok("submit day.csv");
+    assert!(shell.read("day.csv.journal").contains("expired"));
+    assert_eq!(shell.balance(100, 0), OPENING_CASH - 1);
+}

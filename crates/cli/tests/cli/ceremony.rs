@@ -1,0 +1,136 @@
+use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
+
+use rustix::process::Signal;
+
+use crate::shell::{Job, Shell, wait_for};
+
+const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
+const ASSEMBLE: &str = "genesis assemble --name harbour --time 2024-01-02T08:00:00Z \
+                        --parties parties.csv --assets assets.csv --balances balances.csv";
+
+/// Below the ports that the system hands out, one of which might be taken before it is used.
+fn free_address() -> String {
+    let addresses =
+        std::iter::repeat_with(|| format!("127.0.0.1:{}", rand::random_range(2_000..8_000)));
+    addresses.into_iter().find(|address| TcpListener::bind(address).is_ok()).unwrap()
+}
+
+/// Each validator makes its key on its own machine, and only its descriptor reaches `shell`.
+fn prepare(shell: &Shell) -> [Shell; 4] {
+    let key = |name| shell.ok(&format!("keys new {name}.key")).trim().to_owned();
+    let [seller, buyer, venue, bank, chair, clerk] =
+        ["seller", "buyer", "venue", "bank", "chair", "clerk"].map(key);
+    let parties = format!(
+        "name,role,key,venues\nchair,governor,{chair},\nseller,member,{seller},venue\n\
+         buyer,member,{buyer},\nvenue,venue,{venue},\nbank,issuer,{bank},\nclerk,governor,{clerk},\n"
+    );
+    shell.write("parties.csv", &parties);
+    shell.write("assets.csv", "symbol,decimals,issuer\nEUR,2,bank\nACME,0,bank\n");
+    shell.write("balances.csv", "account,member,asset,amount\n0,0,1,500\n1,1,0,1000000\n");
+    NAMES.map(|name| {
+        let machine = Shell::new();
+        machine.ok("keys new validator.key --validator");
+        let descriptor = machine.ok(&format!(
+            "genesis describe --key validator.key --network-name harbour --name {name} \
+             --peer {} --api http://{}",
+            free_address(),
+            free_address()
+        ));
+        shell.write(&format!("{name}.json"), &descriptor);
+        machine
+    })
+}
+
+/// Founds and starts a network, in which account 0 has 500 ACME and account 1 has 10,000 EUR.
+pub fn found(shell: &Shell) -> [(Job, Shell); 4] {
+    let machines = prepare(shell);
+    let descriptors = NAMES.map(|name| format!("{name}.json")).join(" ");
+    let hash =
+        shell.json(&format!("{ASSEMBLE} --out net --validators {descriptors}"))["network"].take();
+    let running = machines.map(|machine| {
+        let inputs = ["parties.csv", "assets.csv", "balances.csv"];
+        for name in descriptors.split(' ').chain(inputs) {
+            machine.write(name, &shell.read(name));
+        }
+        let reversed = Vec::from_iter(descriptors.rsplit(' ')).join(" ");
+        let own = machine.json(&format!("{ASSEMBLE} --out net --validators {reversed}"));
+        assert_eq!(own["network"], hash);
+        machine.write(
+            "config.toml",
+            &machine.ok("config --key validator.key --balances balances.csv"),
+        );
+        machine.ok("init");
+        (machine.spawn("node"), machine)
+    });
+    wait_for(|| shell.run("status").status.success());
+    running
+}
+
+#[test]
+fn four_strangers_found_a_network_and_settle_on_it() {
+    let shell = Shell::new();
+    let validators = found(&shell);
+    shell.fails("transfer 1 EUR --from 1 --to 0", "--key");
+    shell.ok("keys new known.key --development 1");
+    shell.fails("transfer 1 EUR --from 1 --to 0 --key known.key", "development key");
+
+    // The seller has mandated the venue, and the buyer signs for itself.
+    let trade = "trade 10 ACME --from 0 --to 1 --cash 523.50 --key venue.key";
+    assert!(shell.expect(3, trade).starts_with("unauthorized"));
+    let buyer = shell.ok("keys show buyer.key");
+    shell.ok(&format!("{trade} --cosigner {buyer} --draft trade.json"));
+    assert!(shell.ok("sign trade.json").contains("waiting for"));
+    shell.ok("sign trade.json --key buyer.key");
+    assert!(shell.ok("account 1").contains("9476.50 EUR\n  10 ACME"));
+
+    let admit =
+        format!("upkeep admit-party member {} --key chair.key", shell.ok("keys new new.key"));
+    shell.expect(3, &admit);
+    shell.ok(&format!("{admit} --key clerk.key"));
+
+    for (validator, machine) in validators {
+        assert!(validator.stop(Signal::TERM));
+        machine.ok("audit");
+        let mode = fs::metadata(machine.path("validator.key")).unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o600);
+    }
+}
+
+#[test]
+fn a_bad_input_is_named() {
+    let shell = Shell::new();
+    prepare(&shell);
+    let assemble = format!("{ASSEMBLE} --validators alder.json birch.json");
+    let known = shell.ok("keys new known.key --development 3");
+    let seller = shell.ok("keys show seller.key");
+    let faults = [
+        ("alder.json", "http://127.0.0.1", "http://127.0.0.2", "changed after it was signed"),
+        ("parties.csv", ",venue\n", ",bank\n", "parties.csv, line 3: no venue is named `bank`"),
+        ("parties.csv", seller.trim(), known.trim(), "development key"),
+        ("assets.csv", "ACME,0", "ACME,x", "assets.csv, line 3: decimals"),
+        ("balances.csv", "1,1,0", "1,2,0", "not a member"),
+    ];
+    for (file, right, wrong, reason) in faults {
+        let text = shell.read(file);
+        shell.write(file, &text.replace(right, wrong));
+        shell.fails(&assemble, reason);
+        shell.write(file, &text);
+    }
+    shell.fails(&assemble.replace("harbour", "other"), "for the network `harbour`");
+    shell.fails(&format!("{assemble} alder.json"), "shares its name");
+    shell.ok(&assemble);
+}
+
+#[test]
+fn every_commented_setting_in_the_config_exists() {
+    let shell = Shell::new();
+    let [machine, ..] = prepare(&shell);
+    shell.ok(&format!("{ASSEMBLE} --out net --validators alder.json"));
+    let key = machine.path("validator.key");
+    let config = shell.ok(&format!("config --key {} --balances balances.csv", key.display()));
+    let is_setting = |line: &&str| line.split(' ').nth(1) == Some("=") || line.starts_with('[');
+    let lines =
+        config.lines().map(|line| line.strip_prefix("# ").filter(is_setting).unwrap_or(line));
+    shell.write("config.toml", &Vec::from_iter(lines).join("\n"));
+    tallyrun_node::Config::read(&shell.path("config.toml")).unwrap();
+}

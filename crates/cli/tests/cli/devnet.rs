@@ -1,0 +1,59 @@
+use std::{net::TcpListener, process::Command};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::shell::{Job, OPENING_CASH, Shell, wait_for};
+
+/// An orphan that has exited stays a zombie where nothing reaps it, as in many containers.
+fn is_gone(pid: &Pid) -> bool {
+    let ps = Command::new("ps").args(["-o", "stat=", "-p", &pid.to_string()]).output().unwrap();
+    matches!(ps.stdout.trim_ascii().first(), None | Some(b'Z'))
+}
+
+#[test]
+fn however_it_ends_nothing_is_left_and_the_ledger_resumes() {
+    let shell = Shell::new();
+    for (round, signal) in [Signal::INT, Signal::KILL, Signal::TERM].into_iter().enumerate() {
+        let devnet = shell.devnet("");
+        assert_eq!(shell.balance(100, 0), OPENING_CASH - 100 * round as u64);
+        shell.ok("transfer 1 USD --from 100 --to 101");
+        assert_eq!(devnet.stop(signal), signal != Signal::KILL);
+        wait_for(|| shell.pids().iter().all(is_gone));
+    }
+    assert_eq!(
+        shell.json("audit --config net/validator-2/config.toml")["fault"],
+        serde_json::json!(null)
+    );
+}
+
+#[test]
+fn a_killed_validator_is_survived_and_its_command_starts_it_again() {
+    let shell = Shell::new();
+    let mut devnet = shell.devnet("--load 200");
+    kill_process(shell.pids()[0], Signal::KILL).unwrap();
+    wait_for(|| is_gone(&shell.pids()[0]));
+    shell.ok("transfer 1 USD --from 100 --to 101");
+    assert!(devnet.0.try_wait().unwrap().is_none());
+
+    let command = shell.validators()[0]["command"].take();
+    let command: Vec<String> = serde_json::from_value(command).unwrap();
+    let mut again = Command::new(&command[0]);
+    let _again =
+        Job(again.args(&command[1..]).stderr(std::process::Stdio::null()).spawn().unwrap());
+    wait_for(|| String::from_utf8_lossy(&shell.run("status").stdout).contains("4 of 4"));
+}
+
+#[test]
+fn what_stands_in_its_way_is_named() {
+    let shell = Shell::new();
+    shell.fails("status", "tallyrun devnet");
+    let devnet = shell.devnet("--validators 1");
+    shell.fails("devnet --dir net", "already running");
+    shell.fails("node --config net/validator-0/config.toml", "another process");
+    devnet.stop(Signal::INT);
+
+    shell.fails("devnet --dir net --validators 4", "another size");
+    let api = shell.validators()[0]["api"].as_str().unwrap().replace("http://", "");
+    let _squatter = TcpListener::bind(api).unwrap();
+    shell.fails("devnet --dir net --json", "already in use");
+}

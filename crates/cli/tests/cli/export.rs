@@ -1,0 +1,131 @@
+use std::fmt::Write;
+
+use rustix::process::Signal;
+use tallyrun_client::{Client, Config, Verifier};
+use tallyrun_protocol::{AccountId, Height};
+
+use crate::{
+    ceremony,
+    postgres::Postgres,
+    shell::{Shell, wait_for},
+};
+
+fn export_all(shell: &Shell, postgres: &Postgres, options: &str) {
+    let height = shell.json("account 0")["height"].take();
+    shell.ok(&format!("export --postgres {} --until {height} {options}", postgres.url()));
+}
+
+/// Every balance by its proof, and the number of transactions in the chain.
+#[tokio::main]
+async fn ledger(shell: &Shell, accounts: u64) -> (String, usize) {
+    let genesis = serde_json::from_str(&shell.read("net/genesis.json")).unwrap();
+    let urls = shell.validators().into_iter().map(|it| it["api"].as_str().unwrap().to_owned());
+    let client = Client::new(Verifier::new(&genesis).unwrap(), Config::new(urls)).unwrap();
+    let within = std::time::Duration::from_secs(60);
+    let reads = (0..accounts).map(|id| client.account(AccountId(id), within));
+    let mut balances = String::new();
+    for read in futures::future::try_join_all(reads).await.unwrap() {
+        for held in read.state.account.unwrap().holdings {
+            writeln!(balances, "{}|{}|{}", read.state.id, held.asset, held.amount).unwrap();
+        }
+    }
+    let (mut follower, mut transactions) = (client.follow(Height(1), 0), 0);
+    for _ in 0..client.min_height().0 {
+        let results = follower.next(within).await.unwrap().results;
+        transactions += results.iter().map(|result| result.outcomes.len()).sum::<usize>();
+    }
+    (balances.trim().into(), transactions)
+}
+
+fn random_rows(count: usize) -> String {
+    let rows = (0..count).map(|_| {
+        let (from, to) = (rand::random_range(0..40), rand::random_range(40..80));
+        let (from, to) = if rand::random() { (from, to) } else { (to, from) };
+        let (asset, quantity) = (rand::random_range(17..30), rand::random_range(1..400));
+        match rand::random_range(0..10) {
+            0 => format!("sweep,{from},{to},{},,\n", asset * (quantity % 2)),
+            1..5 => format!("transfer,{from},{to},0,{quantity}000,\n"),
+            _ => format!("trade,{from},{to},{asset},{quantity},{quantity}00\n"),
+        }
+    });
+    "kind,from,to,asset,quantity,cash\n".to_owned() + &String::from_iter(rows)
+}
+
+#[test]
+fn everything_arrives_once_across_crashes_of_either_side() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("");
+    let export = format!("export --postgres {}", postgres.url());
+    let writing = "SELECT count(*) > 0 FROM pg_stat_activity WHERE backend_xid IS NOT NULL";
+    let rival = shell.spawn(&export);
+    for round in 0..6 {
+        let exporter = shell.spawn(&export);
+        shell.write(&format!("{round}.csv"), &random_rows(10_000));
+        let mut paying = shell.spawn(&format!("submit {round}.csv"));
+        wait_for(|| postgres.query(writing).unwrap() == "t");
+        if round % 2 == 0 {
+            exporter.stop(Signal::KILL);
+        } else {
+            postgres.crash();
+            postgres.start();
+        }
+        paying.0.wait().unwrap();
+    }
+    let height = shell.json("account 0")["height"].take();
+    let caught_up = format!("SELECT height >= {height} FROM progress");
+    wait_for(|| postgres.query(&caught_up).as_deref() == Ok("t"));
+    assert!(rival.stop(Signal::TERM), "one exporter outlived every crash of the database");
+
+    let (balances, transactions) = ledger(&shell, 1_000);
+    let query = |sql| postgres.query(sql).unwrap();
+    assert_eq!(query("SELECT count(*) FROM transactions"), transactions.to_string());
+    let exported =
+        query("SELECT account, asset, amount FROM balances WHERE amount > 0 ORDER BY 1, 2");
+    assert!(exported == balances, "the balances differ from the certified ones");
+    let unexplained = "SELECT count(*) FROM balances FULL JOIN (
+            SELECT account, asset, sum(amount) AS moved FROM postings GROUP BY 1, 2
+        ) AS sums USING (account, asset) WHERE opening + coalesce(moved, 0) IS DISTINCT FROM amount";
+    assert_eq!(query(unexplained), "0");
+    assert_eq!(query("SELECT count(*) FROM statement WHERE balance < 0"), "0");
+    let sweeps =
+        "SELECT count(*) > 0, sum(balance) = 0 FROM statement WHERE kind = 'sweep' AND amount < 0";
+    assert_eq!(query(sweeps), "t|t");
+}
+
+#[test]
+fn statements_and_positions_start_from_the_opening_balances() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _validators = ceremony::found(&shell);
+    shell.ok("trade 10 ACME --from 0 --to 1 --cash 523.50 --key seller.key --key buyer.key");
+    shell.ok("upkeep open-account 1 --key buyer.key");
+    shell.ok("upkeep create-asset BOND --issuer 3 --decimals 1 --key bank.key");
+    shell.ok("upkeep issue 7.5 BOND --to 1 --key bank.key");
+    shell.ok("upkeep redeem 2 BOND --from 1 --key bank.key --key buyer.key");
+    shell.expect(3, &format!("transfer 1 EUR --from 1 --to {} --key buyer.key", u64::MAX));
+    shell.expect(1, &format!("export --postgres {} --balances assets.csv", postgres.url()));
+    export_all(&shell, &postgres, "--balances balances.csv");
+    shell.ok("sweep EUR --from 1 --to 2 --key buyer.key");
+    shell.ok("upkeep freeze 2 --key buyer.key");
+    export_all(&shell, &postgres, "");
+
+    let query = |sql| postgres.query(sql).unwrap();
+    assert_eq!(
+        query(
+            "SELECT kind, symbol, amount, balance FROM statement WHERE account = 1 ORDER BY height, index, asset"
+        ),
+        "trade|EUR|-523.50|9476.50\ntrade|ACME|10|10\nissue|BOND|7.5|7.5\nredeem|BOND|-2.0|5.5\n\
+         sweep|EUR|-9476.50|0.00"
+    );
+    assert_eq!(
+        query("SELECT symbol, held, net FROM positions WHERE member = 1 ORDER BY asset"),
+        "EUR|9476.50|-523.50\nACME|10|10\nBOND|5.5|5.5"
+    );
+    assert_eq!(query("SELECT * FROM accounts WHERE frozen"), "2|1|t");
+    let failed =
+        "SELECT outcome, detail->'transfer'->'to' FROM transactions WHERE outcome <> 'settled'";
+    assert_eq!(query(failed), format!("unknown_account|{}", u64::MAX));
+
+    let other = Shell::new();
+    let _devnet = other.devnet("--validators 1");
+    other.fails(&format!("export --postgres {}", postgres.url()), "another network");
+}

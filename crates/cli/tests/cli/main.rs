@@ -1,0 +1,11 @@
+//! The `tallyrun` binary, used as its users do, against real validator processes.
+
+mod bulk;
+mod ceremony;
+mod devnet;
+#[cfg(feature = "postgres-tests")]
+mod export;
+mod payments;
+#[cfg(feature = "postgres-tests")]
+mod postgres;
+mod shell;

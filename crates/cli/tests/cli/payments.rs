@@ -1,0 +1,93 @@
+use rustix::process::{Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::shell::{OPENING_CASH, Shell};
+
+#[test]
+fn a_trade_settles_or_says_why_not() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    let trade = shell.ok("trade 10 S101 --from 100 --to 101 --cash 523.00");
+    assert!(trade.starts_with("settled: 10 S101 from account 100"), "{trade}");
+    assert!(shell.ok("account 101").contains("999477.00 USD\n  10 S101\n"));
+
+    let short = shell.expect(3, "trade 991 S101 --from 100 --to 101 --cash 1");
+    assert!(short.starts_with("insufficient_securities"));
+    shell.fails("transfer 0.001 USD --from 100 --to 101", "2 decimals");
+    shell.ok("keys new stranger.key");
+    shell.expect(4, "transfer 1 USD --from 100 --to 101 --key stranger.key");
+    shell.ok("keys new other.key --development 7");
+    let theft = shell.expect(3, "transfer 1 USD --from 100 --to 101 --key other.key");
+    assert!(theft.starts_with("unauthorized"));
+}
+
+#[test]
+fn a_new_asset_lives_its_whole_life() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    let asset = shell.json("upkeep create-asset EUR --issuer 101 --decimals 3")["created"].take();
+    let account = shell.json("upkeep open-account 7")["created"].take();
+    assert_eq!((asset, account), (json!([1001]), json!([1000])));
+    shell.ok("upkeep issue 5.5 EUR --to 1000");
+    shell.ok("upkeep freeze 1000");
+    assert!(shell.expect(3, "sweep EUR --from 1000 --to 55").starts_with("frozen"));
+    shell.ok("upkeep unfreeze 1000");
+    shell.ok("sweep EUR --from 1000 --to 55");
+    shell.ok("upkeep redeem 0.25 EUR --from 55");
+    assert_eq!(shell.balance(55, 1001), 5_250);
+
+    shell.ok("upkeep revoke-mandate --member 1 --venue 100");
+    shell.expect(3, "trade 1 S101 --from 100 --to 101 --cash 1");
+    shell.ok("upkeep grant-mandate --member 1 --venue 100");
+    let [first, second] = ["first", "second"].map(|name| shell.ok(&format!("keys new {name}.key")));
+    assert_eq!(shell.json(&format!("upkeep admit-party member {first}"))["created"][0], 102);
+    shell.ok(&format!("upkeep rotate-key 102 {second} --key first.key"));
+    shell.ok("upkeep open-account 102 --key second.key");
+}
+
+#[test]
+fn without_a_quorum_the_result_is_not_known_and_can_be_found_later() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    shell.ok("transfer 1 USD --from 100 --to 101 --draft payment.json");
+    let signal = |signal| shell.pids()[2..].iter().try_for_each(|&pid| kill_process(pid, signal));
+    signal(Signal::STOP).unwrap();
+    let stalled = shell.run("sign payment.json --timeout 1s --json");
+    signal(Signal::CONT).unwrap();
+    assert!(matches!(stalled.status.code(), Some(4 | 6)));
+
+    let settled = shell.json("sign payment.json");
+    let found = shell.json(&format!("result {}", settled["id"].as_str().unwrap()));
+    assert_eq!(found["height"], settled["height"]);
+    assert_eq!(shell.balance(100, 0), OPENING_CASH - 100);
+}
+
+#[test]
+fn saved_answers_verify_offline_and_altered_ones_do_not() {
+    let shell = Shell::new();
+    let devnet = shell.devnet("");
+    let result = shell.json("transfer 1 USD --from 100 --to 101");
+    let read = shell.json("account 101");
+    let never = format!("result {:064} --expiry {} --json", 1, tallyrun_client::now());
+    let expiry: Value = serde_json::from_str(&shell.expect(5, &never)).unwrap();
+    devnet.stop(Signal::INT);
+
+    let alterations = [
+        (&result, "/outcomes/0", json!("frozen")),
+        (&result, "/certified/result/first_index", json!(9)),
+        (&result, "/certified/proof/certificate/checkpoint/work", json!(1)),
+        (&result, "/envelope/content/entries/0/transaction/transfer/quantity", json!(9)),
+        (&read, "/account/holdings/0/amount", json!(9)),
+        (&read, "/state/account/holdings/0/amount", json!(9)),
+        (&expiry, "/expired/1", expiry["expired"][0].clone()),
+        (&expiry, "/id", result["id"].clone()),
+    ];
+    for (genuine, place, value) in alterations {
+        shell.write("saved.json", &genuine.to_string());
+        shell.ok("verify saved.json --genesis net/genesis.json");
+        let mut altered = genuine.clone();
+        *altered.pointer_mut(place).unwrap() = value;
+        shell.write("saved.json", &altered.to_string());
+        shell.fails("verify saved.json", "does not verify");
+    }
+}

@@ -1,0 +1,130 @@
+//! A user's folder, and the commands run in it.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::PathBuf,
+    process::{Child, Command, Output, Stdio},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// What every ordinary development account opens with.
+pub const OPENING_CASH: u64 = 100_000_000;
+
+pub struct Shell(TempDir);
+
+/// Killed when dropped.
+pub struct Job(pub Child);
+
+impl Shell {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap_or_default()
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tallyrun"));
+        command.args(line.split_whitespace()).current_dir(&self.0).env_clear();
+        command.env("XDG_STATE_HOME", self.path("state")).env("TALLYRUN_NETWORK", "net");
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Output {
+        self.command(line).output().unwrap()
+    }
+
+    /// What the command prints, once it has exited with `status`.
+    #[track_caller]
+    pub fn expect(&self, status: i32, line: &str) -> String {
+        let Output { status: actual, stdout, stderr } = self.run(line);
+        let [stdout, stderr] = [stdout, stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert_eq!(actual.code(), Some(status), "{line}\n{stdout}{stderr}");
+        if stdout.is_empty() { stderr } else { stdout }
+    }
+
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        self.expect(0, line)
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.ok(&format!("{line} --json"))).unwrap()
+    }
+
+    /// The command fails with one line, which contains `reason`.
+    #[track_caller]
+    pub fn fails(&self, line: &str, reason: &str) {
+        let error = self.expect(1, line);
+        assert!(error.contains(reason) && error.lines().count() == 1, "{line}\n{error}");
+    }
+
+    pub fn spawn(&self, line: &str) -> Job {
+        Job(self.command(line).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+    }
+
+    /// Returns once the sample trade has settled.
+    pub fn devnet(&self, options: &str) -> Job {
+        let mut job = self.spawn(&format!("devnet --dir net --accounts 1000 --json {options}"));
+        let mut line = String::new();
+        BufReader::new(job.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        let ready: Value = serde_json::from_str(&line).expect("the devnet did not start");
+        assert_eq!(ready["sample"]["outcomes"][0], "settled");
+        job
+    }
+
+    pub fn validators(&self) -> Vec<Value> {
+        let network: Value = serde_json::from_str(&self.read("net/network.json")).unwrap();
+        network["validators"].as_array().unwrap().clone()
+    }
+
+    pub fn pids(&self) -> Vec<Pid> {
+        let pid = |validator: &Value| Pid::from_raw(validator["pid"].as_i64()?.try_into().ok()?);
+        self.validators().iter().filter_map(pid).collect()
+    }
+
+    pub fn balance(&self, account: u64, asset: u64) -> u64 {
+        let read = self.json(&format!("account {account}"));
+        let mut holdings = read["account"]["holdings"].as_array().unwrap().iter();
+        holdings.find(|held| held["asset"] == asset).map_or(0, |it| it["amount"].as_u64().unwrap())
+    }
+}
+
+impl Job {
+    /// Whether it exits with success.
+    pub fn stop(mut self, signal: Signal) -> bool {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        self.0.wait().unwrap().success()
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+#[track_caller]
+pub fn wait_for(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < Duration::from_secs(120), "it never came true");
+        sleep(Duration::from_millis(10));
+    }
+}
