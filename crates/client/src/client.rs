@@ -27,6 +27,8 @@ pub struct Config {
     pub patience: Option<Duration>,
     /// A PEM file of the authorities to trust for `https`, in place of the system's.
     pub authorities: Option<PathBuf>,
+    /// An admitted key, for validators that answer reads from parties only.
+    pub reader: Option<SecretKey>,
     pub observer: Option<Observer>,
 }
 
@@ -38,6 +40,7 @@ impl Config {
             lifetime: Duration::from_secs(60),
             patience: None,
             authorities: None,
+            reader: None,
             observer: None,
         }
     }
@@ -78,7 +81,7 @@ impl Client {
         // Block time trails the clock, so an expiry at the very horizon would be too far ahead.
         let longest = Duration::from_millis(verifier.parameters().horizon_ms / 4 * 3);
         Ok(Self(Arc::new(Shared {
-            links: Link::to_all(&config, &roster)?,
+            links: Link::to_all(&config, verifier.committee().network(), &roster)?,
             verifier,
             roster,
             pace: Pace::new(),

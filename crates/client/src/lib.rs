@@ -23,6 +23,7 @@ mod client;
 mod exchange;
 mod link;
 mod pace;
+mod passes;
 mod read;
 mod roster;
 mod submit;

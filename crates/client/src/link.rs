@@ -6,7 +6,7 @@ use bytes::Bytes;
 use h2::{Ping, PingPong, client::SendRequest};
 use http::{Method, Request, StatusCode, Uri, header};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
-use tallyrun_protocol::api::BINARY;
+use tallyrun_protocol::{Digest, api::BINARY};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -17,6 +17,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     Config, ConfigError,
+    passes::Passes,
     roster::{Fault, Roster},
 };
 
@@ -38,6 +39,7 @@ pub(crate) struct Link {
     host: String,
     port: u16,
     tls: Option<TlsConnector>,
+    passes: Option<Arc<Passes>>,
     validator: usize,
     roster: Arc<Roster>,
     state: Mutex<State>,
@@ -57,10 +59,15 @@ struct Connection {
 }
 
 impl Link {
-    pub fn to_all(config: &Config, roster: &Arc<Roster>) -> Result<Vec<Self>, ConfigError> {
+    pub fn to_all(
+        config: &Config,
+        network: Digest,
+        roster: &Arc<Roster>,
+    ) -> Result<Vec<Self>, ConfigError> {
         let secure = config.urls.iter().any(|url| url.starts_with("https:"));
         let tls = secure.then(|| connector(config.authorities.as_deref())).transpose();
         let tls = tls.map_err(|error| ConfigError::Authorities(error.to_string()))?;
+        let passes = config.reader.clone().map(|key| Arc::new(Passes::new(network, key)));
         let link = |validator, url: &str| {
             let uri: Uri = url.parse().ok()?;
             let (tls, port) = match uri.scheme_str()? {
@@ -73,6 +80,7 @@ impl Link {
                 host: uri.host()?.trim_matches(['[', ']']).into(),
                 port: uri.port_u16().unwrap_or(port),
                 tls,
+                passes: passes.clone(),
                 validator,
                 roster: roster.clone(),
                 state: Mutex::new(State::Closed),
@@ -97,6 +105,8 @@ impl Link {
             Request::builder().uri(format!("{}{path}", self.base)).header(header::ACCEPT, accept);
         if body.is_some() {
             request = request.method(Method::POST).header(header::CONTENT_TYPE, BINARY);
+        } else if let Some(passes) = &self.passes {
+            request = request.header(header::AUTHORIZATION, passes.current());
         }
         let Connection { sender, users: _in_flight } = self.connection().await?;
         let (response, mut upload) =

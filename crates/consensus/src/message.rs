@@ -122,6 +122,7 @@ pub struct BatchRange {
 
 /// Two signed messages that no honest validator sends both of. Anyone can check them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Evidence {
     DoubleVote {
         culprit: ValidatorId,

@@ -29,6 +29,7 @@ pub struct Pulse {
     /// All the work that has gone from the door into the lane.
     pub submitted_work: u64,
     pub disk_full: bool,
+    pub disk_free_bytes: u64,
 }
 
 impl Pulse {

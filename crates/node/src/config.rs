@@ -1,8 +1,10 @@
 //! A validator's settings: one TOML file, in which an unknown key is an error.
 
+mod api;
+
 use std::{
     fs,
-    net::{Ipv4Addr, SocketAddr},
+    net::SocketAddr,
     num::NonZeroUsize,
     path::{Path, PathBuf},
 };
@@ -10,6 +12,8 @@ use std::{
 use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use tallyrun_net::{DelayProfile, Tuning};
+
+pub use self::api::{Api, Limits, Readers, Tls};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,19 +47,6 @@ pub struct Peers {
     pub addresses: Vec<String>,
     #[serde(default)]
     pub tuning: Tuning,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Api {
-    pub listen: SocketAddr,
-    pub threads: NonZeroUsize,
-}
-
-impl Default for Api {
-    fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 8640).into(), threads: share_of_cores(4) }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,8 +120,9 @@ impl Config {
         let mut config: Self = parse_toml(&text)
             .map_err(|error| anyhow!("the config {} is wrong {error}", path.display()))?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        let Self { genesis, key, data, balances, .. } = &mut config;
-        for path in [genesis, key, data].into_iter().chain(balances) {
+        let Self { genesis, key, data, balances, api, .. } = &mut config;
+        let tls = api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for path in [genesis, key, data].into_iter().chain(balances).chain(tls) {
             *path = folder.join(&path);
         }
         Ok(config)

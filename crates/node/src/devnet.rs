@@ -134,7 +134,7 @@ impl Seat {
             key: "validator.key".into(),
             data: "data".into(),
             peers: Peers { listen, addresses: peers, tuning: Default::default() },
-            api: Api { listen: api, threads: share_of_cores(2 * count) },
+            api: Api { listen: api, threads: share_of_cores(2 * count), ..Api::default() },
             admission: Default::default(),
             execution: Execution { threads, signature_threads: threads },
             consensus: Default::default(),

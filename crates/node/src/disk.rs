@@ -38,7 +38,9 @@ pub fn serve(shared: &Shared, disk: &Disk, requests: Receiver<SyncId>) -> Result
         }
         if started >= next_measurement {
             next_measurement = started + PERIOD;
-            low = disk.free_bytes()? >> 20 < shared.config.admission.min_free_mib;
+            let free_bytes = disk.free_bytes()?;
+            shared.pulse.lock().disk_free_bytes = free_bytes;
+            low = free_bytes >> 20 < shared.config.admission.min_free_mib;
         }
         let full = low || wanted.is_some();
         if full != std::mem::replace(&mut was_full, full) {

@@ -1,7 +1,7 @@
 //! Where submissions enter the own lane: one task, so that they keep their order and share their
 //! signature checks whenever several are waiting.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use tallyrun_protocol::{
     BatchBody, Envelope, PublicKey,
@@ -14,6 +14,7 @@ use crate::{
     clock,
     ordering::Input,
     problem::{refuse, retry},
+    rate::Rate,
     shared::Shared,
     tickets::{Pending, Ticket},
 };
@@ -77,21 +78,34 @@ impl Door {
 
 async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
     let (mut group, mut admitted_work) = (Vec::new(), 0);
+    let per_second = shared.config.api.limits.party_transactions_per_second;
+    let mut rates = HashMap::<PublicKey, Rate>::new();
     while waiting.recv_many(&mut group, MAX_GROUP).await > 0 {
         let envelopes = Vec::from_iter(group.iter().map(|submission| &submission.envelope));
         let well_signed = ed25519::check_envelopes(&envelopes, rand::random());
-        let pulse = shared.pulse.lock().clone();
+        let (pulse, now) = (shared.pulse.lock().clone(), Instant::now());
+        if rates.len() == rates.capacity() {
+            rates.retain(|_, rate| !rate.is_full(now));
+        }
         let mut admitted = Vec::with_capacity(group.len());
         for (submission, well_signed) in group.drain(..).zip(well_signed) {
             let Submission { envelope, party, ticket, verdict } = submission;
             let work = BatchBody::envelope_work(envelope.bytes());
             let party_work = shared.tickets.pending_work(&party);
+            let rate = rates.entry(party).or_insert_with(|| Rate::new(per_second, now));
             let outcome = match well_signed {
-                true => pulse.fits(&shared.config.admission, admitted_work, party_work, work),
+                true => (rate.check(now, "transactions from this party")).and(pulse.fits(
+                    &shared.config.admission,
+                    admitted_work,
+                    party_work,
+                    work,
+                )),
                 false => Err(refuse(Code::BadSignature, "a signature does not verify")),
             };
             let pending = Pending { party, work, expiry: envelope.content().expiry };
             if outcome.is_ok() && ticket.admit(pending) {
+                // Only here: neither a forgery nor a repeat uses up the party's rate.
+                rate.charge(envelope.content().entries.len(), now);
                 admitted_work += work;
                 admitted.push(envelope);
             }

@@ -179,8 +179,9 @@ impl Execution {
         if let Some(hook) = &mut self.before_block {
             hook(&committed.block, &mut envelopes);
         }
-        let Executed { checkpoint, results, tree, transactions, .. } =
-            self.state.execute(&committed.block, &envelopes, &self.executor);
+        let executed = self.state.execute(&committed.block, &envelopes, &self.executor);
+        self.shared.latest.record(&executed, &envelopes);
+        let Executed { checkpoint, results, tree, transactions, .. } = executed;
         self.shared.tell_ordering(Input::Executed(checkpoint));
 
         // In this order: whoever sees the height as executed must find its results in the store.

@@ -113,7 +113,7 @@ pub fn render(shared: &Shared) -> String {
 
 fn register_chain(shared: &Shared, page: &mut Registry) {
     let (pulse, progress) = (shared.pulse.lock().clone(), shared.certification.progress());
-    let status = &pulse.status;
+    let (status, max_lag_work) = (&pulse.status, shared.config.admission.max_lag_work);
     for (name, help, value) in [
         ("healthy", "1 if connected, current and voting", shared.health().healthy.into()),
         ("diverged", "1 if the state differs from the certified one", progress.diverged.into()),
@@ -126,6 +126,8 @@ fn register_chain(shared: &Shared, page: &mut Registry) {
         ("certified_height", "The highest executed block that is certified", progress.certified.0),
         ("lag_work_bytes", "Committed work that is not executed", pulse.lag_work),
         ("uncertified_work_bytes", "Committed work that is not certified", status.uncertified_work),
+        ("max_lag_work_bytes", "The lag at which it refuses submissions", max_lag_work),
+        ("disk_free_bytes", "Room left on the data folder's disk", pulse.disk_free_bytes),
         ("lane_room_bytes", "Work that the own lane still takes", status.lane_room),
     ] {
         page.register(name, help, ConstGauge::new(value as i64));

@@ -48,8 +48,7 @@ impl Node {
         let Identity { genesis, keys, me } = Identity::load(&config)?;
         let links = links_config(&config, &genesis)?;
         let opened = Store::open(&config.data, store::Config::new(links.network, me))?;
-        let (network, listener) =
-            (Network::bind(config.peers.listen)?, api::bind(config.api.listen)?);
+        let (network, listener) = (Network::bind(config.peers.listen)?, api::bind(&config.api)?);
         let (store, recovered) = &opened;
         if recovered.safety.is_none() {
             genesis_file::check(&genesis)?;
@@ -82,6 +81,7 @@ impl Node {
             certification: Certification::new(metrics.stages.certificate.clone()),
             registry: Mutex::new(Arc::new(Registry::new(&genesis)?)),
             tickets: Default::default(),
+            latest: Default::default(),
             stop: node.threads.stop.clone(),
             metrics,
             genesis,

@@ -11,8 +11,8 @@ use tallyrun_protocol::{
 use tokio::sync::mpsc;
 
 use crate::{
-    Config, admission::Pulse, certification::Certification, execution::Agenda, metrics::Metrics,
-    ordering::Input, screening::Screening, stop::Stop, tickets::Tickets,
+    Config, admission::Pulse, certification::Certification, execution::Agenda, latest::Latest,
+    metrics::Metrics, ordering::Input, screening::Screening, stop::Stop, tickets::Tickets,
 };
 
 pub struct Shared {
@@ -32,6 +32,7 @@ pub struct Shared {
     pub certification: Certification,
     pub registry: Mutex<Arc<Registry>>,
     pub tickets: Tickets,
+    pub latest: Latest,
     pub metrics: Metrics,
     pub stop: Stop,
 }

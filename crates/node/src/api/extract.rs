@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::{
     body::Bytes,
     extract::{self, FromRequest, FromRequestParts, Request},
-    http::{StatusCode, header, request::Parts},
+    http::{header, request::Parts},
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use tallyrun_protocol::{
@@ -65,16 +65,10 @@ impl<S: Send + Sync> FromRequest<S> for Submitted {
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
         let format = Format::named_in(request.headers(), header::CONTENT_TYPE);
-        let body = Bytes::from_request(request, state).await.map_err(|error| {
-            if error.status() == StatusCode::PAYLOAD_TOO_LARGE {
-                malformed(Malformed::Oversized)
-            } else {
-                refuse(Code::BadRequest, error.body_text())
-            }
-        })?;
+        let body = Bytes::from_request(request, state).await;
+        let body = body.map_err(|error| refuse(Code::BadRequest, error.body_text()))?;
         Ok(Self(match format {
-            // The copy lets go of the connection's whole read buffer.
-            Format::Binary => Envelope::parse(Bytes::copy_from_slice(&body)).map_err(malformed)?,
+            Format::Binary => Envelope::parse(body).map_err(malformed)?,
             Format::Json => from_json(&body)?,
         }))
     }

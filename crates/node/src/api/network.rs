@@ -55,6 +55,11 @@ pub async fn assets(State(shared): State<Arc<Shared>>, format: Format) -> Reply 
     Ok(format.reply(&Vec::from_iter(registry.assets())))
 }
 
+pub async fn latest(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+    shared.answering()?;
+    Ok(format.reply(&shared.latest.newest_first()))
+}
+
 pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     let (reply, standings) = oneshot::channel();
     shared.tell_ordering(Input::Standings(reply));

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::FromRequestParts,
     http::{HeaderMap, HeaderName, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
@@ -59,7 +59,7 @@ impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let Self(problem) = self;
         let retry = problem.retry_after_ms.map(|ms| [(header::RETRY_AFTER, ms.div_ceil(1_000))]);
-        (status_of(problem.code), retry, Json(problem)).into_response()
+        (status_of(problem.code), retry, Extension(problem.code), Json(problem)).into_response()
     }
 }
 
@@ -76,12 +76,11 @@ fn status_of(code: Code) -> StatusCode {
         }
         UnknownSigner | Forbidden => StatusCode::FORBIDDEN,
         NotFound => StatusCode::NOT_FOUND,
+        Behind => StatusCode::CONFLICT,
         Pruned => StatusCode::GONE,
         Oversized => StatusCode::PAYLOAD_TOO_LARGE,
         RateLimited | QueueFull => StatusCode::TOO_MANY_REQUESTS,
         Internal => StatusCode::INTERNAL_SERVER_ERROR,
-        Backlog | NoQuorum | CatchingUp | DiskFull | Behind | Diverged => {
-            StatusCode::SERVICE_UNAVAILABLE
-        }
+        Backlog | NoQuorum | CatchingUp | DiskFull | Diverged => StatusCode::SERVICE_UNAVAILABLE,
     }
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod faults;
+mod limits;
 mod network;
 mod refusals;
 mod starting;

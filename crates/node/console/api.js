@@ -1,0 +1,48 @@
+// Requests to the validator that served this page.
+
+const TIMEOUT_MS = 4000;
+
+export class Refusal extends Error {
+  constructor({ code, message }) {
+    super(message);
+    this.code = code;
+  }
+}
+
+export function usePass(pass) {
+  sessionStorage.setItem("pass", pass);
+}
+
+async function request(path) {
+  const pass = sessionStorage.getItem("pass");
+  const response = await fetch(path, {
+    headers: pass ? { Authorization: `Bearer ${pass}` } : {},
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  if (!response.ok) throw new Refusal(await response.json());
+  return response.text();
+}
+
+/** Amounts have 64 bits, so those that a number would round become BigInts. */
+export async function get(path) {
+  const exact = (_, value, context) =>
+    value > Number.MAX_SAFE_INTEGER && typeof value === "number" && context
+      ? BigInt(context.source)
+      : value;
+  return JSON.parse(await request(path), exact);
+}
+
+/** Each sample by its name and labels, without the prefix. */
+export async function metrics() {
+  const samples = (await request("metrics")).matchAll(/^tallyrun_(\S+) (\S+)$/gm);
+  return new Map(Array.from(samples, ([, name, value]) => [name, Number(value)]));
+}
+
+/** Calls `step` for ever, but not while nobody is looking. */
+export async function every(periodMs, step) {
+  for (;;) {
+    const pause = new Promise((resolve) => setTimeout(resolve, periodMs));
+    if (!document.hidden) await step();
+    await pause;
+  }
+}

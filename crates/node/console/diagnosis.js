@@ -1,0 +1,94 @@
+// The one sentence at the top: the worst thing that is true of the network right now.
+
+import { plural, size } from "./page.js";
+
+/** No commit for this long is a stall, whatever the delays. */
+const STALL_S = 3;
+const NAMED = 3;
+
+export const quorumOf = (size) => size - Math.floor((size - 1) / 3);
+
+/** How one validator looks from here. */
+export function judge({ shunned, connected, active, benched }) {
+  if (shunned) return { level: "bad", state: "caught lying" };
+  if (!connected) return { level: "bad", state: "down" };
+  if (!active) return { level: "bad", state: "silent" };
+  if (benched) return { level: "warning", state: "passed over as leader" };
+  return { level: "good", state: "active" };
+}
+
+export function diagnose({ status, validators, metrics, stalledS }) {
+  const { health } = status;
+  const bad = (title, detail) => ({ level: "bad", title, detail });
+  const at = (level) => validators.filter((validator) => judge(validator).level === level);
+  const [failed, benched] = [at("bad"), at("warning")];
+  const [up, quorum] = [validators.length - failed.length, quorumOf(validators.length)];
+  const connected = validators.filter((validator) => validator.connected).length;
+
+  if (metrics.get("diverged")) {
+    return bad(
+      "Diverged",
+      "This validator's state differs from the certified one, so it answers nobody. Run tallyrun audit.",
+    );
+  }
+  if (connected < quorum) {
+    const down = validators.filter((validator) => !validator.connected);
+    return bad(
+      "No quorum",
+      `${names(down)} down. ${connected} of ${validators.length} are connected, and it takes ${quorum} to commit.`,
+    );
+  }
+  if (metrics.get("disk_full")) {
+    return bad(
+      "Disk full",
+      `${size(metrics.get("disk_free_bytes"))} left. Submissions are refused until there is room.`,
+    );
+  }
+  if (stalledS > STALL_S) {
+    const leader = validators[status.leaders[0]]?.name ?? "its leader";
+    return bad(
+      "Stalled",
+      `Nothing has committed for ${Math.round(stalledS)} s. View ${status.view} is waiting for ${leader}.`,
+    );
+  }
+  const [own, chain] = [metrics.get("lag_work_bytes"), metrics.get("uncertified_work_bytes")];
+  const waiting =
+    own >= chain / 2
+      ? `${size(own)} of committed work is waiting for execution here`
+      : `${size(chain)} of committed work is waiting for other validators to execute it`;
+  if (metrics.get("backlogged")) {
+    return bad("Backlog", `${waiting}. Submissions are refused until that drains.`);
+  }
+  if (!health.healthy) {
+    return { level: "warning", title: "Not ready", detail: health.reason };
+  }
+  if (failed.length > 0) {
+    const states = new Set(failed.map((validator) => judge(validator).state));
+    const spare = up > quorum ? `${up - quorum} more may fail.` : "One more failure stops it.";
+    return bad(
+      `${names(failed)} ${[...states].join(" or ")}`,
+      `The network carries on with other leaders. ${spare}`,
+    );
+  }
+  if (Math.max(own, chain) > metrics.get("max_lag_work_bytes") / 2) {
+    return { level: "warning", title: "Falling behind", detail: `${waiting}.` };
+  }
+  if (benched.length > 0) {
+    return {
+      level: "warning",
+      title: `${names(benched)} passed over as leader`,
+      detail: "Proposals came late or not at all. Turns return with good conduct.",
+    };
+  }
+  return {
+    level: "good",
+    title: "Healthy",
+    detail: `Committing and certifying, with ${plural(up, "validator")} active.`,
+  };
+}
+
+function names(validators) {
+  if (validators.length > NAMED) return `${validators.length} validators are`;
+  const list = new Intl.ListFormat("en").format(validators.map(({ name }) => name));
+  return `${list} ${validators.length === 1 ? "is" : "are"}`;
+}

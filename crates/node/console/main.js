@@ -1,0 +1,67 @@
+// Polls the validator and keeps the page current.
+
+import { every, get, metrics, usePass } from "./api.js";
+import { chart } from "./charts.js";
+import { diagnose } from "./diagnosis.js";
+import { showLatest, showLookup } from "./ledger.js";
+import { recordTurns, showPipeline, showValidators } from "./network.js";
+import { $, html, show } from "./page.js";
+
+const STATUS_PERIOD_MS = 250;
+/** Everything else is fetched with every so many statuses. */
+const SLOW_EVERY = 4;
+
+const seen = { polls: 0, committedAt: 0 };
+
+async function poll() {
+  const status = await get("v1/status");
+  if (seen.polls % SLOW_EVERY === 0) {
+    [seen.validators, seen.metrics] = await Promise.all([get("v1/validators"), metrics()]);
+    recordTurns(seen.validators);
+    chart(seen.metrics);
+  }
+  seen.polls += 1;
+  if (status.committed !== seen.status?.committed) seen.committedAt = performance.now();
+  seen.status = status;
+
+  const { name } = seen.validators[status.validator];
+  show($("#identity"), `${name} · network `, html("code", {}, status.network.slice(0, 12)));
+  showPipeline(status, seen.metrics.get("backlogged"));
+  showValidators(seen.validators, status);
+  announce(diagnose({ ...seen, stalledS: (performance.now() - seen.committedAt) / 1000 }));
+}
+
+function announce({ level, title, detail }, stale = false) {
+  $("main").classList.toggle("stale", stale);
+  $("#diagnosis").dataset.level = level;
+  show($("#diagnosis"), html("strong", {}, title), html("span", {}, detail));
+  document.title = `${title} · Tallyrun`;
+}
+
+function unreachable(error) {
+  const detail = `What is shown below is old. Try another validator's console. (${error.message})`;
+  announce({ level: "bad", title: "This validator is not answering", detail }, true);
+}
+
+function onSubmit(form, act) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    act(Object.fromEntries(new FormData(form)));
+  });
+}
+
+onSubmit($("#lookup"), ({ kind, id }) => {
+  const plain = id.replaceAll(/[\s,]/g, "");
+  const target = `#${/^[0-9a-f]{64}$/i.test(plain) ? "envelope" : kind}/${plain}`;
+  if (location.hash === target) showLookup();
+  location.hash = target;
+});
+onSubmit($("#pass"), ({ pass }) => {
+  usePass(pass.trim());
+  showLookup();
+});
+addEventListener("hashchange", showLookup);
+
+showLookup();
+every(STATUS_PERIOD_MS, () => poll().catch(unreachable));
+every(STATUS_PERIOD_MS * SLOW_EVERY, showLatest);

@@ -1,0 +1,33 @@
+//! TLS for clients, with a certificate of the operator's.
+
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow};
+use rustls::{
+    ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use tokio_rustls::TlsAcceptor;
+
+use crate::config::Tls;
+
+pub fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor> {
+    let (certificate_name, key_name) = (certificate.display(), key.display());
+    let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
+    let chain = chain.map_err(|error| {
+        anyhow!("cannot read the certificate {certificate_name} ({error}): check `api.tls`")
+    })?;
+    let key = PrivateKeyDer::from_pem_file(key)
+        .map_err(|error| anyhow!("cannot read the key {key_name} ({error}): check `api.tls`"))?;
+    #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .map_err(|error| {
+            anyhow!("{certificate_name} and {key_name} are not a pair ({error}): check `api.tls`")
+        })?;
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,90 @@
+//! The settings of the HTTP API.
+
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    num::{NonZeroU64, NonZeroUsize},
+    path::PathBuf,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::share_of_cores;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Api {
+    pub listen: SocketAddr,
+    pub threads: NonZeroUsize,
+    pub readers: Readers,
+    /// Without it the API is plain HTTP.
+    pub tls: Option<Tls>,
+    pub limits: Limits,
+}
+
+impl Default for Api {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 8640).into(),
+            threads: share_of_cores(4),
+            readers: Readers::Anyone,
+            tls: None,
+            limits: Limits::default(),
+        }
+    }
+}
+
+/// Who may read the ledger. Health, status and metrics are open either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Readers {
+    Anyone,
+    /// Parties, governors and validators, by their read passes.
+    Parties,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    /// A PEM file with the certificate, followed by those of its intermediate authorities.
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// JSON takes about ten times the room of an envelope's canonical bytes.
+    pub body_bytes: usize,
+    /// At this many, a new connection takes the place of the one that has been idle longest.
+    pub connections: usize,
+    /// How long a client may take to send a request or to take an answer, and may stay idle.
+    pub slow_client_ms: u64,
+    /// Charged to the first signer that is a party, once every signature has been checked.
+    pub party_transactions_per_second: NonZeroU64,
+    pub address_connections: usize,
+    /// Asking after an envelope that has not expired is free, and a large page counts as many.
+    pub address_reads_per_second: NonZeroU64,
+    /// Addresses that stand for many clients, as a proxy's does, and have no limits of their own.
+    pub shared_addresses: Vec<IpAddr>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            body_bytes: 4 << 20,
+            connections: 4_096,
+            slow_client_ms: 30_000,
+            party_transactions_per_second: const { NonZeroU64::new(500_000).unwrap() },
+            address_connections: 512,
+            address_reads_per_second: const { NonZeroU64::new(10_000).unwrap() },
+            shared_addresses: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
+        }
+    }
+}
+
+impl Limits {
+    pub(crate) fn patience(&self) -> Duration {
+        Duration::from_millis(self.slow_client_ms)
+    }
+}

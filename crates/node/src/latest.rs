@@ -1,0 +1,47 @@
+//! The last few transactions executed, so that the console need not follow whole blocks.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tallyrun_protocol::{Digest, Envelope, Height, Outcome, Transaction};
+use tallyrun_state::Executed;
+
+const KEPT: usize = 12;
+
+#[derive(Default)]
+pub struct Latest(Mutex<VecDeque<Item>>);
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Item {
+    height: Height,
+    index: u32,
+    envelope: Digest,
+    transaction: Transaction,
+    outcome: Outcome,
+}
+
+impl Latest {
+    /// `envelopes` are those that were given to be executed.
+    pub fn record(&self, executed: &Executed, envelopes: &[Envelope]) {
+        let height = executed.checkpoint.height;
+        let items = executed.results.iter().zip(&executed.kept).flat_map(|(result, &at)| {
+            let entries = envelopes[at].content().entries.iter().zip(&result.outcomes);
+            entries.enumerate().map(move |(position, (entry, &outcome))| Item {
+                height,
+                index: result.first_index + position as u32,
+                envelope: result.envelope,
+                transaction: entry.transaction,
+                outcome,
+            })
+        });
+        let mut newest = VecDeque::from_iter(items.rev().take(KEPT));
+        let mut kept = self.0.lock();
+        newest.extend(kept.iter().take(KEPT - newest.len()));
+        *kept = newest;
+    }
+
+    pub fn newest_first(&self) -> VecDeque<Item> {
+        self.0.lock().clone()
+    }
+}

@@ -1,0 +1,176 @@
+//! What keeps one client from starving or spying on the rest.
+
+use std::{fs, num::NonZeroU64};
+
+use tallyrun_client::{self as client, Client, ReadError, Verdict, Verifier};
+use tallyrun_node::config::{Api, Readers, Tls};
+use tallyrun_protocol::{
+    AccountId, AssetId, Digest, Entry, Envelope, PartyId, ReadPass, SecretKey, Signature,
+    Transaction, ValidatorId,
+    api::{Code, Problem},
+    development,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+
+use crate::network::{Network, PATIENCE, PAYEE, PAYER, eventually, parse};
+
+async fn running_with(change: impl FnOnce(&mut Api)) -> Network {
+    let mut network = Network::lay_out(1);
+    change(&mut network.config(0).api);
+    network.start_the_rest().await;
+    network
+}
+
+fn client(network: &Network, config: client::Config) -> Client {
+    Client::new(Verifier::new(&network.layout.genesis).unwrap(), config).unwrap()
+}
+
+/// Many payments from the account, signed by its member and the venue.
+fn bulk(network: &Network, from: AccountId) -> Envelope {
+    let transaction = Transaction::Transfer { from, to: PAYEE, asset: AssetId::CASH, quantity: 1 };
+    let entries = vec![Entry { reference: 0, linked: false, transaction }; 1_000];
+    let keys = [development::member_of(from), development::VENUE].map(development::party_key);
+    network.client(0).sign(entries, &keys.each_ref()).unwrap()
+}
+
+#[tokio::test]
+async fn a_party_alone_can_use_up_its_rate() {
+    let network =
+        running_with(|api| api.limits.party_transactions_per_second = NonZeroU64::MIN).await;
+    let first = bulk(&network, PAYER);
+    let forged = Envelope::new(first.content().clone(), vec![Signature([1; 64]); 2]).unwrap();
+    assert_eq!(network.submit(0, "none", forged.bytes()).await, Err(Code::BadSignature));
+    network.settle(0, &first).await;
+
+    let second = network.submit(0, "none", bulk(&network, PAYER).bytes()).await;
+    assert_eq!(second, Err(Code::RateLimited));
+    network.settle(0, &first).await;
+    network.settle(0, &bulk(&network, AccountId(102))).await;
+}
+
+#[tokio::test]
+async fn an_address_that_reads_too_fast_can_still_settle() {
+    let network = running_with(|api| {
+        api.limits.shared_addresses.clear();
+        api.limits.address_reads_per_second = NonZeroU64::new(5).unwrap();
+    })
+    .await;
+    let limited = async || {
+        let answer = network.get::<serde_json::Value>(0, "/v1/blocks?limit=1").await;
+        (answer == Err(Code::RateLimited)).then_some(())
+    };
+    eventually(limited).await;
+    network.settle(0, &network.payment(1, 60_000)).await;
+}
+
+#[tokio::test]
+async fn an_address_that_forges_is_turned_away() {
+    let network = running_with(|api| api.limits.shared_addresses.clear()).await;
+    let content = network.payment(1, 100_000).content().clone();
+    let forged = Envelope::new(content, vec![Signature([1; 64])]).unwrap();
+    let flood = async || {
+        let attempts = (0..200).map(|_| network.submit(0, "none", forged.bytes()));
+        futures::future::join_all(attempts).await.contains(&Err(Code::RateLimited)).then_some(())
+    };
+    eventually(flood).await;
+}
+
+#[tokio::test]
+async fn a_body_past_the_limit_is_refused() {
+    let network = running_with(|api| api.limits.body_bytes = 1_000).await;
+    assert_eq!(network.submit(0, "none", &[0; 1_001]).await, Err(Code::Oversized));
+    network.settle(0, &network.payment(1, 60_000)).await;
+}
+
+#[tokio::test]
+async fn a_slow_client_is_cut_off_and_a_waiting_one_is_not() {
+    let mut network = running_with(|api| api.limits.slow_client_ms = 1_000).await;
+    let address = network.config(0).api.listen;
+    let mut sockets = Vec::new();
+    for unfinished in [
+        "",
+        "GET /v1/status HTTP/1.1\r\nhost",
+        "POST /v1/envelopes HTTP/1.1\r\ncontent-length: 9\r\n\r\n1",
+        "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
+    ] {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        socket.write_all(unfinished.as_bytes()).await.unwrap();
+        sockets.push(socket);
+    }
+    let waiting = network.get::<()>(0, "/v1/accounts/1?min_height=999999999&timeout_ms=2500");
+    assert_eq!(waiting.await, Err(Code::Behind));
+    for mut socket in sockets {
+        timeout(PATIENCE, socket.read_to_end(&mut Vec::new())).await.expect("it is closed").ok();
+    }
+}
+
+#[tokio::test]
+async fn idle_sockets_lock_nobody_out() {
+    let mut network = running_with(|api| api.limits.connections = 4).await;
+    let mut idle = Vec::new();
+    for _ in 0..20 {
+        idle.push(TcpStream::connect(network.config(0).api.listen).await.unwrap());
+    }
+    network.settle(0, &network.payment(1, 60_000)).await;
+    assert_eq!(idle[0].read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn restricted_reads_need_a_good_pass() {
+    let network = running_with(|api| api.readers = Readers::Parties).await;
+    let (id, hour) = (network.layout.genesis.network(), client::now() + 3_600_000);
+    let member = development::party_key(PartyId(0));
+    let read = async |path: &str, pass: ReadPass| {
+        let head = format!("GET {path} HTTP/1.0\r\nauthorization: Bearer {pass}");
+        parse::<serde_json::Value>(network.exchange(0, &head, &[]).await).map(drop)
+    };
+    let good = ReadPass::sign(id, &member, hour);
+    let operator = development::validator_keys(ValidatorId(0)).identity;
+    assert_eq!(read("/v1/accounts/1", good).await, Ok(()));
+    assert_eq!(read("/v1/accounts/1", ReadPass::sign(id, &operator, hour)).await, Ok(()));
+    for bad in [
+        ReadPass::sign(id, &SecretKey::from_seed([9; 32]), hour),
+        ReadPass::sign(Digest::ZERO, &member, hour),
+        ReadPass::sign(id, &member, network.layout.genesis.time),
+        ReadPass::sign(id, &member, hour + ReadPass::MAX_LIFETIME_MS),
+        ReadPass { expiry: hour + 1, ..good },
+    ] {
+        assert_eq!(read("/v1/accounts/1", bad).await, Err(Code::Forbidden));
+    }
+    let envelope = format!("envelopes/{}", Digest::ZERO);
+    let reads = ["blocks", "blocks/stream", "latest", "genesis", "parties", "assets", "evidence"];
+    for path in reads.into_iter().chain([envelope.as_str()]) {
+        assert_eq!(network.get::<()>(0, &format!("/v1/{path}")).await, Err(Code::Forbidden));
+    }
+    let refusal = network.client(0).account(PAYER, PATIENCE).await.unwrap_err();
+    assert!(matches!(refusal, ReadError::Refused(Problem { code: Code::Forbidden, .. })));
+}
+
+#[tokio::test]
+async fn a_party_settles_and_reads_over_tls() {
+    let mut network = Network::lay_out(1);
+    let site = &network.layout.validators[0];
+    let tls = Tls { certificate: site.dir.join("api.crt"), key: site.dir.join("api.key") };
+    let url = format!("https://localhost:{}", site.config.api.listen.port());
+    let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    fs::write(&tls.certificate, made.cert.pem()).unwrap();
+    fs::write(&tls.key, made.signing_key.serialize_pem()).unwrap();
+    let config = client::Config {
+        authorities: Some(tls.certificate.clone()),
+        reader: Some(development::party_key(PartyId(0))),
+        ..client::Config::new([url])
+    };
+    let api = &mut network.config(0).api;
+    (api.tls, api.readers) = (Some(tls), Readers::Parties);
+    network.start(0, Default::default());
+
+    let client = client(&network, config);
+    let verdict = client.submit(&network.payment(1, 100_000), PATIENCE).await;
+    assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
+    client.account(PAYER, PATIENCE).await.unwrap();
+    assert!(network.client(0).status(0, PATIENCE).await.is_err());
+}
