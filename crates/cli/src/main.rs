@@ -10,6 +10,7 @@ mod files;
 mod keys;
 mod network;
 mod output;
+mod pass;
 mod query;
 mod report;
 mod session;
@@ -53,6 +54,7 @@ enum Command {
     Query(query::Command),
     Verify(verify::Args),
     Export(export::Args),
+    Pass(pass::Args),
     /// Make and inspect secret keys
     #[command(subcommand)]
     Keys(keys::Command),
@@ -88,6 +90,7 @@ fn run(command: Command, output: Output) -> Result<Exit> {
         Command::Query(command) => block_on(query::run(command, output)),
         Command::Verify(args) => verify::run(args, output),
         Command::Export(args) => block_on(export::run(args, output)),
+        Command::Pass(args) => pass::run(args, output),
         Command::Keys(command) => keys::run(command, output),
         Command::Genesis(command) => ceremony::run(command, output),
         Command::Validator(command) => validator::run(command, output),

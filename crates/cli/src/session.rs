@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tallyrun_client::{Client, Config, Verifier};
+use tallyrun_node::KeyFile;
 use tallyrun_protocol::{AccountId, CertifiedAccount, Digest, Genesis, Height};
 
 use crate::network::{Network, NetworkArg};
@@ -30,6 +31,10 @@ pub struct Connection {
     /// The authorities to trust for https, in place of the system's
     #[arg(long, env = "TALLYRUN_CA", value_name = "PEM", global = true, help_heading = "Network")]
     ca: Option<PathBuf>,
+    /// The secret key to read with, where only admitted parties may read
+    #[arg(long, env = "TALLYRUN_READER", value_name = "FILE")]
+    #[arg(global = true, help_heading = "Network")]
+    reader: Option<PathBuf>,
 }
 
 pub struct Session {
@@ -45,8 +50,13 @@ impl Connection {
         let count = network.validators.len();
         ensure!(self.validator < count, "--validator must be below {count} in this network");
         let urls = network.validators.iter().map(|validator| &validator.api);
-        let config =
-            Config { home: self.validator, authorities: self.ca.clone(), ..Config::new(urls) };
+        let reader = self.reader.as_deref().map(KeyFile::read).transpose()?;
+        let config = Config {
+            home: self.validator,
+            authorities: self.ca.clone(),
+            reader: reader.as_ref().map(KeyFile::reader_key),
+            ..Config::new(urls)
+        };
         let client = Client::new(Verifier::new(&genesis)?, config)?;
         client.raise_min_height(highest_seen(network.network, Height(0)).unwrap_or_default());
         Ok(Session { network, genesis, client, timeout: self.timeout })

@@ -89,6 +89,14 @@ impl KeyFile {
         Ok(SecretKey::from_seed(self.seed))
     }
 
+    /// What signs read passes: a party's key, or a validator's identity key.
+    pub fn reader_key(&self) -> SecretKey {
+        match self.purpose {
+            Purpose::Validator => ValidatorKeys::from_seed(self.seed).identity,
+            Purpose::Party => SecretKey::from_seed(self.seed),
+        }
+    }
+
     pub fn check_fit_for(&self, genesis: &Genesis) -> Result<()> {
         ensure!(
             !self.development || genesis.is_development(),

@@ -1,0 +1,39 @@
+//! `tallyrun pass`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tallyrun_client::now;
+use tallyrun_node::KeyFile;
+use tallyrun_protocol::ReadPass;
+
+use crate::{
+    network::NetworkArg,
+    output::{Exit, Output},
+};
+
+/// Print a read pass, for the console or curl where only admitted parties may read
+///
+/// Whoever holds it can read the ledger until it expires, and can do nothing else.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  curl -H \"Authorization: Bearer $(tallyrun pass member.key)\" https://one.example:8640/v1/assets")]
+pub struct Args {
+    /// The secret key of a party, a governor or a validator
+    key: PathBuf,
+    /// How long the pass lasts; at most a day
+    #[arg(long, default_value = "8h", value_parser = humantime::parse_duration, value_name = "TIME")]
+    lifetime: Duration,
+    #[command(flatten)]
+    network: NetworkArg,
+}
+
+pub fn run(Args { key, lifetime, network }: Args, output: Output) -> Result<Exit> {
+    let longest = Duration::from_millis(ReadPass::MAX_LIFETIME_MS);
+    ensure!(lifetime <= longest, "validators refuse a pass that lasts for more than a day");
+    let key = KeyFile::read(&key)?.reader_key();
+    let pass = ReadPass::sign(network.read()?.0.network, &key, now() + lifetime.as_millis() as u64);
+    output.print(&json!({ "pass": pass.to_string(), "expiry": pass.expiry }), pass);
+    Ok(Exit::Done)
+}
