@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::Serialize;
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{
@@ -11,13 +11,15 @@ use tallyrun_protocol::{
 use tallyrun_state::{Divergence, Executed, Execution, State};
 use tallyrun_store::{Error, Reader};
 
-use crate::{Config, genesis_file, screening};
+use crate::{Config, genesis_file, screening, snapshots::Shelf};
 
 /// The file in the data folder in which a validator that diverged leaves its state.
 pub(crate) const DIVERGED_STATE: &str = "diverged.snapshot";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Audit {
+    /// The replay began after this height: at the genesis, or at a snapshot if history is pruned.
+    pub from: Height,
     /// The last height that was replayed, which is the faulty one if there is a fault.
     pub height: Height,
     pub transactions: u64,
@@ -33,16 +35,17 @@ pub fn audit(config: &Config, mut progress: impl FnMut(Height)) -> Result<Audit>
     let genesis = genesis_file::read(&config.genesis)?;
     let history = Reader::inspect(&config.data, genesis.network())?;
     let held = history.committed_heights();
-    ensure!(
-        *held.start() <= Height(1),
-        "this validator's history begins at height {}; audit one that holds all of it",
-        held.start()
-    );
-    let state = State::genesis(&genesis, config.balances.as_deref())?;
+    let state = match *held.start() {
+        Height(0 | 1) => State::genesis(&genesis, config.balances.as_deref())?,
+        first => Shelf::new(&config.data).oldest_reaching(first, &genesis)?.with_context(|| {
+            format!("this validator's history begins at height {first}, and no snapshot reaches it; audit another")
+        })?,
+    };
+    let from = state.checkpoint().height;
     let mut replay = Replay {
         committee: Committee::new(&genesis)?,
         uncertified: VecDeque::from([state.checkpoint()]),
-        audit: Audit::default(),
+        audit: Audit { from, height: from, certified: from, ..Audit::default() },
         config,
         genesis,
         history,

@@ -34,7 +34,7 @@ impl ExecutedBlock {
         Self { checkpoint, results, tree, executed_at: Instant::now(), proof: SetOnce::new() }
     }
 
-    /// Stands for the block after which a state was loaded. Nobody asks it for a result.
+    /// Stands for the block after which a state was loaded, if its results are not held.
     pub fn loaded(checkpoint: Checkpoint) -> Self {
         Self::new(checkpoint, Vec::new(), EnvelopeResult::tree(&[]))
     }
@@ -150,6 +150,15 @@ impl Certification {
     pub fn block(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
         let window = self.window.lock();
         window.position(height).map(|at| window.blocks[at].clone())
+    }
+
+    pub fn last_executed(&self) -> Option<Checkpoint> {
+        self.window.lock().blocks.back().map(|block| block.checkpoint)
+    }
+
+    /// The highest certified checkpoint, if execution has yet to reach it.
+    pub fn furthest_ahead(&self) -> Option<Checkpoint> {
+        self.window.lock().ahead.last_key_value().map(|(_, certificate)| certificate.checkpoint)
     }
 
     pub fn divergence(&self) -> Option<Divergence> {

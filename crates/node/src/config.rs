@@ -5,7 +5,7 @@ mod api;
 use std::{
     fs,
     net::SocketAddr,
-    num::NonZeroUsize,
+    num::{NonZeroU64, NonZeroUsize},
     path::{Path, PathBuf},
 };
 
@@ -31,6 +31,8 @@ pub struct Config {
     pub admission: Admission,
     #[serde(default)]
     pub execution: Execution,
+    #[serde(default)]
+    pub history: History,
     #[serde(default)]
     pub consensus: tallyrun_consensus::Config,
     #[serde(default)]
@@ -78,6 +80,38 @@ pub struct Execution {
 impl Default for Execution {
     fn default() -> Self {
         Self { threads: share_of_cores(2), signature_threads: share_of_cores(2) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct History {
+    /// The block time between snapshots. Validators that agree on this and the next setting hold the
+    /// same snapshots, and can serve a peer together.
+    pub snapshot_period_ms: NonZeroU64,
+    /// A snapshot is put off until the chain has grown by about this much.
+    pub snapshot_min_mib: u64,
+    /// A validator that is further behind takes a snapshot from its peers, and lacks the history
+    /// that it skipped.
+    pub max_replay_mib: u64,
+    /// Drops the oldest blocks and results beyond this size. By default all are kept.
+    pub retention_mib: Option<u64>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self {
+            snapshot_period_ms: NonZeroU64::new(60_000).expect("it is not zero"),
+            snapshot_min_mib: 32,
+            max_replay_mib: 512,
+            retention_mib: None,
+        }
+    }
+}
+
+impl History {
+    pub(crate) fn retention_bytes(&self) -> Option<u64> {
+        self.retention_mib.map(|mib| mib.saturating_mul(1 << 20))
     }
 }
 

@@ -137,6 +137,7 @@ impl Seat {
             api: Api { listen: api, threads: share_of_cores(2 * count), ..Api::default() },
             admission: Default::default(),
             execution: Execution { threads, signature_threads: threads },
+            history: Default::default(),
             consensus: Default::default(),
             log: Default::default(),
             development: Development { delays, ..Default::default() },

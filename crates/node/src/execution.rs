@@ -2,16 +2,16 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use parking_lot::{Condvar, Mutex};
 use tallyrun_executor::Executor;
-use tallyrun_protocol::{AccountId, AccountProof, Block, CommittedBlock, Height};
+use tallyrun_protocol::{AccountId, AccountProof, Block, CommittedBlock, EnvelopeResult, Height};
 use tallyrun_state::{Executed, State};
-use tallyrun_store::Results;
+use tallyrun_store::{self as store, Results};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -20,6 +20,7 @@ use crate::{
     hooks::{BeforeBlock, Hook},
     ordering::Input,
     shared::Shared,
+    snapshots::{Schedule, keeper::Job, transfer::Restoration},
 };
 
 /// Past either of these, committed blocks wait in the store instead of in memory.
@@ -44,6 +45,7 @@ struct Items {
     /// In rising order, with gaps where there was no room, each with the time of its commit.
     blocks: VecDeque<(CommittedBlock, Instant)>,
     reads: Vec<Read>,
+    restoration: Option<Box<Restoration>>,
     closed: bool,
 }
 
@@ -51,6 +53,7 @@ enum Task {
     Prove(Vec<Read>),
     Execute(CommittedBlock, Instant),
     ExecuteFromStore(Height),
+    Restore(Box<Restoration>),
 }
 
 impl Agenda {
@@ -71,6 +74,12 @@ impl Agenda {
         {
             items.blocks.push_back((committed, Instant::now()));
         }
+        self.changed.notify_one();
+    }
+
+    /// Hands over a certified state, to go on from if it is ahead.
+    pub fn restore(&self, restoration: Restoration) {
+        self.items.lock().restoration = Some(restoration.into());
         self.changed.notify_one();
     }
 
@@ -97,6 +106,9 @@ impl Agenda {
     fn next(&self, height: Height, may_read: bool) -> Option<Task> {
         let mut items = self.items.lock();
         while !items.closed {
+            if let Some(restoration) = items.restoration.take() {
+                return Some(Task::Restore(restoration));
+            }
             let behind = height <= items.committed;
             if !items.reads.is_empty() && (may_read || !behind) {
                 return Some(Task::Prove(std::mem::take(&mut items.reads)));
@@ -111,6 +123,11 @@ impl Agenda {
         None
     }
 
+    fn wait_for_restoration(&self) {
+        let waiting = |items: &mut Items| items.restoration.is_none() && !items.closed;
+        self.changed.wait_while(&mut self.items.lock(), waiting);
+    }
+
     fn wait_until_closed(&self) {
         self.changed.wait_while(&mut self.items.lock(), |items| !items.closed);
     }
@@ -121,28 +138,32 @@ pub struct Execution {
     results: Results,
     before_block: Hook<BeforeBlock>,
     executor: Executor,
+    schedule: Schedule,
+    snapshots: mpsc::Sender<Job>,
     state: State,
     /// The block that `state` comes after.
     last: Arc<ExecutedBlock>,
 }
 
 impl Execution {
-    /// Builds the first state, which takes seconds for a large one. Ordering need not wait for it.
+    /// Loads the first state, which takes seconds for a large one. Ordering need not wait for it.
     pub fn start(
         shared: Arc<Shared>,
         results: Results,
+        snapshots: mpsc::Sender<Job>,
         before_block: Hook<BeforeBlock>,
     ) -> Result<Self> {
         let started = Instant::now();
-        let state = State::genesis(&shared.genesis, shared.config.balances.as_deref())?;
+        let state = match shared.shelf.load(&shared.genesis, &shared.history)? {
+            Some(state) => state,
+            None => State::genesis(&shared.genesis, shared.config.balances.as_deref())?,
+        };
         let checkpoint = state.checkpoint();
         let took = Duration::from_millis(started.elapsed().as_millis() as u64);
         tracing::info!(height = checkpoint.height.0, ?took, "the state is loaded");
-        let last = Arc::new(ExecutedBlock::loaded(checkpoint));
-        *shared.registry.lock() = state.registry().clone();
-        shared.certification.executed(last.clone());
+        let (last, schedule) = begin_at(&shared, &state);
         let executor = Executor::new(shared.config.execution.threads.get());
-        Ok(Self { shared, results, before_block, executor, state, last })
+        Ok(Self { shared, results, before_block, executor, schedule, snapshots, state, last })
     }
 
     pub fn run(mut self) -> Result<()> {
@@ -157,10 +178,8 @@ impl Execution {
             match task {
                 Task::Prove(reads) => self.prove(reads),
                 Task::Execute(committed, at) => self.execute(&committed, Some(at))?,
-                Task::ExecuteFromStore(height) => {
-                    let committed = self.shared.history.committed(height)?;
-                    self.execute(&committed.context("the store lacks a committed block")?, None)?;
-                }
+                Task::ExecuteFromStore(height) => self.execute_from_store(height)?,
+                Task::Restore(restoration) => self.restore(*restoration),
             }
         }
         Ok(())
@@ -170,6 +189,40 @@ impl Execution {
         for (id, reply) in reads {
             // The client may have gone.
             let _ = reply.send((self.state.prove(id), self.last.clone()));
+        }
+    }
+
+    fn execute_from_store(&mut self, height: Height) -> Result<()> {
+        match self.shared.history.committed(height) {
+            Err(store::Error::Pruned) => {
+                tracing::warn!(
+                    height = height.0,
+                    "a block is pruned; waiting for a snapshot from peers"
+                );
+                self.shared.agenda.wait_for_restoration();
+                Ok(())
+            }
+            read => self.execute(&read?.context("the store lacks a committed block")?, None),
+        }
+    }
+
+    fn restore(&mut self, Restoration { state, offer }: Restoration) {
+        if state.checkpoint().height <= self.last.checkpoint.height {
+            return;
+        }
+        self.state = state;
+        self.shared.tell_ordering(Input::Restored(offer.block));
+        (self.last, self.schedule) = begin_at(&self.shared, &self.state);
+        self.results.certify(&offer.proof.certificate);
+        self.shared.certification.certified(offer.proof.certificate);
+        // Until it is saved, a restart would have to fetch it again.
+        self.take_snapshot();
+    }
+
+    fn take_snapshot(&mut self) {
+        if let Some(snapshot) = self.state.snapshot() {
+            // The keeper is gone only when the validator is stopping.
+            let _ = self.snapshots.send((snapshot, self.last.clone()));
         }
     }
 
@@ -198,6 +251,9 @@ impl Execution {
         metrics.executed_transactions.inc_by(transactions as u64);
         if let Some(at) = committed_at {
             metrics.stages.execution.observe(at.elapsed().as_secs_f64());
+        }
+        if self.schedule.is_due(&checkpoint, Instant::now()) {
+            self.take_snapshot();
         }
         Ok(())
     }
@@ -229,4 +285,24 @@ impl Execution {
         }
         self.shared.agenda.wait_until_closed();
     }
+}
+
+/// Tells the other threads of a state that did not come from executing the block before.
+fn begin_at(shared: &Shared, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
+    let checkpoint = state.checkpoint();
+    let block = Arc::new(match shared.history.results(checkpoint.height) {
+        Ok(Some((stored, results))) if stored == checkpoint => {
+            let tree = EnvelopeResult::tree(&results);
+            ExecutedBlock::new(checkpoint, results, tree)
+        }
+        // Then no search finds an envelope at this height either.
+        _ => ExecutedBlock::loaded(checkpoint),
+    });
+    if checkpoint.height > Height(0) {
+        shared.tell_ordering(Input::Executed(checkpoint));
+    }
+    *shared.registry.lock() = state.registry().clone();
+    shared.certification.executed(block.clone());
+    let who = (shared.me, shared.committee.size());
+    (block, Schedule::new(&shared.config.history, who, &checkpoint, Instant::now()))
 }

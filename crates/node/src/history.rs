@@ -35,6 +35,7 @@ pub async fn search(
 ) -> Result<Search, Problem> {
     let horizon_ms = shared.genesis.parameters.horizon_ms;
     let since = Timestamp(expiry.map_or(0, |expiry| expiry.0.saturating_sub(horizon_ms)));
+    let executed = shared.certification.progress().executed;
     // Every submission comes this way, and the index of the live windows is small and cached.
     let lookup = if expiry.is_some_and(|expiry| expiry >= clock::wall()) {
         shared.history.find(&id, since).map_err(unreadable)?
@@ -44,8 +45,11 @@ pub async fn search(
     };
     let height = match lookup {
         store::Lookup::Found { height, .. } => height,
-        store::Lookup::Absent { .. } => return Ok(Search::Absent),
-        store::Lookup::Unknown => return Ok(Search::Inconclusive),
+        // Straight after a snapshot from peers, the state is ahead of the results.
+        store::Lookup::Absent { through } if through.height >= executed => {
+            return Ok(Search::Absent);
+        }
+        store::Lookup::Absent { .. } | store::Lookup::Unknown => return Ok(Search::Inconclusive),
     };
     if height > shared.certification.progress().executed {
         return Ok(Search::Coming);

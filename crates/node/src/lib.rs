@@ -5,9 +5,11 @@
 //! | `api` | `api`, `door`, `admission` | admits or refuses envelopes, and answers clients |
 //! | `ordering` | `ordering` | runs the links and the consensus core, and appends to the log |
 //! | `disk` | `disk` | syncs the log |
-//! | `queries` | `queries` | gives peers history |
+//! | `queries` | `queries` | gives peers history and snapshots |
 //! | `signatures` | `screening` | checks batches between their arrival and their commit |
 //! | `execute` | `execution` | executes committed blocks, and proves accounts |
+//! | `snapshots` | `snapshots::keeper` | writes snapshots, and prunes history |
+//! | `transfer` | `snapshots::transfer` | takes a snapshot from peers when far behind |
 //!
 //! They meet in `shared`. `certification` and `tickets` wake a client when its answer is ready.
 //!
@@ -39,6 +41,7 @@ mod queries;
 mod rate;
 mod screening;
 mod shared;
+mod snapshots;
 mod stop;
 mod tickets;
 

@@ -21,6 +21,7 @@ use crate::{
     queries,
     screening::Screening,
     shared::Shared,
+    snapshots::{Shelf, keeper::Keeper, transfer},
     stop::{Stop, Threads},
 };
 
@@ -34,7 +35,17 @@ pub fn init(config: &Config) -> Result<()> {
 
 /// The same for a genesis that is known to be sound.
 pub fn create_store(config: &Config, genesis: &Genesis, me: ValidatorId) -> Result<()> {
-    Ok(Store::create(&config.data, store::Config::new(genesis.network(), me))?)
+    Ok(Store::create(&config.data, store_config(config, genesis, me))?)
+}
+
+/// History is dropped a file at a time, so a small retention budget needs small files.
+fn store_config(config: &Config, genesis: &Genesis, me: ValidatorId) -> store::Config {
+    let usual = store::Config::new(genesis.network(), me);
+    let fitting = config.history.retention_bytes().map_or(u64::MAX, |budget| budget / 32);
+    store::Config {
+        segment_bytes: fitting.clamp(32 << 10, usual.segment_bytes.into()) as u32,
+        ..usual
+    }
 }
 
 /// A running validator. Dropping it stops it.
@@ -47,7 +58,7 @@ impl Node {
     pub fn start(config: Config, hooks: Hooks) -> Result<Self> {
         let Identity { genesis, keys, me } = Identity::load(&config)?;
         let links = links_config(&config, &genesis)?;
-        let opened = Store::open(&config.data, store::Config::new(links.network, me))?;
+        let opened = Store::open(&config.data, store_config(&config, &genesis, me))?;
         let (network, listener) = (Network::bind(config.peers.listen)?, api::bind(&config.api)?);
         let (store, recovered) = &opened;
         if recovered.safety.is_none() {
@@ -80,6 +91,7 @@ impl Node {
             agenda: Default::default(),
             certification: Certification::new(metrics.stages.certificate.clone()),
             registry: Mutex::new(Arc::new(Registry::new(&genesis)?)),
+            shelf: Shelf::new(&config.data),
             tickets: Default::default(),
             latest: Default::default(),
             stop: node.threads.stop.clone(),
@@ -91,8 +103,11 @@ impl Node {
         let (disk, results) = (store.disk(), store.results());
         let (syncs, sync_requests) = std_mpsc::channel();
         let (queries, asked) = queries::queue(shared.committee.size());
-        let ordering =
-            Ordering::new(shared.clone(), keys, opened, Helpers { syncs, queries }, messages);
+        let (transfer, replies) = transfer::queue(shared.committee.size());
+        let (snapshots, begun) = std_mpsc::channel();
+        let keeper = Keeper::new(shared.clone(), disk.clone(), results.clone(), begun);
+        let helpers = Helpers { syncs, queries, transfer };
+        let ordering = Ordering::new(shared.clone(), keys, opened, helpers, messages);
         node.spawn("ordering", &shared, move |shared| {
             let _closing = Closing(&shared);
             // As a spawned task, it wakes the links' task and is woken by it without a system call.
@@ -114,7 +129,15 @@ impl Node {
             Ok(())
         })?;
         node.spawn("execute", &shared, |shared| {
-            Execution::start(shared, results, before_block)?.run()
+            Execution::start(shared, results, snapshots, before_block)?.run()
+        })?;
+        node.spawn("snapshots", &shared, |_| {
+            keeper.run();
+            Ok(())
+        })?;
+        node.spawn("transfer", &shared, |shared| {
+            transfer::run(&shared, replies);
+            Ok(())
         })?;
         node.spawn("api", &shared, |shared| api::serve(&shared, listener, router))?;
         Ok(node)

@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use tallyrun_consensus::{
-    Action, Bls, Consensus, Event, Now, Query, Record, Recovered, Setup, Standing, SyncId,
+    Action, Bls, Consensus, Event, Now, Record, Recovered, Setup, Standing, SyncId,
 };
 use tallyrun_net::Receiver;
 use tallyrun_protocol::{
@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     Hook, Interceptor, Outgoing, clock, own_lane::OwnLane, peer_message::PeerMessage,
-    shared::Shared,
+    queries::Query, shared::Shared, snapshots::message::Reply,
 };
 
 /// The longest sleep, whatever the core's deadline.
@@ -33,6 +33,8 @@ pub enum Input {
     Submit(Vec<Envelope>, Instant),
     Synced(SyncId),
     Executed(Checkpoint),
+    /// The state now comes from a snapshot taken after this block.
+    Restored(Block),
     Standings(oneshot::Sender<Vec<Standing>>),
 }
 
@@ -40,6 +42,7 @@ pub enum Input {
 pub struct Helpers {
     pub syncs: std_mpsc::Sender<SyncId>,
     pub queries: std_mpsc::SyncSender<Query>,
+    pub transfer: std_mpsc::SyncSender<(ValidatorId, Reply)>,
 }
 
 pub struct Ordering {
@@ -166,6 +169,7 @@ impl Ordering {
                     self.core.handle(now, Event::Executed(checkpoint));
                 }
             }
+            Input::Restored(block) => self.core.handle(now, Event::Restore(block)),
             // The client may have gone.
             Input::Standings(reply) => drop(reply.send(self.core.standings(now))),
         }
@@ -178,6 +182,10 @@ impl Ordering {
                     interceptor.received(now, from, &message);
                 }
                 self.core.handle(now, Event::Message { from, message });
+            }
+            Ok(PeerMessage::SnapshotRequest(request)) => self.ask(Query::Snapshot(from, request)),
+            Ok(PeerMessage::SnapshotReply(reply)) => {
+                drop(self.helpers.transfer.try_send((from, reply)))
             }
             Err(error) => {
                 tracing::debug!(peer = from.0, %error, "a frame holds no message");
@@ -199,11 +207,7 @@ impl Ordering {
                     self.results.certify(&certificate);
                     self.shared.certification.certified(certificate);
                 }
-                Action::Query(query) => {
-                    if self.helpers.queries.try_send(query).is_err() {
-                        self.shared.metrics.dropped_queries.inc();
-                    }
-                }
+                Action::Query(query) => self.ask(Query::History(query)),
             }
         }
         self.shared.screening.flush();
@@ -219,6 +223,12 @@ impl Ordering {
             }
         }
         Ok(())
+    }
+
+    fn ask(&self, query: Query) {
+        if self.helpers.queries.try_send(query).is_err() {
+            self.shared.metrics.dropped_queries.inc();
+        }
     }
 
     fn sync(&mut self, id: SyncId) {

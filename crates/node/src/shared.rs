@@ -12,7 +12,8 @@ use tokio::sync::mpsc;
 
 use crate::{
     Config, admission::Pulse, certification::Certification, execution::Agenda, latest::Latest,
-    metrics::Metrics, ordering::Input, screening::Screening, stop::Stop, tickets::Tickets,
+    metrics::Metrics, ordering::Input, screening::Screening, snapshots::Shelf, stop::Stop,
+    tickets::Tickets,
 };
 
 pub struct Shared {
@@ -31,6 +32,7 @@ pub struct Shared {
     pub agenda: Agenda,
     pub certification: Certification,
     pub registry: Mutex<Arc<Registry>>,
+    pub shelf: Shelf,
     pub tickets: Tickets,
     pub latest: Latest,
     pub metrics: Metrics,

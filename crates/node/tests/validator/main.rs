@@ -5,4 +5,5 @@ mod faults;
 mod limits;
 mod network;
 mod refusals;
+mod snapshots;
 mod starting;

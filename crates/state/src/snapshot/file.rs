@@ -43,11 +43,21 @@ struct Index {
 impl Snapshot {
     /// Writes the snapshot durably. `path` holds either all of it or what it held before.
     pub fn save(self, path: &Path) -> Result<(), SnapshotError> {
+        self.save_paced(path, || Ok(()))
+    }
+
+    /// Calls `pause` after every few megabytes, and gives up if that fails.
+    pub fn save_paced(
+        self,
+        path: &Path,
+        pause: impl FnMut() -> io::Result<()>,
+    ) -> Result<(), SnapshotError> {
         let partial = path.with_added_extension("partial");
-        let saved = self.write(&partial).and_then(|()| fs::rename(&partial, path)).and_then(|()| {
-            let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
-            File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
-        });
+        let saved =
+            self.write(&partial, pause).and_then(|()| fs::rename(&partial, path)).and_then(|()| {
+                let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+                File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+            });
         saved.map_err(|error| {
             // The disk may be full, and the first error is the one to report.
             let _ = fs::remove_file(&partial);
@@ -55,7 +65,7 @@ impl Snapshot {
         })
     }
 
-    fn write(self, path: &Path) -> io::Result<()> {
+    fn write(self, path: &Path, mut pause: impl FnMut() -> io::Result<()>) -> io::Result<()> {
         let mut file = File::create(path)?;
         file.write_all(MAGIC)?;
         let (mut written, mut synced) = (MAGIC.len() as u64, 0);
@@ -68,6 +78,7 @@ impl Snapshot {
             if written - synced >= SYNC_EVERY_BYTES {
                 file.sync_data()?;
                 synced = written;
+                pause()?;
             }
         }
         let index = codec::encode(&index);
@@ -120,9 +131,18 @@ impl SnapshotFile {
         self.index.bounds.len() - 1
     }
 
-    /// A chunk's bytes, unchecked, or nothing if there is no such chunk.
-    pub fn chunk(&self, index: usize) -> Result<Option<Vec<u8>>, SnapshotError> {
-        (index < self.chunk_count()).then(|| self.read_chunk(index)).transpose()
+    /// At most `max_len` of a chunk's bytes from `offset` on, unchecked, or nothing if there is no
+    /// such chunk.
+    pub fn chunk_part(
+        &self,
+        index: usize,
+        offset: u64,
+        max_len: u64,
+    ) -> Result<Option<Vec<u8>>, SnapshotError> {
+        let Some(&[start, end, ..]) = self.index.bounds.get(index..) else { return Ok(None) };
+        let start = start.saturating_add(offset).min(end);
+        let len = max_len.min(end - start);
+        self.source.read_before(start + len, len).map(Some)
     }
 
     fn read_chunk(&self, index: usize) -> Result<Vec<u8>, SnapshotError> {

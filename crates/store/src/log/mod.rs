@@ -33,6 +33,8 @@ use crate::{Error, Result, folder};
 
 /// With this much unwritten, an appender waits for the disk.
 const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+/// A segment grows by this much for each record that its opening lists, or it might hold little else.
+const BYTES_PER_CARRIED: usize = 64;
 const CACHED_SEGMENTS: usize = 8;
 
 #[derive(Debug)]
@@ -90,7 +92,9 @@ impl Log {
     }
 
     pub fn should_roll(&self) -> bool {
-        self.tail.lock().end().offset >= self.segment_bytes
+        let tail = self.tail.lock();
+        tail.end().offset as usize
+            >= (self.segment_bytes as usize).max(tail.carried * BYTES_PER_CARRIED)
     }
 
     /// Begins a segment. The `alive` records are all that it may refer to outside itself, and all

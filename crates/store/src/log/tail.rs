@@ -39,6 +39,8 @@ pub struct Tail {
     /// Every height in an earlier segment is below this.
     pub first_height: Height,
     bytes_before: u64,
+    /// How many records the last segment's opening lists as alive.
+    pub carried: usize,
     /// Where each height of the last segment is, in rising order.
     pub contents: Vec<(Height, Place)>,
 }
@@ -53,6 +55,7 @@ impl Tail {
             growing,
             first_height,
             bytes_before,
+            carried: opening.alive.len(),
             contents: Vec::new(),
         }
     }
@@ -78,7 +81,7 @@ impl Tail {
         self.seal();
         self.bytes_before += u64::from(self.end().offset);
         self.growing.start = Position::start_of(self.growing.start.segment + 1);
-        self.first_height = self.next_height();
+        (self.first_height, self.carried) = (self.next_height(), alive.len());
         let previous = mem::take(&mut self.contents);
         let Self { first_height, bytes_before, .. } = *self;
         self.push(frame::encoding(&Opening { first_height, bytes_before, previous, alive }));
