@@ -109,7 +109,9 @@ fn audit(config: &Config, output: Output) -> Result<Exit> {
         None => format!(
             "replayed {} blocks and {} transactions: every root agrees, and certificates prove \
              them up to height {}",
-            audit.height, audit.transactions, audit.certified
+            audit.height.since(audit.from),
+            audit.transactions,
+            audit.certified
         ),
     };
     output.print(&audit, text);
