@@ -171,7 +171,8 @@ impl Consensus {
         self.lead_next_view();
         self.time_out();
         self.resend();
-        self.resend_batches();
+        self.resend_batch();
+        self.fill_gaps();
         self.send_marks();
         self.outbox.take()
     }

@@ -9,6 +9,8 @@ use std::{
 
 use tallyrun_protocol::{Batch, BatchBody, Digest, Tip, ValidatorId};
 
+use crate::BatchRange;
+
 pub struct Lanes {
     lanes: Vec<Lane>,
     /// Twice what an author may have outstanding, as it may see commits before we do.
@@ -19,6 +21,8 @@ pub struct Lanes {
 struct Lane {
     held: BTreeMap<Tip, Held>,
     committed: u64,
+    /// The last batch that its author sent unasked.
+    latest: Option<Tip>,
     work: u64,
 }
 
@@ -46,6 +50,27 @@ impl Lanes {
         if work <= BatchBody::MAX_WORK && lane.work + work <= self.budget {
             lane.hold(batch);
         }
+    }
+
+    /// Holds the batch by which its author says that the lane now ends.
+    pub fn receive_latest(&mut self, batch: &Batch) {
+        self.lanes[batch.lane.index()].latest = Some(batch.tip());
+        self.receive(batch);
+    }
+
+    /// What is missing between `base` and the lane's latest batch, if there is room for it.
+    pub fn gap(&self, lane: ValidatorId, base: Tip) -> Option<BatchRange> {
+        let Lane { held, latest, work, .. } = &self.lanes[lane.index()];
+        let mut tip = latest.filter(|_| work + BatchBody::MAX_WORK <= self.budget)?;
+        while tip.sequence > base.sequence {
+            let Some(Held { batch, .. }) = held.get(&tip) else {
+                let run = self.extension(lane, base);
+                let reached = run.last().map(Batch::tip).filter(|end| end.sequence < tip.sequence);
+                return Some(BatchRange { lane, after: reached.unwrap_or(base).sequence, tip });
+            };
+            tip = batch.parent;
+        }
+        None
     }
 
     /// Holds a batch that is or will be in the log, room or not. Returns whether it is new there.
@@ -83,7 +108,7 @@ impl Lanes {
     }
 
     /// Empties the lanes that are too full to take a batch, since dead forks could keep them so for
-    /// ever. An honest author sends again whatever is still to be ordered.
+    /// ever. What is still to be ordered is fetched again as a gap.
     pub fn clear_clogged(&mut self) {
         for lane in &mut self.lanes {
             if lane.work + BatchBody::MAX_WORK > self.budget {

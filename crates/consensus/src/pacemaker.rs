@@ -7,8 +7,9 @@ const FIRST_GUESS_MS: u64 = 200;
 const MIN_PATIENCE_MS: u64 = 450;
 const MAX_PATIENCE_MS: u64 = 30_000;
 const MIN_RESEND_MS: u64 = 250;
-/// A healthy pipeline has about this many proposals between commits, at most.
-const FREE_PROPOSALS: u64 = 4;
+const MAX_RESEND_MS: u64 = 500;
+/// Liars and lost messages explain this many failed views in a row better than slowness does.
+const FREE_FAILURES: u64 = 3;
 
 pub struct Pacemaker {
     pub view: View,
@@ -23,9 +24,10 @@ pub struct Pacemaker {
     pub spoke_ms: u64,
     /// From our vote to the QC.
     round_ms: u64,
-    /// Proposals since the last commit. When they come and still nothing commits, the timers are
-    /// too short; an outage brings none, and so leaves the timers alone.
+    /// Views since the last commit that timed out though proposals were coming, which suggests that
+    /// the timers are too short. An outage brings none, and so leaves the timers alone.
     fruitless: u64,
+    proposals_came: bool,
 }
 
 impl Pacemaker {
@@ -40,6 +42,7 @@ impl Pacemaker {
             spoke_ms: now_ms,
             round_ms: FIRST_GUESS_MS,
             fruitless: 0,
+            proposals_came: false,
         }
     }
 
@@ -47,8 +50,11 @@ impl Pacemaker {
         if let Some(voted_ms) = self.voted_ms.filter(|_| by_qc) {
             // The cap keeps one outage from passing for a slow network.
             let sample = (now_ms - voted_ms).min(2 * self.round_ms.max(FIRST_GUESS_MS));
-            self.round_ms = (3 * self.round_ms + sample) / 4;
+            let slowness_passed = sample < self.round_ms / 2;
+            self.round_ms =
+                if slowness_passed { self.round_ms / 2 } else { (3 * self.round_ms + sample) / 4 };
         }
+        self.fruitless += u64::from(!by_qc && self.proposals_came);
         let Self { round_ms, fruitless, timed_out, .. } = *self;
         *self = Self {
             entered_by_qc: by_qc,
@@ -60,7 +66,7 @@ impl Pacemaker {
     }
 
     pub fn saw_proposal(&mut self) {
-        self.fruitless += 1;
+        self.proposals_came = true;
     }
 
     pub fn saw_commit(&mut self) {
@@ -70,8 +76,8 @@ impl Pacemaker {
     /// How long to wait for a proposal, or for any other answer: a round trip and some slack.
     pub fn patience_ms(&self) -> u64 {
         let measured = (2 * self.round_ms + 100).max(MIN_PATIENCE_MS);
-        let stretch = self.fruitless.saturating_sub(FREE_PROPOSALS);
-        (measured + measured * stretch / 2).min(MAX_PATIENCE_MS)
+        let stretch = self.fruitless.saturating_sub(FREE_FAILURES).pow(2);
+        (measured + measured * stretch / 32).min(MAX_PATIENCE_MS)
     }
 
     /// The limit on a view with a proposal, whose data may have to be fetched before the votes.
@@ -85,11 +91,11 @@ impl Pacemaker {
 
     /// Longer than a healthy view, so that nothing is sent twice in one.
     pub fn resend_ms(&self) -> u64 {
-        (self.round_ms * 3 / 2).max(MIN_RESEND_MS)
+        (self.round_ms * 3 / 2).clamp(MIN_RESEND_MS, MAX_RESEND_MS)
     }
 
     /// A live validator votes or resends at least twice in this time.
     pub fn silence_ms(&self) -> u64 {
-        2 * self.resend_ms() + 100
+        2 * self.resend_ms().max(self.round_ms * 3 / 2) + 100
     }
 }

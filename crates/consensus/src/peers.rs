@@ -40,6 +40,8 @@ pub struct Peer {
     /// The block of the highest QC that it has shown us.
     pub announced: Option<Digest>,
     pub marks: Marks,
+    /// When we may next ask it for a gap in its lane.
+    pub ask_gap_ms: u64,
     /// For missed and late turns.
     pub as_leader: Grudge<60_000>,
     /// For batches that we had to get from somebody else.

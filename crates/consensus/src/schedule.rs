@@ -6,16 +6,19 @@
 
 use std::cmp::Reverse;
 
-use tallyrun_protocol::{Block, Committee, Digest, Height, Schedule, Signers, ValidatorId, View};
+use serde::Serialize;
+use tallyrun_protocol::{Block, Committee, Digest, Schedule, Signers, ValidatorId, View};
 
 const BENCHED_AT: u8 = 5;
 const MAX_DOUBT: u8 = 12;
 /// After this many views without a block, validators may disagree on the history, so it is ignored.
 const HISTORY_LASTS_VIEWS: u64 = 12;
+/// While anybody is benched, only one view in this many goes to someone who has not led lately.
+const NEWCOMER_EVERY: u64 = 4;
 
 pub fn first(committee: &Committee) -> Schedule {
     Schedule {
-        next: [1, 2].map(|view| draw(committee, View(view), Height(0), |_| true)),
+        next: [1, 2].map(|view| without_history(committee, View(view))),
         recent: Vec::new(),
         doubt: vec![0; committee.size()],
     }
@@ -23,19 +26,53 @@ pub fn first(committee: &Committee) -> Schedule {
 
 /// The leader of `view`, for a block that extends `parent`.
 pub fn leader(committee: &Committee, parent: &Block, view: View) -> ValidatorId {
-    let ahead = view.since(parent.view);
-    if let Some(&fixed) = parent.schedule.next.get(ahead.saturating_sub(1) as usize) {
+    let ahead = view.since(parent.view).max(1);
+    if let Some(&fixed) = parent.schedule.next.get(ahead as usize - 1) {
         return fixed;
     }
     if ahead > HISTORY_LASTS_VIEWS {
-        return draw(committee, view, Height(0), |_| true);
+        return without_history(committee, view);
     }
-    // Resting the last f authors means that liars cannot keep the lead among themselves, whatever
-    // they do to the counts. At least f+1 validators are neither benched nor resting.
-    let benched = benched(committee, &parent.schedule);
-    draw(committee, view, parent.height, |validator| {
-        !benched.contains(validator) && !parent.schedule.recent.contains(&validator)
-    })
+    let Pools { proven, rested, unbenched } = Pools::new(committee, &parent.schedule);
+    let mut line = parent.schedule.next.to_vec();
+    for view in (line.len() as u64 + 1..=ahead).map(|steps| parent.view + steps) {
+        // Nobody gets a second turn before the others have had one.
+        let lately = &line[line.len().saturating_sub(committee.quorum() - 1)..];
+        let pools = [&proven, &rested, &unbenched].into_iter();
+        let pool = (pools.skip(usize::from(view.0.is_multiple_of(NEWCOMER_EVERY))))
+            .map(|pool| Vec::from_iter(pool.iter().filter(|id| !lately.contains(id))))
+            .find(|pool| !pool.is_empty())
+            .expect("a quorum is not benched");
+        // No leader can grind this. The height shifts against the view with each missed turn, so
+        // killing the coming leaders in advance does not work.
+        line.push(*pool[lot(committee, (view, parent.height)) % pool.len()]);
+    }
+    line[line.len() - 1]
+}
+
+/// Where leaders are drawn from, in order of preference.
+struct Pools {
+    /// Recent authors, while there is trouble. A leader that votes but never proposes shows only
+    /// by failing, and f of them tried one after another would stall the chain for seconds.
+    proven: Vec<ValidatorId>,
+    /// All but the recent authors, so that liars cannot keep the lead among themselves.
+    rested: Vec<ValidatorId>,
+    unbenched: Vec<ValidatorId>,
+}
+
+impl Pools {
+    fn new(committee: &Committee, schedule: &Schedule) -> Self {
+        let benched = benched(committee, schedule);
+        let unbenched = Vec::from_iter(committee.validators().filter(|&id| !benched.contains(id)));
+        let rested = unbenched.iter().copied().filter(|id| !schedule.recent.contains(id)).collect();
+        let mut proven = if benched.count() > 0 { schedule.recent.clone() } else { Vec::new() };
+        // If doubt could remove more than a third, liars who once had most of these turns could
+        // doubt the honest ones out of the rest.
+        proven.sort_by_key(|&id| (benched.contains(id), schedule.doubt[id.index()]));
+        let sound = proven.iter().filter(|&&id| !benched.contains(id)).count();
+        proven.truncate(sound.max(proven.len() - proven.len().div_ceil(3)));
+        Self { proven, rested, unbenched }
+    }
 }
 
 pub fn benched(committee: &Committee, schedule: &Schedule) -> Signers {
@@ -53,12 +90,17 @@ pub fn after(committee: &Committee, parent: &Block, view: View, doubted: &Signer
         false => doubt.saturating_sub(1),
     };
     let mut doubt: Vec<_> = committee.validators().zip(&parent.schedule.doubt).map(step).collect();
+    let mut recent = parent.schedule.recent.clone();
     // A missed turn is plain from the chain, so it need not wait for the leaders to agree.
     for missed in (1..view.since(parent.view)).take(parent.schedule.next.len()) {
-        let doubt = &mut doubt[leader(parent.view + missed).index()];
-        *doubt = BENCHED_AT.max(*doubt);
+        let absent = leader(parent.view + missed);
+        doubt[absent.index()] = BENCHED_AT.max(doubt[absent.index()]);
+        recent.retain(|&author| author != absent);
     }
-    let mut recent = [parent.schedule.recent.as_slice(), &[leader(view)]].concat();
+    let author = leader(view);
+    if !recent.contains(&author) {
+        recent.push(author);
+    }
     recent.drain(..recent.len().saturating_sub(committee.max_faulty()));
     // Taking these from the parent gives the next views the same leaders whether or not this block
     // is certified.
@@ -74,18 +116,15 @@ pub fn follows(committee: &Committee, parent: &Block, block: &Block) -> bool {
         && block.schedule == after(committee, parent, block.view, &doubted)
 }
 
-/// The first eligible validator in an order that no leader can grind. The height shifts against
-/// the view with each missed turn, so killing the coming leaders in advance does not work.
-fn draw(
-    committee: &Committee,
-    view: View,
-    height: Height,
-    eligible: impl Fn(ValidatorId) -> bool,
-) -> ValidatorId {
-    let candidates = (0_u64..).map(|attempt| {
-        let Digest([a, b, c, d, ..]) =
-            Digest::of("leader", &(committee.network(), view, height, attempt));
-        ValidatorId((u32::from_le_bytes([a, b, c, d]) % committee.size() as u32) as u16)
-    });
-    candidates.into_iter().find(|&candidate| eligible(candidate)).expect("the search has no end")
+/// Everybody in turn, shuffled anew for each lap.
+fn without_history(committee: &Committee, view: View) -> ValidatorId {
+    let size = committee.size() as u64;
+    let mut order: Vec<_> = committee.validators().collect();
+    order.sort_by_cached_key(|&validator| lot(committee, (view.0 / size, validator)));
+    order[(view.0 % size) as usize]
+}
+
+fn lot(committee: &Committee, subject: impl Serialize) -> usize {
+    let Digest([a, b, c, d, ..]) = Digest::of("leader", &(committee.network(), subject));
+    u32::from_le_bytes([a, b, c, d]) as usize
 }

@@ -30,7 +30,7 @@ pub struct BlockBody {
 pub struct Schedule {
     /// The leaders of the next views, which are already fixed.
     pub next: [ValidatorId; 2],
-    /// The authors of the last f blocks, the latest last.
+    /// The last f validators to have joined the authors, less those who then missed a turn.
     pub recent: Vec<ValidatorId>,
     /// For each validator, how persistently recent leaders have doubted it.
     pub doubt: Vec<u8>,

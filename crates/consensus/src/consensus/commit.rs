@@ -21,7 +21,7 @@ impl Consensus {
         if batch.lane != from {
             return Err(Lie);
         }
-        self.lanes.receive(batch);
+        self.lanes.receive_latest(batch);
         for assembly in self.chain.assemblies() {
             assembly.offer(batch, from, &self.lanes);
         }
@@ -29,6 +29,9 @@ impl Consensus {
     }
 
     pub(super) fn on_batches(&mut self, from: ValidatorId, batches: &[Batch]) -> Result<(), Lie> {
+        for batch in batches.iter().filter(|batch| batch.lane == from) {
+            self.lanes.receive(batch);
+        }
         let patience_ms = self.pacemaker.patience_ms();
         for assembly in self.chain.assemblies() {
             for batch in batches {

@@ -43,6 +43,21 @@ impl Consensus {
         }
     }
 
+    /// Our block goes again to those who are there but have not answered it.
+    pub(super) fn resend_proposal(&mut self) {
+        let view = self.rules.view();
+        // Our vote has left, so the block is synced.
+        let Some(Message::Vote(vote)) = &self.said[0] else { return };
+        let ours = self.candidates.get(&(view, self.me)).filter(|it| it.block.id() == vote.block);
+        let Some(Candidate { block, signature, .. }) = ours else { return };
+        let waiting = self.peers.active(self.active_since_ms());
+        let waiting =
+            waiting.filter(|&id| !self.votes.has(view, id) && !self.timeouts.has(view, id));
+        let certificates = self.rules.certificates().clone();
+        let proposal = Proposal { block: block.clone(), signature: *signature, certificates };
+        self.outbox.send(waiting, Urgency::Urgent, Message::Proposal(proposal));
+    }
+
     /// Returns false if it is too soon.
     fn propose(&mut self, parent: &Block, view: View, certificates: Certificates) -> bool {
         let Some(seen_ms) = self.chain.get(parent.id()).map(|node| node.seen_ms) else {

@@ -1,18 +1,21 @@
 //! Sending our batches, and telling the coming leaders what we hold of everybody's.
 
-use tallyrun_protocol::{Batch, Tip, Urgency, View};
+use tallyrun_protocol::{Batch, Urgency, View};
 
 use super::Consensus;
 use crate::{Marks, Message, Record, Tips};
 
 const MARKS_PERIOD_MS: u64 = 40;
+const GAPS_PERIOD_MS: u64 = 100;
 
 #[derive(Default)]
 pub struct LaneClock {
     /// When we may next seal a batch.
     seal_ms: u64,
-    /// Our first batch that no block orders, and since when and which view it has been that.
-    stuck: Option<(Tip, u64, View)>,
+    /// When and in which view we last sent a batch.
+    sent: (u64, View),
+    /// When we may next look for gaps in the others' lanes.
+    gaps_ms: u64,
     /// When and in which view we last sent marks.
     marked: (u64, View),
 }
@@ -37,6 +40,7 @@ impl Consensus {
 
     /// Only the coming leaders are in a hurry: the others need a batch by the time they vote on it.
     pub(super) fn send_batch(&mut self, batch: Batch) {
+        self.lane_clock.sent = (self.now.ms, self.rules.view());
         let message = Message::Batch(batch);
         if self.config.tips == Tips::Acknowledged {
             return self.outbox.broadcast(Urgency::Prompt, message);
@@ -47,28 +51,36 @@ impl Consensus {
         self.outbox.send(rest, Urgency::Lazy, message);
     }
 
-    /// Links lose what they held when they broke, so if views pass and our lane stands still, its
-    /// unordered batches go out again.
-    pub(super) fn resend_batches(&mut self) {
+    /// Links lose what they held when they broke. A batch shows its receiver what is missing before
+    /// it, so only the last is sent again, when views pass and no block orders it.
+    pub(super) fn resend_batch(&mut self) {
+        let (view, (sent_ms, sent_view)) = (self.rules.view(), self.lane_clock.sent);
         let ordered = self.head().cut[self.me.index()].sequence;
-        let unordered = || self.author.sealed().filter(|batch| batch.tip().sequence > ordered);
-        let view = self.rules.view();
-        let fresh = unordered().next().map(|first| (first.tip(), self.now.ms, view));
-        match (self.lane_clock.stuck, fresh) {
-            (Some((tip, since_ms, since_view)), Some((first, ..))) if tip == first => {
-                let overdue =
-                    view > since_view && self.now.ms >= since_ms + self.pacemaker.timeout_ms();
-                if overdue && self.has_caught_up() {
-                    self.lane_clock.stuck = fresh;
-                    for batch in unordered() {
-                        let message = Message::Batch(batch.clone());
-                        if !self.outbox.is_holding(&message) {
-                            self.outbox.broadcast(Urgency::Prompt, message);
-                        }
-                    }
-                }
+        if view > sent_view
+            && self.now.ms >= sent_ms + 2 * self.pacemaker.resend_ms()
+            && self.has_caught_up()
+            && let Some(last) = self.author.sealed().last()
+            && last.tip().sequence > ordered
+            && !self.outbox.is_holding(&Message::Batch(last.clone()))
+        {
+            self.send_batch(last.clone());
+        }
+    }
+
+    /// Asks each author for what we have missed of its lane, before a leader orders it.
+    pub(super) fn fill_gaps(&mut self) {
+        let current = self.has_caught_up() && !self.lacks_high_block();
+        if !current || self.now.ms < self.lane_clock.gaps_ms {
+            return;
+        }
+        self.lane_clock.gaps_ms = self.now.ms + GAPS_PERIOD_MS;
+        for (lane, base) in self.committee.validators().zip(self.head().cut.clone()) {
+            if self.now.ms >= self.peers[lane].ask_gap_ms
+                && let Some(gap) = self.lanes.gap(lane, base)
+            {
+                self.peers[lane].ask_gap_ms = self.now.ms + self.pacemaker.patience_ms();
+                self.outbox.send([lane], Urgency::Prompt, Message::FetchBatches(vec![gap]));
             }
-            _ => self.lane_clock.stuck = fresh,
         }
     }
 

@@ -84,6 +84,7 @@ impl Consensus {
             let blocks = Box::new([(earlier.block, earlier.signature), (block, signature)]);
             self.outbox
                 .append(Record::Evidence(Evidence::DoubleProposal { culprit: turn.1, blocks }));
+            return Err(Lie);
         }
         Ok(())
     }

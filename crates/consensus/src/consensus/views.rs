@@ -1,6 +1,6 @@
 //! Moving from view to view: starting up, timing out, and resending when a view drags on.
 
-use tallyrun_protocol::{Urgency, ValidatorId};
+use tallyrun_protocol::{Block, Urgency, ValidatorId};
 
 use super::Consensus;
 use crate::{Certificates, Message, Record, Timeout, schedule, startup::Startup, verifier::Lie};
@@ -62,7 +62,8 @@ impl Consensus {
         }
         let hopeless = view <= forgotten
             || self.timeouts.count(view) > self.committee.max_faulty()
-            || self.is_leader_silent();
+            || self.is_leader_silent()
+            || self.is_leader_false();
         if hopeless || self.is_due(self.pacemaker.deadline_ms()) {
             self.pacemaker.timed_out = Some(view);
             let permit = self.rules.time_out();
@@ -85,6 +86,19 @@ impl Consensus {
             && self.peers.active(since_ms).count() >= self.committee.quorum()
     }
 
+    /// It has lied to us, or shown another block to so many that ours cannot be certified.
+    fn is_leader_false(&self) -> bool {
+        let view = self.rules.view();
+        let outvoted = |ours: &Block| {
+            let others = self.votes.claims(view).filter(|&(block, _)| block != ours.id());
+            ours.view == view && others.count() > self.committee.max_faulty()
+        };
+        self.leaders
+            .first()
+            .is_some_and(|&leader| self.peers[leader].as_signer.is_held(self.now.ms))
+            || self.voted.as_ref().is_some_and(outvoted)
+    }
+
     pub(super) fn resend(&mut self) {
         if self.is_due(self.pacemaker.spoke_ms + self.pacemaker.resend_ms()) {
             self.pacemaker.spoke_ms = self.now.ms;
@@ -99,6 +113,7 @@ impl Consensus {
             {
                 self.outbox.broadcast(Urgency::Urgent, message.clone());
             }
+            self.resend_proposal();
         }
     }
 
