@@ -20,6 +20,8 @@ pub struct Assembly {
     /// When to ask for what is missing, and how often we have.
     pub ask_ms: u64,
     pub asked: u64,
+    /// Whom we last asked, beside the leader.
+    pub source: Option<ValidatorId>,
 }
 
 pub enum Progress {
@@ -29,14 +31,15 @@ pub enum Progress {
 }
 
 impl Assembly {
-    pub fn new(parent: Block, block: Block, lanes: &Lanes, ask_ms: u64) -> Self {
+    pub fn new(parent: Block, block: Block, lanes: &Lanes) -> Self {
         let mut assembly = Self {
             frontier: block.cut.clone(),
             found: vec![Vec::new(); block.cut.len()],
             room: block.work.checked_sub(parent.work),
             second_hand: Vec::new(),
-            ask_ms,
+            ask_ms: 0,
             asked: 0,
+            source: None,
             block,
             parent,
         };

@@ -60,21 +60,34 @@ impl Author {
         Some(batch)
     }
 
-    /// The lane has committed up to `tip`. If that is not on our run, it is a fork that we wrote
-    /// and then forgot, and our envelopes wait again; those that did commit are dropped as repeats.
+    /// Whether `tip` is on our run. If not, it is on a fork that we wrote and then forgot.
+    pub fn passes(&self, tip: Tip) -> bool {
+        tip == self.committed || self.sealed.iter().any(|batch| batch.tip() == tip)
+    }
+
     pub fn commit(&mut self, tip: Tip) {
-        if std::mem::replace(&mut self.committed, tip) == tip {
-            return;
+        if !self.passes(tip) {
+            self.switch_to(Vec::new());
         }
-        if let Some(last) = self.sealed.iter().position(|batch| batch.tip() == tip) {
-            self.work -= self.sealed.drain(..=last).map(|batch| batch.work()).sum::<u64>();
-            return;
+        self.committed = tip;
+        while let Some(done) = self.sealed.pop_front_if(|it| it.tip().sequence <= tip.sequence) {
+            self.work -= done.work();
         }
-        while let Some(orphan) = self.sealed.pop_back() {
+    }
+
+    /// Takes another run from the committed tip as ours. The envelopes that it leaves out wait
+    /// again; any that commit twice are dropped as repeats.
+    pub fn switch_to(&mut self, run: Vec<Batch>) {
+        let shared = self.sealed.iter().zip(&run).take_while(|(a, b)| a.id() == b.id()).count();
+        for orphan in self.sealed.drain(shared..).rev() {
             self.work -= BatchBody::BASE_WORK;
             for envelope in orphan.envelopes.iter().rev() {
                 self.waiting.push_front(envelope.clone());
             }
+        }
+        for batch in run.into_iter().skip(shared) {
+            self.work += batch.work();
+            self.sealed.push_back(batch);
         }
     }
 }

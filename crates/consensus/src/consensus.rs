@@ -165,6 +165,7 @@ impl Consensus {
         self.assemble_payloads();
         self.commit();
         self.start_up();
+        self.rejoin_lane();
         self.seal_batches();
         self.lead_this_view();
         self.vote();
@@ -192,7 +193,7 @@ impl Consensus {
             decided: decided.height,
             committed: root.height,
             answer_from: self.startup.answer_from(),
-            voting: self.may_take_part(self.rules.view())
+            voting: self.startup.has_recovered()
                 && self.high_block().is_some()
                 && decided.height <= root.height + 1,
             lane_room: if self.has_caught_up() { lane_room } else { 0 },

@@ -24,6 +24,8 @@ struct Lane {
     /// The last batch that its author sent unasked.
     latest: Option<Tip>,
     work: u64,
+    /// How many blocks in a row have committed without any of the batches that wait here.
+    passed_over: u32,
 }
 
 struct Held {
@@ -79,9 +81,20 @@ impl Lanes {
         held.is_some_and(|held| !std::mem::replace(&mut held.logged, true))
     }
 
-    /// The longest run of batches that goes on from `base`, in order.
+    /// The batches after `base` up to `tip`, in order, if we hold them all.
+    pub fn run(&self, lane: ValidatorId, base: Tip, tip: Tip) -> Option<Vec<Batch>> {
+        let range = BatchRange { lane, after: base.sequence, tip };
+        let mut run = Vec::from_iter(range.walk(|tip| self.get(lane, tip).cloned()));
+        run.reverse();
+        (run.first()?.parent == base).then_some(run)
+    }
+
+    /// The run that goes on from `base`: to the author's latest batch, or else the longest.
     pub fn extension(&self, lane: ValidatorId, base: Tip) -> Vec<Batch> {
-        let held = &self.lanes[lane.index()].held;
+        let Lane { held, latest, .. } = &self.lanes[lane.index()];
+        if let Some(run) = latest.and_then(|latest| self.run(lane, base, latest)) {
+            return run;
+        }
         let first = Tip { sequence: base.sequence.saturating_add(1), batch: Digest::ZERO };
         let mut reached = BTreeMap::new();
         for (&tip, Held { batch, .. }) in held.range(first..) {
@@ -96,8 +109,33 @@ impl Lanes {
         run
     }
 
+    /// Cuts the runs down to fit `room` together. The lane that has had least goes next, so a heavy
+    /// lane cannot starve a light one. Among equals the smaller batch goes first, but a batch counts
+    /// for half with each block that has passed it over, so that a large one gets its turn.
+    pub fn share(&self, runs: &mut [Vec<Batch>], mut room: u64) {
+        let mut taken = vec![0; runs.len()];
+        let bid = |had: u64, run: usize, nth: usize| {
+            let batch = runs[run].get(nth)?;
+            let weight = batch.work() >> self.lanes[batch.lane.index()].passed_over;
+            Some(Reverse((had, weight, run, batch.work())))
+        };
+        let mut bids: BinaryHeap<_> = (0..runs.len()).filter_map(|run| bid(0, run, 0)).collect();
+        while let Some(Reverse((had, _, run, work))) = bids.pop() {
+            if work <= room {
+                room -= work;
+                taken[run] += 1;
+                bids.extend(bid(had + work, run, taken[run]));
+            }
+        }
+        for (run, taken) in runs.iter_mut().zip(taken) {
+            run.truncate(taken);
+        }
+    }
+
     pub fn commit(&mut self, cut: &[Tip]) {
         for (lane, tip) in self.lanes.iter_mut().zip(cut) {
+            let waits = lane.committed == tip.sequence && !lane.held.is_empty();
+            lane.passed_over = if waits { (lane.passed_over + 1).min(u64::BITS - 1) } else { 0 };
             lane.committed = tip.sequence;
             while let Some(entry) = lane.held.first_entry()
                 && entry.key().sequence <= tip.sequence
@@ -127,25 +165,5 @@ impl Lane {
                 Held { batch: batch.clone(), work, logged: false }
             })
         })
-    }
-}
-
-/// Cuts the runs down to fit `room` together. The lane that has had least goes next, so a heavy
-/// lane cannot starve a light one; ties go to the earlier run.
-pub fn share(runs: &mut [Vec<Batch>], mut room: u64) {
-    let mut taken = vec![0; runs.len()];
-    let bid = |had: u64, run: usize, nth: usize| {
-        runs[run].get(nth).map(|batch| Reverse((had, batch.work(), run)))
-    };
-    let mut bids: BinaryHeap<_> = (0..runs.len()).filter_map(|run| bid(0, run, 0)).collect();
-    while let Some(Reverse((had, work, run))) = bids.pop() {
-        if work <= room {
-            room -= work;
-            taken[run] += 1;
-            bids.extend(bid(had + work, run, taken[run]));
-        }
-    }
-    for (run, taken) in runs.iter_mut().zip(taken) {
-        run.truncate(taken);
     }
 }

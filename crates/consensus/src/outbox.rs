@@ -70,10 +70,6 @@ impl Outbox {
         self.held.pop_front_if(|(id, _)| *id <= synced).map(|(_, message)| message)
     }
 
-    pub fn is_holding(&self, message: &Message) -> bool {
-        self.held.iter().any(|(_, held)| held == message)
-    }
-
     /// Whether `at_ms` has come. If not, the driver is asked to poll again by then.
     pub fn is_due(&mut self, now_ms: u64, at_ms: u64) -> bool {
         if at_ms > now_ms {

@@ -42,6 +42,8 @@ pub struct Peer {
     pub marks: Marks,
     /// When we may next ask it for a gap in its lane.
     pub ask_gap_ms: u64,
+    /// How many requests for batches it has left unanswered since it last helped.
+    pub let_down: u32,
     /// For missed and late turns.
     pub as_leader: Grudge<60_000>,
     /// For batches that we had to get from somebody else.
@@ -105,7 +107,8 @@ impl Peers {
         let mut ring = (1..=size)
             .map(|step| ValidatorId(((self.cursor + step) % size) as u16))
             .filter(|&id| id != self.me);
-        let source = ring.clone().find(|&id| likely(self, id)).or_else(|| ring.next())?;
+        let best = ring.clone().filter(|&id| likely(self, id)).min_by_key(|&id| self[id].let_down);
+        let source = best.or_else(|| ring.next())?;
         self.cursor = source.index();
         Some(source)
     }
@@ -127,9 +130,10 @@ impl Peers {
         self.iter().filter(|(_, peer)| peer.as_author.is_held(now_ms)).map(|(id, _)| id).collect()
     }
 
-    /// How many of the active say that this lane's author withholds from them.
-    pub fn accusers(&self, lane: ValidatorId, since_ms: u64) -> usize {
-        self.active(since_ms).filter(|&id| self[id].marks.withheld.contains(lane)).count()
+    /// How many of the active, ourselves included, say that some author withholds from them.
+    pub fn accusers(&self, since_ms: u64, now_ms: u64) -> usize {
+        let others = self.active(since_ms).filter(|&id| self[id].marks.withheld.count() > 0);
+        others.count() + usize::from(self.withholders(now_ms).count() > 0)
     }
 
     /// How many batches at the start of `run` are held by `quorum` validators, ourselves included.
@@ -141,8 +145,7 @@ impl Peers {
             }
             let mark = peer.marks.tips.get(lane.index())?;
             let nth = mark.sequence.checked_sub(first.tip().sequence)? as usize;
-            // A mark past our run cannot be compared with it. If it is on a fork, voters fetch.
-            run.get(nth).map_or(Some(run.len()), |batch| (batch.tip() == *mark).then(|| nth + 1))
+            (run.get(nth)?.tip() == *mark).then(|| nth + 1)
         };
         let mut counts: Vec<_> = self.iter().map(|peer| holds(peer).unwrap_or(0)).collect();
         *counts.select_nth_unstable_by_key(quorum - 1, |&count| Reverse(count)).1

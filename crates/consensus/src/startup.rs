@@ -13,7 +13,10 @@ pub enum Startup {
     ///
     /// A crash can take the proof of a commit, but not the QC of the committed block. So nothing
     /// committed before the start is above `answer_from`, the height of the highest QC.
-    Joined { forgotten: View, height: Height, answer_from: Height },
+    ///
+    /// It has `recovered` once it is past the forgotten views and has again held all the data that
+    /// it could have voted for.
+    Joined { forgotten: View, height: Height, answer_from: Height, recovered: bool },
 }
 
 pub struct Probe {
@@ -32,6 +35,10 @@ impl Startup {
 
     pub fn may_answer_probes(&self) -> bool {
         !matches!(self, Self::Probing(Probe { disk_lost: true, .. }))
+    }
+
+    pub fn has_recovered(&self) -> bool {
+        matches!(self, Self::Joined { recovered: true, .. })
     }
 
     /// The last view in which we may have voted and forgotten it, once that is known.

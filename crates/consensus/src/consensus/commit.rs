@@ -37,6 +37,7 @@ impl Consensus {
             for batch in batches {
                 if assembly.offer(batch, from, &self.lanes) {
                     assembly.ask_ms = self.now.ms + patience_ms;
+                    self.peers[from].let_down = 0;
                 }
             }
         }
@@ -66,8 +67,12 @@ impl Consensus {
         let mut assembly = match std::mem::replace(&mut node.payload, Payload::Unsought) {
             Payload::Partial(assembly) => assembly,
             _ => {
-                let grace_ms = if certified { 0 } else { FETCH_GRACE_MS };
-                Assembly::new(parent, block.clone(), &self.lanes, self.now.ms + grace_ms)
+                let mut assembly = Assembly::new(parent, block.clone(), &self.lanes);
+                let withheld = |lane: ValidatorId| self.peers[lane].as_author.is_held(self.now.ms);
+                if !certified && !assembly.missing().any(|range| withheld(range.lane)) {
+                    assembly.ask_ms = self.now.ms + FETCH_GRACE_MS;
+                }
+                assembly
             }
         };
         // A leader could make up batches in another's name. A QC shows that it has not.
@@ -110,12 +115,16 @@ impl Consensus {
         if !self.is_due(assembly.ask_ms) {
             return;
         }
+        if let Some(source) = assembly.source {
+            self.peers[source].let_down += 1;
+        }
         let decided = block.height <= self.chain.decided().height;
         let leader = (!decided).then_some(block.author);
         let other = (decided || assembly.asked > 0).then(|| self.source_of(block.id())).flatten();
         let request = Message::FetchBatches(assembly.missing().collect());
         self.outbox.send(leader.into_iter().chain(other), Urgency::Urgent, request);
         assembly.asked += 1;
+        assembly.source = other;
         assembly.ask_ms = self.now.ms + self.pacemaker.patience_ms();
     }
 

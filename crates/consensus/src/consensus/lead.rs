@@ -4,7 +4,7 @@ use tallyrun_protocol::{Batch, Block, BlockBody, Statement, Urgency, ValidatorId
 
 use super::{Consensus, proposals::Candidate};
 use crate::{
-    Certificates, Marks, Message, Proposal, Record, Tips, certifier::certified_work, chain, lanes,
+    Certificates, Marks, Message, Proposal, Record, Tips, certifier::certified_work, chain,
     schedule, verifier::Lie,
 };
 
@@ -106,26 +106,25 @@ impl Consensus {
 
     /// The batches by which to extend the parent's cut: a run for each lane that has any.
     fn choose_runs(&self, parent: &Block, room: u64) -> Vec<Vec<Batch>> {
-        let mut runs: Vec<_> =
-            parent.lane_order().map(|lane| self.orderable(parent, lane)).collect();
-        lanes::share(&mut runs, room);
+        let cautious = self.config.tips == Tips::Acknowledged || self.is_data_withheld();
+        let orderable = |lane: ValidatorId| {
+            let mut run = self.lanes.extension(lane, parent.cut[lane.index()]);
+            if cautious {
+                run.truncate(self.peers.acknowledged(lane, &run, self.committee.quorum()));
+            }
+            run
+        };
+        let mut runs: Vec<_> = parent.lane_order().map(orderable).collect();
+        self.lanes.share(&mut runs, room);
         // Whoever fetches a run from us will check this signature, which we had no need to.
         runs.retain(|run| run.last().is_some_and(|tip| tip.is_authentic(&self.committee)));
         runs
     }
 
-    /// An honest author's batch reaches the voters before our block does. Where f+1 say otherwise,
-    /// one of them honest, we order only what a quorum holds.
-    fn orderable(&self, parent: &Block, lane: ValidatorId) -> Vec<Batch> {
-        let mut run = self.lanes.extension(lane, parent.cut[lane.index()]);
-        let accused = || {
-            let ours = usize::from(self.peers[lane].as_author.is_held(self.now.ms));
-            self.peers.accusers(lane, self.active_since_ms()) + ours > self.committee.max_faulty()
-        };
-        if !run.is_empty() && (self.config.tips == Tips::Acknowledged || accused()) {
-            run.truncate(self.peers.acknowledged(lane, &run, self.committee.quorum()));
-        }
-        run
+    /// An honest author's batch reaches the voters before our block does. Once f+1 say otherwise,
+    /// one of them honest, no lane is trusted: f withholders could take turns at slowing each view.
+    fn is_data_withheld(&self) -> bool {
+        self.peers.accusers(self.active_since_ms(), self.now.ms) > self.committee.max_faulty()
     }
 
     pub(super) fn on_marks(&mut self, from: ValidatorId, marks: Marks) -> Result<(), Lie> {

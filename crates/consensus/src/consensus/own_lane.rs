@@ -21,6 +21,20 @@ pub struct LaneClock {
 }
 
 impl Consensus {
+    /// If the chain is taking a fork of our lane that was lost with a disk, we go on from there.
+    pub(super) fn rejoin_lane(&mut self) {
+        let [committed, ordered] =
+            [self.chain.root(), self.head()].map(|it| it.cut[self.me.index()]);
+        if !self.author.passes(ordered)
+            && let Some(run) = self.lanes.run(self.me, committed, ordered)
+        {
+            for batch in run.iter().filter(|batch| self.lanes.keep(batch)) {
+                self.outbox.append(Record::Batch(batch.clone()));
+            }
+            self.author.switch_to(run);
+        }
+    }
+
     pub(super) fn seal_batches(&mut self) {
         if !self.author.has_waiting()
             || !self.has_caught_up()
@@ -33,6 +47,7 @@ impl Consensus {
         self.lane_clock.seal_ms = self.now.ms + self.config.batch_period_ms.unwrap_or(by_size);
         while let Some(batch) = self.author.seal(&self.committee, &self.identity) {
             self.lanes.keep(&batch);
+            self.lanes.receive_latest(&batch);
             self.outbox.append(Record::Batch(batch.clone()));
             self.outbox.hold(Message::Batch(batch));
         }
@@ -61,9 +76,9 @@ impl Consensus {
             && self.has_caught_up()
             && let Some(last) = self.author.sealed().last()
             && last.tip().sequence > ordered
-            && !self.outbox.is_holding(&Message::Batch(last.clone()))
         {
-            self.send_batch(last.clone());
+            self.lane_clock.sent = (self.now.ms, view);
+            self.outbox.hold(Message::Batch(last.clone()));
         }
     }
 

@@ -1,9 +1,9 @@
 //! Moving from view to view: starting up, timing out, and resending when a view drags on.
 
-use tallyrun_protocol::{Block, Urgency, ValidatorId};
+use tallyrun_protocol::{Urgency, ValidatorId};
 
 use super::Consensus;
-use crate::{Certificates, Message, Record, Timeout, schedule, startup::Startup, verifier::Lie};
+use crate::{Certificates, Message, Record, Timeout, pacemaker::Pacemaker, schedule, startup::Startup, verifier::Lie};
 
 /// A missed turn weighs twice as much as a late one.
 const MISSED_TURN: u32 = 2;
@@ -27,6 +27,17 @@ impl Consensus {
             self.timeouts.forget_below(view);
         }
         self.find_leaders();
+        // We will wait for the leader to show this QC, which liars may have let only us form.
+        if view > left && self.is_early_block_in_doubt() {
+            let certificates = Message::Certificates(self.rules.certificates().clone());
+            self.outbox.send(self.leaders.first().copied(), Urgency::Urgent, certificates);
+        }
+    }
+
+    /// Whether a TC for the view before may exist beside its QC, and have reached the leader first.
+    pub(super) fn is_early_block_in_doubt(&self) -> bool {
+        let Pacemaker { view, entered_by_qc, timed_out, .. } = self.pacemaker;
+        entered_by_qc && timed_out.is_some_and(|timed_out| timed_out + 1 == view)
     }
 
     fn judge_turn(&mut self, leader: ValidatorId, certified: bool) {
@@ -63,7 +74,8 @@ impl Consensus {
         let hopeless = view <= forgotten
             || self.timeouts.count(view) > self.committee.max_faulty()
             || self.is_leader_silent()
-            || self.is_leader_false();
+            || self.is_leader_shunned()
+|| self.is_vote_lost();
         if hopeless || self.is_due(self.pacemaker.deadline_ms()) {
             self.pacemaker.timed_out = Some(view);
             let permit = self.rules.time_out();
@@ -86,17 +98,22 @@ impl Consensus {
             && self.peers.active(since_ms).count() >= self.committee.quorum()
     }
 
-    /// It has lied to us, or shown another block to so many that ours cannot be certified.
-    fn is_leader_false(&self) -> bool {
+    fn is_leader_shunned(&self) -> bool {
+        self.leaders.first().is_some_and(|&leader| self.peers[leader].as_signer.is_held(self.now.ms))
+    }
+
+    /// Whether too many have voted for another block, timed out without voting, or gone, for the
+    /// block that we voted for to be certified.
+    fn is_vote_lost(&self) -> bool {
         let view = self.rules.view();
-        let outvoted = |ours: &Block| {
-            let others = self.votes.claims(view).filter(|&(block, _)| block != ours.id());
-            ours.view == view && others.count() > self.committee.max_faulty()
+        let Some(ours) = self.voted.as_ref().filter(|block| block.view == view) else {
+            return false;
         };
-        self.leaders
-            .first()
-            .is_some_and(|&leader| self.peers[leader].as_signer.is_held(self.now.ms))
-            || self.voted.as_ref().is_some_and(outvoted)
+        let dissenters = self.votes.claims(view).filter(|&(block, _)| block != ours.id()).count();
+        let timed_out = self.timeouts.claims(view).map(|(_, (from, _))| from);
+        let against = dissenters + timed_out.filter(|&from| !self.votes.has(view, from)).count();
+        let gone = || self.committee.size() - self.peers.active(self.active_since_ms()).count();
+        against > 0 && against + gone() > self.committee.max_faulty()
     }
 
     pub(super) fn resend(&mut self) {
@@ -133,7 +150,14 @@ impl Consensus {
         {
             let height = self.chain.decided().height;
             let answer_from = self.high_block().map_or(height, |block| block.height.max(height));
-            self.startup = Startup::Joined { forgotten, height, answer_from };
+            self.startup = Startup::Joined { forgotten, height, answer_from, recovered: false };
+        }
+        if !self.startup.has_recovered()
+            && self.may_take_part(self.rules.view())
+            && self.high_block().is_some_and(|block| self.chain.is_whole(block.id()))
+            && let Startup::Joined { recovered, .. } = &mut self.startup
+        {
+            *recovered = true;
         }
     }
 

@@ -34,6 +34,8 @@ pub struct Link {
 pub struct Chain {
     parameters: Parameters,
     pub links: Vec<Link>,
+    /// The highest that any validator has seen certified, and so may have shown to a client.
+    pub certified: Height,
     /// What honest validators accepted. An envelope begins with its place here.
     pub submissions: Vec<Submission>,
     last_ordered: HashMap<Life, usize>,
@@ -43,7 +45,13 @@ impl Chain {
     pub fn new(genesis: Block, parameters: Parameters) -> Self {
         let checkpoint = checkpoint(&genesis, Digest::ZERO);
         let links = vec![Link { block: genesis, checkpoint, at: 0 }];
-        Self { parameters, links, submissions: Vec::new(), last_ordered: HashMap::new() }
+        Self {
+            parameters,
+            links,
+            certified: Height(0),
+            submissions: Vec::new(),
+            last_ordered: HashMap::new(),
+        }
     }
 
     pub fn link(&self, height: Height) -> &Link {

@@ -1,6 +1,6 @@
 //! A log that keeps what was synced, and after a crash some prefix of the rest.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{collections::{BTreeMap, VecDeque}, mem};
 
 use tallyrun_consensus::{Archive, Record, Recovered, Safety};
 use tallyrun_protocol::{Batch, Block, CommittedBlock, Digest, Height, Qc, Tip, ValidatorId};
@@ -12,7 +12,9 @@ pub struct Image {
     pub root: Option<Block>,
     blocks: BTreeMap<(Height, Digest), Block>,
     batches: BTreeMap<(ValidatorId, Tip), Batch>,
-    chain: BTreeMap<Height, CommittedBlock>,
+    chain: BTreeMap<Height, (Block, Option<Qc>)>,
+    /// The batches of `chain`.
+    history: BTreeMap<ValidatorId, VecDeque<Batch>>,
 }
 
 impl Image {
@@ -39,7 +41,11 @@ impl Image {
     }
 
     pub fn prune(&mut self, through: Height) {
-        self.chain = self.chain.split_off(&(through + 1));
+        let kept = self.chain.split_off(&(through + 1));
+        let Some((_, (last, _))) = mem::replace(&mut self.chain, kept).pop_last() else { return };
+        for (lane, batches) in &mut self.history {
+            batches.retain(|batch| batch.tip().sequence > last.cut[lane.index()].sequence);
+        }
     }
 
     pub fn holds_block(&self, block: &Block) -> bool {
@@ -74,12 +80,16 @@ impl Image {
             Record::Batch(batch) if batch.tip().sequence > self.ordered(batch.lane) => {
                 self.batches.insert((batch.lane, batch.tip()), batch);
             }
-            Record::Commit(committed) => {
-                self.move_root(committed.block.clone());
-                self.chain.insert(committed.block.height, committed);
+            Record::Commit(CommittedBlock { block, qc, batches }) => {
+                self.move_root(block.clone());
+                self.chain.insert(block.height, (block, qc));
+                for batch in batches {
+                    self.history.entry(batch.lane).or_default().push_back(batch);
+                }
             }
             Record::Restore(block) => {
                 self.chain.clear();
+self.history.clear();
                 self.move_root(block);
             }
             Record::Block(_) | Record::Batch(_) | Record::Evidence(_) => {}
@@ -95,14 +105,12 @@ impl Image {
 
 impl Archive for Image {
     fn block(&self, height: Height) -> Option<(Block, Option<Qc>)> {
-        self.chain.get(&height).map(|committed| (committed.block.clone(), committed.qc.clone()))
+        self.chain.get(&height).cloned()
     }
 
     fn batch(&self, lane: ValidatorId, sequence: u64) -> Option<Batch> {
-        let reaches = |block: &&CommittedBlock| block.block.cut[lane.index()].sequence >= sequence;
-        let carrier = self.chain.values().rev().take_while(reaches).last()?;
-        let wanted = |batch: &&Batch| batch.lane == lane && batch.tip().sequence == sequence;
-        carrier.batches.iter().find(wanted).cloned()
+        let lane = self.history.get(&lane)?;
+        lane.get(sequence.checked_sub(lane.front()?.tip().sequence)? as usize).cloned()
     }
 }
 

@@ -54,6 +54,8 @@ pub struct Process {
     pub committed: Height,
     pub executed: Height,
     pub certified: Height,
+    /// What had been certified anywhere when it started. It must not answer from before that.
+    pub owed: Height,
     /// The committed height when it last considered fetching a snapshot.
     pub reviewed: Height,
 }
@@ -87,7 +89,7 @@ impl Machine {
     }
 
     /// Starts the validator from its disk, with the state of a snapshot that may lag behind it.
-    pub fn start(&mut self, cast: &Cast, dice: &mut Dice, ms: u64) {
+    pub fn start(&mut self, cast: &Cast, dice: &mut Dice, ms: u64, owed: Height) {
         let Part { id, role, config } = self.part;
         let setup = Setup {
             genesis: &cast.genesis,
@@ -123,6 +125,7 @@ impl Machine {
             committed,
             executed: snapshot.max(self.disk.synced.floor()),
             certified: Height(0),
+            owed,
             reviewed: committed,
         });
     }

@@ -12,6 +12,8 @@ pub enum Promise {
     Order,
     /// Once healed, the network commits from every honest lane, and everybody catches up.
     Progress,
+    /// A validator that starts answers nobody until it has all that was certified before.
+    Freshness,
     /// No peer can make a validator keep more and more.
     Bounds,
     /// Nobody honest is accused or shunned.

@@ -209,7 +209,7 @@ impl World {
         if machine.life != life || machine.process.is_some() {
             return;
         }
-        machine.start(&self.cast, &mut self.dice, self.now);
+        machine.start(&self.cast, &mut self.dice, self.now, self.chain.certified);
         self.execute(life);
         self.woken.insert(life.machine);
         self.plan(self.now + REVIEW_MS, Due::Review(life));

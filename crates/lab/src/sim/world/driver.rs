@@ -3,7 +3,7 @@
 use std::{mem, rc::Rc};
 
 use rand::RngExt;
-use tallyrun_consensus::{Action, Event, Message, Now, Record, SyncId};
+use tallyrun_consensus::{Action, Event, Message, Now, Record, Status, SyncId};
 use tallyrun_node::{Interceptor, Outgoing};
 use tallyrun_protocol::{Block, Digest, ValidatorId, codec};
 
@@ -38,7 +38,10 @@ impl World {
             process.core.handle(now, event);
         }
         let actions = process.core.poll(now);
-        machine.stale = machine.stale && !process.core.status().voting;
+        let (Status { voting, answer_from, .. }, owed) = (process.core.status(), process.owed);
+        machine.stale &= !voting;
+        let fresh = !machine.is_honest() || answer_from.is_none_or(|from| from >= owed);
+        require!(fresh, Freshness, "{index} would answer from {answer_from:?}, not from {owed}");
 
         let (mut outgoing, mut committed) = (Vec::new(), Vec::new());
         for action in actions {
@@ -95,6 +98,7 @@ impl World {
             Action::Certified(certificate) => {
                 self.chain.check_certificate(&certificate)?;
                 let height = certificate.checkpoint.height;
+                self.chain.certified = height.max(self.chain.certified);
                 let before = mem::replace(&mut self.running(life).certified, height);
                 require!(height > before, Contract, "height {height} is certified after {before}");
                 self.machines[life.machine].note_answerable(self.now);
