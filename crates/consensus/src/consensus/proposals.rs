@@ -152,7 +152,7 @@ impl Consensus {
     /// If we timed out in the view before, a TC may have made the leader replace its early block,
     /// so we wait until it shows the parent's QC.
     fn is_leader_standing_by(&self, block: &Block) -> bool {
-!self.is_early_block_in_doubt()
+        !self.is_early_block_in_doubt()
             || block.author == self.me
             || self.peers[block.author].announced == Some(block.parent)
     }

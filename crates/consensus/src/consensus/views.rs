@@ -3,7 +3,10 @@
 use tallyrun_protocol::{Urgency, ValidatorId};
 
 use super::Consensus;
-use crate::{Certificates, Message, Record, Timeout, pacemaker::Pacemaker, schedule, startup::Startup, verifier::Lie};
+use crate::{
+    Certificates, Message, Record, Timeout, pacemaker::Pacemaker, schedule, startup::Startup,
+    verifier::Lie,
+};
 
 /// A missed turn weighs twice as much as a late one.
 const MISSED_TURN: u32 = 2;
@@ -75,7 +78,7 @@ impl Consensus {
             || self.timeouts.count(view) > self.committee.max_faulty()
             || self.is_leader_silent()
             || self.is_leader_shunned()
-|| self.is_vote_lost();
+            || self.is_vote_lost();
         if hopeless || self.is_due(self.pacemaker.deadline_ms()) {
             self.pacemaker.timed_out = Some(view);
             let permit = self.rules.time_out();
@@ -99,7 +102,9 @@ impl Consensus {
     }
 
     fn is_leader_shunned(&self) -> bool {
-        self.leaders.first().is_some_and(|&leader| self.peers[leader].as_signer.is_held(self.now.ms))
+        self.leaders
+            .first()
+            .is_some_and(|&leader| self.peers[leader].as_signer.is_held(self.now.ms))
     }
 
     /// Whether too many have voted for another block, timed out without voting, or gone, for the

@@ -1,6 +1,9 @@
 //! A log that keeps what was synced, and after a crash some prefix of the rest.
 
-use std::{collections::{BTreeMap, VecDeque}, mem};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 use tallyrun_consensus::{Archive, Record, Recovered, Safety};
 use tallyrun_protocol::{Batch, Block, CommittedBlock, Digest, Height, Qc, Tip, ValidatorId};
@@ -89,7 +92,7 @@ impl Image {
             }
             Record::Restore(block) => {
                 self.chain.clear();
-self.history.clear();
+                self.history.clear();
                 self.move_root(block);
             }
             Record::Block(_) | Record::Batch(_) | Record::Evidence(_) => {}

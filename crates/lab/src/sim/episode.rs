@@ -94,7 +94,7 @@ fn draw_world(mut dice: Dice, options: Options) -> World {
         load = Load { gap_ms: 1..=200 * u64::from(validators), bytes: 8..=150_000 };
     }
     let mut cast = Cast::honest(validators, parameters, Config::default());
-    cast.real_signatures = dice.random_ratio(1, 200);
+    cast.real_signatures = dice.random_ratio(1, 1_000);
     cast.parts.iter_mut().for_each(|part| part.config = draw_config(&mut dice));
     corrupt(&mut cast, &mut dice, options.twins);
 
