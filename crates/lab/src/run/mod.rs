@@ -106,9 +106,10 @@ pub struct HostArgs {
     /// When the load begins, in seconds since 1970. The same on all machines.
     #[arg(long)]
     start: u64,
-    /// How many seconds after the load the validators stay up, for the other machines' checks.
-    #[arg(long, default_value_t = 45)]
-    linger: u64,
+    /// How many seconds after the load the validators stay up, for the other machines' checks
+    /// [default: 45, and a tenth of the load's].
+    #[arg(long)]
+    linger: Option<u64>,
     /// Validator v serves its API on this port plus 2v, and its peers on the next.
     #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..60_000))]
     first_port: u16,
@@ -202,14 +203,15 @@ pub fn host(args: HostArgs) -> Result<bool> {
         sandbox: None,
     };
     // Members cannot take up where they left off: their record went with the last process.
-    let drives = |member: &PartyId| own.members.contains(member) && !ground.data.exists();
+    let interrupted = ground.data.exists() && SystemTime::UNIX_EPOCH.elapsed()? > begins;
+    let drives = |member: &PartyId| own.members.contains(member) && !interrupted;
     let arrivals =
         (0..).map(PartyId).zip(arrivals::of_market(&plan.scenario.load, accounts, seed)?);
     let part = Part {
         members: arrivals.filter(|(member, _)| drives(member)).collect(),
         depth: if own.replays { Depth::Replay } else { Depth::Follow },
         start: Some(SystemTime::UNIX_EPOCH + begins),
-        linger: Duration::from_secs(linger),
+        linger: Duration::from_secs(linger.unwrap_or(45 + plan.scenario.load.seconds / 10)),
         committed: common.committed_file().filter(|_| own.replays),
     };
     let findings = Findings { machine: (index, hosts.len()), ..common.play(&plan, &ground, part)? };

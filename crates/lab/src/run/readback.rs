@@ -1,20 +1,24 @@
 //! Reads the chain back through the API, for the checker and for `committed.csv`.
 
-use std::{fs::File, path::Path, time::Duration};
+use std::{fs::File, ops::RangeInclusive, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
-use tallyrun_client::{Client, Config};
-use tallyrun_protocol::{CertifiedBlock, Height, Timestamp, ValidatorId};
+use futures::{StreamExt, stream};
+use tallyrun_client::{Client, Config, ReadError};
+use tallyrun_protocol::{CertifiedBlock, Height, Timestamp};
 use tokio::{sync::mpsc, task::block_in_place};
 
 use super::{
     check::{Checker, Depth, Verdict},
     machine::Run,
     record::{End, Record},
+    violation::{Promise, Violation},
 };
 use crate::trace::{COLUMNS, Row};
 
 const PAGE_WITHIN: Duration = Duration::from_secs(30);
+const STRETCH_BLOCKS: u64 = 64;
+const STRETCHES_AT_ONCE: usize = 4;
 
 /// Reads as far as anything in the record points, and on to a block of the time `until`. If the
 /// chain ends short of that, the checker says what is missing.
@@ -27,10 +31,11 @@ pub async fn check(
 ) -> Result<Verdict> {
     // One that is known to be up and current; others step in if it lacks the early history.
     let current = record.last_words.iter().find(|(_, said)| said.is_ok());
-    let home = current.map_or(ValidatorId(0), |(validator, _)| *validator).index();
+    let any = || rand::random_range(0..run.urls.len());
+    let home = current.map_or_else(any, |(validator, _)| validator.index());
     let client = Client::new(run.verifier.clone(), Config { home, ..Config::new(&run.urls) })?;
-    let (pages, mut fetched) = mpsc::channel(2);
-    tokio::spawn(fetch(client, highest(record), until, pages));
+    let (pages, mut fetched) = mpsc::channel(1);
+    let fetching = tokio::spawn(fetch(client, highest(record), until, pages));
 
     let mut csv = committed.map(create).transpose()?;
     let mut checker = Checker::new(record, run.plan.scenario.network.accounts, depth);
@@ -43,7 +48,12 @@ pub async fn check(
         })?;
     }
     csv.as_mut().map(csv::Writer::flush).transpose()?;
-    Ok(checker.finish())
+    let mut verdict = checker.finish();
+    if let Err(error) = fetching.await? {
+        let violation = Violation { promise: Promise::Run, detail: format!("{error:#}") };
+        verdict.violations.insert(0, violation);
+    }
+    Ok(verdict)
 }
 
 fn highest(record: &Record) -> Height {
@@ -56,20 +66,43 @@ fn highest(record: &Record) -> Height {
     receipts.chain(results).chain(reads).max().unwrap_or_default()
 }
 
+/// Fetches several stretches at once, as the source may be far away, and hands them on in order.
 async fn fetch(
     client: Client,
     head: Height,
     until: Timestamp,
     to: mpsc::Sender<Vec<CertifiedBlock>>,
-) {
-    let mut next = Height(1);
-    while let Ok(page) = client.blocks(next, 0, PAGE_WITHIN).await {
-        let last = *page.last().expect("a page is not empty").proof.checkpoint();
-        next = last.height + 1;
-        if to.send(page).await.is_err() || last.height >= head && last.time >= until {
-            return;
-        }
+) -> Result<()> {
+    let starts = (1..=head.0).step_by(STRETCH_BLOCKS as usize);
+    let stretches = starts.map(|start| start..=head.0.min(start + STRETCH_BLOCKS - 1));
+    let fetches =
+        stream::iter(stretches).map(|heights| tokio::spawn(stretch(client.clone(), heights)));
+    let mut fetches = fetches.buffered(STRETCHES_AT_ONCE);
+    let (mut reached, mut time) = (Height(0), Timestamp(0));
+    while reached < head || time < until {
+        let blocks = match fetches.next().await {
+            Some(stretch) => stretch?,
+            None => client.blocks(reached + 1, 0, PAGE_WITHIN).await,
+        };
+        let blocks =
+            blocks.with_context(|| format!("cannot read the chain past height {reached}"))?;
+        let last = blocks.last().expect("a page is not empty").proof.checkpoint();
+        (reached, time) = (last.height, last.time);
+        to.send(blocks).await?;
     }
+    Ok(())
+}
+
+async fn stretch(
+    client: Client,
+    heights: RangeInclusive<u64>,
+) -> Result<Vec<CertifiedBlock>, ReadError> {
+    let mut blocks = Vec::new();
+    while let Some(next) = heights.clone().nth(blocks.len()) {
+        blocks.extend(client.blocks(Height(next), 0, PAGE_WITHIN).await?);
+    }
+    blocks.truncate(heights.count());
+    Ok(blocks)
 }
 
 fn create(path: &Path) -> Result<csv::Writer<File>> {

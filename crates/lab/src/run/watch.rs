@@ -14,6 +14,8 @@ const POLL_US: u64 = 4_000;
 /// The same for one validator.
 const PERIOD_US: Range<u64> = 40_000..500_000;
 const SCRAPE_US: u64 = 5_000_000;
+/// How many validators a machine that has none follows. It may be the only one to stay up.
+const BORROWED: usize = 4;
 
 /// The chain's progress during the load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,12 +59,15 @@ pub struct Watched {
 impl Watch {
     /// Returns when the load ends.
     pub async fn keep(run: Arc<Run>, fleet: Arc<Fleet>) -> Watched {
-        let bound = fleet.sites.first().map_or(0, |site| site.config.admission.max_lag_work);
-        let watch = Arc::new(Self { run, far_behind_work: 2 * bound, state: Mutex::default() });
+        let bound = fleet.sites.first().map(|site| site.config.admission.max_lag_work);
+        let far_behind_work = bound.map_or(u64::MAX, |bound| bound.saturating_mul(2));
+        let watch = Arc::new(Self { run, far_behind_work, state: Mutex::default() });
         let seconds = watch.run.plan.scenario.load.seconds as usize;
         watch.state.lock().progress.lag_blocks = vec![0; seconds];
 
+        let borrowed = if fleet.sites.is_empty() { BORROWED } else { 0 };
         let ids = fleet.sites.iter().map(|site| site.id);
+        let ids = ids.chain(watch.run.plan.validators().take(borrowed));
         let honest = Vec::from_iter(ids.filter(|&id| watch.run.plan.is_honest(id)));
         let count = honest.len() as u64;
         let period_us = (POLL_US * count).clamp(PERIOD_US.start, PERIOD_US.end);
