@@ -20,6 +20,7 @@ mod frontier;
 mod journal;
 mod pool;
 mod speculation;
+mod sync;
 mod team;
 mod versions;
 
@@ -27,13 +28,6 @@ use std::hash::Hash;
 
 pub use journal::{Journal, serial};
 pub use team::{Engine, Executor, Team};
-
-/// What the pool synchronises with. Tests swap these for a model checker's.
-mod sync {
-    pub use std::sync::atomic::AtomicUsize;
-    pub use std::sync::{Arc, Condvar, Mutex};
-    pub use std::thread;
-}
 
 /// How many items a loop asks memory for at once, before it works through them.
 const STRIDE: usize = 64;

@@ -1,47 +1,56 @@
 //! The scheduler: sleeping threads that help their caller through a list of tasks.
 //!
-//! The caller never waits for a helper to wake, only for those that have joined in. On a busy
-//! machine it simply does more of the tasks itself.
+//! Each thread starts on the tasks that are its own, which are the same from step to step so that a
+//! shard stays in one core's cache, and then takes what the others have not reached. The caller never
+//! waits for a helper to wake, only for those that have joined in. On a busy machine it simply does
+//! more of the tasks itself.
 
-use std::sync::PoisonError;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Arc, PoisonError};
 
-use super::sync::{Arc, AtomicUsize, Condvar, Mutex, thread};
+use super::sync::{AtomicBool, Mutex, RwLock, linger, thread};
 
-type Job<'a> = &'a (dyn Fn() + Sync);
+/// Takes the number of the thread that runs it. The caller's is 0.
+type Job<'a> = &'a (dyn Fn(usize) + Sync);
 
-#[derive(Default)]
-struct Board {
-    job: Option<Job<'static>>,
-    /// How many more helpers may join the job.
-    seats: usize,
-    /// How many helpers are inside the job.
-    working: usize,
-    stopping: bool,
-}
-
-#[derive(Default)]
 struct Shared {
-    board: Mutex<Board>,
-    posted: Condvar,
-    vacated: Condvar,
+    /// A helper holds this for reading while it is in the job.
+    job: RwLock<Option<Job<'static>>>,
+    /// Whether each helper has been called since it last looked.
+    called: Vec<OwnLine<AtomicBool>>,
+    stopping: AtomicBool,
 }
+
+#[repr(align(128))]
+struct OwnLine<T>(T);
 
 pub(crate) struct Pool {
     shared: Arc<Shared>,
     helpers: Vec<thread::JoinHandle<()>>,
+    /// Held by the caller whose job is posted. Any other caller works alone.
+    turn: Mutex<()>,
+}
+
+struct Task<I, O> {
+    claimed: AtomicBool,
+    /// The input, and then the output.
+    data: Mutex<(Option<I>, Option<O>)>,
 }
 
 impl Pool {
     pub fn new(helpers: usize) -> Self {
-        let shared = Arc::new(Shared::default());
+        let shared = Arc::new(Shared {
+            job: RwLock::new(None),
+            called: (0..helpers).map(|_| OwnLine(AtomicBool::new(false))).collect(),
+            stopping: AtomicBool::new(false),
+        });
         let spawn = |number| {
             let shared = shared.clone();
             let builder = thread::Builder::new().name(format!("execute-{number}"));
             // Fewer helpers only make for slower blocks.
-            builder.spawn(move || shared.help()).ok()
+            builder.spawn(move || shared.help(number)).ok()
         };
-        Self { helpers: (1..=helpers).map_while(spawn).collect(), shared }
+        Self { helpers: (1..=helpers).map_while(spawn).collect(), shared, turn: Mutex::new(()) }
     }
 
     pub fn helpers(&self) -> usize {
@@ -52,59 +61,59 @@ impl Pool {
         &self,
         helpers: usize,
         items: impl IntoIterator<Item = I>,
-        task: impl Fn(I) -> O + Sync,
+        work: impl Fn(I) -> O + Sync,
     ) -> Vec<O> {
         if helpers == 0 {
-            return items.into_iter().map(task).collect();
+            return items.into_iter().map(work).collect();
         }
-        let slots: Vec<_> =
-            items.into_iter().map(|item| Slot(Mutex::new((Some(item), None)))).collect();
-        let next = AtomicUsize::new(0);
-        self.run(helpers.min(slots.len().saturating_sub(1)), &|| {
-            while let Some(slot) = slots.get(next.fetch_add(1, Ordering::Relaxed)) {
-                let mut slot = ignore_poison(slot.0.lock());
-                slot.1 = Some(task(slot.0.take().expect("a task is claimed once")));
+        let task = |item| {
+            OwnLine(Task { claimed: AtomicBool::new(false), data: Mutex::new((Some(item), None)) })
+        };
+        let tasks: Vec<_> = items.into_iter().map(task).collect();
+        let threads = tasks.len().clamp(1, helpers + 1);
+        self.run(threads - 1, &|number| {
+            let own = tasks.iter().skip(number).step_by(threads);
+            for OwnLine(task) in own.chain(tasks.iter().rev()) {
+                if !task.claimed.load(Relaxed) && !task.claimed.swap(true, Relaxed) {
+                    let mut data = ignore_poison(task.data.lock());
+                    data.1 = Some(work(data.0.take().expect("a task is claimed once")));
+                }
             }
         });
-        slots
-            .into_iter()
-            .map(|slot| ignore_poison(slot.0.into_inner()).1.expect("a task panicked"))
-            .collect()
+        let output = |OwnLine(task): OwnLine<Task<I, O>>| ignore_poison(task.data.into_inner()).1;
+        tasks.into_iter().map(|task| output(task).expect("a task panicked")).collect()
     }
 
     /// Runs `job` here and on up to `helpers` other threads, and returns once all have left it.
     fn run(&self, helpers: usize, job: Job<'_>) {
-        let mut board = ignore_poison(self.shared.board.lock());
-        if helpers == 0 || board.job.is_some() {
-            drop(board);
-            return job();
-        }
+        let Ok(_turn) = self.turn.try_lock() else { return job(0) };
         #[expect(
             unsafe_code,
             reason = "starting scoped threads for every step costs more than the step"
         )]
-        // SAFETY: Only the lifetime changes. A helper copies the reference from the board only while
-        // there are seats, and counts itself in `working` under the same lock until it is done with
-        // it. `Posting` removes the seats, waits for `working` to reach zero and takes the reference
-        // off the board before this function returns or unwinds.
+        // SAFETY: Only the lifetime changes. Helpers use the reference under the read lock alone,
+        // and `Posting` removes it under the write lock before this function returns or unwinds.
         let lent = unsafe { std::mem::transmute::<Job<'_>, Job<'static>>(job) };
-        board.job = Some(lent);
-        board.seats = helpers;
-        drop(board);
         let _posting = Posting(&self.shared);
-        if helpers >= self.helpers() {
-            self.shared.posted.notify_all();
-        } else {
-            (0..helpers).for_each(|_| self.shared.posted.notify_one());
+        *ignore_poison(self.shared.job.write()) = Some(lent);
+        self.call(helpers);
+        job(0);
+    }
+
+    fn call(&self, helpers: usize) {
+        for (OwnLine(called), helper) in self.shared.called.iter().zip(&self.helpers).take(helpers)
+        {
+            // A store would do, but loom cannot order one against the helper's swap.
+            called.swap(true, Release);
+            helper.thread().unpark();
         }
-        job();
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        ignore_poison(self.shared.board.lock()).stopping = true;
-        self.shared.posted.notify_all();
+        self.shared.stopping.store(true, Relaxed);
+        self.call(self.helpers());
         for helper in self.helpers.drain(..) {
             // A helper's panic has already been passed on by `map`.
             let _ = helper.join();
@@ -113,54 +122,30 @@ impl Drop for Pool {
 }
 
 impl Shared {
-    fn help(&self) {
-        let mut board = ignore_poison(self.board.lock());
-        while !board.stopping {
-            let Some(job) = board.job.filter(|_| board.seats > 0) else {
-                board = ignore_poison(self.posted.wait(board));
-                continue;
-            };
-            board.seats -= 1;
-            board.working += 1;
-            drop(board);
-            let seat = Seat(self);
-            job();
-            drop(seat);
-            board = ignore_poison(self.board.lock());
+    fn help(&self, number: usize) {
+        let OwnLine(called) = &self.called[number - 1];
+        loop {
+            linger(|| called.load(Relaxed));
+            while !called.swap(false, Acquire) {
+                thread::park();
+            }
+            if self.stopping.load(Relaxed) {
+                return;
+            }
+            if let Some(job) = &*ignore_poison(self.job.read()) {
+                job(number);
+            }
         }
     }
 }
 
-/// A task's input and then its output, on a cache line that no other task shares.
-#[repr(align(64))]
-struct Slot<I, O>(Mutex<(Option<I>, Option<O>)>);
-
-/// A helper's presence in a job, which ends even if the job panics.
-struct Seat<'a>(&'a Shared);
-
-impl Drop for Seat<'_> {
-    fn drop(&mut self) {
-        let mut board = ignore_poison(self.0.board.lock());
-        // Whoever leaves has found no task left, so nobody else need come.
-        board.seats = 0;
-        board.working -= 1;
-        if board.working == 0 {
-            self.0.vacated.notify_one();
-        }
-    }
-}
-
-/// A job's presence on the board, which ends even if the job panics.
+/// A job's presence in [`Shared::job`], which ends even if the job panics.
 struct Posting<'a>(&'a Shared);
 
 impl Drop for Posting<'_> {
     fn drop(&mut self) {
-        let mut board = ignore_poison(self.0.board.lock());
-        board.seats = 0;
-        while board.working > 0 {
-            board = ignore_poison(self.0.vacated.wait(board));
-        }
-        board.job = None;
+        linger(|| self.0.job.try_write().is_ok());
+        *ignore_poison(self.0.job.write()) = None;
     }
 }
 

@@ -4,6 +4,7 @@
 #![expect(clippy::duplicate_mod, reason = "the same source is built on different primitives")]
 
 use loom::cell::UnsafeCell;
+use loom::sync::atomic::{AtomicBool, Ordering};
 
 /// Memory that tasks write without a lock, so that loom reports any access the pool fails to order.
 struct Unlocked(UnsafeCell<usize>);
@@ -24,13 +25,15 @@ impl Unlocked {
 }
 
 macro_rules! scheduler_on {
-    ($name:ident, $counter:ty) => {
+    ($name:ident, $flag:ty) => {
         #[path = "../src"]
         mod $name {
             mod sync {
-                pub use loom::sync::{Arc, Condvar, Mutex};
+                pub use loom::sync::{Mutex, RwLock};
                 pub use loom::thread;
-                pub type AtomicUsize = $counter;
+                pub type AtomicBool = $flag;
+
+                pub fn linger(_is_ready: impl Fn() -> bool) {}
             }
 
             mod pool;
@@ -51,23 +54,31 @@ macro_rules! scheduler_on {
     };
 }
 
-/// A counter whose increment is a load and then a store.
-struct TornCounter(loom::sync::atomic::AtomicUsize);
+/// A flag whose swap is a load and then a store.
+struct TornFlag(loom::sync::Mutex<bool>);
 
-impl TornCounter {
-    fn new(value: usize) -> Self {
+impl TornFlag {
+    fn new(value: bool) -> Self {
         Self(value.into())
     }
 
-    fn fetch_add(&self, amount: usize, order: std::sync::atomic::Ordering) -> usize {
-        let value = self.0.load(order);
-        self.0.store(value + amount, order);
-        value
+    fn load(&self, _order: Ordering) -> bool {
+        *self.0.lock().unwrap()
+    }
+
+    fn store(&self, value: bool, _order: Ordering) {
+        *self.0.lock().unwrap() = value;
+    }
+
+    fn swap(&self, value: bool, order: Ordering) -> bool {
+        let old = self.load(order);
+        self.store(value, order);
+        old
     }
 }
 
-scheduler_on!(sound, loom::sync::atomic::AtomicUsize);
-scheduler_on!(torn_claim, crate::TornCounter);
+scheduler_on!(sound, crate::AtomicBool);
+scheduler_on!(torn, crate::TornFlag);
 
 #[test]
 fn every_task_runs_once_and_steps_never_overlap() {
@@ -78,6 +89,6 @@ fn every_task_runs_once_and_steps_never_overlap() {
 
 #[test]
 #[should_panic]
-fn a_planted_race_in_claiming_tasks_is_caught() {
-    torn_claim::explore(1, 1, 2);
+fn a_planted_race_on_the_flags_is_caught() {
+    torn::explore(1, 1, 2);
 }

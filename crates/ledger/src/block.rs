@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tallyrun_executor::{Engine, Team};
-use tallyrun_protocol::{Envelope, EnvelopeResult, Outcome};
+use tallyrun_protocol::{Digest, Envelope, EnvelopeResult, Outcome};
 
 use crate::payment::{Failure, Group, is_payment};
 use crate::{Books, upkeep};
@@ -13,6 +13,8 @@ const LEAST_PIECE: usize = 16;
 
 pub struct Settlement {
     pub results: Vec<EnvelopeResult>,
+    /// Each result's hash, taken by the thread that had it at hand.
+    pub leaves: Vec<Digest>,
     /// How many groups had to be executed a second time.
     pub reruns: usize,
 }
@@ -41,9 +43,17 @@ pub fn settle<B: Books>(
         }
     }
 
-    let results =
-        team.map(plan.pieces, |piece| verdicts.results_of(piece, envelopes, &plan.groups));
-    Settlement { results: results.into_iter().flatten().collect(), reruns }
+    let pieces = team.map(plan.pieces, |piece| {
+        let results = verdicts.results_of(piece, envelopes, &plan.groups);
+        (results.iter().map(EnvelopeResult::leaf).collect::<Vec<_>>(), results)
+    });
+    let (mut leaves, mut results) =
+        (Vec::with_capacity(envelopes.len()), Vec::with_capacity(envelopes.len()));
+    for (more_leaves, more_results) in pieces {
+        leaves.extend(more_leaves);
+        results.extend(more_results);
+    }
+    Settlement { results, leaves, reruns }
 }
 
 /// A block's envelopes, taken apart into groups.
@@ -71,11 +81,14 @@ impl<'a> Plan<'a> {
                 .sum();
             let (mut groups, mut upkeep) = (Vec::with_capacity(transactions), Vec::new());
             for content in envelopes[range.clone()].iter().map(|envelope| envelope.content()) {
+                let mut start = 0;
                 for entries in content.entries.split_inclusive(|entry| !entry.linked) {
                     if !entries.iter().all(|entry| is_payment(&entry.transaction)) {
                         upkeep.push(groups.len());
                     }
-                    groups.push(Group { entries, signers: &content.signers });
+                    let end = start + entries.len() as u16;
+                    groups.push(Group { content, start, end });
+                    start = end;
                 }
             }
             (range, transactions, groups, upkeep)
@@ -115,15 +128,14 @@ impl Verdicts {
         let result_of = |envelope: &&Envelope| {
             let (first_group, first_index) = (group, index);
             let mut outcomes = vec![Outcome::Settled; envelope.content().entries.len()];
-            let mut undecided = &mut outcomes[..];
-            while !undecided.is_empty() {
-                let own;
-                (own, undecided) = undecided.split_at_mut(groups[group].entries.len());
+            let mut decided = 0;
+            while decided < outcomes.len() {
+                let end = usize::from(groups[group].end);
                 if let Err(Failure { position, outcome }) = self.results[group] {
-                    own.fill(Outcome::LinkedFailure);
-                    own[usize::from(position)] = outcome;
+                    outcomes[decided..end].fill(Outcome::LinkedFailure);
+                    outcomes[usize::from(position)] = outcome;
                 }
-                group += 1;
+                (group, decided) = (group + 1, end);
             }
             index += outcomes.len() as u32;
             let created = &self.created[created_before(first_group)..created_before(group)];

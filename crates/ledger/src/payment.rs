@@ -1,20 +1,31 @@
 //! The rules for moving assets. Each checks in the order in which outcomes take precedence.
 
 use tallyrun_executor::View;
-use tallyrun_protocol::{AccountId, AssetId, Entry, Outcome, PublicKey, Transaction};
+use tallyrun_protocol::{AccountId, AssetId, Content, Outcome, PublicKey, Transaction};
 
 use crate::{Balance, Books, Standing};
 
 /// Transactions that settle together or not at all. Most groups are of one.
 #[derive(Clone, Copy)]
 pub(crate) struct Group<'a> {
-    pub entries: &'a [Entry],
-    pub signers: &'a [PublicKey],
+    pub content: &'a Content,
+    /// Positions among its entries. An envelope has too few bytes for them to overflow.
+    pub start: u16,
+    pub end: u16,
+}
+
+impl<'a> Group<'a> {
+    #[inline]
+    pub fn transactions(self) -> impl Iterator<Item = (u16, &'a Transaction)> {
+        let entries = &self.content.entries[self.start.into()..self.end.into()];
+        (self.start..).zip(entries.iter().map(|entry| &entry.transaction))
+    }
 }
 
 /// The first transaction of a group that could not settle, and why.
 #[derive(Clone, Copy)]
 pub(crate) struct Failure {
+    /// In the envelope.
     pub position: u16,
     pub outcome: Outcome,
 }
@@ -32,9 +43,8 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
 
     #[inline]
     fn execute(&self, view: &mut impl View<B, Failure>) -> Result<(), Failure> {
-        // An envelope has too few bytes for a position to overflow.
-        (0..).zip(self.entries).try_for_each(|(position, entry)| {
-            pay(view, entry.transaction, self.signers, position)
+        self.transactions().try_for_each(|(position, &transaction)| {
+            pay(view, transaction, &self.content.signers, position)
                 .map_err(|outcome| Failure { position, outcome })
         })
     }
@@ -42,7 +52,7 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
     #[inline]
     fn hints(&self) -> impl Iterator<Item = Balance> {
         // A trade's cash is kept beside the accounts' standing, so it needs no hint of its own.
-        let sides = self.entries.iter().filter_map(|entry| match entry.transaction {
+        let sides = self.transactions().filter_map(|(_, transaction)| match *transaction {
             Transaction::Transfer { from, to, asset, .. }
             | Transaction::Trade { from, to, asset, .. }
             | Transaction::Sweep { from, to, asset } => {

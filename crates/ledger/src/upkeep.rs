@@ -12,11 +12,10 @@ use crate::{Books, MAX_IDS, Registry};
 pub(crate) fn run<B: Books>(books: &mut B, group: Group<'_>) -> Result<Vec<u64>, Failure> {
     let mut balances = Journal::default();
     let mut changes = Vec::new();
-    let result = (0..).zip(group.entries).try_for_each(|(position, entry)| {
-        let failure = |outcome| Failure { position, outcome };
-        changes.extend(apply(books, entry.transaction, group.signers).map_err(failure)?);
-        let alone = Group { entries: std::slice::from_ref(entry), ..group };
-        balances.execute(books, &alone).map_err(|unpaid| failure(unpaid.outcome))
+    let result = group.transactions().try_for_each(|(position, &transaction)| {
+        let change = apply(books, transaction, &group.content.signers);
+        changes.extend(change.map_err(|outcome| Failure { position, outcome })?);
+        balances.execute(books, &Group { start: position, end: position + 1, ..group })
     });
     // Balances go back first, while the accounts that they are in still exist.
     balances.close(books, result.is_ok());

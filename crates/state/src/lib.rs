@@ -19,10 +19,10 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tallyrun_executor::{Engine, Executor};
-use tallyrun_ledger::{Books, Registry};
+use tallyrun_ledger::{Books, Registry, Settlement};
 use tallyrun_protocol::{
     Account, AccountId, AccountProof, Block, Checkpoint, Digest, Envelope, EnvelopeResult, Genesis,
-    Height, Parameters, StateSummary, merkle,
+    Height, Parameters, StateSummary, Timestamp, merkle,
 };
 
 use accounts::Accounts;
@@ -108,20 +108,13 @@ impl State {
         engine: &impl Engine,
     ) -> Executed {
         assert_eq!(block.height, self.checkpoint.height + 1, "blocks execute in order");
-        self.seen.forget_before(block.time);
-        let (kept, envelopes): (Vec<_>, Vec<_>) = (envelopes.into_iter().enumerate())
-            .filter(|(_, envelope)| {
-                envelope.content().network == self.network
-                    && envelope.is_live_at(block.time, &self.parameters)
-                    && self.seen.insert(envelope.id(), envelope.content().expiry)
-            })
-            .unzip();
-        self.seen.rehash();
+        let (kept, envelopes) = self.admit(block.time, envelopes);
         let transactions = envelopes.iter().map(|envelope| envelope.content().entries.len()).sum();
         let team = engine.team(transactions);
 
         let mut accounts = self.accounts.write();
-        let settlement = tallyrun_ledger::settle(&mut *accounts, &envelopes, engine);
+        let Settlement { results, leaves, reruns } =
+            tallyrun_ledger::settle(&mut *accounts, &envelopes, engine);
         accounts.rehash(team);
         if !Arc::ptr_eq(&self.registry, accounts.shared_registry()) {
             self.registry = accounts.shared_registry().clone();
@@ -130,11 +123,7 @@ impl State {
         self.summary = summarize(&accounts, self.summary.registry, &self.seen);
         drop(accounts);
 
-        let results = settlement.results;
-        let leaves = team.map(results.chunks(64), |some| {
-            some.iter().map(EnvelopeResult::leaf).collect::<Vec<_>>()
-        });
-        let tree = merkle::Tree::with_hasher(leaves.concat(), hashing::parents);
+        let tree = merkle::Tree::with_hasher(leaves, hashing::parents);
         self.checkpoint = Checkpoint {
             height: block.height,
             block: block.id(),
@@ -144,14 +133,32 @@ impl State {
             state_root: self.summary.root(),
             previous: self.checkpoint.id(),
         };
-        Executed {
-            checkpoint: self.checkpoint,
-            results,
-            kept,
-            tree,
-            transactions,
-            reruns: settlement.reruns,
-        }
+        Executed { checkpoint: self.checkpoint, results, kept, tree, transactions, reruns }
+    }
+
+    /// The envelopes that may commit at this time, with their positions. They now count as seen.
+    fn admit<'a>(
+        &mut self,
+        time: Timestamp,
+        envelopes: impl IntoIterator<Item = &'a Envelope>,
+    ) -> (Vec<usize>, Vec<&'a Envelope>) {
+        // A short loop of its own lets the waits for the envelopes' memory overlap.
+        let live: Vec<_> = (envelopes.into_iter().enumerate())
+            .filter(|(_, envelope)| {
+                envelope.content().network == self.network
+                    && envelope.is_live_at(time, &self.parameters)
+            })
+            .map(|(position, envelope)| {
+                ((position, envelope), envelope.id(), envelope.content().expiry)
+            })
+            .collect();
+        self.seen.forget_before(time);
+        let new = live
+            .into_iter()
+            .filter_map(|(admitted, id, expiry)| self.seen.insert(id, expiry).then_some(admitted))
+            .unzip();
+        self.seen.rehash();
+        new
     }
 
     /// The checkpoint of the last executed block. At height 0 its `block` is the network's id.

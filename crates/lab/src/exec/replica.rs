@@ -40,6 +40,8 @@ impl Replica {
                 .flat_map(|bytes| Envelope::parse(bytes.clone()))
                 .collect::<Vec<_>>()
         });
-        self.state.execute(&block, parsed.iter().flatten(), engine)
+        let executed = self.state.execute(&block, parsed.iter().flatten(), engine);
+        team.map(parsed, drop);
+        executed
     }
 }
