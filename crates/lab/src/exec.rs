@@ -3,6 +3,7 @@
 //! Signatures are checked before a block commits, so they are no part of this and are left blank.
 
 mod burden;
+pub mod footprint;
 mod replica;
 pub mod soak;
 mod workload;

@@ -33,6 +33,8 @@ enum Command {
     Exec(exec::Options),
     /// Compare parallel with serial execution over random workloads, block sizes and threads.
     Soak(exec::soak::Options),
+    /// Time a state's genesis, snapshot and load, and report its memory.
+    State(exec::footprint::Options),
     /// Write the `market` workload as a trace.
     Trace {
         /// The CSV file to write.
@@ -60,6 +62,7 @@ fn dispatch(command: Command) -> Result<bool> {
         Command::Sim(args) => Ok(sim::run(args)),
         Command::Forecast(args) => Ok(sim::forecast::run(&args)),
         Command::Exec(options) => exec::run(&options),
+        Command::State(options) => exec::footprint::run(&options),
         Command::Soak(options) => exec::soak::run(&options),
         Command::Trace { out, accounts, rate, seconds, seed } => {
             let times = (0..rate * seconds).map(|nth| nth * 1_000_000 / rate);

@@ -1,6 +1,7 @@
 //! Workloads that each lean on the executor in a different way.
 
 use std::fmt;
+use std::num::NonZeroUsize;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -20,8 +21,8 @@ use crate::market::{MARKET_ACCOUNT, Market};
 use crate::trace::{self, Row};
 
 /// What a member gathers in 25 ms, on average, when the network does 40,000 a second.
-const ENVELOPE_LEN: usize = 10;
-const LIFETIME_MS: u64 = 30_000;
+pub const ENVELOPE_LEN: NonZeroUsize = NonZeroUsize::new(10).unwrap();
+
 pub const MIN_ACCOUNTS: u64 = MARKET_ACCOUNTS + 3 * MEMBERS;
 /// An ordinary account, so it starts with one security only.
 const DRY_ACCOUNT: AccountId = AccountId(MARKET_ACCOUNTS);
@@ -84,7 +85,7 @@ impl Draft {
 pub fn of_trace(rows: &[Row]) -> Vec<Draft> {
     let sender = |row: &Row| trace::sender(&row.transaction);
     let runs =
-        rows.chunk_by(|a, b| sender(a) == sender(b)).flat_map(|run| run.chunks(ENVELOPE_LEN));
+        rows.chunk_by(|a, b| sender(a) == sender(b)).flat_map(|run| run.chunks(ENVELOPE_LEN.get()));
     runs.map(|rows| Draft::from_member(sender(&rows[0]), rows.iter().map(|row| row.transaction)))
         .collect()
 }
@@ -93,7 +94,8 @@ pub fn of_trace(rows: &[Row]) -> Vec<Draft> {
 pub struct Packer {
     network: Digest,
     keys: Vec<PublicKey>,
-    time: Timestamp,
+    /// The latest that the next block allows, so that ids are remembered for longest.
+    expiry: Timestamp,
     /// Serves as nonce and as reference.
     transactions: u64,
 }
@@ -101,11 +103,16 @@ pub struct Packer {
 impl Packer {
     pub fn new(genesis: &Genesis) -> Self {
         let keys = genesis.parties.iter().map(|party| party.key).collect();
-        Self { network: genesis.network(), keys, time: genesis.time, transactions: 0 }
+        Self {
+            network: genesis.network(),
+            keys,
+            expiry: genesis.time + genesis.parameters.horizon_ms,
+            transactions: 0,
+        }
     }
 
     pub fn pack(&mut self, drafts: Vec<Draft>) -> Vec<Bytes> {
-        self.time = self.time + BLOCK_INTERVAL_MS;
+        self.expiry = self.expiry + BLOCK_INTERVAL_MS;
         drafts.into_iter().map(|draft| self.encode(draft)).collect()
     }
 
@@ -119,13 +126,8 @@ impl Packer {
         };
         let signatures = vec![Signature([0; 64]); signers.len()];
         let signers = signers.into_iter().map(key).collect();
-        let content = Content {
-            network: self.network,
-            expiry: self.time + LIFETIME_MS,
-            nonce,
-            signers,
-            entries,
-        };
+        let content =
+            Content { network: self.network, expiry: self.expiry, nonce, signers, entries };
         codec::encode(&(content, signatures)).into()
     }
 }
@@ -133,6 +135,7 @@ impl Packer {
 pub struct Workload {
     kind: Kind,
     accounts: u64,
+    envelope_len: usize,
     rng: ChaCha8Rng,
     market: Market,
     members: Vec<Market>,
@@ -153,6 +156,7 @@ impl Workload {
         Ok(Self {
             kind,
             accounts,
+            envelope_len: ENVELOPE_LEN.get(),
             rng: ChaCha8Rng::seed_from_u64(!seed),
             members: (0..MEMBERS).map(|member| market.of_member(PartyId(member))).collect(),
             market,
@@ -162,11 +166,16 @@ impl Workload {
         })
     }
 
+    pub fn with_envelopes_of(self, transactions: NonZeroUsize) -> Self {
+        Self { envelope_len: transactions.get(), ..self }
+    }
+
     pub fn draw(&mut self, transactions: usize) -> Vec<Draft> {
-        let lens = (0..transactions)
-            .step_by(ENVELOPE_LEN)
-            .map(|start| ENVELOPE_LEN.min(transactions - start));
-        lens.map(|len| self.envelope(len)).collect()
+        let len = self.envelope_len;
+        (0..transactions)
+            .step_by(len)
+            .map(|start| self.envelope(len.min(transactions - start)))
+            .collect()
     }
 
     fn envelope(&mut self, len: usize) -> Draft {
