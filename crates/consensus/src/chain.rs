@@ -12,8 +12,7 @@ use crate::{
 };
 
 /// The block at height 0, from which every chain of this network starts.
-pub fn genesis_block(genesis: &Genesis) -> Block {
-    let committee = Committee::new(genesis).expect("the genesis was checked");
+pub fn genesis_block(genesis: &Genesis, committee: &Committee) -> Block {
     Block::new(BlockBody {
         height: Height(0),
         view: View(0),
@@ -22,7 +21,7 @@ pub fn genesis_block(genesis: &Genesis) -> Block {
         time: genesis.time,
         cut: vec![Tip::START; committee.size()],
         work: 0,
-        schedule: schedule::first(&committee),
+        schedule: schedule::first(committee),
         certificate: None,
     })
 }

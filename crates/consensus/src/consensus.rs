@@ -88,7 +88,7 @@ impl Consensus {
     pub fn new(setup: Setup, recovered: Recovered, now: Now) -> Self {
         let Setup { genesis, committee, me, identity, notary, config, nonce } = setup;
         let Recovered { safety, root, mut blocks, batches } = recovered;
-        let root = root.unwrap_or_else(|| genesis_block(genesis));
+        let root = root.unwrap_or_else(|| genesis_block(genesis, &committee));
         let startup = Startup::new(nonce, safety.is_none());
         let rules = Rules::new(safety.unwrap_or_default());
 

@@ -251,7 +251,8 @@ mod tests {
         let good = Vec::from_iter((0..300).map(envelope));
         let batches = Vec::from_iter((0..).zip(good.chunks(100)).map(|(lane, it)| batch(lane, it)));
         let cut = batches.iter().map(Batch::tip).collect();
-        let block = Block::new(BlockBody { cut, ..BlockBody::clone(&genesis_block(&genesis)) });
+        let first = genesis_block(&genesis, &tallyrun_protocol::Committee::new(&genesis).unwrap());
+        let block = Block::new(BlockBody { cut, ..BlockBody::clone(&first) });
         let committed = CommittedBlock { block, qc: None, batches: batches.clone() };
         let fork = batch(1, &[envelope(1_000)]);
 

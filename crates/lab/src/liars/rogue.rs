@@ -35,7 +35,7 @@ impl Rogue {
     pub fn new(Means { genesis, committee, me, notary, gang, seed }: Means) -> Self {
         let others = committee.validators().filter(|&other| other != me);
         let (accomplices, honest) = others.partition(|other| gang.contains(other));
-        let first = genesis_block(&genesis);
+        let first = genesis_block(&genesis, &committee);
         Self {
             me,
             committee,

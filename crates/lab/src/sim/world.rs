@@ -63,7 +63,7 @@ pub struct World {
 
 impl World {
     pub fn new(cast: Cast, network: Network, load: Load, dice: Dice) -> Self {
-        let genesis = genesis_block(&cast.genesis);
+        let genesis = genesis_block(&cast.genesis, &cast.committee);
         let enough = cast.committee.quorum().saturating_sub(cast.faulty().len());
         let machines = cast.parts.iter().enumerate().map(|(at, &part)| Machine::new(at, part));
         let mut world = Self {

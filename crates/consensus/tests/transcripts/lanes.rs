@@ -1,0 +1,110 @@
+//! Getting batches to those who need them.
+
+use std::slice::from_ref;
+
+use tallyrun_consensus::{BatchRange, Event, Message};
+use tallyrun_protocol::{Batch, BatchBody, Tip, ValidatorId};
+
+use crate::stage::{NOTHING, Stage};
+
+fn own_batches(s: &Stage) -> Vec<Batch> {
+    let mut batches: Vec<_> = (s.sent())
+        .filter_map(|(_, message)| match message {
+            Message::Batch(batch) => Some(batch.clone()),
+            _ => None,
+        })
+        .collect();
+    batches.dedup();
+    batches
+}
+
+#[test]
+fn a_gap_in_a_lane_is_fetched_from_its_author_before_any_block_needs_it() {
+    let mut s = Stage::new();
+    let first = s.batch(2, Tip::START, "first");
+    let lost = s.batch(2, first.tip(), "lost");
+    let last = s.batch(2, lost.tip(), "last");
+    s.hear(2, Message::Batch(first.clone()));
+    s.hear(2, Message::Batch(last.clone()));
+    s.wait(300);
+    let gap = BatchRange { lane: ValidatorId(2), after: 1, tip: lost.tip() };
+    assert!(s.sent().any(|sent| sent == (&[ValidatorId(2)], &Message::FetchBatches(vec![gap]))));
+
+    s.hear(2, Message::Batches(vec![lost.clone()]));
+    s.transcript();
+    s.propose(&s.block_ordering(&s.tip, 10, &[first, lost, last]));
+    assert_eq!(s.transcript(), ["vote 10"]);
+}
+
+#[test]
+fn a_lane_that_stands_still_sends_its_last_batch_again_and_no_more() {
+    let mut s = Stage::new();
+    for envelope in ["first", "second", "third"] {
+        s.handle(Event::Submit(envelope.into()));
+        s.wait(10);
+    }
+    let sealed = own_batches(&s);
+    assert_eq!(sealed.len(), 3);
+    s.actions.clear();
+    s.show(1, s.certificates(&s.tip, Some(10)));
+    s.wait(2_000);
+    assert_eq!(own_batches(&s), sealed[2..]);
+}
+
+#[test]
+fn missing_data_is_asked_of_the_leader_and_only_the_named_batch_will_do() {
+    let mut s = Stage::new();
+    let leader = s.tip.schedule.next[0];
+    let lane = s.tip.schedule.next[1].0;
+    let (named, fork) = (s.batch(lane, Tip::START, "named"), s.batch(lane, Tip::START, "fork"));
+    s.hear(lane, Message::Batch(fork.clone()));
+    s.propose(&s.block_ordering(&s.tip, 10, from_ref(&named)));
+    s.wait(100);
+    assert!(
+        s.sent().any(|(to, message)| to == [leader] && matches!(message, Message::FetchBatches(_)))
+    );
+    s.hear(leader.0, Message::Batches(vec![fork]));
+    assert_eq!(s.transcript(), NOTHING);
+    s.hear(leader.0, Message::Batches(vec![named]));
+    assert_eq!(s.transcript(), ["vote 10"]);
+}
+
+#[test]
+fn a_leader_cannot_write_in_anothers_lane() {
+    let mut s = Stage::new();
+    let [leader, victim] = s.tip.schedule.next;
+    let own = s.batch(leader.0, Tip::START, "forged");
+    let forged = Batch::new(BatchBody { lane: victim, ..(*own).clone() });
+    s.propose(&s.block_ordering(&s.tip, 10, from_ref(&forged)));
+    s.hear(leader.0, Message::Batches(vec![forged]));
+    assert_eq!(s.transcript(), NOTHING);
+}
+
+#[test]
+fn a_cut_must_extend_its_parents_and_not_a_fork_of_it() {
+    let mut s = Stage::new();
+    let (ordered, fork) = (s.batch(1, Tip::START, "ordered"), s.batch(1, Tip::START, "fork"));
+    let on_fork = s.batch(1, fork.tip(), "next");
+    for batch in [&ordered, &fork, &on_fork] {
+        s.hear(1, Message::Batch(batch.clone()));
+    }
+    let b10 = s.block_ordering(&s.tip, 10, &[ordered]);
+    s.propose(&b10);
+    s.propose(&s.block_ordering(&b10, 11, &[on_fork]));
+    s.certify(&b10);
+    assert_eq!(s.transcript(), ["vote 10", "commit 9"]);
+}
+
+#[test]
+fn an_author_goes_on_from_a_forgotten_fork_of_its_lane_as_soon_as_a_block_takes_it() {
+    let mut s = Stage::new();
+    s.handle(Event::Submit("new".into()));
+    s.wait(10);
+    s.actions.clear();
+    let forgotten = s.batch(0, Tip::START, "from before the disk was lost");
+    let b10 = s.block_ordering(&s.tip, 10, from_ref(&forgotten));
+    s.propose(&b10);
+    s.hear(b10.author.0, Message::Batches(vec![forgotten.clone()]));
+    s.hear(1, s.vote(1, &b10));
+    assert_eq!(own_batches(&s), [s.batch(0, forgotten.tip(), "new")]);
+}

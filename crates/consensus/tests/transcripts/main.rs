@@ -1,0 +1,8 @@
+//! One validator on a stage, with the test playing the other three. Signatures are real.
+
+mod lanes;
+mod leaders;
+mod memory;
+mod rules;
+mod shipped;
+mod stage;

@@ -1,0 +1,86 @@
+//! A flood must not fill a validator's memory (monad-bft#1969).
+
+use tallyrun_consensus::{Certificates, Endorsement, Event, Message, Timeout, Vote};
+use tallyrun_protocol::{Checkpoint, Digest, Height, Statement, Tip, ValidatorId, View};
+
+use crate::stage::{Stage, altered};
+
+/// Sends `count` junk messages from validator 3, and returns how many more bytes are then in use.
+fn flood(s: &mut Stage, count: u64, junk: impl Fn(&Stage, u64) -> Message) -> i64 {
+    let allocations = allocation_counter::measure(|| {
+        for nth in 0..count {
+            let message = junk(s, nth);
+            s.core.handle(s.now, Event::Message { from: ValidatorId(3), message });
+            s.core.poll(s.now);
+        }
+    });
+    assert_eq!(s.shunned(), [0; 0], "the flood must be one that is listened to");
+    allocations.bytes_current
+}
+
+fn still_votes(s: &mut Stage) {
+    let b10 = s.block(&s.tip, 10);
+    s.propose(&b10);
+    s.certify(&b10);
+    assert_eq!(s.transcript(), ["vote 10", "commit 9"]);
+}
+
+#[test]
+fn signatures_for_the_far_future_take_a_fixed_amount() {
+    let mut s = Stage::new();
+    let (block, signature) = (Digest::ZERO, s.sign(3, Statement::Checkpoint(Digest::ZERO)));
+    let kept = flood(&mut s, 60_000, |s, nth| {
+        let (view, height, time) = (View(100 + nth), Height(100 + nth), s.now.wall);
+        let checkpoint = Checkpoint {
+            height,
+            block,
+            time,
+            work: 0,
+            results_root: block,
+            state_root: block,
+            previous: block,
+        };
+        match nth % 3 {
+            0 => Message::Vote(Vote { view, block, signature }),
+            1 => Message::Timeout(Timeout { view, high_qc: None, signature }),
+            _ => Message::Endorsement(Endorsement { checkpoint, signature }),
+        }
+    });
+    assert!(kept < 1 << 20, "{kept} bytes");
+    still_votes(&mut s);
+}
+
+#[test]
+fn proposals_and_blocks_that_lead_nowhere_take_a_fixed_amount() {
+    let mut s = Stage::new();
+    let kept = flood(&mut s, 4_000, |s, nth| {
+        let block = altered(&s.tip, |block| {
+            (block.author, block.view) = (ValidatorId(3), View(100 + nth));
+            (block.height, block.parent) = (s.tip.height + 1, s.tip.id());
+        });
+        match nth % 2 {
+            0 => s.proposal(&block, Certificates::default()),
+            _ => Message::Blocks { blocks: vec![block], qc: None },
+        }
+    });
+    assert!(kept < 64 << 10, "{kept} bytes");
+    still_votes(&mut s);
+}
+
+#[test]
+fn a_lane_is_held_to_its_budget_whatever_the_size_of_its_batches() {
+    for (count, bytes) in [(400, 256 << 10), (400_000, 0)] {
+        let mut s = Stage::new();
+        s.genesis.parameters.max_lane_work = 2 << 20;
+        s.restart();
+        let model = s.batch(3, Tip::START, vec![0; bytes]);
+        let kept = flood(&mut s, count, |_, nth| {
+            let mut body = (*model).clone();
+            (body.parent.sequence, body.envelopes) = (2 * nth, vec![vec![0; bytes].into()]);
+            let batch = tallyrun_protocol::Batch::new(body);
+            if nth % 2 == 0 { Message::Batch(batch) } else { Message::Batches(vec![batch]) }
+        });
+        // The smallest batches cost more to index than they count for.
+        assert!(kept < 4 * 2 * (2 << 20), "{kept} bytes");
+    }
+}

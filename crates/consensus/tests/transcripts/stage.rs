@@ -1,0 +1,359 @@
+//! The validator under test, its disk, and the means to speak for everybody else.
+//!
+//! It is validator 0 of 4. The chain starts with it benched, and every block made here keeps it
+//! so: it is never a leader, and the test decides what is proposed.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use tallyrun_consensus::{
+    Action, Bls, Certificates, Config, Consensus, Event, Message, Notary, Now, Proposal, Record,
+    Recovered, Safety, Setup, Status, SyncId, Tc, Timeout, Vote, genesis_block, schedule,
+};
+use tallyrun_protocol::{
+    Aggregate, Batch, BatchBody, Block, BlockBody, Committee, Digest, Genesis, Height, Qc,
+    Statement, Timestamp, Tip, ValidatorId, View, bls, development,
+};
+
+pub const SUBJECT: ValidatorId = ValidatorId(0);
+pub const OTHERS: [u16; 3] = [1, 2, 3];
+pub const NOTHING: [&str; 0] = [];
+
+pub struct Stage {
+    pub genesis: Genesis,
+    pub committee: Arc<Committee>,
+    pub config: Config,
+    pub core: Consensus,
+    pub now: Now,
+    /// The highest block when the play begins. It is certified.
+    pub tip: Block,
+    /// What the validator has done since the transcript was last read.
+    pub actions: Vec<Action>,
+    pub disk: Recovered,
+    /// While this is set, syncs wait for [`Stage::finish_syncs`].
+    pub slow_disk: bool,
+    pub nonce: u64,
+    said: Vec<Message>,
+    unsynced: Vec<Record>,
+    pending_sync: Option<SyncId>,
+    pairings: Arc<AtomicUsize>,
+}
+
+impl Stage {
+    /// Just started, from a disk on which a block of view 7 is certified and committed.
+    pub fn starting() -> Self {
+        let genesis = development::genesis(4, 0, Timestamp(1_000_000));
+        let committee = Arc::new(Committee::new(&genesis).unwrap());
+        let mut root = BlockBody::clone(&genesis_block(&genesis, &committee));
+        (root.view, root.height) = (View(7), Height(7));
+        (root.schedule.next, root.schedule.doubt[0]) = ([1, 2].map(ValidatorId), 12);
+        let (now, pairings) = (Now { ms: 0, wall: genesis.time + 100 }, Arc::default());
+        let setup = setup(&genesis, &committee, Config::default(), 0, &pairings);
+        let mut stage = Self {
+            core: Consensus::new(setup, Recovered::default(), now),
+            tip: Block::new(root),
+            genesis,
+            committee,
+            config: Config::default(),
+            now,
+            actions: Vec::new(),
+            disk: Recovered::default(),
+            slow_disk: false,
+            nonce: 0,
+            said: Vec::new(),
+            unsynced: Vec::new(),
+            pending_sync: None,
+            pairings,
+        };
+        let certificates = stage.certificates(&stage.tip, None);
+        stage.disk.safety = Some(Safety { certificates, closed: View(7) });
+        stage.disk.root = Some(stage.tip.clone());
+        stage.restart();
+        stage
+    }
+
+    /// In view 10 and free to vote. The tip is the block of view 9.
+    pub fn new() -> Self {
+        let mut stage = Self::starting();
+        stage.answer_probes(Certificates::default());
+        for view in [8, 9] {
+            stage.tip = stage.block(&stage.tip, view);
+            stage.propose(&stage.tip.clone());
+            stage.certify(&stage.tip.clone());
+        }
+        assert_eq!(stage.transcript(), ["timeout 8 qc 7", "timeout 9 qc 8", "commit 8"]);
+        assert!(stage.status().voting);
+        stage
+    }
+
+    /// A crash, which loses whatever is not synced, and a start.
+    pub fn restart(&mut self) {
+        (self.said, self.unsynced, self.pending_sync) = (Vec::new(), Vec::new(), None);
+        self.nonce += 1;
+        let setup = setup(&self.genesis, &self.committee, self.config, self.nonce, &self.pairings);
+        self.core = Consensus::new(setup, self.disk.clone(), self.now);
+        self.poll();
+    }
+
+    pub fn answer_probes(&mut self, certificates: Certificates) {
+        for from in [1, 2] {
+            self.hear(
+                from,
+                Message::ProbeReply { nonce: self.nonce, certificates: certificates.clone() },
+            );
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        self.core.status()
+    }
+
+    pub fn view(&self) -> u64 {
+        self.status().view.0
+    }
+
+    pub fn shunned(&self) -> Vec<u16> {
+        let standings = (0..).zip(self.core.standings(self.now));
+        standings.filter(|(_, standing)| standing.shunned).map(|(id, _)| id).collect()
+    }
+
+    /// How many signatures or sums it has verified since this was last asked.
+    pub fn pairings(&self) -> usize {
+        self.pairings.swap(0, Ordering::Relaxed)
+    }
+
+    /// What it has signed, committed or reported since this was last asked, without what it only
+    /// sent again. Blocks go by view.
+    pub fn transcript(&mut self) -> Vec<String> {
+        let line = |action| match action {
+            Action::Send { message: Message::Vote(vote), .. } => {
+                Some(format!("vote {}", vote.view))
+            }
+            Action::Send { message: Message::Timeout(Timeout { view, high_qc, .. }), .. } => {
+                Some(format!("timeout {view} qc {}", high_qc.map_or(0, |qc| qc.view.0)))
+            }
+            Action::Append(Record::Commit(commit)) => Some(format!("commit {}", commit.block.view)),
+            Action::Append(Record::Evidence(proof)) => Some(format!("accuse {}", proof.culprit())),
+            _ => None,
+        };
+        let is_news = |action: &Action| match action {
+            Action::Send { message, .. } if self.said.contains(message) => false,
+            Action::Send { message, .. } => {
+                self.said.push(message.clone());
+                true
+            }
+            _ => true,
+        };
+        mem::take(&mut self.actions).into_iter().filter(is_news).filter_map(line).collect()
+    }
+
+    /// Everything that it has sent since the transcript was last read, and to whom.
+    pub fn sent(&self) -> impl Iterator<Item = (&[ValidatorId], &Message)> {
+        self.actions.iter().filter_map(|action| match action {
+            Action::Send { to, message, .. } => Some((to.as_slice(), message)),
+            _ => None,
+        })
+    }
+
+    pub fn handle(&mut self, event: Event) {
+        self.core.handle(self.now, event);
+        self.poll();
+    }
+
+    pub fn hear(&mut self, from: u16, message: Message) {
+        self.handle(Event::Message { from: ValidatorId(from), message });
+    }
+
+    pub fn wait(&mut self, ms: u64) {
+        let end = self.now.ms + ms;
+        while self.now.ms < end {
+            let step = self.core.deadline().min(end) - self.now.ms;
+            self.now = Now { ms: self.now.ms + step, wall: self.now.wall + step };
+            self.poll();
+        }
+    }
+
+    pub fn finish_syncs(&mut self) {
+        let Some(id) = self.pending_sync.take() else { return };
+        for record in self.unsynced.drain(..) {
+            match record {
+                Record::Safety(safety) => self.disk.safety = Some(safety),
+                Record::Block(block) => self.disk.blocks.push(block),
+                Record::Batch(batch) => self.disk.batches.push(batch),
+                Record::Commit(commit) => self.disk.root = Some(commit.block),
+                Record::Restore(root) => self.disk.root = Some(root),
+                Record::Evidence(_) => {}
+            }
+        }
+        self.handle(Event::Synced(id));
+    }
+
+    fn poll(&mut self) {
+        for action in self.core.poll(self.now) {
+            match &action {
+                Action::Append(record) => self.unsynced.push(record.clone()),
+                Action::Sync(id) => self.pending_sync = Some(*id),
+                _ => {}
+            }
+            self.actions.push(action);
+        }
+        if !self.slow_disk {
+            self.finish_syncs();
+        }
+    }
+
+    /// An early proposal: one without certificates.
+    pub fn propose(&mut self, block: &Block) {
+        self.propose_with(block, Certificates::default());
+    }
+
+    pub fn propose_with(&mut self, block: &Block, certificates: Certificates) {
+        self.hear(block.author.0, self.proposal(block, certificates));
+    }
+
+    /// All the others vote for the block, and the next leader shows the QC.
+    pub fn certify(&mut self, block: &Block) {
+        for from in OTHERS {
+            self.hear(from, self.vote(from, block));
+        }
+        self.show(block.schedule.next[0].0, self.certificates(block, None));
+    }
+
+    pub fn show(&mut self, from: u16, certificates: Certificates) {
+        self.hear(from, Message::Certificates(certificates));
+    }
+
+    /// A valid empty block by the rightful leader.
+    pub fn block(&self, parent: &Block, view: u64) -> Block {
+        let (view, doubted) = (View(view), [SUBJECT].into_iter().collect());
+        Block::new(BlockBody {
+            height: parent.height + 1,
+            view,
+            author: schedule::leader(&self.committee, parent, view),
+            parent: parent.id(),
+            time: parent.time + 1,
+            schedule: schedule::after(&self.committee, parent, view, &doubted),
+            ..BlockBody::clone(parent)
+        })
+    }
+
+    pub fn block_ordering(&self, parent: &Block, view: u64, batches: &[Batch]) -> Block {
+        altered(&self.block(parent, view), |block| {
+            for batch in batches {
+                block.cut[batch.lane.index()] = batch.tip();
+                block.work += batch.work();
+            }
+        })
+    }
+
+    pub fn batch(&self, lane: u16, parent: Tip, envelope: impl Into<Bytes>) -> Batch {
+        let key = development::validator_keys(ValidatorId(lane)).identity;
+        BatchBody::seal(&self.committee, &key, ValidatorId(lane), parent, vec![envelope.into()])
+    }
+
+    pub fn proposal(&self, block: &Block, certificates: Certificates) -> Message {
+        let key = development::validator_keys(block.author).identity;
+        let signature = key.sign(&self.committee.digest(Statement::Proposal(block.id())));
+        Message::Proposal(Proposal { block: block.clone(), signature, certificates })
+    }
+
+    pub fn vote(&self, from: u16, block: &Block) -> Message {
+        let (view, block) = (block.view, block.id());
+        Message::Vote(Vote {
+            view,
+            block,
+            signature: self.sign(from, Statement::Vote { view, block }),
+        })
+    }
+
+    pub fn timeout(&self, from: u16, view: u64, high: &Block) -> Message {
+        let signature =
+            self.sign(from, Statement::Timeout { view: View(view), high_qc: high.view });
+        Message::Timeout(Timeout { view: View(view), high_qc: Some(self.qc(high)), signature })
+    }
+
+    pub fn qc(&self, block: &Block) -> Qc {
+        let (view, block) = (block.view, block.id());
+        Qc { view, block, quorum: self.sum(&OTHERS, Statement::Vote { view, block }) }
+    }
+
+    /// `claims` are the signers, each with the view of its highest QC.
+    pub fn tc(&self, view: u64, claims: &[(u16, u64)]) -> Tc {
+        let (view, mut groups) = (View(view), BTreeMap::<_, Vec<_>>::new());
+        claims
+            .iter()
+            .for_each(|&(signer, high)| groups.entry(View(high)).or_default().push(signer));
+        let group = |(high_qc, signers): (View, Vec<u16>)| {
+            (high_qc, self.sum(&signers, Statement::Timeout { view, high_qc }))
+        };
+        Tc { view, groups: groups.into_iter().map(group).collect() }
+    }
+
+    /// The block's QC, and a TC of validators for whom that was the highest.
+    pub fn certificates(&self, certified: &Block, timed_out: Option<u64>) -> Certificates {
+        let tc = timed_out.map(|view| self.tc(view, &OTHERS.map(|id| (id, certified.view.0))));
+        Certificates { qc: Some(self.qc(certified)), tc }
+    }
+
+    pub fn sign(&self, signer: u16, statement: Statement) -> bls::Signature {
+        let key = development::validator_keys(ValidatorId(signer)).voting;
+        key.sign(&self.committee.digest(statement))
+    }
+
+    pub fn sum(&self, signers: &[u16], statement: Statement) -> Aggregate {
+        let signatures: Vec<_> = signers.iter().map(|&id| self.sign(id, statement)).collect();
+        let signers = signers.iter().copied().map(ValidatorId).collect();
+        Aggregate { signers, signature: bls::Signature::sum(&signatures).unwrap() }
+    }
+}
+
+pub fn altered(block: &Block, change: impl FnOnce(&mut BlockBody)) -> Block {
+    let mut body = BlockBody::clone(block);
+    change(&mut body);
+    Block::new(body)
+}
+
+/// Another valid block for the same view and parent.
+pub fn sibling(block: &Block) -> Block {
+    altered(block, |block| block.time = block.time + 1)
+}
+
+fn setup<'a>(
+    genesis: &'a Genesis,
+    committee: &Arc<Committee>,
+    config: Config,
+    nonce: u64,
+    pairings: &Arc<AtomicUsize>,
+) -> Setup<'a> {
+    let (keys, committee) = (development::validator_keys(SUBJECT), committee.clone());
+    let bls = Bls { committee: committee.clone(), key: keys.voting };
+    let notary = Box::new(Counting { bls, pairings: pairings.clone() });
+    Setup { genesis, committee, me: SUBJECT, identity: keys.identity, notary, config, nonce }
+}
+
+struct Counting {
+    bls: Bls,
+    pairings: Arc<AtomicUsize>,
+}
+
+impl Notary for Counting {
+    fn sign(&self, digest: &Digest) -> bls::Signature {
+        self.bls.sign(digest)
+    }
+
+    fn sum(&self, signatures: &[bls::Signature]) -> Option<bls::Signature> {
+        self.bls.sum(signatures)
+    }
+
+    fn verifies(&self, digest: &Digest, aggregate: &Aggregate) -> bool {
+        self.pairings.fetch_add(1, Ordering::Relaxed);
+        self.bls.verifies(digest, aggregate)
+    }
+}

@@ -1,0 +1,29 @@
+//! A few seeds, and proof that they could have failed. The long runs are in `docs/testing.md`.
+
+use tallyrun_lab::sim::{
+    Promise,
+    episode::{Options, run},
+};
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    for seed in 0..40 {
+        run(seed, Options::default())
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
+fn a_seed_replays_to_the_same_digest_and_another_does_not() {
+    let digest = |seed| run(seed, Options::default()).unwrap().digest;
+    let digests: Vec<_> = (40..46).map(digest).collect();
+    assert_eq!(digests, Vec::from_iter((40..46).map(digest)));
+    assert!(digests.windows(2).all(|pair| pair[0] != pair[1]));
+}
+
+#[test]
+fn one_twin_too_many_forks_the_chain() {
+    let options = Options { validators: Some(4), twins: Some(2), no_audit: true, verbose: false };
+    let forks = |seed| run(seed, options).is_err_and(|found| found.promise == Promise::Agreement);
+    assert!((0..1_000).any(forks));
+}

@@ -1,0 +1,170 @@
+#!/usr/bin/env python3
+"""Weakens each safety rule in turn, in a copy of the workspace, and shows what catches it.
+
+The copy is built once, with every weakening behind the variable WEAKENED. Exits non-zero if the
+simulator misses one, or if the code has moved away from under a patch.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+
+# For each weakening: (file, text, replacement). In a replacement WEAK is true while the weakening
+# is on, and SAME is the text.
+WEAKENINGS = {
+    "1: join timeouts for a later view": [
+        ("consensus/certificates.rs", "let tc = self.form(|core| {",
+         """if WEAK && view > self.rules.view()
+                && self.timeouts.count(view) == self.committee.max_faulty() + 1 {
+                let statement = tallyrun_protocol::Statement::Timeout { view, high_qc: self.rules.high_qc() };
+                let signature = self.verifier.sign(statement);
+                let high_qc = self.rules.certificates().qc.clone();
+                self.outbox.hold(Message::Timeout(Timeout { view, high_qc, signature }));
+            }
+            SAME"""),
+    ],
+    "1: believe a sum without checking it": [
+        ("verifier.rs", "enough && self.verifies(statement, quorum)",
+         "enough && (WEAK || self.verifies(statement, quorum))"),
+    ],
+    "1: take one signature less for a quorum": [
+        ("verifier.rs", "let enough = quorum.signers.count()", "SAME + usize::from(WEAK)"),
+    ],
+    "1: count a TC's signer more than once": [
+        ("verifier.rs", "&& distinct() >= self.committee.quorum()",
+         "&& (distinct() >= self.committee.quorum() || WEAK && tc.groups.len() >= self.committee.quorum())"),
+        ("verifier.rs", "distinct() == groups().map(|group| group.signers.count()).sum()",
+         "(WEAK || SAME)"),
+    ],
+    "2: vote twice in a view": [
+        ("rules.rs", "self.is_open() && Self::is_justified", "(WEAK || self.is_open()) && Self::is_justified"),
+        ("consensus/proposals.rs", "if !self.rules.is_open() ||",
+         "if !(self.rules.is_open() || WEAK && self.pacemaker.timed_out != Some(view)) ||"),
+        ("consensus/proposals.rs", "let Some((block, tc)) = votable else { return };",
+         "SAME if WEAK && self.voted.as_ref() == Some(&block) { return; }"),
+    ],
+    "2: vote on an uncertified parent": [
+        ("chain.rs", "pub fn certified(&self)",
+         "pub fn as_parent(&self) -> Option<Certified<'_>> { (self.certified || WEAK).then_some(Certified(&self.block)) } SAME"),
+        ("consensus/proposals.rs", "(block.parent)?.certified()?", "(block.parent)?.as_parent()?"),
+        ("consensus/proposals.rs", "chain::Node::certified", "chain::Node::as_parent"),
+    ],
+    "2: vote on an old parent without a TC": [
+        ("rules.rs", "let after_qc = parent.view + 1 == block.view", "SAME || WEAK && tc.is_none()"),
+    ],
+    "2: ignore the QCs in a TC": [
+        ("rules.rs", "parent.view >= tc.high_qc()", "(WEAK || SAME)"),
+    ],
+    "3: vote after timing out": [
+        ("rules.rs", "pub fn time_out(&mut self) -> Permit {",
+         """SAME if WEAK {
+                let statement = Statement::Timeout { view: self.view(), high_qc: self.high_qc() };
+                return Permit { statement, safety: Safety { closed: self.view(), ..self.0.clone() } };
+            }"""),
+    ],
+    "3: time out without naming a QC": [
+        ("rules.rs", "self.close(Statement::Timeout { view: self.view(), high_qc: self.high_qc() })",
+         "self.close(Statement::Timeout { view: self.view(), high_qc: if WEAK { View(0) } else { self.high_qc() } })"),
+        ("consensus/views.rs", "let high_qc = self.rules.certificates().qc.clone()", "SAME.filter(|_| !WEAK)"),
+    ],
+    "4: vote before the sync": [
+        ("outbox.rs", "self.hold(sign(statement));",
+         """let message = sign(statement);
+            if WEAK && matches!(message, Message::Vote(_)) { self.broadcast(Urgency::Urgent, message.clone()); }
+            self.hold(message);"""),
+    ],
+    "4: do not store the highest QC": [
+        ("outbox.rs", "self.append(Record::Safety(safety));",
+         "let safety = if WEAK { crate::Safety { closed: safety.closed, ..Default::default() } } else { safety }; SAME"),
+    ],
+    "4: vote without the data": [
+        ("consensus/proposals.rs", "self.chain.is_whole(block.id())", "(WEAK || SAME)"),
+    ],
+    "5: commit across a gap in the views": [
+        ("rules.rs", "parent.view + 1 == child.view", "(WEAK || SAME)"),
+    ],
+    "5: commit on one QC": [
+        ("chain.rs", "id = child.parent;",
+         "if WEAK && child.height > self.decided.height { self.decided = child.clone(); } SAME"),
+    ],
+    "6: vote at once after a start": [
+        ("rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME if WEAK { return self.0.closed; }"),
+    ],
+    "6: keep out of one view, not two": [
+        ("rules.rs", "max(self.view() + 1)", "max(self.view() + u64::from(!WEAK))"),
+    ],
+    "6: wait for one answer less": [
+        ("consensus/views.rs", "probe.answered.len() + 1", "SAME + usize::from(WEAK)"),
+    ],
+    "6: ignore the nonce": [
+        ("consensus/views.rs", "probe.nonce == nonce", "(WEAK || SAME)"),
+    ],
+    "6: answer clients from the last proven commit": [
+        ("consensus/views.rs", "block.height.max(height)", "if WEAK { height } else { SAME }"),
+    ],
+    "lanes: take a cut from another fork": [
+        ("assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
+    ],
+    "time: let it stand still": [
+        ("chain.rs", "block.time > parent.time", "(WEAK || SAME)"),
+    ],
+    "time: vote for the future": [
+        ("consensus/proposals.rs", "self.now.ms.saturating_add(early_ms)", "if WEAK { 0 } else { SAME }"),
+    ],
+}
+
+
+def weakened_copy(copy):
+    shutil.copytree(ROOT, copy, ignore=shutil.ignore_patterns("target", ".git"), dirs_exist_ok=True)
+    source = copy / "crates/consensus/src"
+    for number, (name, patches) in enumerate(WEAKENINGS.items(), 1):
+        for file, text, replacement in patches:
+            code = (source / file).read_text()
+            if code.count(text) != 1:
+                sys.exit(f"{name}: {file} has {text!r} {code.count(text)} times")
+            replacement = replacement.replace("WEAK", f"(*crate::WEAKENED == {number})")
+            (source / file).write_text(code.replace(text, replacement.replace("SAME", text)))
+    with open(source / "lib.rs", "a") as lib:
+        lib.write("static WEAKENED: std::sync::LazyLock<u32> = std::sync::LazyLock::new(||"
+                  ' std::env::var("WEAKENED").unwrap().parse().unwrap());')
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", default="0..5000")
+    parser.add_argument("--threads", default=str(os.cpu_count()))
+    parser.add_argument("--only", default="", help="those whose names match this pattern")
+    parser.add_argument("--no-audit", action="store_true", help="demand harm, not just a broken rule")
+    args = parser.parse_args()
+
+    copy = ROOT / "target/weakened"
+    weakened_copy(copy)
+    build = {**os.environ, "CARGO_PROFILE_RELEASE_LTO": "off", "RUSTFLAGS": "-Awarnings"}
+    tests = ["cargo", "test", "-q", "-p", "tallyrun-consensus", "--test", "transcripts"]
+    for command in (["cargo", "build", "-q", "--release", "-p", "tallyrun-lab"], [*tests, "--no-run"]):
+        subprocess.run(command, cwd=copy, env=build, check=True)
+    sim = [copy / "target/release/tallyrun-lab", "sim", "--seeds", args.seeds, "--validators", "4",
+           "--threads", args.threads, "--max-failures", "1", *["--no-audit"] * args.no_audit]
+
+    missed = 0
+    print("| Weakening | Transcript tests that fail | The simulator |\n|---|---|---|")
+    for number, name in enumerate(WEAKENINGS, 1):
+        if not re.search(args.only, name):
+            continue
+        how = {"cwd": copy, "env": {**build, "WEAKENED": str(number)}, "capture_output": True, "text": True}
+        failing = re.search(r"(\d+) failed", subprocess.run(tests, **how).stdout)[1]
+        found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim, **how).stdout, re.M)
+        first = min(found, key=lambda failure: int(failure[0]), default=None)
+        missed += first is None
+        print(f"| {name} | {failing} | {'seed %s: %s' % first if first else 'missed'} |", flush=True)
+    return missed > 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
