@@ -1,0 +1,78 @@
+# Ed25519: which library, and what a bad signature costs
+
+## The problem
+
+Every validator checks every envelope's signatures: 8,000 a second at 40,000 tx/s, and 70,000 if each
+transaction has an envelope of its own. It is the largest use of CPU. The verdict decides what is
+executed, so it must not depend on how signatures were grouped, or on the processor. That means the
+ZIP-215 rules, and leaves out `ed25519-dalek`, whose batched and single checks disagree.
+
+## The libraries
+
+    experiments/signatures/run
+
+Microseconds for each signature, on a shared Xeon with AVX-512 IFMA. Half of the signatures are one
+venue's and the rest are 100 members'. Each figure is the best round of 0.4 s; a second run agreed
+within 7%.
+
+| | Sign | Single | 8 | 32 | 128 | 400 | 1,000 | 4,000 |
+|---|---|---|---|---|---|---|---|---|
+| `ed25519-zebra` 5.0 (AVX2) | 16.9 | 45.8 | 22.1 | 18.0 | 15.5 | 11.5 | 9.4 | 8.2 |
+| The same equation on `curve25519-dalek` 5.1, AVX2 | 16.7 | 45.6 | 21.1 | 17.3 | 16.1 | 11.8 | 9.9 | 8.4 |
+| The same with its IFMA back end | 16.7 | 43.3 | 18.3 | 15.6 | 12.6 | 9.5 | 8.2 | 7.2 |
+| **`commonware-cryptography-curve25519`** | **8.4** | **21.0** | **13.0** | **7.0** | **5.2** | **4.2** | **3.0** | **2.5** |
+| The same, patched not to detect IFMA | 17.9 | 46.2 | 33.1 | 26.4 | 20.4 | 14.0 | 11.2 | 9.6 |
+
+I had expected dalek's IFMA back end to be the answer. It gains 15-20%, because only the multiscalar
+multiplication is vectorised, and it needs a compiler flag. Commonware also decompresses and hashes
+eight signatures at once, and detects the processor at run time. At 400 signatures a group it saves
+0.06 of a core for each validator, which is six cores for a network of 100 on one machine.
+
+## What the choice costs
+
+- **Without IFMA it is about 20% slower** than zebra on large groups, and 50% on small ones. Choosing
+  a library by processor would win that back, but would put two independent implementations of a
+  consensus rule into one network. I kept one.
+- **Its authors call it alpha.** The version is pinned exactly, and the tests compare it with an
+  independent verifier. Run them on any upgrade.
+- **It frames every message.** What is signed is therefore `0x08`, `tallyrun`, and the digest. That is
+  still plain RFC 8032 to any other library, so going back to zebra would change no format.
+- **It brings in `aws-lc`,** which we never call. A clean build takes some two minutes more of CPU. It
+  needs a C compiler and no cmake.
+
+## Bad signatures
+
+A batch check only says that something is wrong. Checking every signature singly after that would let
+one bad signature raise the cost of its whole group from 3 to 20 us each. Instead a failed group is
+searched in eight parts, recursively.
+
+    cargo run --release -p tallyrun-protocol --example signatures
+
+| Signatures | All good | One bad envelope | 1 in 10 bad | All bad |
+|---|---|---|---|---|
+| 32 | 6.8 | 28.0 | 28.1 | 28.0 |
+| 400 | 4.2 | 12.8 | 34.1 | 47.5 |
+| 1,000 | 3.0 | 9.9 | 37.5 | 42.3 |
+| 4,000 | 2.3 | 7.4 | 35.6 | 50.5 |
+
+On an idle EPYC machine the "all good" column was 30.4, 16.0, 13.2 and 11.2, in line with the
+portable code above. The processor makes a difference of four times in the validator's largest cost.
+
+A group that is mostly bad costs twice as much as single checks would. That is why the validator does
+not rely on the search alone: an honest validator checks envelopes at its door, so a lane that has
+carried a bad signature is checked apart from then on (`node/src/screening.rs`). A liar spoils
+everybody's group once, and after that only its own.
+
+Sealing an envelope of ten transactions takes 9.4 us for each signer, so a load generator needs under
+a tenth of a core to sign 40,000 tx/s.
+
+## How it is tested
+
+`protocol/src/ed25519/tests.rs` has ZIP-215 written out in ten lines on `curve25519-dalek`. That
+reference passes all of Wycheproof's 64-byte signatures, save that ZIP-215 allows a non-canonical `R`
+which Wycheproof forbids. Because of the framing only 13 of those vectors, all valid ones, can be
+given to the library unchanged. So the library is compared with the reference, single and batched,
+on our own messages: Wycheproof's keys and signatures, the 196 small-order pairs of ZIP-215, keys and
+nonces of mixed order, `s` plus multiples of the group order, every flipped bit, and errors that
+would cancel in a plain sum. Valgrind hides AVX-512, so running the tests under `valgrind --tool=none`
+covers the portable code on any machine; they pass there too.
