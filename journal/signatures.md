@@ -37,7 +37,7 @@ eight signatures at once, and detects the processor at run time. At 400 signatur
   independent verifier. Run them on any upgrade.
 - **It frames every message.** What is signed is therefore `0x08`, `tallyrun`, and the digest. That is
   still plain RFC 8032 to any other library, so going back to zebra would change no format.
-- **It brings in `aws-lc`,** which we never call. A clean build takes some two minutes more of CPU. It
+- **It brings in `aws-lc`,** which we never call. A clean build takes almost three minutes more of CPU. It
   needs a C compiler and no cmake.
 
 ## Bad signatures
