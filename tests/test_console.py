@@ -1,0 +1,113 @@
+"""The console in headless Chromium. Set SCREENSHOTS to a folder to see what the tests saw."""
+
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import Page, expect, sync_playwright
+
+import tallyrun as t
+from devnet import PATIENCE, TALLYRUN, Devnet
+
+expect.set_options(timeout=PATIENCE * 1000)
+
+
+@pytest.fixture
+def page():
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = browser.new_page(viewport={"width": 1360, "height": 980})
+        errors, hosts = [], set()
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("request", lambda request: hosts.add(request.url.split("/")[2]))
+        yield page
+        browser.close()
+    assert not errors
+    assert len(hosts) == 1, "the console loaded something from elsewhere"
+
+
+@pytest.fixture
+def busy_network(tmp_path):
+    with Devnet(tmp_path, "--load", "2000", "--delays", "continents-half") as network:
+        yield network
+
+
+def expect_diagnosis(page: Page, title: str, level: str) -> None:
+    expect(page.locator(f"#diagnosis[data-level={level}] strong")).to_have_text(title)
+    if folder := os.environ.get("SCREENSHOTS"):
+        page.screenshot(path=Path(folder) / f"{title}.png", full_page=True)
+
+
+def look_up(page: Page, kind: str, what: object):
+    page.get_by_label("What to look up").select_option(kind)
+    page.get_by_label("Id or height").fill(str(what))
+    page.get_by_role("button", name="Look up").click()
+    return page.locator("#found")
+
+
+def test_a_trade_appears_and_can_be_looked_up(network, page):
+    page.goto(network.urls[1])
+    with t.BlockingClient(t.Client(network.genesis, network.urls)) as client:
+        keys = [t.SecretKey.development(party) for party in (0, 100)]
+        entries = [t.Trade(100, 201, 101, 10, 523_05), t.Transfer(100, 201, t.CASH, 2**64 - 1)]
+        envelope = client.sign(entries, keys)
+        height = client.submit(envelope).height
+
+    trade = re.compile(r"10 S101 for 523\.05 USD.*100 → 201\s*settled")
+    expect(page.locator("#latest")).to_contain_text(trade)
+    expect(page.locator("#latest")).to_contain_text("184,467,440,737,095,516.15 USD")
+    expect(look_up(page, "account", 201)).to_contain_text("999,476.95 USD")
+    expect(look_up(page, "block", height)).to_contain_text("2 transactions in 1 envelope")
+    expect(look_up(page, "account", 10**9)).to_contain_text("no such account")
+    expect(look_up(page, "account", "<b>")).to_contain_text("Cannot parse")
+    expect(look_up(page, "envelope", envelope.id.hex())).to_contain_text(trade)
+    expect_diagnosis(page, "Healthy", "good")
+
+
+def test_a_dead_leader_is_obvious_and_so_is_a_lost_quorum(busy_network, page):
+    page.goto(busy_network.urls[0])
+    expect(page.locator("#throughput output")).to_have_text(re.compile(r"^\d,\d{3}"))
+    expect(page.locator("#latency output")).to_have_text(re.compile(r"\d m?s"))
+    expect(page.locator("#diagnosis strong")).to_have_text("Healthy")
+
+    busy_network.kill(2)
+    expect(page.locator("#validators [data-level=bad]")).to_contain_text(["validator-2"])
+    expect_diagnosis(page, "validator-2 is down", "bad")
+    busy_network.kill(3)
+    expect_diagnosis(page, "No quorum", "bad")
+    busy_network.start(2)
+    busy_network.start(3)
+    expect(page.locator("#diagnosis strong")).to_have_text("Healthy")
+    busy_network.kill(0)
+    expect_diagnosis(page, "This validator is not answering", "bad")
+
+
+def test_a_backlog_is_obvious(busy_network, page):
+    busy_network.kill(0)
+    order = busy_network.start_in_lab(0, admission={"max_lag_work": 500_000})
+    page.goto(busy_network.urls[0])
+    expect(page.locator("#diagnosis strong")).to_have_text("Healthy")
+
+    order(max_rate=100)
+    expect(page.locator("#committed[data-level=bad]")).to_contain_text("awaiting execution")
+    expect_diagnosis(page, "Backlog", "bad")
+    order()
+    expect(page.locator("#diagnosis strong")).to_have_text("Healthy")
+
+
+def test_a_restricted_ledger_opens_with_a_read_pass(network, page):
+    network.kill(0)
+    network.start(0, api={"readers": "parties"})
+    page.goto(network.urls[0])
+    expect(page.locator("#diagnosis strong")).to_have_text("Healthy")
+    expect(look_up(page, "account", 201)).to_contain_text("Only admitted parties")
+
+    key = network.folder / "validator-0/validator.key"
+    read_pass = subprocess.check_output([TALLYRUN, "pass", key, "--network", network.folder])
+    page.get_by_label("Read pass").fill(read_pass.decode().strip())
+    page.get_by_role("button", name="Unlock").click()
+    expect(page.locator("#found")).to_contain_text("1,000,000.00 USD")
+    expect(page.locator("#latest")).to_contain_text("settled")

@@ -1,0 +1,59 @@
+"""Holds a live validator to the OpenAPI document that it serves."""
+
+import json
+import re
+import subprocess
+import sys
+import time
+import urllib.request
+
+import jsonschema_rs
+import schemathesis
+
+import tallyrun as t
+from devnet import ROOT, eventually
+
+
+def test_schemathesis_finds_no_server_error_and_no_departure(network, tmp_path):
+    config = ["--config-file", ROOT / "tests/schemathesis.toml"]
+    run = ["run", f"{network.urls[0]}/openapi.json", "--checks", "all"]
+    subprocess.run(
+        [sys.executable, "-m", "schemathesis.cli", *config, *run], cwd=tmp_path, check=True
+    )
+
+
+def test_the_document_has_every_route(network):
+    routes = re.findall(r'\.route\("([^"]+)"', (ROOT / "crates/node/src/api.rs").read_text())
+    assert {*network.get(0, "/openapi.json")["paths"], "/openapi.json"} == set(routes)
+
+
+def test_answers_that_fuzzing_cannot_reach_match_the_document(network):
+    api = schemathesis.openapi.from_url(f"{network.urls[0]}/openapi.json")
+    vectors = json.loads((ROOT / "crates/protocol/tests/vectors.json").read_text())
+
+    def ask(method: str, path: str, **parts):
+        return api[path][method].Case(**parts).call_and_validate().json()
+
+    # The vector has a transaction of every kind.
+    entries = t.Envelope.parse(bytes.fromhex(vectors["envelopes"][1]["bytes"])).content.entries
+    keys, now = [t.SecretKey.development(party) for party in (0, 100)], int(time.time() * 1e3)
+    envelope = t.Envelope.sign(network.genesis.network, now + 60_000, 1, entries, keys)
+    content = vectors["envelopes"][1]["json"]["content"]
+    content |= {"network": network.genesis.network.hex(), "expiry": now + 60_000, "nonce": 1}
+    body = {"content": content, "signatures": [it.hex() for it in envelope.signatures]}
+    submit = {"body": body, "media_type": "application/json"}
+
+    assert ask("POST", "/v1/envelopes", query={"wait": "none"}, **submit)
+    proof = ask("POST", "/v1/envelopes", **submit)["certified"]["proof"]
+    height = [*proof["links"], proof["certificate"]["checkpoint"]][0]["height"]
+    assert ask("GET", "/v1/blocks", query={"height": height})[0]["envelopes"] == [body]
+    assert ask("GET", "/v1/latest")
+    assert ask("GET", "/v1/accounts/{id}", path_parameters={"id": 1})["state"]["account"]
+    lost = {"path_parameters": {"id": "00" * 32}, "query": {"expiry": now}}
+    eventually(lambda: "expired" in ask("GET", "/v1/envelopes/{id}", **lost))
+
+    document = network.get(0, "/openapi.json")
+    line = {"$ref": "#/components/schemas/CertifiedBlock", "components": document["components"]}
+    with urllib.request.urlopen(f"{network.urls[0]}/v1/blocks/stream?height={height}") as stream:
+        for _ in range(3):
+            jsonschema_rs.validate(line, json.loads(stream.readline()))
