@@ -1,6 +1,26 @@
-import pytest
+import shutil
 
-from devnet import Devnet
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from devnet import PATIENCE, Devnet
+
+expect.set_options(timeout=PATIENCE * 1000)
+
+
+@pytest.fixture
+def page():
+    """A tab of the system's Chromium, in which no script may fail or reach a second host."""
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = browser.new_page(viewport={"width": 1360, "height": 980})
+        errors, hosts = [], set()
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("request", lambda request: hosts.add(request.url.split("/")[2]))
+        yield page
+        browser.close()
+    assert not errors
+    assert len(hosts) == 1
 
 
 @pytest.fixture

@@ -19,7 +19,7 @@ from tallyrun import Genesis
 T = TypeVar("T")
 
 ROOT = Path(__file__).parents[1]
-BINARIES = Path(os.environ.get("TALLYRUN_BINARIES", ROOT / "target/debug"))
+BINARIES = Path(os.environ.get("TALLYRUN_BINARIES", ROOT / "target/release"))
 TALLYRUN = BINARIES / "tallyrun"
 PATIENCE = 60
 """Only a failing test waits this many seconds."""

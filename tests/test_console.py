@@ -2,31 +2,14 @@
 
 import os
 import re
-import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, expect
 
 import tallyrun as t
-from devnet import PATIENCE, TALLYRUN, Devnet
-
-expect.set_options(timeout=PATIENCE * 1000)
-
-
-@pytest.fixture
-def page():
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(viewport={"width": 1360, "height": 980})
-        errors, hosts = [], set()
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: hosts.add(request.url.split("/")[2]))
-        yield page
-        browser.close()
-    assert not errors
-    assert len(hosts) == 1, "the console loaded something from elsewhere"
+from devnet import TALLYRUN, Devnet
 
 
 @pytest.fixture

@@ -4,8 +4,9 @@ The truth comes from the honest validators' JSON, which the SDK has no part in r
 """
 
 import asyncio
+import statistics
 from collections import Counter
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 import pytest
 
@@ -18,6 +19,14 @@ LIAR, HONEST = 0, 1
 MEMBER = t.SecretKey.development(0)
 PAYER, OPENING_CASH = 100, 10**8
 ENVELOPES = 150
+# The liar chooses its forgeries at random, so a test goes on until each check has caught one.
+REASONS = {
+    "the answer is about something other than what was asked",
+    "the proof does not lead to the certified root",
+    "the checkpoints do not lead to the certified one",
+    "too few validators signed",
+    "the signature does not verify",
+}
 
 
 @pytest.fixture
@@ -49,42 +58,57 @@ def payments(client: t.Client) -> list[t.Envelope]:
 
 
 async def test_with_only_the_liar_to_ask_no_false_result_is_believed(network, caught):
-    async with t.Client(network.genesis, [network.urls[LIAR]]) as client:
-        envelopes = payments(client)
-        verdicts = await asyncio.gather(*(client.submit(it, timeout=5) for it in envelopes))
-    for envelope, verdict in zip(envelopes, verdicts, strict=True):
-        if not isinstance(verdict, t.Unknown):
-            believed = verdict.height, verdict.first_index, verdict.outcomes
-            assert believed == true_result(network, envelope.id)
+    async with asyncio.timeout(PATIENCE):
+        while not caught().keys() >= REASONS:
+            async with t.Client(network.genesis, [network.urls[LIAR]]) as client:
+                envelopes = payments(client)
+                verdicts = await asyncio.gather(*(client.submit(it, timeout=4) for it in envelopes))
+            for envelope, verdict in zip(envelopes, verdicts, strict=True):
+                if not isinstance(verdict, t.Unknown):
+                    believed = verdict.height, verdict.first_index, verdict.outcomes
+                    assert believed == true_result(network, envelope.id)
     print(caught())
-    assert len(caught()) == 5
 
 
-async def test_with_only_the_liar_to_ask_no_false_read_or_block_is_believed(network, caught):
-    async def believed(question) -> list:
-        try:
-            return [await question]
-        except (t.DeadlineError, t.RefusedError):
-            return []
+async def test_with_only_the_liar_to_ask_no_false_read_is_believed(network, caught):
+    cash = {PAYER: OPENING_CASH, 300: OPENING_CASH, 10**9: None}
 
-    honest = t.Client(network.genesis, network.urls[HONEST:])
-    async with honest, t.Client(network.genesis, [network.urls[LIAR]]) as client:
+    async def read(client: t.Client, account: int) -> None:
+        with suppress(t.DeadlineError, t.RefusedError):
+            answer = await client.account(account, timeout=2)
+            assert (answer.id, answer.account and answer.balance(0)) == (account, cash[account])
+
+    async with t.Client(network.genesis, network.urls[HONEST:]) as honest:
+        # From the second round on, the liar has true answers that have gone stale.
+        async with asyncio.timeout(PATIENCE):
+            while not caught().keys() >= REASONS or cash[PAYER] > OPENING_CASH - 2 * ENVELOPES:
+                await asyncio.gather(*map(honest.submit, payments(honest)))
+                cash[PAYER] -= ENVELOPES
+                liar = [network.urls[LIAR]]
+                async with t.Client(network.genesis, liar, min_height=honest.min_height) as client:
+                    await asyncio.gather(*(read(client, account) for account in 40 * list(cash)))
+    print(caught())
+
+
+async def test_with_only_the_liar_to_ask_no_false_block_is_believed(network, caught):
+    async def read(client: t.Client) -> None:
+        with suppress(t.DeadlineError, t.RefusedError):
+            for expected, block in enumerate(await client.blocks(height, timeout=2), height):
+                [truth] = network.get(HONEST, f"/v1/blocks?height={expected}&limit=1")
+                assert [(it.envelope.hex(), it.outcome) for it in block.transactions()] == [
+                    (result["envelope"], outcome)
+                    for result in truth["results"]
+                    for outcome in result["outcomes"]
+                ]
+
+    async with t.Client(network.genesis, network.urls[HONEST:]) as honest:
         paid = await asyncio.gather(*map(honest.submit, payments(honest)))
-        height = paid[0].height
-        [truth, *_] = await honest.blocks(height)
-        async with t.Client(network.genesis, network.urls[:1], min_height=honest.min_height) as at:
-            asked = [(PAYER, 300, 10**9)[n % 3] for n in range(90)]
-            reads = await asyncio.gather(*(believed(at.account(id, timeout=3)) for id in asked))
-        pages = await asyncio.gather(*(believed(client.blocks(height, timeout=3)) for _ in asked))
-
-    cash = {PAYER: OPENING_CASH - ENVELOPES, 300: OPENING_CASH, 10**9: None}
-    for account, answers in zip(asked, reads, strict=True):
-        for read in answers:
-            assert (read.id, read.account and read.balance(t.CASH)) == (account, cash[account])
-    for [page] in filter(None, pages):
-        assert list(page[0].transactions()) == list(truth.transactions())
+    height = statistics.mode(verdict.height for verdict in paid)
+    async with asyncio.timeout(PATIENCE):
+        while not caught().keys() >= REASONS | {"envelopes are missing"}:
+            async with t.Client(network.genesis, [network.urls[LIAR]]) as client:
+                await asyncio.gather(*(read(client) for _ in range(50)))
     print(caught())
-    assert len(caught()) >= 5
 
 
 async def test_with_the_liar_as_its_own_validator_a_member_settles_once(network, caught):

@@ -6,7 +6,7 @@ use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tallyrun_export::{Event, Export};
-use tallyrun_protocol::Height;
+use tallyrun_protocol::{AccountId, Height};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -32,6 +32,9 @@ pub struct Args {
     /// Stop when this height is exported, instead of following for ever
     #[arg(long, value_name = "HEIGHT")]
     until: Option<Height>,
+    /// Stop when all that is certified now is exported
+    #[arg(long, conflicts_with = "until")]
+    once: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -39,12 +42,16 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result<Exit> {
     let mut terminate = signal(SignalKind::terminate())?;
     let session = args.connection.open()?;
+    let until = match args.once {
+        true => Some(session.account(AccountId(0), Height(0)).await?.height()),
+        false => args.until,
+    };
     let export = Export {
         client: &session.client,
         genesis: &session.genesis,
         balances: args.balances.as_deref(),
         database: args.postgres.parse()?,
-        until: args.until,
+        until,
     };
     let style = ProgressStyle::with_template("{spinner} {msg}, {human_pos} transactions")?;
     let progress = ProgressBar::no_length().with_style(style);

@@ -73,17 +73,14 @@ export function diagnose({ status, validators, metrics, stalledS }) {
   if (Math.max(own, chain) > metrics.get("max_lag_work_bytes") / 2) {
     return { level: "warning", title: "Falling behind", detail: `${waiting}.` };
   }
-  if (benched.length > 0) {
-    return {
-      level: "warning",
-      title: `${names(benched)} passed over as leader`,
-      detail: "Proposals came late or not at all. Turns return with good conduct.",
-    };
-  }
+  const resting =
+    benched.length > 0
+      ? ` ${names(benched)} passed over as leader for now, after late or missed turns.`
+      : "";
   return {
     level: "good",
     title: "Healthy",
-    detail: `Committing and certifying, with ${plural(up, "validator")} active.`,
+    detail: `Committing and certifying, with ${plural(up, "validator")} active.${resting}`,
   };
 }
 

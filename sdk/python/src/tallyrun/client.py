@@ -1,11 +1,14 @@
 """One party's view of a network."""
 
 import asyncio
+import json
+import os
 import random
 import secrets
 import ssl
 import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import aiohttp
@@ -15,7 +18,7 @@ from ._codec import U64, decode_as, encode
 from ._link import Link
 from .accounts import CertifiedAccount
 from .envelope import Entry, Envelope
-from .errors import DeadlineError, RefusedError
+from .errors import DeadlineError, MalformedError, RefusedError
 from .genesis import Genesis
 from .keys import SecretKey
 from .proofs import Certified, CertifiedBlock, Executed, ExpiryStatement, Fate
@@ -70,6 +73,18 @@ class Client:
         self._pass = (0, "")
         self._tls = tls
         self._session: aiohttp.ClientSession | None = None
+
+    @classmethod
+    def open(cls, network: str | os.PathLike[str], *, home: int = 0, **options: Any) -> Self:
+        """From a ``network.json``, or its folder. ``home`` is the validator to ask first."""
+        path = Path(network)
+        path = path / "network.json" if path.is_dir() else path
+        listing = json.loads(path.read_text())
+        genesis = Genesis.read(path.parent / listing["genesis"])
+        if genesis.network.hex() != listing["network"]:
+            raise MalformedError(f"{path} describes a network other than its genesis")
+        urls = [validator["api"] for validator in listing["validators"]]
+        return cls(genesis, [urls[home], *urls], **options)
 
     async def __aenter__(self) -> Self:
         return self

@@ -1,0 +1,111 @@
+# Test with `promtool test rules alerts.test.yml`.
+groups:
+  - name: tallyrun
+    rules:
+      - alert: TallyrunDown
+        expr: up{job="tallyrun"} == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/operating.md#a-validator-is-down
+
+      - alert: TallyrunDiverged
+        expr: tallyrun_diverged == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} computed a root other than the certified one"
+          runbook: docs/operating.md#a-diverged-root
+
+      - alert: TallyrunStalled
+        expr: changes(tallyrun_committed_height[30s]) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Nothing commits at {{ $labels.instance }}"
+          runbook: docs/operating.md#a-stalled-network
+
+      - alert: TallyrunNotCertifying
+        expr: >-
+          changes(tallyrun_certified_height[30s]) == 0
+          and changes(tallyrun_committed_height[30s]) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Blocks commit at {{ $labels.instance }}, but none is certified"
+          runbook: docs/operating.md#a-backlog
+
+      - alert: TallyrunDiskFull
+        expr: tallyrun_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses submissions because its disk is full"
+          runbook: docs/operating.md#a-full-disk
+
+      - alert: TallyrunNoValidatorToSpare
+        expr: >-
+          tallyrun_peers_connected < tallyrun_peers
+          and tallyrun_peers - tallyrun_peers_connected >= floor(tallyrun_peers / 3)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot afford to lose another peer"
+          runbook: docs/operating.md#a-stalled-network
+
+      - alert: TallyrunUnhealthy
+        expr: tallyrun_healthy == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is unhealthy; /v1/health says why"
+          runbook: docs/operating.md#health
+
+      - alert: TallyrunPeerMissing
+        expr: tallyrun_peers - tallyrun_peers_connected > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no link to {{ $value }} of its peers"
+          runbook: docs/operating.md#a-validator-is-down
+
+      - alert: TallyrunBacklog
+        expr: max_over_time(tallyrun_backlogged[30s]) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses submissions because execution lags"
+          runbook: docs/operating.md#a-backlog
+
+      - alert: TallyrunDiskFilling
+        expr: predict_linear(tallyrun_disk_free_bytes[1h], 24 * 3600) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day"
+          runbook: docs/operating.md#a-full-disk
+
+      - alert: TallyrunSlowDisk
+        expr: histogram_quantile(0.99, rate(tallyrun_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Syncs at {{ $labels.instance }} take {{ $value | humanizeDuration }}"
+          runbook: docs/operating.md#slow-results
+
+      - alert: TallyrunViewsTimingOut
+        expr: rate(tallyrun_timeouts_total[5m]) / rate(tallyrun_view[5m]) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the views at {{ $labels.instance }} time out"
+          runbook: docs/operating.md#slow-results
+
+      - alert: TallyrunSlowResults
+        expr: >-
+          sum without (stage) (rate(tallyrun_stage_seconds_sum[5m])
+          / (rate(tallyrun_stage_seconds_count[5m]) > 0)) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Results at {{ $labels.instance }} take {{ $value | humanizeDuration }} on average"
+          runbook: docs/operating.md#slow-results

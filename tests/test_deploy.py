@@ -1,0 +1,73 @@
+"""The files in deploy/, checked by the programs that read them and against a live validator."""
+
+import json
+import re
+import socket
+import subprocess
+import urllib.parse
+import urllib.request
+from contextlib import suppress
+
+import pytest
+
+import tallyrun as t
+from devnet import ROOT, TALLYRUN, eventually
+
+DEPLOY = ROOT / "deploy"
+GUIDE = ROOT / "docs/operating.md"
+
+
+@pytest.fixture
+def query(network, tmp_path):
+    """Asks a real Prometheus, which scrapes a validator that has settled and has refused."""
+    with t.BlockingClient(t.Client(network.genesis, network.urls)) as client:
+        for key in [t.SecretKey.development(0), t.SecretKey.generate()]:
+            client.submit(client.sign([t.Transfer(100, 101, t.CASH, 1)], [key]))
+    config = (DEPLOY / "prometheus.yml").read_text().replace("5s", "250ms")
+    config = config.replace("127.0.0.1:8640", network.urls[0].removeprefix("http://"))
+    (tmp_path / "prometheus.yml").write_text(config)
+    (tmp_path / "alerts.yml").symlink_to(DEPLOY / "alerts.yml")
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+
+    def query(expression: str) -> list:
+        url = f"http://{address}/api/v1/query?{urllib.parse.urlencode({'query': expression})}"
+        with suppress(OSError), urllib.request.urlopen(url) as answer:
+            return json.load(answer)["data"]["result"]
+        return []
+
+    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]
+    command = ["prometheus", *options, f"--web.listen-address={address}"]
+    with subprocess.Popen(command, cwd=tmp_path) as prometheus:
+        yield query
+        prometheus.kill()
+
+
+def test_promtool_accepts_the_config_and_the_alerts_fire_when_they_should():
+    subprocess.run(["promtool", "check", "config", "prometheus.yml"], cwd=DEPLOY, check=True)
+    subprocess.run(["promtool", "test", "rules", "alerts.test.yml"], cwd=DEPLOY, check=True)
+
+
+def test_a_live_validator_has_every_metric_and_fills_every_panel(query):
+    eventually(lambda: query("rate(tallyrun_view[1m])"))
+    for file in [DEPLOY / "alerts.yml", DEPLOY / "dashboard.json", GUIDE]:
+        for metric in set(re.findall(r"\btallyrun_\w+", file.read_text())):
+            assert query(f'{{__name__=~"{metric}(_count)?"}}'), f"{metric} in {file.name}"
+    for panel in json.loads((DEPLOY / "dashboard.json").read_text())["panels"]:
+        for target in panel["targets"]:
+            expression = target["expr"].replace("$instance", ".*").replace("$__rate_interval", "1m")
+            assert query(expression), panel["title"]
+
+
+def test_every_alert_has_its_runbook():
+    headings = re.findall(r"^#+ (.+)$", GUIDE.read_text(), re.MULTILINE)
+    anchors = {heading.lower().replace(" ", "-") for heading in headings}
+    assert set(re.findall(r"operating\.md#(\S+)", (DEPLOY / "alerts.yml").read_text())) <= anchors
+
+
+def test_systemd_accepts_the_unit(tmp_path):
+    unit = tmp_path / "tallyrun.service"
+    text = (DEPLOY / unit.name).read_text()
+    unit.write_text(text.replace("/usr/local/bin/tallyrun", str(TALLYRUN.resolve())))
+    verify = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
+    assert verify.returncode == 0 and unit.name not in verify.stderr, verify.stderr
