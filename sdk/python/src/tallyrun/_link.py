@@ -13,7 +13,7 @@ HOLD_MS = 5_000
 
 _BINARY = "application/octet-stream"
 _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=2, sock_read=HOLD_MS / 1e3 + 3)
-_MAX_ANSWER_BYTES = 64 << 20
+_MAX_ANSWER_BYTES = 32 << 20
 # A liar could name any time.
 _LONGEST_REST_S = 5.0
 

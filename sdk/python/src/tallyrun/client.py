@@ -34,6 +34,7 @@ DEFAULT_TIMEOUT = 30.0
 _PATIENCE_S = 2.5
 # A follower whose last block is older than this is catching up.
 _BEHIND_MS = 5_000
+_SHORT_ANSWER_BYTES = 8 << 10
 _PASS_LIFETIME_MS = 600_000
 _MAX_CONNECTIONS_PER_VALIDATOR = 256
 
@@ -126,12 +127,16 @@ class Client:
         encode(account, U64)
         min_height = self._min_height
 
+        def check(answer: bytes) -> CertifiedAccount:
+            read = CertifiedAccount.parse(answer)
+            self.verifier.account(read, account, min_height)
+            return read
+
         async def ask(link: Link) -> CertifiedAccount:
             answer = await self._request(
                 link, f"/v1/accounts/{account}", {"min_height": min_height}
             )
-            read = CertifiedAccount.parse(answer)
-            self.verifier.account(read, account, min_height)
+            read = await _examine(check, answer)
             self._saw(read.height)
             return read
 
@@ -167,14 +172,20 @@ class Client:
     ) -> Verdict:
         statements: dict[int, ExpiryStatement] = {}
 
-        async def ask(link: Link) -> Verdict | None:
-            fate = await self._fate(link, envelope, expiry, body)
+        def check(answer: bytes) -> object:
+            fate = decode_as(Fate, answer)
             if isinstance(fate, Certified):
                 self.verifier.result(fate, envelope)
+            elif isinstance(fate, ExpiryStatement):
+                self.verifier.expiry(fate, envelope, expiry)
+            return fate
+
+        async def ask(link: Link) -> Verdict | None:
+            fate = await _examine(check, await self._fate(link, envelope, expiry, body))
+            if isinstance(fate, Certified):
                 self._saw(fate.height)
                 return fate
             if isinstance(fate, ExpiryStatement):
-                self.verifier.expiry(fate, envelope, expiry)
                 statements[fate.validator] = fate
             proven = len(statements) > self.verifier.max_faulty
             return Expired(tuple(statements.values())) if proven else None
@@ -197,25 +208,29 @@ class Client:
 
     async def _fate(
         self, link: Link, envelope: bytes, expiry: int | None, body: bytes | None
-    ) -> object:
+    ) -> bytes:
         query: dict[str, int | str] = {"wait": "certified"}
         if expiry is not None:
             if body and _now_ms() <= expiry:
                 try:
-                    return decode_as(Fate, await self._request(link, "/v1/envelopes", query, body))
+                    return await self._request(link, "/v1/envelopes", query, body)
                 except RefusedError as refused:
                     if refused.problem.code != "expired":
                         raise
             query["expiry"] = expiry
-        return decode_as(Fate, await self._request(link, f"/v1/envelopes/{envelope.hex()}", query))
+        return await self._request(link, f"/v1/envelopes/{envelope.hex()}", query)
 
     async def _page(
         self, links: Sequence[Link], height: int, index: int, timeout: float
     ) -> tuple[CertifiedBlock, ...]:
-        async def ask(link: Link) -> tuple[CertifiedBlock, ...] | None:
-            answer = await self._request(link, "/v1/blocks", {"height": height, "index": index})
+        def check(answer: bytes) -> tuple[CertifiedBlock, ...]:
             page: tuple[CertifiedBlock, ...] = decode_as(tuple[CertifiedBlock, ...], answer)
             self.verifier.blocks(page, height, index)
+            return page
+
+        async def ask(link: Link) -> tuple[CertifiedBlock, ...] | None:
+            answer = await self._request(link, "/v1/blocks", {"height": height, "index": index})
+            page = await _examine(check, answer)
             self._saw(page[-1].height if page else 0)
             return page or None
 
@@ -257,6 +272,13 @@ class Client:
 
     def _saw(self, height: int) -> None:
         self._min_height = max(self._min_height, height)
+
+
+async def _examine(check: Callable[[bytes], T], answer: bytes) -> T:
+    """A long answer takes seconds to decode, which would hold up every deadline on this loop."""
+    if len(answer) > _SHORT_ANSWER_BYTES:
+        return await asyncio.to_thread(check, answer)
+    return check(answer)
 
 
 def _now_ms() -> int:

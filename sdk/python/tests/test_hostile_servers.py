@@ -1,0 +1,58 @@
+"""Whatever answers at a validator's address, a submission ends at its deadline as not known yet."""
+
+import asyncio
+import itertools
+import json
+
+import pytest
+
+import tallyrun as t
+from tallyrun._codec import U64, encode
+from test_vectors import GENESIS, KEYS
+
+
+def http(status: int, body: bytes) -> list[bytes]:
+    return [b"HTTP/1.1 %d X\r\ncontent-length: %d\r\n\r\n" % (status, len(body)), body]
+
+
+def refusal(retry_after_ms: object) -> list[bytes]:
+    problem = {"code": "malformed", "message": "no", "retry_after_ms": retry_after_ms}
+    return http(400, json.dumps(problem).encode())
+
+
+ENDLESS = b"HTTP/1.1 200 OK\r\n\r\n"
+ANSWERS = {
+    "silence": itertools.repeat(b""),
+    "not http": [b"\0\1\2\r\n\r\n"],
+    "a trickle": itertools.chain([ENDLESS], itertools.repeat(b"\0")),
+    "a flood": itertools.chain([ENDLESS], itertools.repeat(bytes(4 << 20))),
+    "a proxy's error": http(502, b"<html>"),
+    "deep json": http(400, b"[" * 100_000),
+    "one final refusal": refusal(None),
+    "an absurd pause": refusal(10**400),
+    "millions of outcomes": http(200, b"\3" + bytes(33) + encode(2**21, U64) + bytes(2**21)),
+}
+
+
+@pytest.mark.parametrize("name", ANSWERS)
+def test_a_submission_ends_unknown(name):
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            await reader.readuntil(b"\r\n\r\n")
+            for part in ANSWERS[name]:
+                writer.write(part)
+                await writer.drain()
+                await asyncio.sleep(0.01)
+        except (OSError, asyncio.CancelledError):
+            pass
+        writer.close()
+
+    async def submit() -> t.Verdict:
+        server = await asyncio.start_server(serve, "127.0.0.1", 0)
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with t.Client(GENESIS, [url]) as client, asyncio.timeout(60):
+            verdict = await client.submit(client.sign([t.Sweep(1, 2, 0)], KEYS), timeout=0.5)
+        server.close()
+        return verdict
+
+    assert isinstance(asyncio.run(submit()), t.Unknown)
