@@ -20,8 +20,6 @@ pub struct Assembly {
     /// When to ask for what is missing, and how often we have.
     pub ask_ms: u64,
     pub asked: u64,
-    /// Whom we last asked, beside the leader.
-    pub source: Option<ValidatorId>,
 }
 
 pub enum Progress {
@@ -39,7 +37,6 @@ impl Assembly {
             second_hand: Vec::new(),
             ask_ms: 0,
             asked: 0,
-            source: None,
             block,
             parent,
         };

@@ -225,6 +225,8 @@ impl Consensus {
             Message::Probe { nonce } => self.on_probe(from, nonce),
             Message::FetchBlocks { after, toward } => self.on_fetch_blocks(from, after, toward),
             Message::FetchBatches(ranges) => self.on_fetch_batches(from, ranges),
+            // Those who do not know it for a liar may certify its block, and then we need it too.
+            Message::Proposal(proposal) if shunned => self.on_shunned_proposal(from, proposal),
             _ if shunned => Ok(()),
             Message::Proposal(proposal) => self.on_proposal(from, proposal),
             Message::Vote(vote) => self.on_vote(from, vote),
@@ -235,7 +237,7 @@ impl Consensus {
             Message::ProbeReply { nonce, certificates } => {
                 self.on_probe_reply(from, nonce, &certificates)
             }
-            Message::Blocks { blocks, qc } => self.on_blocks(blocks, qc),
+            Message::Blocks { blocks, qc } => self.on_blocks(from, blocks, qc),
         };
         if let Err(Lie) = outcome {
             self.shun(from);

@@ -6,6 +6,9 @@ use tallyrun_protocol::{Batch, Committee, Digest, Schedule, Signers, ValidatorId
 
 use crate::Marks;
 
+/// After an outage all have left requests unanswered, and must be tried again in turn.
+const MAX_UNANSWERED: u8 = 3;
+
 /// Misconduct that is held against a validator for twice as long with each point.
 #[derive(Clone, Copy, Default)]
 pub struct Grudge<const BASE_MS: u64> {
@@ -42,8 +45,8 @@ pub struct Peer {
     pub marks: Marks,
     /// When we may next ask it for a gap in its lane.
     pub ask_gap_ms: u64,
-    /// How many requests for batches it has left unanswered since it last helped.
-    pub let_down: u32,
+    /// How often we have asked it for history since it last gave us any.
+    pub unanswered: u8,
     /// For missed and late turns.
     pub as_leader: Grudge<60_000>,
     /// For batches that we had to get from somebody else.
@@ -101,15 +104,18 @@ impl Peers {
         self.iter().map(|(id, _)| id).filter(move |&id| self.is_active(id, since_ms))
     }
 
-    /// The next in turn to be asked for something: one that is `likely` to have it, if any is.
+    /// The next in turn to be asked for something: one that is `likely` to have it, if any is,
+    /// and of those one that has been answering.
     pub fn source(&mut self, likely: impl Fn(&Self, ValidatorId) -> bool) -> Option<ValidatorId> {
         let size = self.peers.len();
         let mut ring = (1..=size)
             .map(|step| ValidatorId(((self.cursor + step) % size) as u16))
             .filter(|&id| id != self.me);
-        let best = ring.clone().filter(|&id| likely(self, id)).min_by_key(|&id| self[id].let_down);
+        let best =
+            ring.clone().filter(|&id| likely(self, id)).min_by_key(|&id| self[id].unanswered);
         let source = best.or_else(|| ring.next())?;
         self.cursor = source.index();
+        self[source].unanswered = MAX_UNANSWERED.min(self[source].unanswered + 1);
         Some(source)
     }
 

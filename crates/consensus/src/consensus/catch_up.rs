@@ -45,7 +45,12 @@ impl Consensus {
     }
 
     /// A QC on the last block vouches for them all, so none needs checking as a proposal would.
-    pub(super) fn on_blocks(&mut self, mut blocks: Vec<Block>, qc: Option<Qc>) -> Result<(), Lie> {
+    pub(super) fn on_blocks(
+        &mut self,
+        from: ValidatorId,
+        mut blocks: Vec<Block>,
+        qc: Option<Qc>,
+    ) -> Result<(), Lie> {
         if !blocks.is_sorted_by(|parent, child| child.parent == parent.id()) {
             return Err(Lie);
         }
@@ -71,6 +76,7 @@ impl Consensus {
             self.chain.insert(parent.clone(), self.now.ms);
             self.outbox.append(Record::Block(parent.clone()));
         }
+        self.peers[from].unanswered = 0;
         self.observe_qc(&qc);
         self.chain_grew();
         if self.chain.decided().height > decided {

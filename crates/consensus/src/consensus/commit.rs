@@ -37,7 +37,7 @@ impl Consensus {
             for batch in batches {
                 if assembly.offer(batch, from, &self.lanes) {
                     assembly.ask_ms = self.now.ms + patience_ms;
-                    self.peers[from].let_down = 0;
+                    self.peers[from].unanswered = 0;
                 }
             }
         }
@@ -115,16 +115,12 @@ impl Consensus {
         if !self.is_due(assembly.ask_ms) {
             return;
         }
-        if let Some(source) = assembly.source {
-            self.peers[source].let_down += 1;
-        }
         let decided = block.height <= self.chain.decided().height;
         let leader = (!decided).then_some(block.author);
         let other = (decided || assembly.asked > 0).then(|| self.source_of(block.id())).flatten();
         let request = Message::FetchBatches(assembly.missing().collect());
         self.outbox.send(leader.into_iter().chain(other), Urgency::Urgent, request);
         assembly.asked += 1;
-        assembly.source = other;
         assembly.ask_ms = self.now.ms + self.pacemaker.patience_ms();
     }
 

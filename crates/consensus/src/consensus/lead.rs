@@ -58,12 +58,14 @@ impl Consensus {
         self.outbox.send(waiting, Urgency::Urgent, Message::Proposal(proposal));
     }
 
-    /// Returns false if it is too soon.
+    /// Returns whether it has proposed.
     fn propose(&mut self, parent: &Block, view: View, certificates: Certificates) -> bool {
         let Some(seen_ms) = self.chain.get(parent.id()).map(|node| node.seen_ms) else {
             return false;
         };
-        if !self.is_due(seen_ms + BUSY_INTERVAL_MS) {
+        // We may have voted for this parent, proposed on it at once, and lost both with our disk.
+        let may_repeat = Some(parent.view) == self.startup.forgotten() && parent.view + 1 == view;
+        if may_repeat || !self.is_due(seen_ms + BUSY_INTERVAL_MS) {
             return false;
         }
         let known = self.certifier.highest().into_iter().chain(&parent.certificate);

@@ -1,10 +1,10 @@
 //! From a proposal to a vote. Early and ordinary proposals take the same path.
 
-use tallyrun_protocol::{Block, BlockBody, Signature, Statement, ValidatorId};
+use tallyrun_protocol::{Block, BlockBody, Signature, StateCertificate, Statement, ValidatorId};
 
 use super::Consensus;
 use crate::{
-    Evidence, Message, Proposal, Record, Tc, Vote, chain,
+    Certificates, Evidence, Message, Proposal, Record, Tc, Vote, chain,
     rules::Rules,
     verifier::{Lie, Verified},
 };
@@ -32,6 +32,21 @@ impl Consensus {
         self.admit_proposals();
         self.parked.insert(from, proposal);
         Ok(())
+    }
+
+    /// Takes the block if that costs no pairing.
+    pub(super) fn on_shunned_proposal(
+        &mut self,
+        from: ValidatorId,
+        proposal: Proposal,
+    ) -> Result<(), Lie> {
+        let known = |claimed: &StateCertificate| {
+            self.certifier.recent().any(|known| known.checkpoint == claimed.checkpoint)
+        };
+        if !proposal.block.certificate.iter().all(known) {
+            return Ok(());
+        }
+        self.on_proposal(from, Proposal { certificates: Certificates::default(), ..proposal })
     }
 
     pub(super) fn admit_proposals(&mut self) {

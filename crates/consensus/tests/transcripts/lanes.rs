@@ -1,6 +1,6 @@
-//! Getting batches to those who need them.
+//! Getting batches and blocks to those who need them.
 
-use std::slice::from_ref;
+use std::{collections::BTreeSet, slice::from_ref};
 
 use tallyrun_consensus::{BatchRange, Event, Message};
 use tallyrun_protocol::{Batch, BatchBody, Tip, ValidatorId};
@@ -107,4 +107,15 @@ fn an_author_goes_on_from_a_forgotten_fork_of_its_lane_as_soon_as_a_block_takes_
     s.hear(b10.author.0, Message::Batches(vec![forgotten.clone()]));
     s.hear(1, s.vote(1, &b10));
     assert_eq!(own_batches(&s), [s.batch(0, forgotten.tip(), "new")]);
+}
+
+#[test]
+fn history_is_asked_of_everybody_in_turn_however_long_nobody_answers() {
+    let mut s = Stage::new();
+    s.show(1, s.certificates(&s.block(&s.tip, 10), None));
+    s.wait(10_000);
+    s.actions.clear();
+    s.wait(1_000);
+    let asked = s.sent().filter(|(_, message)| matches!(message, Message::FetchBlocks { .. }));
+    assert_eq!(BTreeSet::from_iter(asked.flat_map(|(to, _)| to)).len(), 3);
 }

@@ -4,7 +4,8 @@ use tallyrun_consensus::{
     Action, Archive, Certificates, Config, Event, Message, Record, Tc, Tips, Vote,
 };
 use tallyrun_protocol::{
-    Batch, Block, BlockBody, Digest, Height, Qc, Statement, Tip, Urgency, ValidatorId, View,
+    Aggregate, Batch, Block, BlockBody, Checkpoint, Digest, Height, Qc, StateCertificate,
+    Statement, Tip, Urgency, ValidatorId, View,
 };
 
 use crate::stage::{NOTHING, OTHERS, Stage, altered};
@@ -77,6 +78,35 @@ fn no_qc_is_believed_without_a_quorum_not_even_one_for_the_genesis_view() {
         s.show(3, Certificates { qc: Some(qc), tc: None });
         assert_eq!((s.view(), s.status().decided, s.shunned()), (10, Height(8), vec![3]));
     }
+}
+
+#[test]
+fn a_qc_or_a_state_certificate_must_be_signed_by_all_whom_it_names() {
+    let forge = |s: &Stage, statement| Aggregate {
+        signature: s.sign(1, statement),
+        ..s.sum(&OTHERS, statement)
+    };
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    let qc = Qc { quorum: forge(&s, s.qc(&b10).statement()), ..s.qc(&b10) };
+    s.show(1, Certificates { qc: Some(qc), tc: None });
+    assert_eq!((s.view(), s.shunned()), (10, vec![1]));
+
+    let mut s = Stage::new();
+    let (height, block, time) = (s.tip.height, s.tip.id(), s.tip.time);
+    let checkpoint = Checkpoint {
+        height,
+        block,
+        time,
+        work: 0,
+        results_root: block,
+        state_root: block,
+        previous: block,
+    };
+    let certificate = StateCertificate { checkpoint, quorum: forge(&s, checkpoint.statement()) };
+    s.propose(&altered(&b10, |block| block.certificate = Some(certificate)));
+    assert!(!s.actions.iter().any(|action| matches!(action, Action::Certified(_))));
+    assert_eq!(s.transcript(), ["timeout 10 qc 9"]);
 }
 
 /// monad-bft#2024.

@@ -15,6 +15,8 @@ use super::{Lie, Rogue};
 pub struct BadSigner {
     /// The latest true vote of each honest validator.
     votes: BTreeMap<ValidatorId, Vote>,
+    /// A true QC, without which nobody would look at a TC that names one.
+    qc: Option<Qc>,
 }
 
 impl Lie for BadSigner {
@@ -35,7 +37,10 @@ impl Lie for BadSigner {
                 return rogue
                     .tell_some(Message::Certificates(Certificates { qc: Some(qc), tc: None }));
             }
-            &Message::Probe { nonce } => Message::ProbeReply { nonce, certificates: forge(rogue) },
+            Message::Certificates(certificates) => return self.qc.clone_from(&certificates.qc),
+            &Message::Probe { nonce } => {
+                Message::ProbeReply { nonce, certificates: forge(rogue, &self.qc) }
+            }
             &Message::FetchBlocks { after, .. } => {
                 let latest = rogue.latest_block();
                 let block = Block::new(BlockBody { height: after + 1, ..(*latest).clone() });
@@ -62,7 +67,7 @@ impl Lie for BadSigner {
         let mut lie = honest.message.clone();
         match &mut lie {
             Message::Vote(_) if rogue.dice.random() => {
-                let certificates = forge(rogue);
+                let certificates = forge(rogue, &self.qc);
                 lie = match rogue.dice.random() {
                     true => Message::Certificates(certificates),
                     false => rogue.timeout(rogue.latest_block().view + 5, certificates.qc),
@@ -73,7 +78,7 @@ impl Lie for BadSigner {
             }
             Message::Endorsement(endorsement) => endorsement.signature = bad(rogue),
             Message::Proposal(proposal) if rogue.dice.random() => proposal.signature.0[0] ^= 1,
-            Message::Proposal(proposal) => proposal.certificates = forge(rogue),
+            Message::Proposal(proposal) => proposal.certificates = forge(rogue, &self.qc),
             // The QC is for the right block, but would be stored and served with a bad signature.
             Message::Blocks { qc: Some(qc), .. }
             | Message::Certificates(Certificates { qc: Some(qc), .. }) => {
@@ -125,11 +130,11 @@ fn false_qc(rogue: &mut Rogue, view: View, block: Digest) -> Qc {
     Qc { view, block, quorum: rogue.false_quorum(Statement::Vote { view, block }) }
 }
 
-fn forge(rogue: &mut Rogue) -> Certificates {
+fn forge(rogue: &mut Rogue, true_qc: &Option<Qc>) -> Certificates {
     let latest = rogue.latest_block();
     let view = latest.view + [0, 1, 1_000, u64::MAX][rogue.dice.random_range(0..4)];
     let own = rogue.false_quorum(Statement::Timeout { view, high_qc: View(0) });
-    let tc = |groups| Certificates { qc: None, tc: Some(Tc { view, groups }) };
+    let tc = |groups| Certificates { qc: true_qc.clone(), tc: Some(Tc { view, groups }) };
     match rogue.dice.random_range(0..5) {
         0 => Certificates { qc: Some(false_qc(rogue, View(0), latest.id())), tc: None },
         1 | 2 => Certificates { qc: Some(false_qc(rogue, view, latest.id())), tc: None },

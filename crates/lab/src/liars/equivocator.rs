@@ -99,7 +99,7 @@ fn fork(rogue: &Rogue, meant: &Block) -> Option<BlockBody> {
 
 fn break_a_rule(rogue: &mut Rogue, block: &mut BlockBody, parent: &Block) {
     let lane = rogue.dice.random_range(0..block.cut.len());
-    match rogue.dice.random_range(0..11) {
+    match rogue.dice.random_range(0..13) {
         0 => block.time = parent.time,
         1 => block.time = block.time + 30_000,
         2 => block.height = block.height + 1,
@@ -110,6 +110,15 @@ fn break_a_rule(rogue: &mut Rogue, block: &mut BlockBody, parent: &Block) {
         7 => block.cut[lane].sequence = u64::MAX,
         8 => block.cut.truncate(lane),
         9 => block.schedule.next = [rogue.me; 2],
-        _ => block.schedule.doubt.clear(),
+        10 => block.schedule.doubt.clear(),
+        // Its own lane goes on by one, but from a batch that was never ordered.
+        _ => {
+            let own = rogue.me.index();
+            let elsewhere = Tip { batch: rogue.any_digest(), ..parent.cut[own] };
+            let batch = rogue.batch(elsewhere, vec![]);
+            (block.cut, block.work) = (parent.cut.clone(), parent.work + batch.work());
+            block.cut[own] = batch.tip();
+            rogue.tell_honest(Message::Batch(batch));
+        }
     }
 }

@@ -1,8 +1,10 @@
 //! One simulated computer: a disk, a clock, and the validator that may be running on it.
 
+use std::collections::BTreeMap;
+
 use rand::RngExt;
-use tallyrun_consensus::{Consensus, Event, Now, Setup};
-use tallyrun_protocol::{Height, Timestamp};
+use tallyrun_consensus::{Consensus, Event, Message, Now, Setup};
+use tallyrun_protocol::{Height, Timestamp, ValidatorId};
 
 use super::{
     Dice,
@@ -39,6 +41,8 @@ pub struct Machine {
     /// It loses power right after its next vote or timeout, and starts again this much later.
     pub trip_ms: Option<u64>,
     pub process: Option<Process>,
+    /// The first answer from each peer to its probes, which the network may deliver again at any start.
+    pub old_replies: BTreeMap<ValidatorId, Message>,
     /// Since when it could prove results up to each height.
     pub answerable: Vec<(Height, u64)>,
 }
@@ -74,6 +78,7 @@ impl Machine {
             paused_until: 0,
             trip_ms: None,
             process: None,
+            old_replies: BTreeMap::new(),
             answerable: Vec::new(),
         }
     }
@@ -115,10 +120,12 @@ impl Machine {
         };
         let committed = self.disk.synced.height();
         let snapshot = Height(committed.0.saturating_sub(dice.random_range(0..6)));
+        let replay =
+            |(&from, reply): (_, &Message)| Event::Message { from, message: reply.clone() };
         self.process = Some(Process {
             core,
             liar,
-            inbox: Vec::new(),
+            inbox: self.old_replies.iter().map(replay).collect(),
             alarm: None,
             synced_at: ms,
             executing: false,

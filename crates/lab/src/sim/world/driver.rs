@@ -32,8 +32,11 @@ impl World {
             if self.verbose {
                 println!("{:>6} m{index} {}", now.ms, narrate::event(&event));
             }
-            if let (Some(liar), Event::Message { from, message }) = (&mut process.liar, &event) {
-                liar.received(now, *from, message);
+            if let Event::Message { from, message } = &event {
+                process.liar.iter_mut().for_each(|liar| liar.received(now, *from, message));
+                if let Message::ProbeReply { .. } = message {
+                    machine.old_replies.entry(*from).or_insert_with(|| message.clone());
+                }
             }
             process.core.handle(now, event);
         }
