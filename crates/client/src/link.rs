@@ -5,12 +5,13 @@ use std::{error::Error, path::Path, pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use h2::{Ping, PingPong, client::SendRequest};
 use http::{Method, Request, StatusCode, Uri, header};
+use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use tallyrun_protocol::{Digest, api::BINARY};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
-    sync::Mutex,
+    sync::OnceCell,
     time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
@@ -42,14 +43,11 @@ pub(crate) struct Link {
     passes: Option<Arc<Passes>>,
     validator: usize,
     roster: Arc<Roster>,
-    state: Mutex<State>,
+    latest: Mutex<Arc<Dial>>,
 }
 
-enum State {
-    Closed,
-    Open(Connection),
-    Failed { at: Instant, reason: String },
-}
+/// What came of dialling: a connection, or when and why it failed.
+type Dial = OnceCell<Result<Connection, (Instant, String)>>;
 
 #[derive(Clone)]
 struct Connection {
@@ -83,7 +81,7 @@ impl Link {
                 passes: passes.clone(),
                 validator,
                 roster: roster.clone(),
-                state: Mutex::new(State::Closed),
+                latest: Mutex::default(),
             })
         };
         (config.urls.iter().enumerate())
@@ -127,24 +125,26 @@ impl Link {
         Ok((head.status, bytes))
     }
 
+    /// All who need a connection share one dial, and hold no lock while they wait for it.
     async fn connection(&self) -> Result<Connection, AnyError> {
-        let mut state = self.state.lock().await;
-        match &*state {
-            State::Open(open) if open.sender.clone().ready().await.is_ok() => {
-                return Ok(open.clone());
-            }
-            State::Failed { at, reason } if at.elapsed() < REDIAL_PAUSE => {
-                return Err(reason.as_str().into());
-            }
-            _ => {}
-        }
-        // Boxed, or every request's future would have room for a TLS handshake.
-        let dialled = Box::pin(self.dial()).await;
-        *state = match &dialled {
-            Ok(connection) => State::Open(connection.clone()),
-            Err(error) => State::Failed { at: Instant::now(), reason: error.to_string() },
+        let dial = || async {
+            // Boxed, or every request's future would have room for a TLS handshake.
+            Box::pin(self.dial()).await.map_err(|error| (Instant::now(), error.to_string()))
         };
-        dialled
+        let mut latest = self.latest.lock().clone();
+        let spent = match latest.get() {
+            Some(Ok(open)) => open.sender.clone().ready().await.is_err(),
+            Some(Err((at, _))) => at.elapsed() >= REDIAL_PAUSE,
+            None => false,
+        };
+        if spent {
+            let mut current = self.latest.lock();
+            if Arc::ptr_eq(&current, &latest) {
+                *current = Arc::default();
+            }
+            latest = current.clone();
+        }
+        latest.get_or_init(dial).await.clone().map_err(|(_, reason)| reason.into())
     }
 
     async fn dial(&self) -> Result<Connection, AnyError> {

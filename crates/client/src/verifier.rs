@@ -2,12 +2,13 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use tallyrun_protocol::{
-    AccountId, CertifiedAccount, CertifiedBlock, CertifiedResult, Committee, Digest,
+    AccountId, Aggregate, CertifiedAccount, CertifiedBlock, CertifiedResult, Committee, Digest,
     ExpiryStatement, Genesis, GenesisError, Height, Parameters, ProofError, StateCertificate,
     Timestamp,
 };
+use tokio::sync::OnceCell;
 
 const REMEMBERED_CERTIFICATES: usize = 4096;
 
@@ -16,9 +17,10 @@ const REMEMBERED_CERTIFICATES: usize = 4096;
 pub struct Verifier {
     committee: Committee,
     parameters: Parameters,
-    verified: RwLock<HashMap<Height, StateCertificate>>,
-    /// A block's answers arrive together. One task checks their certificate while the rest wait.
-    turn: tokio::sync::Mutex<()>,
+    /// By checkpoint. A block's answers arrive together: one task checks their certificate, and the
+    /// rest are released at once. Handing a lock from each to the next would cap a busy process at
+    /// one answer for each trip through its run queue.
+    verified: Mutex<HashMap<Digest, Arc<OnceCell<Aggregate>>>>,
 }
 
 impl Verifier {
@@ -27,8 +29,7 @@ impl Verifier {
         Ok(Arc::new(Self {
             committee: Committee::new(genesis)?,
             parameters: genesis.parameters,
-            verified: RwLock::default(),
-            turn: tokio::sync::Mutex::default(),
+            verified: Mutex::default(),
         }))
     }
 
@@ -87,29 +88,22 @@ impl Verifier {
         statement.is_authentic(&self.committee).then_some(()).ok_or(ProofError::BadSignature)
     }
 
+    /// Afterwards the certificate has signatures that were checked, in place of any that were not,
+    /// so that the answer will convince a third party too.
     async fn certificate(&self, certificate: &mut StateCertificate) -> Result<(), ProofError> {
-        if self.recall(certificate) {
-            return Ok(());
-        }
-        let _turn = self.turn.lock().await;
-        if !self.recall(certificate) {
-            certificate.verify(&self.committee)?;
-            let mut verified = self.verified.write();
-            if verified.len() == REMEMBERED_CERTIFICATES {
-                verified.clear();
-            }
-            verified.insert(certificate.checkpoint.height, certificate.clone());
-        }
+        let check =
+            || async { certificate.verify(&self.committee).map(|()| certificate.quorum.clone()) };
+        let known = self.slot(certificate.checkpoint.id());
+        certificate.quorum = known.get_or_try_init(check).await?.clone();
         Ok(())
     }
 
-    /// Whether the checkpoint is known to be certified. If so, the signatures that were checked
-    /// replace those that were not, so that the answer will convince a third party too.
-    fn recall(&self, certificate: &mut StateCertificate) -> bool {
-        let verified = self.verified.read();
-        let known = verified.get(&certificate.checkpoint.height);
-        let known = known.filter(|known| known.checkpoint == certificate.checkpoint);
-        known.map(|known| certificate.quorum.clone_from(&known.quorum)).is_some()
+    fn slot(&self, checkpoint: Digest) -> Arc<OnceCell<Aggregate>> {
+        let mut verified = self.verified.lock();
+        if verified.len() == REMEMBERED_CERTIFICATES {
+            verified.clear();
+        }
+        verified.entry(checkpoint).or_default().clone()
     }
 }
 
