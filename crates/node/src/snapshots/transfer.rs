@@ -99,12 +99,19 @@ impl Transfer<'_> {
                 self.shared.agenda.restore(Restoration { state, offer });
                 (self.distrusted, self.patience) = (BTreeSet::new(), FIRST_PATIENCE);
             }
+            None if self.has_executed(offer.checkpoint()) => {
+                tracing::info!(height, "replaying reached the snapshot first");
+            }
             None => {
                 tracing::warn!(height, "the snapshot did not come; trying other peers");
                 self.distrusted.extend(sources);
             }
         }
         Ok(())
+    }
+
+    fn has_executed(&self, checkpoint: &Checkpoint) -> bool {
+        self.shared.certification.progress().executed >= checkpoint.height
     }
 
     fn is_far(&self, executed: &Checkpoint, ahead: &Checkpoint) -> bool {
@@ -152,7 +159,7 @@ impl Transfer<'_> {
     ) -> Result<Option<State>, Stopped> {
         let started = Instant::now();
         let mut download = Download::new(&self.shared.genesis, checkpoint, sources, started);
-        while !download.has_ended() {
+        while !download.has_ended() && !self.has_executed(&checkpoint) {
             if started.elapsed() > GRACE + self.patience.mul_f64(download.progress()) {
                 self.patience = self.patience.saturating_mul(2).min(FIRST_PATIENCE * 1024);
                 return Ok(None);
