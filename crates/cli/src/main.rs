@@ -26,6 +26,10 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::output::{Exit, Output};
 
+/// A validator frees on one thread what it allocates on another, which glibc is slow at.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const EPILOGUE: &str = "\
 Start with `tallyrun devnet`, which prints what to try next.
 

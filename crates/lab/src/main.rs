@@ -6,6 +6,10 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tallyrun_lab::{exec, market::Market, run, sim, trace};
 
+/// A validator frees on one thread what it allocates on another, which glibc is slow at.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Measures Tallyrun, and tries to break it.
 #[derive(Parser)]
 #[command(version)]
