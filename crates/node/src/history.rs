@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use quick_cache::{Weighter, sync::Cache};
 use tallyrun_protocol::{
     CertifiedBlock, CheckpointProof, Digest, Envelope, EnvelopeResult, Height, Timestamp,
     api::{Code, Problem},
@@ -17,14 +18,35 @@ use crate::{
     shared::Shared,
 };
 
+/// How many envelopes' results the old blocks in memory may hold together, at some 200 bytes each.
+const MAX_CACHED_RESULTS: u64 = 1 << 17;
+
+/// Old blocks that clients have asked about. Loading one costs as much as hundreds of answers, and
+/// after a delay every client asks late, which is just when the validator has least time to spare.
+pub struct OldBlocks(Cache<Height, Arc<ExecutedBlock>, ByResults>);
+
+#[derive(Clone)]
+struct ByResults;
+
+impl Weighter<Height, Arc<ExecutedBlock>> for ByResults {
+    fn weight(&self, _: &Height, block: &Arc<ExecutedBlock>) -> u64 {
+        block.results.len() as u64 + 8
+    }
+}
+
+impl Default for OldBlocks {
+    fn default() -> Self {
+        // So few items make one shard, which has room for the largest block.
+        Self(Cache::with_weighter(32, MAX_CACHED_RESULTS, ByResults))
+    }
+}
+
 pub enum Search {
     Found(Place),
     /// Not executed yet, but on its way.
     Coming,
-    /// In no block of its window that has been executed.
-    Absent,
-    /// This validator does not hold all the results that it could be among.
-    Inconclusive,
+    /// This proves nothing: see [`is_absent`].
+    NotFound,
 }
 
 /// Looks through the envelope's window or, without its expiry, through all history.
@@ -33,39 +55,58 @@ pub async fn search(
     id: Digest,
     expiry: Option<Timestamp>,
 ) -> Result<Search, Problem> {
-    let horizon_ms = shared.genesis.parameters.horizon_ms;
-    let since = Timestamp(expiry.map_or(0, |expiry| expiry.0.saturating_sub(horizon_ms)));
-    let executed = shared.certification.progress().executed;
+    let since = expiry.map_or(Timestamp(0), |expiry| window_start(shared, expiry));
+    let consult = move |shared: &Shared| shared.history.candidates(&id, since).map_err(unreadable);
     // Every submission comes this way, and the index of the live windows is small and cached.
-    let lookup = if expiry.is_some_and(|expiry| expiry >= clock::wall()) {
-        shared.history.find(&id, since).map_err(unreadable)?
-    } else {
-        off_thread(shared, move |shared| shared.history.find(&id, since).map_err(unreadable))
-            .await?
-    };
-    let height = match lookup {
-        store::Lookup::Found { height, .. } => height,
-        // Straight after a snapshot from peers, the state is ahead of the results.
-        store::Lookup::Absent { through } if through.height >= executed => {
-            return Ok(Search::Absent);
+    let live = expiry.is_some_and(|expiry| expiry >= clock::wall());
+    let mut heights = if live { consult(shared)? } else { off_thread(shared, consult).await? };
+    heights.sort_unstable();
+    for height in heights {
+        if height > shared.certification.progress().executed {
+            return Ok(Search::Coming);
         }
-        store::Lookup::Absent { .. } | store::Lookup::Unknown => return Ok(Search::Inconclusive),
-    };
-    if height > shared.certification.progress().executed {
-        return Ok(Search::Coming);
+        let block = match executed_block(shared, height).await {
+            Err(Problem { code: Code::Pruned, .. }) => continue,
+            block => block?,
+        };
+        if let Some(position) = block.results.iter().position(|result| result.envelope == id) {
+            return Ok(Search::Found(Place { block, position }));
+        }
     }
-    let block = match shared.certification.block(height) {
-        Some(block) => block,
-        None => {
-            let load = move |shared: &Shared| {
-                let (proof, results) = proven(shared, height)?;
-                Ok(Arc::new(ExecutedBlock::proven(proof, results)))
-            };
-            off_thread(shared, load).await?
-        }
-    };
-    let position = block.results.iter().position(|result| result.envelope == id);
-    Ok(Search::Found(Place { position: position.ok_or_else(|| lacks(height))?, block }))
+    Ok(Search::NotFound)
+}
+
+/// Whether this validator holds the results of every block that could have committed the envelope,
+/// and it is in none of them.
+pub async fn is_absent(
+    shared: &Arc<Shared>,
+    id: Digest,
+    expiry: Timestamp,
+) -> Result<bool, Problem> {
+    let since = window_start(shared, expiry);
+    let find = move |shared: &Shared| shared.history.find(&id, since).map_err(unreadable);
+    // Straight after a snapshot from peers, the results end before the state does.
+    let lookup = off_thread(shared, find).await?;
+    Ok(matches!(lookup, store::Lookup::Absent { through } if through.time > expiry))
+}
+
+fn window_start(shared: &Shared, expiry: Timestamp) -> Timestamp {
+    Timestamp(expiry.0.saturating_sub(shared.genesis.parameters.horizon_ms))
+}
+
+async fn executed_block(
+    shared: &Arc<Shared>,
+    height: Height,
+) -> Result<Arc<ExecutedBlock>, Problem> {
+    // The block at which a snapshot was loaded is in memory without its results.
+    if let Some(recent) = shared.certification.block(height).filter(|it| !it.results.is_empty()) {
+        return Ok(recent);
+    }
+    let load = off_thread(shared, move |shared| {
+        let (proof, results) = proven(shared, height)?;
+        Ok(Arc::new(ExecutedBlock::proven(proof, results)))
+    });
+    shared.old_blocks.0.get_or_insert_async(&height, load).await
 }
 
 pub async fn off_thread<T: Send + 'static>(

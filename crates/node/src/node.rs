@@ -92,6 +92,7 @@ impl Node {
             certification: Certification::new(metrics.stages.certificate.clone()),
             registry: Mutex::new(Arc::new(Registry::new(&genesis)?)),
             shelf: Shelf::new(&config.data),
+            old_blocks: Default::default(),
             tickets: Default::default(),
             latest: Default::default(),
             stop: node.threads.stop.clone(),

@@ -11,9 +11,9 @@ use tallyrun_protocol::{
 use tokio::sync::mpsc;
 
 use crate::{
-    Config, admission::Pulse, certification::Certification, execution::Agenda, latest::Latest,
-    metrics::Metrics, ordering::Input, screening::Screening, snapshots::Shelf, stop::Stop,
-    tickets::Tickets,
+    Config, admission::Pulse, certification::Certification, execution::Agenda, history::OldBlocks,
+    latest::Latest, metrics::Metrics, ordering::Input, screening::Screening, snapshots::Shelf,
+    stop::Stop, tickets::Tickets,
 };
 
 pub struct Shared {
@@ -33,6 +33,7 @@ pub struct Shared {
     pub certification: Certification,
     pub registry: Mutex<Arc<Registry>>,
     pub shelf: Shelf,
+    pub old_blocks: OldBlocks,
     pub tickets: Tickets,
     pub latest: Latest,
     pub metrics: Metrics,

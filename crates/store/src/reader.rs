@@ -87,6 +87,12 @@ impl Reader {
         self.executed.find(envelope, since)
     }
 
+    /// The heights at which [`find`](Self::find) would look, for a caller that has their results at
+    /// hand. Nearly always that is the envelope's own height, or none.
+    pub fn candidates(&self, envelope: &Digest, since: Timestamp) -> Result<Vec<Height>> {
+        self.executed.candidates(envelope, since)
+    }
+
     /// Proofs of equivocation: the first few against each culprit.
     pub fn evidence(&self) -> Vec<Evidence> {
         self.history.evidence.lock().clone()

@@ -73,7 +73,7 @@ impl<'a> Inquiry<'a> {
     /// An envelope that is already known never reaches the door, so it is never refused there.
     async fn submit(&self, door: &Door, envelope: Envelope) -> Result<Fate, Problem> {
         let search = self.look_up().await?;
-        if let Search::Absent | Search::Inconclusive = search {
+        if let Search::NotFound = search {
             door.admit(envelope, self.ticket.clone()).await?;
         }
         self.follow(search).await
@@ -118,21 +118,18 @@ impl<'a> Inquiry<'a> {
         Fate::Committed(place.receipt())
     }
 
-    /// The window must be seen to be closed before the envelope is seen to be absent from it.
     async fn fate_without_place(&self) -> Result<Fate, Problem> {
         let Shared { certification, committee, identity, me, .. } = &**self.shared;
-        let closed = self.expiry.filter(|&at| at < certification.progress().certified_time);
-        let search = match closed {
-            Some(_) => history::search(self.shared, self.id, closed).await?,
-            None => self.look_up().await?,
-        };
-        Ok(match (search, closed) {
-            (Search::Found(place), _) => self.fate_at(&place).await,
-            (Search::Coming, _) => Fate::Pending,
-            (Search::Absent, Some(expiry)) => {
-                Fate::Expired(ExpiryStatement::sign(committee, identity, *me, self.id, expiry))
-            }
-            (Search::Absent | Search::Inconclusive, _) => Fate::Unknown,
+        if let Some(expiry) = self.expiry.filter(|&at| at < certification.progress().certified_time)
+            && history::is_absent(self.shared, self.id, expiry).await?
+        {
+            let statement = ExpiryStatement::sign(committee, identity, *me, self.id, expiry);
+            return Ok(Fate::Expired(statement));
+        }
+        Ok(match self.look_up().await? {
+            Search::Found(place) => self.fate_at(&place).await,
+            Search::Coming => Fate::Pending,
+            Search::NotFound => Fate::Unknown,
         })
     }
 

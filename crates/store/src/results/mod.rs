@@ -183,6 +183,10 @@ impl Executed {
         self.log.find(height)?.map(|place| self.log.read(place)).transpose()
     }
 
+    pub fn candidates(&self, id: &Digest, since: Timestamp) -> Result<Vec<Height>> {
+        self.ids.as_ref().map_or(Ok(Vec::new()), |ids| ids.candidates(id, since))
+    }
+
     pub fn find(&self, id: &Digest, since: Timestamp) -> Result<Lookup> {
         // What was searched reaches at least as high as it did before the search, and as low as
         // it does after.
