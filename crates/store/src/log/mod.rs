@@ -235,11 +235,13 @@ impl Log {
     }
 
     /// Drops the oldest segments until `bytes` are freed, but none that `keep` or a later height
-    /// needs.
+    /// needs. It takes no space, so it works on a full disk.
     pub fn prune(&self, bytes: u64, keep: Height) -> Result<()> {
         let old = self.tail.lock().beginning;
         let mut beginning = old;
-        for kept in old.segment + 1..=self.segment_of(keep)? {
+        // Recovery starts from the last synced segment.
+        let synced = self.writer().lock().synced().segment;
+        for kept in old.segment + 1..=self.segment_of(keep)?.min(synced) {
             if beginning.bytes_before - old.bytes_before >= bytes {
                 break;
             }
@@ -253,14 +255,8 @@ impl Log {
         if beginning == old {
             return Ok(());
         }
-        {
-            // Recovery must not start from a segment that needs the dropped ones.
-            let mut writer = self.writer().lock();
-            self.write(&mut writer)?;
-            writer.sync()?;
-            writer.begin_at(beginning)?;
-            self.tail.lock().beginning = beginning;
-        }
+        self.writer().lock().begin_at(beginning)?;
+        self.tail.lock().beginning = beginning;
         self.remove_before(beginning.segment)
     }
 

@@ -86,6 +86,10 @@ impl Writer {
         })
     }
 
+    pub fn synced(&self) -> Position {
+        self.mark.synced
+    }
+
     pub fn begin_at(&mut self, beginning: Beginning) -> Result<()> {
         self.mark.beginning = beginning;
         self.must(|writer| writer.mark.write(&writer.mark_file))?;

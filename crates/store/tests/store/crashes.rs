@@ -171,3 +171,17 @@ fn a_full_disk_loses_nothing() {
     assert_eq!(Summary::of(&recovered), Summary::expected(&records));
     check_history(&store.reader(), &records);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_full_disk_can_be_pruned() {
+    let (dir, mut traffic) = (scratch(), Traffic::new(5));
+    let mut store = Store::open(dir.path(), config(20_000)).unwrap().0;
+    std::os::unix::fs::symlink("/dev/full", dir.path().join("chain/0000000012.log")).unwrap();
+    let records = fill(&mut store, &mut traffic, 3000);
+    assert!(matches!(store.disk().sync(), Err(Error::Full(_))));
+
+    store.disk().prune(0, *store.reader().committed_heights().end()).unwrap();
+    assert!(!dir.path().join("chain/0000000000.log").exists());
+    check_history(&store.reader(), &records);
+}

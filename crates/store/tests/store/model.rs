@@ -33,8 +33,6 @@ fn run(seed: u64) {
             33..36 => {
                 let last = store.reader().committed_heights().end().0;
                 kept = Height(traffic.random.random_range(kept.0.min(last)..=last));
-                store.disk().sync().unwrap();
-                synced = records.len();
                 store.disk().prune(traffic.random.random_range(0..100_000), kept).unwrap();
             }
             _ => {

@@ -71,6 +71,8 @@ fn retention_meets_its_budget_but_keeps_what_the_snapshot_needs_and_the_evidence
     for height in 1..=last.0 {
         store.results().append(&checkpoint(height), &results(height, 1)).unwrap();
     }
+    disk.sync().unwrap();
+    store.results().sync().unwrap();
     assert_eq!(evidence.len(), 4 * usize::from(LANES));
 
     disk.prune(0, Height(1000)).unwrap();
