@@ -25,6 +25,8 @@ pub struct Pulse {
     pub time: Timestamp,
     /// Committed work that this validator has not executed.
     pub lag_work: u64,
+    /// How long the oldest of that work has waited.
+    pub lag_ms: u64,
     pub backlogged: bool,
     /// All the work that has gone from the door into the lane.
     pub submitted_work: u64,
@@ -48,10 +50,12 @@ impl Pulse {
         Err(retry(Code::CatchingUp, reason, 100))
     }
 
-    /// Enters the backlog above the bound, and leaves it at half of that.
+    /// Enters the backlog above either bound, and leaves it at half of both. The bound on work limits
+    /// memory; at a low rate it would allow a wait of minutes, which the bound on time does not.
     pub fn judge_backlog(&mut self, limits: &config::Admission) {
-        let bound = if self.backlogged { limits.max_lag_work / 2 } else { limits.max_lag_work };
-        self.backlogged = self.worst_lag() > bound;
+        let share = if self.backlogged { 2 } else { 1 };
+        self.backlogged = self.worst_lag() > limits.max_lag_work / share
+            || self.lag_ms > limits.max_lag_ms / share;
     }
 
     /// Refuses whenever new work would only wait.
@@ -66,8 +70,11 @@ impl Pulse {
             let reason = format!("catching up: at height {committed} of {decided}");
             Err(retry(Code::CatchingUp, reason, 250))
         } else if self.backlogged {
-            let whose = if self.lag_work == self.worst_lag() { "validator" } else { "network" };
-            let reason = format!("this {whose}'s execution lags by {} bytes", self.worst_lag());
+            let Self { lag_work, lag_ms, status: Status { uncertified_work, .. }, .. } = self;
+            let reason = format!(
+                "execution lags: {lag_work} bytes and {lag_ms} ms here, {uncertified_work} bytes \
+                 in the network"
+            );
             Err(retry(Code::Backlog, reason, 250))
         } else {
             Ok(())
@@ -126,6 +133,16 @@ mod tests {
             pulse.judge_backlog(&limits());
             let expected = if accepted { Ok(()) } else { Err(Code::Backlog) };
             assert_eq!(pulse.accepting(&limits()).map_err(|problem| problem.code), expected);
+        }
+    }
+
+    #[test]
+    fn a_little_work_that_waits_long_is_a_backlog_too() {
+        let mut pulse = Pulse { lag_work: 1, ..committing() };
+        for (lag_ms, backlogged) in [(2_000, false), (2_001, true), (1_001, true), (1_000, false)] {
+            pulse.lag_ms = lag_ms;
+            pulse.judge_backlog(&limits());
+            assert_eq!(pulse.backlogged, backlogged);
         }
     }
 

@@ -57,6 +57,8 @@ pub struct Admission {
     /// Submissions are refused while more committed work than this, in bytes, awaits execution
     /// here or a certificate from the network. They are taken again at half of it.
     pub max_lag_work: u64,
+    /// The same for how long a committed block has waited to be executed here.
+    pub max_lag_ms: u64,
     /// Submissions are refused when nothing has committed for this long.
     pub max_commit_gap_ms: u64,
     /// Submissions are refused while the data folder's disk has less room than this.
@@ -65,7 +67,12 @@ pub struct Admission {
 
 impl Default for Admission {
     fn default() -> Self {
-        Self { max_lag_work: 16 << 20, max_commit_gap_ms: 2_000, min_free_mib: 256 }
+        Self {
+            max_lag_work: 16 << 20,
+            max_lag_ms: 2_000,
+            max_commit_gap_ms: 2_000,
+            min_free_mib: 256,
+        }
     }
 }
 

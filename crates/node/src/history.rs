@@ -98,7 +98,7 @@ async fn executed_block(
     shared: &Arc<Shared>,
     height: Height,
 ) -> Result<Arc<ExecutedBlock>, Problem> {
-    // The block at which a snapshot was loaded is in memory without its results.
+    // The block at which a snapshot was loaded may be in memory without its results.
     if let Some(recent) = shared.certification.block(height).filter(|it| !it.results.is_empty()) {
         return Ok(recent);
     }

@@ -132,6 +132,8 @@ fn register_chain(shared: &Shared, page: &mut Registry) {
     ] {
         page.register(name, help, ConstGauge::new(value as i64));
     }
+    let lag = ConstGauge::new(pulse.lag_ms as f64 / 1e3);
+    page.register("lag_seconds", "How long the oldest unexecuted work has waited", lag);
     let limit = ConstGauge::new(status.timeout_ms as f64 / 1e3);
     page.register("view_timeout_seconds", "The current limit on a view", limit);
     page.register("timeouts", "Views that ended in a timeout", ConstCounter::new(status.timeouts));

@@ -20,7 +20,7 @@ use tallyrun_store::{self as store, Results, Store};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    Hook, Interceptor, Outgoing, clock, own_lane::OwnLane, peer_message::PeerMessage,
+    Hook, Interceptor, Outgoing, clock, lag::Lag, own_lane::OwnLane, peer_message::PeerMessage,
     queries::Query, shared::Shared, snapshots::message::Reply,
 };
 
@@ -59,8 +59,7 @@ pub struct Ordering {
     held_back: bool,
     last_commit: Option<Instant>,
     committed_time: Timestamp,
-    committed_work: u64,
-    executed_work: u64,
+    lag: Lag,
     submitted_work: u64,
 }
 
@@ -94,8 +93,7 @@ impl Ordering {
             held_back: false,
             last_commit: None,
             committed_time: shared.genesis.time,
-            committed_work: 0,
-            executed_work: 0,
+            lag: Lag::default(),
             submitted_work: 0,
             shared,
         };
@@ -164,7 +162,7 @@ impl Ordering {
                 self.core.handle(now, Event::Synced(id));
             }
             Input::Executed(checkpoint) => {
-                self.executed_work = checkpoint.work;
+                self.lag.executed(checkpoint.work);
                 if !self.shared.certification.progress().diverged {
                     self.core.handle(now, Event::Executed(checkpoint));
                 }
@@ -269,7 +267,8 @@ impl Ordering {
     }
 
     fn reach(&mut self, committed: &Block) {
-        (self.committed_time, self.committed_work) = (committed.time, committed.work);
+        self.committed_time = committed.time;
+        self.lag.committed(committed.work, self.now().ms);
     }
 
     fn publish(&self) {
@@ -282,7 +281,7 @@ impl Ordering {
         pulse.status = status;
         pulse.last_commit = self.last_commit;
         pulse.time = self.committed_time;
-        pulse.lag_work = self.committed_work.saturating_sub(self.executed_work);
+        (pulse.lag_work, pulse.lag_ms) = (self.lag.work(), self.lag.ms(self.now().ms));
         pulse.submitted_work = self.submitted_work;
         pulse.judge_backlog(&self.shared.config.admission);
     }
