@@ -10,8 +10,11 @@ use std::{
 };
 
 use tallyrun_protocol::{Committee, Entry, Envelope, Height, Malformed, SecretKey, Timestamp};
+use tokio::sync::Semaphore;
 
-use crate::{Observer, Verifier, link::Link, pace::Pace, roster::Roster};
+use crate::{Observer, Verifier, link::Link, pace::Pace, roster::Roster, window::Window};
+
+const MAX_INQUIRIES: usize = 64;
 
 #[derive(Clone)]
 pub struct Config {
@@ -65,6 +68,9 @@ pub(crate) struct Shared {
     pub links: Vec<Link>,
     pub roster: Arc<Roster>,
     pub pace: Pace,
+    pub window: Window,
+    /// After an outage, a backlog of envelopes expires together.
+    pub inquiries: Semaphore,
     pub observer: Option<Observer>,
     pub patience: Option<Duration>,
     lifetime: Duration,
@@ -85,6 +91,8 @@ impl Client {
             verifier,
             roster,
             pace: Pace::new(),
+            window: Window::new(),
+            inquiries: Semaphore::new(MAX_INQUIRIES),
             observer: config.observer,
             patience: config.patience,
             lifetime: config.lifetime.min(longest),

@@ -21,6 +21,7 @@
 
 mod client;
 mod exchange;
+mod latest;
 mod link;
 mod pace;
 mod passes;
@@ -28,6 +29,7 @@ mod read;
 mod roster;
 mod submit;
 mod verifier;
+mod window;
 
 pub use client::{Client, Config, ConfigError, now};
 pub use exchange::{Answer, Failure, Observation, Observer, Question};

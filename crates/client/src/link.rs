@@ -3,21 +3,21 @@
 use std::{error::Error, path::Path, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use h2::{Ping, PingPong, client::SendRequest};
 use http::{Method, Request, StatusCode, Uri, header};
-use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use tallyrun_protocol::{Digest, api::BINARY};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
-    sync::OnceCell,
     time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
 
 use crate::{
     Config, ConfigError,
+    latest::Latest,
     passes::Passes,
     roster::{Fault, Roster},
 };
@@ -28,8 +28,9 @@ pub(crate) const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 const PING_PERIOD: Duration = Duration::from_millis(250);
 /// A ping that takes this much longer than the last one sends the work to other validators.
 const SILENCE: Duration = Duration::from_millis(600);
-/// After this much more the connection is dropped: TCP is slow to notice that a partition is over.
-const HOPELESS: Duration = Duration::from_secs(3);
+const TICK: Duration = Duration::from_millis(100);
+/// After this the connection is dropped: TCP is slow to notice that a partition is over.
+const HOPELESS: Duration = Duration::from_secs(4);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const WINDOW_BYTES: u32 = 16 << 20;
 
@@ -43,11 +44,14 @@ pub(crate) struct Link {
     passes: Option<Arc<Passes>>,
     validator: usize,
     roster: Arc<Roster>,
-    latest: Mutex<Arc<Dial>>,
+    connection: Latest<Result<Connection, FailedDial>>,
 }
 
-/// What came of dialling: a connection, or when and why it failed.
-type Dial = OnceCell<Result<Connection, (Instant, String)>>;
+#[derive(Clone)]
+struct FailedDial {
+    at: Instant,
+    reason: String,
+}
 
 #[derive(Clone)]
 struct Connection {
@@ -81,7 +85,7 @@ impl Link {
                 passes: passes.clone(),
                 validator,
                 roster: roster.clone(),
-                latest: Mutex::default(),
+                connection: Latest::new(),
             })
         };
         (config.urls.iter().enumerate())
@@ -125,26 +129,14 @@ impl Link {
         Ok((head.status, bytes))
     }
 
-    /// All who need a connection share one dial, and hold no lock while they wait for it.
     async fn connection(&self) -> Result<Connection, AnyError> {
-        let dial = || async {
-            // Boxed, or every request's future would have room for a TLS handshake.
-            Box::pin(self.dial()).await.map_err(|error| (Instant::now(), error.to_string()))
+        let is_fresh = |last: &Result<Connection, FailedDial>| match last {
+            Ok(open) => !matches!(open.sender.clone().ready().now_or_never(), Some(Err(_))),
+            Err(failed) => failed.at.elapsed() < REDIAL_PAUSE,
         };
-        let mut latest = self.latest.lock().clone();
-        let spent = match latest.get() {
-            Some(Ok(open)) => open.sender.clone().ready().await.is_err(),
-            Some(Err((at, _))) => at.elapsed() >= REDIAL_PAUSE,
-            None => false,
-        };
-        if spent {
-            let mut current = self.latest.lock();
-            if Arc::ptr_eq(&current, &latest) {
-                *current = Arc::default();
-            }
-            latest = current.clone();
-        }
-        latest.get_or_init(dial).await.clone().map_err(|(_, reason)| reason.into())
+        let failed = |error: AnyError| FailedDial { at: Instant::now(), reason: error.to_string() };
+        let dial = || async { self.dial().await.map_err(failed) };
+        Ok(self.connection.get(is_fresh, dial).await.map_err(|failed| failed.reason)?)
     }
 
     async fn dial(&self) -> Result<Connection, AnyError> {
@@ -169,7 +161,7 @@ impl Link {
         let users = Arc::new(());
         let watch = watch(pings, users.clone(), self.roster.clone(), self.validator);
         tokio::spawn(async move {
-            tokio::select! { _ = driver => {}, () = watch => {} }
+            tokio::select! { biased; _ = driver => {}, () = watch => {} }
         });
         Ok(Connection { sender, users })
     }
@@ -183,10 +175,14 @@ async fn watch(mut pings: PingPong, users: Arc<()>, roster: Arc<Roster>, validat
         if Arc::strong_count(&users) > 2 {
             last_used = Instant::now();
             let mut pong = pin!(pings.ping(Ping::opaque()));
-            if timeout(round_trip + SILENCE, &mut pong).await.is_err() {
-                roster.blame(validator, Fault::Unreachable);
-                if timeout(HOPELESS, pong).await.is_err() {
+            // Counted in ticks, which stretch when it is this process that cannot keep up.
+            let mut silence = Duration::ZERO;
+            while timeout(TICK, &mut pong).await.is_err() {
+                silence += TICK;
+                if silence >= HOPELESS {
                     return;
+                } else if silence >= round_trip + SILENCE {
+                    roster.blame(validator, Fault::Unreachable);
                 }
             }
             round_trip = last_used.elapsed().min(SILENCE);

@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tallyrun_protocol::Timestamp;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::Client;
+use crate::{Client, latest::Latest};
 
 const MARGIN: Duration = Duration::from_millis(300);
 const LEAST_PATIENCE: Duration = Duration::from_millis(750);
@@ -27,8 +28,8 @@ pub(crate) enum Stage {
 
 pub(crate) struct Pace {
     usual: Mutex<[Estimate; 2]>,
-    /// The time of the last committed block by one validator's word, and when to ask again.
-    witnessed: tokio::sync::Mutex<(Timestamp, Instant)>,
+    /// The time of the last committed block by one validator's word, and when it was given.
+    witnessed: Latest<(Timestamp, Instant)>,
 }
 
 /// A moving mean and deviation, as TCP keeps for its round trips.
@@ -51,10 +52,7 @@ impl Pace {
             mean: Duration::from_millis(ms),
             deviation: Duration::from_millis(100),
         };
-        Self {
-            usual: Mutex::new([guess(1_000), guess(1_400)]),
-            witnessed: tokio::sync::Mutex::new((Timestamp(0), Instant::now())),
-        }
+        Self { usual: Mutex::new([guess(1_000), guess(1_400)]), witnessed: Latest::new() }
     }
 
     pub fn learn(&self, stage: Stage, took: Duration) {
@@ -91,16 +89,13 @@ impl Client {
     }
 
     async fn chain_time(&self, accused: usize) -> Timestamp {
-        let mut witnessed = self.0.pace.witnessed.lock().await;
-        if Instant::now() >= witnessed.1 {
-            if let Some(witness) = self.0.roster.draw(|validator| validator != accused)
-                && let Ok(status) = self.status(witness, WITNESS_TIMEOUT).await
-            {
-                witnessed.0 = status.time;
-            }
-            witnessed.1 = Instant::now() + WITNESS_PERIOD;
-        }
-        witnessed.0
+        let ask = || async {
+            let witness = self.0.roster.draw(|validator| validator != accused)?;
+            self.status(witness, WITNESS_TIMEOUT).await.ok()
+        };
+        let fetch =
+            || ask().map(|status| (status.map_or(Timestamp(0), |it| it.time), Instant::now()));
+        self.0.pace.witnessed.get(|(_, at)| at.elapsed() < WITNESS_PERIOD, fetch).await.0
     }
 }
 

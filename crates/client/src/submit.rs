@@ -90,6 +90,7 @@ impl Client {
         let mut validators = Vec::from_iter(0..self.0.links.len());
         loop {
             validators.shuffle(&mut rand::rng());
+            let turn = self.0.inquiries.acquire().await;
             let next_round = Instant::now() + 2 * POLL_PERIOD;
             let mut answers = stream::iter(validators.clone())
                 .map(|validator| {
@@ -108,6 +109,7 @@ impl Client {
                     return Verdict::Expired(statements.into_values().collect());
                 }
             }
+            drop(turn);
             sleep_until(next_round).await;
         }
     }
@@ -158,6 +160,8 @@ impl<'a> Delivery<'a> {
     }
 
     async fn run(&mut self, mut on_receipt: impl FnMut(usize, Receipt)) -> Verdict {
+        let window = &self.client.0.window;
+        let _slot = window.enter().await;
         let mut questions = FuturesUnordered::new();
         // Rings when the lead is to be given up on or, if there is none, when to choose one.
         let mut alarm: Fuse<BoxFuture<()>> = async {}.boxed().fuse();
@@ -169,7 +173,10 @@ impl<'a> Delivery<'a> {
                     if self.is_out_of_patience() {
                         return self.inconclusive();
                     }
-                    self.overdue += u32::from(self.lead.is_some());
+                    if self.lead.is_some() {
+                        self.overdue += 1;
+                        window.narrow();
+                    }
                     alarm = match self.choose_lead() {
                         Some(attempt) => {
                             questions.push(self.ask(attempt, attempt.sent));
@@ -300,6 +307,9 @@ impl<'a> Delivery<'a> {
             None => {}
         }
         shared.roster.credit(attempt.validator, attempt.sent);
+        if self.overdue == 0 {
+            shared.window.widen();
+        }
     }
 
     fn has_expired(&self) -> bool {

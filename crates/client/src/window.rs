@@ -1,0 +1,106 @@
+//! How many envelopes a client has on their way at once. The rest wait in line, costing nothing.
+//!
+//! An overloaded network looks like so many failed validators, and moving every envelope to the
+//! next one makes it worse. So, as in TCP, trouble halves the window and each success widens it.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::Instant,
+};
+
+/// Far more than a member that gathers its transactions has open, so it never waits, whatever fails.
+const NARROWEST: usize = 512;
+const FIRST: usize = 16_384;
+const WIDEST: usize = 1 << 20;
+/// One failure troubles many envelopes, and must count once.
+const EPISODE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Window {
+    free: Semaphore,
+    state: Mutex<State>,
+}
+
+struct State {
+    width: usize,
+    /// How many more slots are taken than the window is wide.
+    excess: usize,
+    narrowed: Option<Instant>,
+}
+
+pub(crate) struct Slot<'a> {
+    window: &'a Window,
+    permit: Option<SemaphorePermit<'a>>,
+}
+
+impl Window {
+    pub fn new() -> Self {
+        let state = State { width: FIRST, excess: 0, narrowed: None };
+        Self { free: Semaphore::new(FIRST), state: Mutex::new(state) }
+    }
+
+    pub async fn enter(&self) -> Slot<'_> {
+        Slot { window: self, permit: self.free.acquire().await.ok() }
+    }
+
+    pub fn widen(&self) {
+        let mut state = self.state.lock();
+        if state.width < WIDEST {
+            state.width += 1;
+            match state.excess.checked_sub(1) {
+                Some(excess) => state.excess = excess,
+                None => self.free.add_permits(1),
+            }
+        }
+    }
+
+    pub fn narrow(&self) {
+        let mut state = self.state.lock();
+        if state.narrowed.is_none_or(|at| at.elapsed() >= EPISODE) {
+            let used = state.width.saturating_sub(self.free.available_permits());
+            let cut = state.width - (used / 2).max(NARROWEST);
+            state.width -= cut;
+            state.excess += cut - self.free.forget_permits(cut);
+            state.narrowed = Some(Instant::now());
+        }
+    }
+}
+
+impl Drop for Slot<'_> {
+    fn drop(&mut self) {
+        let mut state = self.window.state.lock();
+        if let Some(permit) = self.permit.take()
+            && state.excess > 0
+        {
+            state.excess -= 1;
+            permit.forget();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::task::unconstrained;
+
+    use super::*;
+
+    fn fill(window: &Window) -> Vec<Slot<'_>> {
+        std::iter::from_fn(|| unconstrained(window.enter()).now_or_never()).collect()
+    }
+
+    #[tokio::test]
+    async fn one_episode_halves_the_window_and_each_success_widens_it() {
+        let window = Window::new();
+        let mut slots = fill(&window);
+        window.narrow();
+        window.narrow();
+        slots.truncate(FIRST / 2);
+        assert!(fill(&window).is_empty());
+        window.widen();
+        drop(slots);
+        assert_eq!(fill(&window).len(), FIRST / 2 + 1);
+    }
+}
