@@ -45,14 +45,14 @@ pub enum Metric {
     RefusedOnce,
     Expired,
     Unanswered,
+    MaxExecutionLag,
+    MaxLagWork,
     // Of the whole run.
     RecoveryMs,
     LongestCommitGapMs,
     Timeouts,
     TimeoutShare,
     BlocksPerSecond,
-    MaxExecutionLag,
-    MaxLagWork,
     PeakRssMib,
     ReadyMs,
     /// From a restart to the first answer; with `during`, only after that fault.
@@ -102,8 +102,8 @@ impl Metric {
             Self::Timeouts => Some(report.timeouts as f64),
             Self::TimeoutShare => Some(report.timeouts as f64 / report.views.max(1) as f64),
             Self::BlocksPerSecond => Some(report.blocks_per_second),
-            Self::MaxExecutionLag => Some(report.max_execution_lag as f64),
-            Self::MaxLagWork => Some(report.max_lag_work as f64),
+            Self::MaxExecutionLag => Some(window.lag().blocks as f64),
+            Self::MaxLagWork => Some(window.lag().work as f64),
             Self::PeakRssMib => Some(report.peak_rss_mib),
             Self::ReadyMs => Some(report.ready_ms.map_or(f64::INFINITY, |ms| ms as f64)),
             Self::AnswerAgainMs => {

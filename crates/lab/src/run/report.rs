@@ -14,6 +14,7 @@ use super::{
     plan::Plan,
     tally::Tally,
     violation::Violation,
+    watch::Lag,
 };
 use crate::liars::Kind;
 
@@ -131,6 +132,13 @@ impl Window<'_> {
         worst(seconds.windows(seconds.len().clamp(1, 10)).map(|ten| Tally::sum(ten).wait_ms(990)))
     }
 
+    pub fn lag(&self) -> Lag {
+        self.findings.progress.lags[self.seconds.clone()]
+            .iter()
+            .copied()
+            .fold(Lag::default(), Lag::max)
+    }
+
     fn by_second(&self) -> Vec<Tally> {
         let members = self.findings.tallies.values();
         let sum = |second: usize| Tally::sum(members.clone().map(|tallies| &tallies[second]));
@@ -192,8 +200,8 @@ impl Report {
             recovery_ms: Vec::from_iter(recoveries.map(|(episode, at_us)| {
                 at_us.map(|at_us| (at_us - episode.span_us().end).div_ceil(1_000) as f64)
             })),
-            max_execution_lag: progress.lag_blocks.iter().copied().max().unwrap_or(0),
-            max_lag_work: progress.max_lag_work,
+            max_execution_lag: window.lag().blocks,
+            max_lag_work: window.lag().work,
             transactions_per_envelope: all.offered as f64 / findings.envelopes as f64,
             cpu_us_per_tx: busiest_us as f64 / all.certified() as f64,
             peak_rss_mib: peak_rss_kib as f64 / 1024.0,
@@ -219,7 +227,7 @@ impl Report {
                 refused: by_second.iter().map(|second| second.refused).collect(),
                 p50_ms: by_second.iter().map(|second| second.wait_ms(500)).collect(),
                 p99_ms: by_second.iter().map(|second| second.wait_ms(990)).collect(),
-                lag_blocks: progress.lag_blocks.clone(),
+                lag_blocks: progress.lags.iter().map(|lag| lag.blocks).collect(),
             },
         };
         let expectations = scenario.expectations.iter();

@@ -23,11 +23,22 @@ pub struct Progress {
     /// When a height was first seen committed, in milliseconds. Not every height is here.
     pub commits_ms: BTreeMap<Height, u64>,
     /// The most, in each second, that a validator had yet to execute.
-    pub lag_blocks: Vec<u64>,
-    pub max_lag_work: u64,
+    pub lags: Vec<Lag>,
     /// The most that one validator went through.
     pub views: u64,
     pub timeouts: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Lag {
+    pub blocks: u64,
+    pub work: u64,
+}
+
+impl Lag {
+    pub fn max(self, other: Self) -> Self {
+        Self { blocks: self.blocks.max(other.blocks), work: self.work.max(other.work) }
+    }
 }
 
 /// How much each of a validator's Prometheus counters rose during the load.
@@ -63,7 +74,7 @@ impl Watch {
         let far_behind_work = bound.map_or(u64::MAX, |bound| bound.saturating_mul(2));
         let watch = Arc::new(Self { run, far_behind_work, state: Mutex::default() });
         let seconds = watch.run.plan.scenario.load.seconds as usize;
-        watch.state.lock().progress.lag_blocks = vec![0; seconds];
+        watch.state.lock().progress.lags = vec![Lag::default(); seconds];
 
         let borrowed = if fleet.sites.is_empty() { BORROWED } else { 0 };
         let ids = fleet.sites.iter().map(|site| site.id);
@@ -105,10 +116,10 @@ impl Watch {
         if progress.commits_ms.last_key_value().is_none_or(|(top, _)| *top < status.committed) {
             progress.commits_ms.insert(status.committed, now_ms);
         }
-        if let Some(lag) = progress.lag_blocks.get_mut(now_ms as usize / 1_000) {
-            *lag = status.committed.since(status.executed).max(*lag);
+        if let Some(lag) = progress.lags.get_mut(now_ms as usize / 1_000) {
+            let blocks = status.committed.since(status.executed);
+            *lag = lag.max(Lag { blocks, work: status.lag_work });
         }
-        progress.max_lag_work = progress.max_lag_work.max(status.lag_work);
         progress.views = progress.views.max(views);
         progress.timeouts = progress.timeouts.max(timeouts);
     }
@@ -158,12 +169,8 @@ impl Progress {
         for (&height, &ms) in &other.commits_ms {
             self.commits_ms.entry(height).and_modify(|first| *first = ms.min(*first)).or_insert(ms);
         }
-        self.lag_blocks.resize(self.lag_blocks.len().max(other.lag_blocks.len()), 0);
-        self.lag_blocks
-            .iter_mut()
-            .zip(&other.lag_blocks)
-            .for_each(|(own, &its)| *own = its.max(*own));
-        self.max_lag_work = self.max_lag_work.max(other.max_lag_work);
+        self.lags.resize(self.lags.len().max(other.lags.len()), Lag::default());
+        self.lags.iter_mut().zip(&other.lags).for_each(|(own, &its)| *own = own.max(its));
         self.views = self.views.max(other.views);
         self.timeouts = self.timeouts.max(other.timeouts);
     }
