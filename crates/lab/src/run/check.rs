@@ -211,7 +211,9 @@ impl<'a> Checker<'a> {
                 self.violations.add(P1, what);
             }
             if *custody == Custody::Accepted && matches!(end, End::Unanswered | End::Refused) {
-                let what = format_args!("envelope {id} was accepted, then came to no end");
+                let fate = if self.awaited.contains_key(id) { "is not" } else { "is" };
+                let what = format_args!("envelope {id} was accepted and {fate} in the chain");
+                let what = format_args!("{what}, but its member never got a proof");
                 self.violations.add(P5, what);
             }
         }
