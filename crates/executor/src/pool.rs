@@ -73,7 +73,7 @@ impl Pool {
         let threads = tasks.len().clamp(1, helpers + 1);
         self.run(threads - 1, &|number| {
             let own = tasks.iter().skip(number).step_by(threads);
-            for OwnLine(task) in own.chain(tasks.iter().rev()) {
+            for OwnLine(task) in own.chain(&tasks) {
                 if !task.claimed.load(Relaxed) && !task.claimed.swap(true, Relaxed) {
                     let mut data = ignore_poison(task.data.lock());
                     data.1 = Some(work(data.0.take().expect("a task is claimed once")));

@@ -6,7 +6,7 @@ pub use std::thread;
 use std::time::{Duration, Instant};
 
 /// About the longest gap between two steps of one block. Between blocks, threads sleep.
-const LINGER: Duration = Duration::from_micros(200);
+const LINGER: Duration = Duration::from_micros(500);
 
 /// Stays awake for a moment, unless or until `is_ready`, because a wake-up costs more than that.
 /// Any other thread that wants the core gets it.

@@ -53,7 +53,7 @@ pub trait Engine {
 
 impl Engine for Executor {
     fn team(&self, transactions: usize) -> Team<'_> {
-        Team { pool: &self.pool, threads: (transactions / self.grain).clamp(1, self.threads()) }
+        Team { executor: self, threads: (transactions / self.grain).clamp(1, self.threads()) }
     }
 
     fn execute<S: Store, T: Transaction<S>>(
@@ -68,7 +68,7 @@ impl Engine for Executor {
 /// Some of an [`Executor`]'s threads.
 #[derive(Clone, Copy)]
 pub struct Team<'a> {
-    pool: &'a Pool,
+    executor: &'a Executor,
     threads: usize,
 }
 
@@ -83,18 +83,17 @@ impl Team<'_> {
         items: impl IntoIterator<Item = I>,
         task: impl Fn(I) -> O + Sync,
     ) -> Vec<O> {
-        self.pool.map(self.threads - 1, items, task)
+        self.executor.pool.map(self.threads - 1, items, task)
     }
 
-    /// Cuts `0..len` into pieces for [`Team::map`]. They shrink towards the end, so that the threads
-    /// finish together, but not below `least`.
+    /// Cuts `0..len` into pieces for [`Team::map`]. Each round of them shares out half of what is
+    /// left, so that the threads finish together, but no piece is cut smaller than `least`.
     pub fn split(&self, len: usize, least: usize) -> Vec<Range<usize>> {
-        let shares = 2 * self.threads - 1;
-        let mut pieces = Vec::new();
-        let mut start = 0;
+        let (mut pieces, mut start) = (Vec::new(), 0);
         while start < len {
-            let end = len.min(start + (len - start).div_ceil(shares).max(least));
-            pieces.push(start..end);
+            let size = (len - start).div_ceil(2 * self.threads - 1).max(least);
+            let end = len.min(start + size * self.threads);
+            pieces.extend((start..end).step_by(size).map(|from| from..end.min(from + size)));
             start = end;
         }
         pieces
@@ -111,12 +110,14 @@ impl Team<'_> {
         }
         assert!(u32::try_from(transactions.len()).is_ok());
 
-        let pieces = self.split(transactions.len(), transactions.len() / (16 * self.threads));
+        let pieces = self.split(transactions.len(), self.executor.grain.get() / 4);
         let chunks = self.map(pieces, |range| Chunk::speculate(store, transactions, range));
         let versions = self.map(store.shards().iter().enumerate(), |(at, shard)| {
             Versions::build(shard, at, &chunks)
         });
         let (report, last_values) = frontier::validate(store, transactions, &chunks, &versions);
+        // Memory is freed fastest by the thread that allocated it.
+        self.map(chunks, drop);
         self.map(
             store.shards_mut().iter_mut().zip(versions).zip(last_values),
             |((shard, versions), last_values)| {

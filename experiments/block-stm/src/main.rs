@@ -17,6 +17,9 @@ use tallyrun_lab::exec;
 use memory::{Found, Memory, Reads};
 use scheduler::{Scheduler, Task, Version};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Command {
     #[command(flatten)]
