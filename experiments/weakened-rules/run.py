@@ -111,6 +111,17 @@ WEAKENINGS = {
     "lanes: take a cut from another fork": [
         ("assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
     ],
+    "lanes: seal envelopes in reverse": [
+        ("author.rs", "self.waiting.drain(..count).collect()",
+         "if WEAK { self.waiting.drain(..count).rev().collect() } else { SAME }"),
+    ],
+    "lanes: log whatever an author sends": [
+        ("consensus/commit.rs", "self.lanes.receive_latest(batch);",
+         "SAME if WEAK { self.outbox.append(Record::Batch(batch.clone())); }"),
+    ],
+    "lanes: never fetch a gap": [
+        ("consensus.rs", "self.fill_gaps();", "if !WEAK { SAME }"),
+    ],
     "time: let it stand still": [
         ("chain.rs", "block.time > parent.time", "(WEAK || SAME)"),
     ],

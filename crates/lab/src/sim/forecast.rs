@@ -1,6 +1,6 @@
 //! The simulator as a stopwatch: what the protocol costs in message delays, with CPUs for free.
 
-use std::{fmt, num::NonZero, str::FromStr, sync::Mutex, thread};
+use std::{cmp::Reverse, fmt, num::NonZero, str::FromStr, sync::Mutex, thread};
 
 use clap::ValueEnum;
 use rand::{SeedableRng, seq::SliceRandom};
@@ -219,7 +219,8 @@ fn strike(case: Case, world: &mut World) -> Checked {
             let mut victims: Vec<ValidatorId> = world.cast.committee.validators().collect();
             victims.shuffle(&mut world.dice);
             let leaders = world.honest().find_map(status).map(|it| it.leaders).unwrap_or_default();
-            victims.sort_by_key(|victim| !leaders.iter().skip(1).any(|leader| leader == victim));
+            // The last of them has surely not proposed yet.
+            victims.sort_by_key(|victim| Reverse(leaders.iter().rposition(|it| it == victim)));
             victims.truncate(if case == Case::Killed {
                 world.cast.committee.max_faulty()
             } else {
