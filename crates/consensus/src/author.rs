@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tallyrun_protocol::{Batch, BatchBody, Committee, SecretKey, Tip, ValidatorId};
 
+use crate::lanes::MAX_BATCHES;
+
 /// Smaller than the limit, so that a full block can still be shared finely among lanes.
 const BATCH_WORK: u64 = 128 << 10;
 
@@ -28,8 +30,8 @@ impl Author {
         self.work
     }
 
-    pub fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty()
+    pub fn can_seal(&self) -> bool {
+        !self.waiting.is_empty() && self.sealed.len() < MAX_BATCHES
     }
 
     pub fn sealed(&self) -> impl Iterator<Item = &Batch> {
@@ -41,7 +43,7 @@ impl Author {
         self.waiting.push_back(envelope);
     }
 
-    /// Makes the next batch, if anything is waiting.
+    /// Makes the next batch, if anything is waiting and the lane takes one more.
     pub fn seal(&mut self, committee: &Committee, key: &SecretKey) -> Option<Batch> {
         let mut work = 0;
         let fitting = self.waiting.iter().take_while(|envelope| {
@@ -49,7 +51,7 @@ impl Author {
             work <= BATCH_WORK
         });
         let count = fitting.count().max(1);
-        if count > self.waiting.len() {
+        if !self.can_seal() {
             return None;
         }
         let parent = self.sealed.back().map_or(self.committed, Batch::tip);

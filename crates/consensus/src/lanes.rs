@@ -11,6 +11,10 @@ use tallyrun_protocol::{Batch, BatchBody, Digest, Tip, ValidatorId};
 
 use crate::BatchRange;
 
+/// How many batches an author may have waiting to commit. Lanes are searched many times a second,
+/// and a bound on work alone would let a liar fill one with tens of thousands of empty batches.
+pub const MAX_BATCHES: usize = 1024;
+
 pub struct Lanes {
     lanes: Vec<Lane>,
     /// Twice what an author may have outstanding, as it may see commits before we do.
@@ -49,7 +53,7 @@ impl Lanes {
     pub fn receive(&mut self, batch: &Batch) {
         let lane = &mut self.lanes[batch.lane.index()];
         let work = batch.work();
-        if work <= BatchBody::MAX_WORK && lane.work + work <= self.budget {
+        if work <= BatchBody::MAX_WORK && lane.has_room(work, self.budget) {
             lane.hold(batch);
         }
     }
@@ -62,8 +66,8 @@ impl Lanes {
 
     /// What is missing between `base` and the lane's latest batch, if there is room for it.
     pub fn gap(&self, lane: ValidatorId, base: Tip) -> Option<BatchRange> {
-        let Lane { held, latest, work, .. } = &self.lanes[lane.index()];
-        let mut tip = latest.filter(|_| work + BatchBody::MAX_WORK <= self.budget)?;
+        let ours @ Lane { held, latest, .. } = &self.lanes[lane.index()];
+        let mut tip = latest.filter(|_| ours.has_room(BatchBody::MAX_WORK, self.budget))?;
         while tip.sequence > base.sequence {
             let Some(Held { batch, .. }) = held.get(&tip) else {
                 let run = self.extension(lane, base);
@@ -149,7 +153,7 @@ impl Lanes {
     /// ever. What is still to be ordered is fetched again as a gap.
     pub fn clear_clogged(&mut self) {
         for lane in &mut self.lanes {
-            if lane.work + BatchBody::MAX_WORK > self.budget {
+            if !lane.has_room(BatchBody::MAX_WORK, self.budget) {
                 *lane = Lane { committed: lane.committed, ..Lane::default() };
             }
         }
@@ -157,6 +161,10 @@ impl Lanes {
 }
 
 impl Lane {
+    fn has_room(&self, work: u64, budget: u64) -> bool {
+        self.work + work <= budget && self.held.len() < 2 * MAX_BATCHES
+    }
+
     fn hold(&mut self, batch: &Batch) -> Option<&mut Held> {
         (batch.tip().sequence > self.committed).then(|| {
             self.held.entry(batch.tip()).or_insert_with(|| {

@@ -25,5 +25,5 @@ fn a_seed_replays_to_the_same_digest_and_another_does_not() {
 fn one_twin_too_many_forks_the_chain() {
     let options = Options { validators: Some(4), twins: Some(2), no_audit: true, verbose: false };
     let forks = |seed| run(seed, options).is_err_and(|found| found.promise == Promise::Agreement);
-    assert!((0..1_000).any(forks));
+    assert!((0..100).any(forks));
 }

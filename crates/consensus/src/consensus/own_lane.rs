@@ -36,9 +36,7 @@ impl Consensus {
     }
 
     pub(super) fn seal_batches(&mut self) {
-        if !self.author.has_waiting()
-            || !self.has_caught_up()
-            || !self.is_due(self.lane_clock.seal_ms)
+        if !self.author.can_seal() || !self.has_caught_up() || !self.is_due(self.lane_clock.seal_ms)
         {
             return;
         }

@@ -69,7 +69,7 @@ fn proposals_and_blocks_that_lead_nowhere_take_a_fixed_amount() {
 
 #[test]
 fn a_lane_is_held_to_its_budget_whatever_the_size_of_its_batches() {
-    for (count, bytes) in [(400, 256 << 10), (400_000, 0)] {
+    for (count, bytes) in [(400, 256 << 10), (100_000, 0)] {
         let mut s = Stage::new();
         s.genesis.parameters.max_lane_work = 2 << 20;
         s.restart();
@@ -80,7 +80,6 @@ fn a_lane_is_held_to_its_budget_whatever_the_size_of_its_batches() {
             let batch = tallyrun_protocol::Batch::new(body);
             if nth % 2 == 0 { Message::Batch(batch) } else { Message::Batches(vec![batch]) }
         });
-        // The smallest batches cost more to index than they count for.
-        assert!(kept < 4 * 2 * (2 << 20), "{kept} bytes");
+        assert!(kept < 2 * (2 << 20), "{kept} bytes");
     }
 }

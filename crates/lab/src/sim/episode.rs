@@ -150,21 +150,28 @@ fn torment(world: &mut World) -> Checked<u64> {
     let longest_gap = 100 + up_to_one_of(dice, &[300, 1_500, 4_000]);
     let end = dice.random_range(2_000..15_000);
     let mut inflicted = 0;
+    // Twins that start out together are soon caught and shunned.
+    if world.machines.len() > world.cast.committee.size() && world.dice.random() {
+        inflicted += u64::from(inflict(Fault::PARTITION, world));
+    }
     while world.now < end {
         let gap = world.dice.random_range(0..longest_gap);
         world.run_for(gap)?;
         let kind = *kinds.choose(&mut world.dice).expect("mending is always a choice");
-        let fault = Fault::draw(kind, world);
-        if fault.inflict(world) {
-            inflicted += 1;
-            if world.verbose {
-                println!("{:>6} {fault:?}", world.now);
-            }
-        }
+        inflicted += u64::from(inflict(kind, world));
     }
     let gap = world.dice.random_range(0..longest_gap);
     world.run_for(gap)?;
     Ok(inflicted)
+}
+
+fn inflict(kind: u32, world: &mut World) -> bool {
+    let fault = Fault::draw(kind, world);
+    let inflicted = fault.inflict(world);
+    if inflicted && world.verbose {
+        println!("{:>6} {fault:?}", world.now);
+    }
+    inflicted
 }
 
 /// Mends all but the liars and the twins.

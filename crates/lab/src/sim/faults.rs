@@ -62,6 +62,7 @@ pub enum Fault {
 
 impl Fault {
     pub const KINDS: u32 = 17;
+    pub const PARTITION: u32 = 3;
 
     pub fn draw(kind: u32, world: &mut World) -> Self {
         let (machines, dice) = (world.machines.len(), &mut world.dice);
@@ -70,9 +71,16 @@ impl Fault {
         match kind {
             0 => Self::Weather(storm(dice)),
             1 | 2 => Self::Weather(Weather { sieve: Some(sieve(dice)), ..Weather::default() }),
-            3 | 4 => {
+            Self::PARTITION | 4 => {
                 let count = dice.random_range(2..=3);
-                let sides = (0..machines).map(|_| dice.random_range(0..count)).collect();
+                let mut sides: Vec<_> =
+                    (0..machines).map(|_| dice.random_range(0..count)).collect();
+                // Twins do most harm apart, where each can help to make a quorum.
+                for (twin, part) in world.cast.parts.iter().enumerate() {
+                    if twin != part.id.index() {
+                        sides[twin] = (sides[part.id.index()] + 1) % count;
+                    }
+                }
                 Self::Partition { sides, one_way: kind == 4 }
             }
             5 => Self::Fray { percent: dice.random_range(5..50) },
