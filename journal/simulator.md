@@ -13,7 +13,7 @@ the twins started side by side, were caught signing twice, and were shunned. Sta
 with the twins on opposite sides of a partition gave 14 forks in 300.
 
 BLS is replaced by a multiplication modulo 2^128, which adds up the same way. With real BLS in one seed
-of 200 a profile was mostly pairings and key checks, so it is one in 1,000. A seed takes about 50 ms of
+of 200 its arithmetic led the profile, so it is one in 1,000. A seed takes about 50 ms of
 one busy core over the mixed sizes; we had hoped for 30.
 
 ## The first core was safe, and slow to heal

@@ -21,8 +21,6 @@ use crate::liars::Kind;
 
 const WARM_UP_MS: u64 = 4_000;
 const OUTAGE_MS: u64 = 6_000;
-/// After a fault's end, latency is expected to be back to normal within this.
-const SETTLING_MS: u64 = 10_000;
 const DRAIN_MS: u64 = 6_000;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -125,7 +123,7 @@ pub fn run(args: &Args) -> bool {
     println!(
         "Submit to certified, in ms, at the worst honest validator: from the fault's end, and"
     );
-    println!("from 10 s later. Writes are packets a second from each validator.\n");
+    println!("late, in the second half. Writes are packets a second from each validator.\n");
     println!(
         "{:19}   p50    p99  late p50  late p99    gap  recovery  timeouts  blocks/s  writes",
         ""
@@ -156,7 +154,7 @@ fn measure(case: Case, args: &Args) -> Checked<String> {
         if case == Case::RestartAll || !case.liars().is_empty() { 0 } else { timeouts(&world) };
     strike(case, &mut world)?;
     let (from, writes_before) = (world.now, world.network.writes);
-    let (late, end) = (from + SETTLING_MS.min(args.seconds * 500), from + args.seconds * 1_000);
+    let (late, end) = (from + args.seconds * 500, from + args.seconds * 1_000);
     world.run_for(end - from)?;
     let writes =
         (world.network.writes - writes_before) / args.seconds.max(1) / u64::from(args.validators);
