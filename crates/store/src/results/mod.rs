@@ -156,6 +156,11 @@ impl Executed {
                 Err(Error::Conflict { path: self.log.dir().into(), height: held.height })
             }
             Ok(_) | Err(Error::Pruned) => Ok(()),
+            // Execution needs nothing from old results, and a certificate will check it anyway.
+            Err(error @ Error::Damaged { .. }) => {
+                tracing::warn!("{error}");
+                Ok(())
+            }
             Err(error) => Err(error),
         }
     }

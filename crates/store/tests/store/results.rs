@@ -87,6 +87,20 @@ fn executing_again_changes_nothing_and_a_different_outcome_is_an_error() {
 }
 
 #[test]
+fn executing_again_goes_on_past_damaged_results() {
+    let dir = scratch();
+    build(dir.path(), 7);
+    let first = &segments(&dir.path().join("results"))[0];
+    flip(first, fs::read(first).unwrap().len() / 2);
+    let store = open(dir.path());
+    let damaged = |height| matches!(store.reader().results(height), Err(Error::Damaged { .. }));
+    assert!((1..=35).map(Height).any(damaged));
+
+    execute(&store, 1..=36);
+    check_found(&store.reader(), 30..=36);
+}
+
+#[test]
 fn absence_is_claimed_only_for_times_that_the_results_cover() {
     let dir = scratch();
     let store = open(dir.path());
