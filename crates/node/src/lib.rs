@@ -52,4 +52,6 @@ pub use config::Config;
 pub use hooks::{BeforeBlock, Hook, Hooks, Interceptor, Outgoing};
 pub use key_file::{KeyFile, Purpose};
 pub use node::{Node, init};
+pub use peer_message::PeerMessage;
 pub use process::run;
+pub use snapshots::message as snapshot_message;

@@ -51,7 +51,7 @@ pub struct Piece {
 }
 
 impl Request {
-    pub fn answer(self, shared: &Shared) -> Result<Option<Reply>> {
+    pub(crate) fn answer(self, shared: &Shared) -> Result<Option<Reply>> {
         match self {
             Self::Offer { above } => {
                 let Some(height) = shared.shelf.newest().filter(|&newest| newest > above) else {

@@ -5,5 +5,7 @@ mod faults;
 mod limits;
 mod network;
 mod refusals;
+mod shipped;
 mod snapshots;
 mod starting;
+mod transfer;

@@ -9,20 +9,21 @@ use std::{
     },
 };
 
-use tallyrun_node::{Hooks, audit, config::History};
+use tallyrun_node::{Hooks, Node, audit, config::History};
 use tallyrun_protocol::{
     AssetId, Block, CertifiedBlock, Envelope, Height,
     api::{Code, Fate},
 };
+use tokio::net::TcpStream;
 
 use crate::network::{Network, OPENING_CASH, PATIENCE, PAYER, eventually};
 
-fn frequent() -> History {
+pub fn frequent() -> History {
     let snapshot_period_ms = 500.try_into().unwrap();
     History { snapshot_period_ms, snapshot_min_mib: 0, ..History::default() }
 }
 
-async fn running(history: History) -> Network {
+pub async fn running(history: History) -> Network {
     let mut network = Network::lay_out(4);
     (0..4).for_each(|validator| network.config(validator).history = history);
     network.start_the_rest().await;
@@ -30,7 +31,7 @@ async fn running(history: History) -> Network {
 }
 
 /// Oldest first, each with its height.
-fn snapshots(data: &Path) -> Vec<(Height, PathBuf)> {
+pub fn snapshots(data: &Path) -> Vec<(Height, PathBuf)> {
     let entries = fs::read_dir(data.join("snapshots")).into_iter().flatten();
     let paths = entries.map(|entry| entry.unwrap().path());
     let height = |path: &Path| path.file_stem()?.to_str()?.parse().ok();
@@ -40,7 +41,7 @@ fn snapshots(data: &Path) -> Vec<(Height, PathBuf)> {
     all
 }
 
-async fn snapshot_above(network: &mut Network, validator: usize, height: Height) {
+pub async fn snapshot_above(network: &mut Network, validator: usize, height: Height) {
     let data = network.config(validator).data.clone();
     eventually(async || snapshots(&data).pop().filter(|newest| newest.0 > height)).await;
 }
@@ -63,7 +64,7 @@ async fn restart(network: &mut Network, validator: usize) -> Height {
     eventually(async || Some(Height(first.load(Relaxed))).filter(|it| it.0 < u64::MAX)).await
 }
 
-async fn cash(network: &Network, validator: usize) -> u64 {
+pub async fn cash(network: &Network, validator: usize) -> u64 {
     let read = network.client(validator).account(PAYER, PATIENCE).await.unwrap();
     read.state.account.unwrap().balance(AssetId::CASH)
 }
@@ -157,8 +158,54 @@ async fn a_validator_replays_what_it_missed_unless_that_is_more_than_it_is_willi
     }
 }
 
+#[tokio::test]
+async fn damage_in_an_old_segment_fails_what_needs_it_and_nothing_else() {
+    let mut network = Network::lay_out(4);
+    // A small budget makes small segments.
+    network.config(3).history = History { retention_mib: Some(1), ..History::default() };
+    network.start_the_rest().await;
+    let envelope = network.payment(25, 100_000);
+    let before = network.settle(3, &envelope).await;
+    let data = network.config(3).data.clone();
+    let segment = |number: u32| data.join(format!("chain/{number:010}.log"));
+    let find = |number| {
+        let (bytes, wanted) = (fs::read(segment(number)).unwrap(), envelope.bytes());
+        Some((number, bytes.windows(wanted.len()).position(|it| it == wanted)?, bytes))
+    };
+    let (number, offset, mut bytes) = eventually(async || {
+        network.settle(3, &network.payment(u64::MAX, 100_000)).await;
+        (0..).take_while(|number| segment(number + 2).exists()).find_map(find)
+    })
+    .await;
+    network.stop(3);
+    network.config(3).history = frequent();
+    network.start_the_rest().await;
+    snapshot_above(&mut network, 3, before.height()).await;
+    network.stop(3);
+    bytes[offset] ^= 1;
+    fs::write(segment(number), bytes).unwrap();
+
+    network.start_the_rest().await;
+    let path = format!("/v1/blocks?height={}", before.height());
+    assert_eq!(network.get::<Vec<CertifiedBlock>>(3, &path).await, Err(Code::Internal));
+    assert_eq!(network.settle(3, &envelope).await.result, before.result);
+    assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);
+    network.stop(3);
+    let named = format!("{} is damaged at byte", segment(number).display());
+    let error = audit(network.config(3), |_| {}).unwrap_err().to_string();
+    assert!(error.starts_with(&named), "{error}");
+
+    // Without a snapshot it would have to execute the damaged block.
+    fs::remove_dir_all(data.join("snapshots")).unwrap();
+    let node = Node::start(network.config(3).clone(), Hooks::default()).unwrap();
+    let api = network.config(3).api.listen;
+    eventually(async || TcpStream::connect(api).await.err()).await;
+    let error = node.stop().unwrap_err().to_string();
+    assert!(error.starts_with(&named) && error.ends_with("recover from the peers"), "{error}");
+}
+
 /// Payments that fail make the chain grow and leave the balances alone.
-async fn pruned_past(network: &Network, validator: usize, height: Height) {
+pub async fn pruned_past(network: &Network, validator: usize, height: Height) {
     eventually(async || {
         network.settle(validator, &network.payment(u64::MAX, 100_000)).await;
         (network.until(validator, |_| true).await.oldest > height + 1).then_some(())

@@ -1,0 +1,172 @@
+//! Failures of execution that other chains shipped. Those of ordering are in the consensus crate.
+
+use std::{num::NonZeroUsize, sync::mpsc};
+
+use tallyrun_node::{Hooks, config::History};
+use tallyrun_protocol::{
+    AccountId, AssetId, Block, CertifiedAccount, Entry, Envelope, Height, Outcome, PartyId, Role,
+    SecretKey, Transaction,
+    api::Fate,
+    development::{self, ISSUER, VENUE},
+};
+
+use crate::{
+    network::{Network, OPENING_CASH, PAYEE, PAYER, eventually},
+    snapshots::{cash, frequent, pruned_past},
+};
+
+/// No two validators execute with the same number of threads.
+fn unalike() -> Network {
+    let mut network = Network::lay_out(4);
+    for validator in 0..4 {
+        network.config(validator).execution.threads = NonZeroUsize::MIN.saturating_add(validator);
+    }
+    network
+}
+
+/// Signed by the payer's member, the venue, the issuer and the governor.
+fn seal(network: &Network, transactions: impl IntoIterator<Item = Transaction>) -> Envelope {
+    let entry = |transaction| Entry { reference: u64::MAX, linked: false, transaction };
+    let entries = transactions.into_iter().map(entry).collect();
+    let [member, venue, issuer] =
+        [development::member_of(PAYER), VENUE, ISSUER].map(development::party_key);
+    let keys = [&member, &venue, &issuer, &development::governor_key()];
+    let (network, expiry) = (network.layout.genesis.network(), tallyrun_client::now() + 100_000);
+    Envelope::sign(network, expiry, rand::random(), entries, &keys).unwrap()
+}
+
+/// A validator proves a read only if its own roots, and all before them, are the certified ones.
+async fn all_agree_at(network: &Network, height: Height) {
+    for validator in 0..4 {
+        let path = format!("/v1/accounts/{PAYER}?min_height={height}");
+        eventually(async || network.get::<CertifiedAccount>(validator, &path).await.ok()).await;
+    }
+}
+
+fn pay(from: AccountId, to: AccountId, quantity: u64) -> Transaction {
+    Transaction::Transfer { from, to, asset: AssetId::CASH, quantity }
+}
+
+#[tokio::test]
+async fn a_failing_transaction_fails_alike_on_every_validator() {
+    let mut network = unalike();
+    network.start_the_rest().await;
+    // The securities run out while the cash comes and goes, so the reason depends on the order.
+    let trade = |nth: u64| Transaction::Trade {
+        from: PAYER,
+        to: PAYEE,
+        asset: development::security_of(PAYER),
+        quantity: 1 + nth % 7,
+        cash: 1 + nth % 5 * OPENING_CASH / 3,
+    };
+    let certified = network.settle(0, &seal(&network, (0..4_000).map(trade))).await;
+    for outcome in [Outcome::Settled, Outcome::InsufficientCash, Outcome::InsufficientSecurities] {
+        assert!(certified.result.outcomes.contains(&outcome));
+    }
+    all_agree_at(&network, certified.height()).await;
+}
+
+#[tokio::test]
+async fn the_order_of_no_map_reaches_a_root() {
+    let mut network = unalike();
+    network.start_the_rest().await;
+    let (member, first_venue) = (development::member_of(PAYER), ISSUER.0 + 1);
+    let first_asset = development::SECURITIES + 1;
+    let upkeep = (0..200).flat_map(|nth: u8| {
+        let key = SecretKey::from_seed([nth; 32]).public();
+        let symbol = format!("NEW{nth}").parse().unwrap();
+        [
+            Transaction::AdmitParty { role: Role::Venue, key },
+            Transaction::GrantMandate { member, venue: PartyId(first_venue + u64::from(nth)) },
+            Transaction::CreateAsset { issuer: ISSUER, symbol, decimals: 0 },
+            Transaction::Issue {
+                to: PAYER,
+                asset: AssetId(first_asset + u64::from(nth)),
+                quantity: 1,
+            },
+        ]
+    });
+    let certified = network.settle(0, &seal(&network, upkeep)).await;
+    assert_eq!(certified.result.outcomes, [Outcome::Settled; 800]);
+    all_agree_at(&network, certified.height()).await;
+}
+
+#[tokio::test]
+async fn blocks_executed_back_to_back_each_see_the_one_before() {
+    let mut network = unalike();
+    let (release, held) = mpsc::channel::<()>();
+    let hold = move |_: &Block, envelopes: &mut Vec<Envelope>| {
+        if !envelopes.is_empty() {
+            let _ = held.recv();
+        }
+    };
+    network.config(3).history = frequent();
+    network.start(3, Hooks { before_block: Some(Box::new(hold)), ..Hooks::default() });
+    network.start_the_rest().await;
+    let mut height = Height(0);
+    for hop in 1..9 {
+        // It needs all that the block before brought.
+        let [from, to] = [hop, hop + 1].map(|nth| AccountId(nth * PAYER.0));
+        let certified =
+            network.settle(0, &seal(&network, [pay(from, to, hop * OPENING_CASH)])).await;
+        assert_eq!(certified.result.outcomes, [Outcome::Settled]);
+        height = certified.height();
+    }
+    drop(release);
+    all_agree_at(&network, height).await;
+}
+
+#[tokio::test]
+async fn a_validator_that_has_pruned_an_envelope_does_not_apply_it_again() {
+    let mut network = unalike();
+    network.config(3).history = History { retention_mib: Some(0), ..frequent() };
+    network.start_the_rest().await;
+    let envelope = network.payment(25, 110_000);
+    let height = network.settle(3, &envelope).await.height();
+    pruned_past(&network, 3, height).await;
+    network.stop(3);
+    network.start_the_rest().await;
+
+    // Its door no longer knows the envelope, so the copy is ordered, ahead of the next payment.
+    eventually(async || {
+        network.settle(3, &network.payment(u64::MAX, 100_000)).await;
+        network.submit(3, "none", envelope.bytes()).await.ok().filter(|it| *it == Fate::Pending)
+    })
+    .await;
+    let next = network.settle(3, &network.payment(1, 100_000)).await;
+    all_agree_at(&network, next.height()).await;
+    assert_eq!(cash(&network, 3).await, OPENING_CASH - 26);
+}
+
+#[tokio::test]
+async fn no_number_in_an_ordered_transaction_stops_a_validator_or_its_replay() {
+    let mut network = unalike();
+    network.start_the_rest().await;
+    let edges = [0, 1, PAYER.0, 1_000, 1_001, u32::MAX.into(), 1 << 32, u64::MAX];
+    let triples = edges
+        .into_iter()
+        .flat_map(|a| edges.into_iter().flat_map(move |b| edges.map(|c| (a, b, c))));
+    let transactions = triples.flat_map(|(a, b, c)| {
+        let (from, to, asset, quantity) = (AccountId(a), AccountId(b), AssetId(c), b);
+        let (member, venue) = (PartyId(a), PartyId(b));
+        [
+            Transaction::Transfer { from, to, asset, quantity },
+            Transaction::Trade { from, to, asset, quantity: a, cash: c },
+            Transaction::Sweep { from, to, asset },
+            Transaction::Issue { to: from, asset, quantity },
+            Transaction::Redeem { from, asset, quantity },
+            Transaction::OpenAccount { member },
+            Transaction::Freeze { account: from },
+            Transaction::Unfreeze { account: from },
+            Transaction::CreateAsset { issuer: member, symbol: "-".parse().unwrap(), decimals: 18 },
+            Transaction::GrantMandate { member, venue },
+            Transaction::RevokeMandate { member, venue },
+            Transaction::RotateKey { party: venue, key: development::governor_key().public() },
+        ]
+    });
+    let envelope = seal(&network, transactions.filter(|it| it.check().is_ok()));
+    let height = network.settle(0, &envelope).await.height();
+    (0..4).for_each(|validator| network.stop(validator));
+    network.start_the_rest().await;
+    all_agree_at(&network, height).await;
+}

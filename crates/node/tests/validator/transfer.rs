@@ -1,0 +1,184 @@
+//! Taking a snapshot from peers: from one that lies, and in the moment after it has come.
+
+use std::sync::mpsc;
+
+use tallyrun_net::{Receiver, Sender};
+use tallyrun_node::{
+    Hooks, PeerMessage,
+    config::History,
+    snapshot_message::{Offer, Piece, Reply, Request},
+};
+use tallyrun_protocol::{
+    Block, Checkpoint, Digest, Envelope, Height, Urgency, ValidatorId, api::Fate, codec,
+    development,
+};
+use tallyrun_state::SnapshotFile;
+use tallyrun_store::Reader;
+use tokio::time::timeout;
+
+use crate::{
+    network::{Network, OPENING_CASH, PATIENCE},
+    snapshots::{cash, frequent, pruned_past, snapshot_above, snapshots},
+};
+
+const VICTIM: ValidatorId = ValidatorId(3);
+
+#[tokio::test]
+async fn no_expiry_is_signed_between_a_restore_and_the_next_block() {
+    let mut network = Network::lay_out(4);
+    for peer in 0..3 {
+        network.config(peer).history = History { retention_mib: Some(0), ..frequent() };
+    }
+    let ((release, held), (lend, lent)) = (mpsc::channel::<()>(), mpsc::channel());
+    let mut last = Height(0);
+    let hold_after_a_jump = move |block: &Block, _: &mut Vec<Envelope>| {
+        if block.height > std::mem::replace(&mut last, block.height) + 1 {
+            let _ = held.recv();
+        }
+    };
+    let hooks = Hooks {
+        before_block: Some(Box::new(hold_after_a_jump)),
+        black_holes: Some(Box::new(move |holes| lend.send(holes).unwrap())),
+        ..Hooks::default()
+    };
+    network.start(3, hooks);
+    network.start_the_rest().await;
+    let holes = lent.recv().unwrap();
+    holes.set(&[0, 1, 2].map(ValidatorId));
+    let alone = |reason: &String| reason.contains("1 validators are connected");
+    network.until(3, |status| status.health.reason.as_ref().is_some_and(alone)).await;
+
+    let envelope = network.payment(25, 5_000);
+    let expiry = envelope.content().expiry;
+    network.settle(0, &envelope).await;
+    let closed = network.until(0, |status| status.time > expiry).await.committed;
+    for peer in 0..3 {
+        pruned_past(&network, peer, closed).await;
+    }
+    holes.set(&[]);
+
+    // Its results are whole as far as they go, and its state is past the expiry.
+    network.until(3, |status| status.certified > closed).await;
+    let path = format!("/v1/envelopes/{}?wait=none&expiry={expiry}", envelope.id());
+    assert_eq!(network.get::<Fate>(3, &path).await, Ok(Fate::Unknown));
+    drop(release);
+    assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);
+    assert_eq!(network.get::<Fate>(3, &path).await, Ok(Fate::Unknown));
+}
+
+/// Holds validator 0's key, port and snapshot, and takes no part in ordering.
+struct Source {
+    sender: Sender,
+    receiver: Receiver,
+    offer: Offer,
+    file: SnapshotFile,
+}
+
+impl Source {
+    fn replace_validator_0(network: &mut Network) -> Self {
+        network.stop(0);
+        let (config, genesis) = (network.config(0).clone(), &network.layout.genesis);
+        let (height, path) = snapshots(&config.data).pop().unwrap();
+        let history = Reader::inspect(&config.data, genesis.network()).unwrap();
+        let offer = Offer {
+            proof: history.proof(height).unwrap().unwrap(),
+            block: history.block(height).unwrap().unwrap().0,
+            history_from: height,
+        };
+        let keys = genesis.validators.iter().map(|validator| validator.identity_key);
+        let links = tallyrun_net::Config {
+            network: genesis.network(),
+            validators: keys.zip(config.peers.addresses).collect(),
+            delays: Default::default(),
+            tuning: Default::default(),
+        };
+        let key = development::validator_keys(ValidatorId(0)).identity;
+        let port = tallyrun_net::Network::bind(config.peers.listen).unwrap();
+        let (sender, receiver) = port.start(links, &key).unwrap();
+        Self { sender, receiver, offer, file: SnapshotFile::open(&path).unwrap() }
+    }
+
+    /// Makes the offer, and answers through `alter` until the victim asks for offers again.
+    /// Returns how many pieces it asked for.
+    async fn serve(&mut self, offer: Offer, alter: fn(Piece) -> Option<Piece>) -> usize {
+        self.reply(Reply::Offer(offer.into()));
+        let (mut frames, mut asked) = (Vec::new(), 0);
+        loop {
+            self.receiver.recv(&mut frames).await;
+            for (_, frame) in frames.drain(..).filter(|(from, _)| *from == VICTIM) {
+                match codec::decode(&frame).unwrap() {
+                    PeerMessage::SnapshotRequest(Request::Offer { .. }) => return asked,
+                    PeerMessage::SnapshotRequest(Request::Piece(id)) => {
+                        asked += 1;
+                        let piece = alter(Piece::read(&self.file, id).unwrap().unwrap());
+                        piece.into_iter().for_each(|piece| self.reply(Reply::Piece(piece)));
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn reply(&self, reply: Reply) {
+        self.sender.send(VICTIM, PeerMessage::SnapshotReply(reply).frame(), Urgency::Prompt);
+    }
+}
+
+#[tokio::test]
+async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
+    let mut network = Network::lay_out(4);
+    network.config(0).history = frequent();
+    network.start_the_rest().await;
+    let height = network.settle(0, &network.payment(25, 100_000)).await.height();
+    snapshot_above(&mut network, 0, height + 20).await;
+    // Its snapshot now stays the newest, until the chain carries a certificate for it.
+    network.stop(0);
+    network.config(0).history = History::default();
+    network.start_the_rest().await;
+    let started = network.until(0, |_| true).await.committed;
+    network.until(0, |status| status.committed > started + 20).await;
+    let mut source = Source::replace_validator_0(&mut network);
+    let history =
+        Reader::inspect(&network.config(0).data.clone(), network.layout.genesis.network());
+    let other_block = history.unwrap().block(height).unwrap().unwrap().0;
+
+    // The others have no snapshot, and the victim's replay stands still, so it keeps asking.
+    network.stop(3);
+    std::fs::remove_dir_all(&network.config(3).data).unwrap();
+    network.config(3).history.max_replay_mib = 0;
+    let (release, held) = mpsc::channel::<()>();
+    let hold_the_replay = move |_: &Block, _: &mut Vec<Envelope>| _ = held.recv();
+    network.start(3, Hooks { before_block: Some(Box::new(hold_the_replay)), ..Hooks::default() });
+
+    let forgeries: [&dyn Fn(&mut Offer); 4] = [
+        &|offer| offer.proof.certificate.checkpoint.state_root = Digest::ZERO,
+        &|offer| offer.proof.certificate.quorum.signers = Default::default(),
+        &|offer| offer.proof.links = vec![Checkpoint { work: 1 << 40, ..*offer.checkpoint() }],
+        &|offer| offer.block = other_block.clone(),
+    ];
+    let flipped = |Piece { id, bytes }| {
+        let mut bytes = bytes.to_vec();
+        *bytes.last_mut().unwrap() ^= u8::from(id.chunk > 0);
+        Some(Piece { id, bytes: bytes.into() })
+    };
+    let dying = |piece: Piece| (piece.id.chunk == 0).then_some(piece);
+    let script = async {
+        // It asks for the first chunk, which is true, and then for others.
+        while source.serve(source.offer.clone(), flipped).await < 2 {}
+        for forge in forgeries {
+            let mut offer = source.offer.clone();
+            forge(&mut offer);
+            assert_eq!(source.serve(offer, Some).await, 0);
+        }
+        for conduct in [dying, Some] {
+            while source.serve(source.offer.clone(), conduct).await < 2 {}
+        }
+    };
+    timeout(PATIENCE, script).await.expect("the victim stopped asking");
+    drop(release);
+
+    // Without validator 0, nothing is certified unless the victim has the true state.
+    network.settle(3, &network.payment(1, 100_000)).await;
+    assert!(network.until(3, |_| true).await.oldest > height + 20);
+    assert_eq!(cash(&network, 3).await, OPENING_CASH - 26);
+}
