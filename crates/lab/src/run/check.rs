@@ -98,6 +98,9 @@ impl<'a> Checker<'a> {
             if (result.first_index, result.outcomes.len()) != (first_index, count) {
                 self.violations.add(P1, format_args!("block {height} misnumbers its transactions"));
             }
+            if envelope.content().expiry < checkpoint.time {
+                self.violations.add(P7, format_args!("block {height} holds an expired envelope"));
+            }
             let signers = envelope.content().signers.iter();
             let signers = Vec::from_iter(signers.filter_map(|key| self.parties.get(key).copied()));
             self.check_envelope(&signers, result, Receipt { height, first_index }, id);
@@ -149,6 +152,9 @@ impl<'a> Checker<'a> {
                 broke(P2, format_args!("was certified under another checkpoint"));
             }
             End::Expired => broke(P7, format_args!("committed, but its member accepted an expiry")),
+            _ if sent.said_expired => {
+                broke(P7, format_args!("committed, but an honest validator signed its expiry"));
+            }
             _ if sent.custody == Custody::Nobody => {
                 broke(P5, format_args!("committed, although every validator had refused it"));
             }

@@ -66,6 +66,7 @@ pub struct Diary {
 struct Heard {
     refused: bool,
     pending: bool,
+    expired: bool,
     reached_a_liar: bool,
 }
 
@@ -142,7 +143,6 @@ impl Member {
         };
         let mut verdict = self.client.submit_with_receipts(&envelope, LIFETIME, on_receipt).await;
 
-        let heard = self.heard.lock().remove(&id).unwrap_or_default();
         let proven = matches!(verdict, Verdict::Certified(_) | Verdict::Expired(_));
         // The client stops short without a proof only if nobody took the envelope.
         let given_up = !proven && now() < expiry;
@@ -159,6 +159,7 @@ impl Member {
             }
         }
 
+        let heard = self.heard.lock().remove(&id).unwrap_or_default();
         let custody = match heard {
             _ if heard.pending || !receipts.is_empty() => Custody::Accepted,
             Heard { reached_a_liar: false, .. } if given_up => Custody::Nobody,
@@ -173,7 +174,8 @@ impl Member {
             _ if given_up => (End::Refused, &[][..]),
             _ => (End::Unanswered, &[][..]),
         };
-        let sent = Sent { id, sent_us, committed_us, receipts, custody, end };
+        let said_expired = heard.expired;
+        let sent = Sent { id, sent_us, committed_us, receipts, said_expired, custody, end };
         let entries = &envelope.content().entries;
         self.diary.lock().enter(sent, entries, outcomes, heard.refused, clock.now_us());
     }
@@ -214,8 +216,11 @@ fn second(at_us: u64) -> usize {
 }
 
 fn note(heard: &Mutex<HashMap<Digest, Heard>>, plan: &Plan, observation: Observation) {
-    let Question::Submit(envelope) = observation.question else { return };
     let honest = plan.is_honest(ValidatorId(observation.validator as u16));
+    if honest && let Some(Answer::Fate(Fate::Expired(statement))) = observation.answer {
+        heard.lock().entry(statement.envelope).or_default().expired = true;
+    }
+    let Question::Submit(envelope) = observation.question else { return };
     let refused = matches!(observation.failure, Some(Failure::Refused(_)));
     let pending = honest && matches!(observation.answer, Some(Answer::Fate(Fate::Pending)));
     if refused || pending {

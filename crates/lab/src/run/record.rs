@@ -40,6 +40,8 @@ pub struct Sent {
     pub committed_us: Option<u64>,
     /// From honest validators.
     pub receipts: Vec<(ValidatorId, Receipt)>,
+    /// An honest validator signed that it had expired. One is too few to mislead a client.
+    pub said_expired: bool,
     pub custody: Custody,
     pub end: End,
 }

@@ -57,6 +57,7 @@ impl History {
             sent_us: nth * 1_000_000,
             committed_us: Some(nth * 1_000_000 + 500_000),
             receipts: vec![(VALIDATOR, place)],
+            said_expired: false,
             custody: Custody::Accepted,
             end: End::Certified { place, leaf: result.leaf(), checkpoint },
         };
@@ -167,6 +168,12 @@ fn p6_an_answer_before_catching_up() {
 fn p7_a_forged_payment_result_read_and_expiry() {
     catches(P7, |history| _ = history.commit(payment(9), Outcome::Settled));
     catches(P7, |history| history.record.sent[0].end = End::Expired);
+    catches(P7, |history| history.record.sent[0].said_expired = true);
+    catches(P7, |history| {
+        history.commit(payment(9), Outcome::Settled);
+        history.record.members.clear();
+        history.chain[3].proof.certificate.checkpoint.time = Timestamp(1);
+    });
     catches(P7, |history| {
         let End::Certified { leaf, .. } = &mut history.record.sent[0].end else { unreachable!() };
         *leaf = Digest::ZERO;
