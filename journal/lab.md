@@ -52,4 +52,7 @@ dialler and the port the listener, in both directions, and two stateless rules d
 3. **A wrong expectation.** `backlog` first bounded every validator's lag throughout, and measured
    15 MB against 6. That was in the phase with a slow third. The other two thirds certify without
    them, and must, or a third of liars could stop the network. The bound now applies where all are
-   slow; a slow third must refuse, and keep its memory bounded.
+   slow; a slow third must refuse, and keep its memory bounded. Its window for the p99 also ran
+   up to the next slowdown, and so judged transactions that this caught on their way: 2,080 ms in
+   that last second, and under 1,330 in the nineteen before. The slowdown now begins 2 s after the
+   same window ends.

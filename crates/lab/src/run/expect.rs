@@ -21,8 +21,9 @@ pub struct Expectation {
     /// From the end of this fault or phase, plus `grace` seconds.
     pub after: Option<String>,
     pub grace: Option<f64>,
-    /// Up to the start of this one.
+    /// Up to the start of this one, less `margin` seconds: what is sent then is caught on its way.
     pub before: Option<String>,
+    pub margin: Option<f64>,
     pub during: Option<String>,
 }
 
@@ -136,7 +137,8 @@ impl Expectation {
         let whole = 0.0..plan.scenario.load.seconds as f64;
         let Range { start, end } = span(&self.during).unwrap_or(whole.clone());
         let start = span(&self.after).map_or(start, |span| span.end + self.grace.unwrap_or(0.0));
-        let end = span(&self.before).map_or(end, |span| span.start).min(whole.end).ceil() as usize;
+        let end = span(&self.before).map_or(end, |span| span.start - self.margin.unwrap_or(0.0));
+        let end = end.min(whole.end).ceil() as usize;
         (start as usize).min(end)..end
     }
 }
@@ -148,6 +150,7 @@ impl fmt::Display for Expectation {
         self.at_least.iter().try_for_each(|least| write!(f, " at least {least}"))?;
         self.grace.iter().try_for_each(|grace| write!(f, " from {grace} s"))?;
         self.after.iter().try_for_each(|name| write!(f, " after {name}"))?;
+        self.margin.iter().try_for_each(|margin| write!(f, " until {margin} s"))?;
         self.before.iter().try_for_each(|name| write!(f, " before {name}"))?;
         self.during.iter().try_for_each(|name| write!(f, " during {name}"))
     }
