@@ -1,0 +1,74 @@
+# A validator's threads, their priorities and their allocator
+
+## The problem
+
+A hundred validators have to do 40,000 tx/s on 32 cores, which leaves each 0.3 of a core. On a
+processor without AVX-512 IFMA they need 0.26, so the cores are nearly always busy, and they are busy
+in bursts: one proposal makes all hundred check signatures at the same moment. The first runs there
+passed or failed by luck.
+
+All figures are from an otherwise idle 32-core AMD EPYC virtual machine:
+
+    tallyrun-lab run scenarios/quayline-local.toml --out DIR --seconds 18 --seed K
+
+## The shape
+
+One thread does the links and consensus together, because a hand-over for each of 2,000 messages a
+second would cost more than handling them. Everything that can take milliseconds has its own thread
+and is handed a block's worth at a time. [docs/architecture.md](../docs/architecture.md) has the list.
+
+My first plan gathered batches for 120 ms before checking their signatures. It was never run: consensus
+hands over a block's batches together when the proposal arrives, and that is a larger group for free.
+
+| Cores of a validator | signatures | ordering | execute | api | disk |
+|---|---|---|---|---|---|
+| EPYC, seed 2 | 0.127 | 0.075 | 0.039 | 0.014 | 0.005 |
+
+Within `ordering`, on a Xeon, `perf` gives 36% to the kernel (TCP) and 29% to BLS. Nothing else has
+more than 3%.
+
+## Allocator and priorities
+
+Envelopes are allocated on one thread and freed on another. With glibc, `malloc` and `free` were a
+fifth of the ordering thread and a fifth of the signature thread in a profile of an overloaded Xeon.
+And a vote, which is a fraction of a millisecond of work, queued behind other validators' signature
+checks, which are tens of milliseconds.
+
+The three variants ran in turn. Times are in ms; `proposal` and `commit` are means.
+
+| Variant | Seed | proposal | commit | p50 | worst member's p99 | us/tx | MiB |
+|---|---|---|---|---|---|---|---|
+| glibc | 0 | 478 | 520 | 19,584 | 27,392 | 6.6 | 250 |
+| | 1 | did not end in 60 s | | | | | |
+| | 2 | 479 | 515 | 1,408 | 2,368 | 7.1 | 143 |
+| mimalloc | 0 | 509 | 518 | 1,640 | 3,504 | 7.4 | 190 |
+| | 1 | 476 | 501 | 1,336 | 1,824 | 6.9 | 187 |
+| | 2 | 472 | 496 | 1,304 | 1,800 | 6.8 | 186 |
+| **mimalloc; signatures at nice 10, execution at 3** | 0 | 422 | 459 | 15,744 | 23,680 | 8.2 | 278 |
+| | 1 | 422 | 457 | 1,176 | 1,688 | 6.9 | 191 |
+| | 2 | 427 | 455 | 1,192 | 1,768 | 7.3 | 188 |
+
+During all of seed 0, and glibc's seed 1, the host held our cores back (2 to 14 s of waiting, against
+under half a second in the other runs), so those rows show what happens past saturation.
+
+- **mimalloc saved less than the profile promised:** about 4% of the CPU, for 45 MiB more. So close to
+  saturation that was still worth keeping.
+- **Priorities took 120 to 160 ms off the median** at no cost, nearly all of it from ordering.
+- **They also make overload worse,** as seed 0 shows. Ordering no longer slows down when the cores run
+  out, so execution fell 45 blocks behind, and the bound on work (16 MiB, eight seconds at this rate)
+  refused nothing. That led to the bound on time in [admission.md](admission.md).
+
+## Late clients
+
+In a profile of overloaded validators the API threads used twice as much CPU as ordering, mostly in
+decoding results and hashing them. A client that asked about an envelope more than 32 blocks after its
+execution made the validator decode that block's results twice and build its tree, for that one
+answer. Delay thus made more work, and more work made more delay. Now an old block is loaded once and
+kept for whoever asks next. I did not measure this change alone.
+
+## What limits it now
+
+Signatures are half of everything on this processor, and a quarter on one with IFMA. Most of a batched
+check is the square root that decompresses each signature's `R`. An author could send the missing
+coordinate along, which takes a few multiplications to confirm, but no library we could use accepts a
+point in that form.
