@@ -7,7 +7,7 @@ processor without AVX-512 IFMA they need 0.26, so the cores are nearly always bu
 in bursts: one proposal makes all hundred check signatures at the same moment. The first runs there
 passed or failed by luck.
 
-All figures are from an otherwise idle 32-core AMD EPYC virtual machine:
+All figures are from a 32-core AMD EPYC virtual machine that ran nothing else, unless a Xeon is named:
 
     tallyrun-lab run scenarios/quayline-local.toml --out DIR --seconds 18 --seed K
 
@@ -57,6 +57,23 @@ under half a second in the other runs), so those rows show what happens past sat
 - **They also make overload worse,** as seed 0 shows. Ordering no longer slows down when the cores run
   out, so execution fell 45 blocks behind, and the bound on work (16 MiB, eight seconds at this rate)
   refused nothing. That led to the bound on time in [admission.md](admission.md).
+
+## A second series, at saturation
+
+Later, with the bound on time in place, the host held our cores back in every run (4 to 75 s of waiting
+for each pair of runs, less as time went on). **Eleven of twelve runs missed 2 s.** All 40,000 tx/s were
+still certified in the end, without a violation. The waiting swamps the differences in latency, so
+only the cost of ordering can be compared.
+
+| Variant | worst member's p99, seeds 0, 1, 2 | Cores for ordering |
+|---|---|---|
+| as chosen | 12,416; 8,160; 7,616 | 0.090; 0.086; 0.086 |
+| `peers.tuning`: `lazy_ms` 130, `read_interval_ms` 5 | 8,960; 8,000; 3,600 | 0.077; 0.077; 0.078 |
+| signatures at nice 5, execution at 0 | 9,216; 6,272; 5,120 | 0.081; 0.083; 0.082 |
+| `consensus.batch_period_ms` 80 | 11,712; 6,208; 1,632 | 0.077; 0.084; 0.083 |
+
+Fewer writes and reads save a tenth of ordering, which is 3% of a validator, and add 10 to 20 ms to the
+commit. The defaults stay. No setting gives this processor the headroom that it lacks.
 
 ## Late clients
 
