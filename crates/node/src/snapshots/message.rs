@@ -54,13 +54,13 @@ impl Request {
     pub(crate) fn answer(self, shared: &Shared) -> Result<Option<Reply>> {
         match self {
             Self::Offer { above } => {
-                let Some(height) = shared.shelf.newest().filter(|&newest| newest > above) else {
+                let newest = shared.shelf.newest().filter(|&newest| newest > above);
+                let Some(file) = newest.and_then(|height| shared.shelf.lend(height)) else {
                     return Ok(None);
                 };
-                shared.shelf.lend(height);
-                let history = &shared.history;
+                let (history, checkpoint) = (&shared.history, file.checkpoint());
                 let history_from = *history.committed_heights().start();
-                let held = history.proof(height)?.zip(history.block(height)?);
+                let held = history.proof_of(checkpoint)?.zip(history.block(checkpoint.height)?);
                 Ok(held.map(|(proof, (block, _))| {
                     Reply::Offer(Offer { proof, block, history_from }.into())
                 }))

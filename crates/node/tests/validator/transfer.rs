@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::{
     network::{Network, OPENING_CASH, PATIENCE},
-    snapshots::{cash, frequent, pruned_past, snapshot_above, snapshots},
+    snapshots::{cash, frequent, pruned_past, running, snapshot_above, snapshots},
 };
 
 const VICTIM: ValidatorId = ValidatorId(3);
@@ -64,6 +64,28 @@ async fn no_expiry_is_signed_between_a_restore_and_the_next_block() {
     drop(release);
     assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);
     assert_eq!(network.get::<Fate>(3, &path).await, Ok(Fate::Unknown));
+}
+
+#[tokio::test]
+async fn a_snapshot_from_peers_is_passed_on_until_every_disk_has_been_replaced() {
+    let mut network = running(History { retention_mib: Some(0), ..frequent() }).await;
+    let height = network.settle(0, &network.payment(25, 100_000)).await.height();
+    for validator in 0..4 {
+        pruned_past(&network, validator, height).await;
+    }
+    // The chain is now too quiet for another snapshot.
+    for validator in 0..4 {
+        network.stop(validator);
+        network.config(validator).history = History::default();
+    }
+    network.start_the_rest().await;
+    for validator in 0..4 {
+        network.stop(validator);
+        std::fs::remove_dir_all(&network.config(validator).data).unwrap();
+        network.start_the_rest().await;
+        snapshot_above(&mut network, validator, height).await;
+        assert_eq!(cash(&network, validator).await, OPENING_CASH - 25);
+    }
 }
 
 /// Holds validator 0's key, port and snapshot, and takes no part in ordering.
