@@ -31,7 +31,7 @@ impl<T> Deref for Verified<T> {
 #[derive(Debug)]
 pub struct Lie;
 
-/// Those whose signatures spoiled a sum.
+/// Those whose signatures spoiled a sum: at least one.
 pub type Culprits = Vec<ValidatorId>;
 
 pub struct Verifier {
@@ -119,11 +119,16 @@ impl Verifier {
         let sum = (self.notary.sum(&signatures))
             .map(|signature| Aggregate { signers: signers.iter().copied().collect(), signature })
             .filter(|sum| self.verifies(statement, sum));
-        sum.ok_or_else(|| match signed {
-            [] | [_] => signers,
-            _ => (signed.chunks(signed.len().div_ceil(2)))
-                .flat_map(|half| self.sum(statement, half).err().unwrap_or_default())
-                .collect(),
+        sum.ok_or_else(|| {
+            if signed.len() < 2 {
+                return signers;
+            }
+            let halves = signed.chunks(signed.len().div_ceil(2));
+            let culprits: Culprits =
+                halves.filter_map(|half| self.sum(statement, half).err()).flatten().collect();
+            // Sound halves make a bad sum only if the keys add up to zero. Each key comes with a
+            // proof of possession, so that takes the collusion of all of them.
+            if culprits.is_empty() { signers } else { culprits }
         })
     }
 
@@ -134,5 +139,39 @@ impl Verifier {
 
     fn verifies(&self, statement: Statement, aggregate: &Aggregate) -> bool {
         self.notary.verifies(&self.committee.digest(statement), aggregate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::{Timestamp, development};
+
+    use super::*;
+
+    /// Everything verifies but the sum of validators 5 and 6, whose keys cancel out.
+    struct Cancelling;
+
+    impl Notary for Cancelling {
+        fn sign(&self, _: &Digest) -> bls::Signature {
+            bls::Signature([0; 96])
+        }
+
+        fn sum(&self, signatures: &[bls::Signature]) -> Option<bls::Signature> {
+            signatures.first().copied()
+        }
+
+        fn verifies(&self, _: &Digest, aggregate: &Aggregate) -> bool {
+            aggregate.signers != [5, 6].map(ValidatorId).into_iter().collect()
+        }
+    }
+
+    #[test]
+    fn liars_whose_keys_cancel_out_cannot_keep_a_tc_from_forming() {
+        let committee = Committee::new(&development::genesis(7, 0, Timestamp(0))).unwrap();
+        let verifier = Verifier::new(committee.into(), Box::new(Cancelling));
+        let signed = |id| (ValidatorId(id), bls::Signature([0; 96]));
+        let groups =
+            [(View(1), (5..7).map(signed).collect()), (View(8), (0..5).map(signed).collect())];
+        assert_eq!(verifier.form_tc(View(9), &groups).unwrap_err(), [5, 6].map(ValidatorId));
     }
 }

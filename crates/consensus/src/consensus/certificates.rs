@@ -162,8 +162,6 @@ impl Consensus {
         loop {
             match attempt(self)? {
                 Ok(certificate) => return Some(certificate),
-                // Sound parts can sum to zero, which does not verify. One more signature mends it.
-                Err(culprits) if culprits.is_empty() => return None,
                 Err(culprits) => culprits.into_iter().for_each(|culprit| self.shun(culprit)),
             }
         }
