@@ -5,6 +5,7 @@ use tallyrun_protocol::{Block, Digest, Height, Qc, Urgency, ValidatorId};
 use super::Consensus;
 use crate::{
     Action, BatchRange, Message, Query, Record,
+    chain::Node,
     query::Subject,
     verifier::{Lie, Verified},
 };
@@ -55,7 +56,10 @@ impl Consensus {
             return Err(Lie);
         }
         let root = self.chain.root().height;
-        blocks.retain(|block| block.height > root && self.chain.get(block.id()).is_none());
+        // A block that we hold may still need the QC, as a restart keeps only the highest.
+        let is_certified =
+            |block: &Block| self.chain.get(block.id()).and_then(Node::certified).is_some();
+        blocks.retain(|block| block.height > root && !is_certified(block));
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
         let Some(mut parent) = self.chain.get(first.parent).map(|node| node.block.clone()) else {
             return Ok(());
@@ -73,8 +77,9 @@ impl Consensus {
         };
         for block in blocks {
             parent = self.with_verified_state(block, &parent)?;
-            self.chain.insert(parent.clone(), self.now.ms);
-            self.outbox.append(Record::Block(parent.clone()));
+            if self.chain.insert(parent.clone(), self.now.ms) {
+                self.outbox.append(Record::Block(parent.clone()));
+            }
         }
         self.peers[from].unanswered = 0;
         self.observe_qc(&qc);

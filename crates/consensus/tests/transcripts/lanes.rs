@@ -119,3 +119,16 @@ fn history_is_asked_of_everybody_in_turn_however_long_nobody_answers() {
     let asked = s.sent().filter(|(_, message)| matches!(message, Message::FetchBlocks { .. }));
     assert_eq!(BTreeSet::from_iter(asked.flat_map(|(to, _)| to)).len(), 3);
 }
+
+#[test]
+fn catching_up_goes_on_after_a_restart_that_kept_the_fetched_blocks_but_not_their_qc() {
+    let mut s = Stage::starting();
+    let b8 = s.block(&s.tip, 8);
+    let b9 = s.block(&b8, 9);
+    s.disk.blocks = vec![b8.clone(), b9.clone()];
+    s.restart();
+    s.answer_probes(s.certificates(&s.block(&s.block(&b9, 10), 11), None));
+    s.transcript();
+    s.hear(1, Message::Blocks { qc: Some(s.qc(&b9)), blocks: vec![b8, b9] });
+    assert_eq!(s.transcript(), ["commit 8"]);
+}
