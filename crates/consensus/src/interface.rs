@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Batch, Block, Checkpoint, CommittedBlock, Height, Qc, StateCertificate, Timestamp, Urgency,
-    ValidatorId, View,
+    Batch, Block, Checkpoint, CommittedBlock, Height, Qc, StateCertificate, Timestamp, Tip,
+    Urgency, ValidatorId, View,
 };
 
 use crate::{Certificates, Evidence, Message};
@@ -92,6 +92,11 @@ pub enum Record {
     Block(Block),
     /// A batch of the own lane, or one that a block orders. It may be appended more than once.
     Batch(Batch),
+    /// These batches were appended for blocks that failed, and need not be recovered any more.
+    Abandon {
+        lane: ValidatorId,
+        tips: Vec<Tip>,
+    },
     /// The next block of the chain, to be stored and executed. Its batches were appended before.
     Commit(CommittedBlock),
     /// The chain goes on from this committed block, without the history just before it.

@@ -149,14 +149,27 @@ impl Lanes {
         }
     }
 
-    /// Empties the lanes that are too full to take a batch, since dead forks could keep them so for
-    /// ever. What is still to be ordered is fetched again as a gap.
-    pub fn clear_clogged(&mut self) {
-        for lane in &mut self.lanes {
-            if !lane.has_room(BatchBody::MAX_WORK, self.budget) {
-                *lane = Lane { committed: lane.committed, ..Lane::default() };
+    /// Empties a lane that is too full to take a batch, since dead forks could keep it so for ever.
+    /// The runs up to `needed` stay, and the rest is fetched again as a gap if it is still wanted.
+    /// Returns the dropped batches that are in the log.
+    pub fn clear_if_clogged(
+        &mut self,
+        lane: ValidatorId,
+        needed: impl Iterator<Item = Tip>,
+    ) -> Vec<Tip> {
+        let lane = &mut self.lanes[lane.index()];
+        if lane.has_room(BatchBody::MAX_WORK, self.budget) {
+            return Vec::new();
+        }
+        let cleared = Lane { committed: lane.committed, ..Lane::default() };
+        let mut dropped = std::mem::replace(lane, cleared).held;
+        for mut tip in needed {
+            while let Some(held) = dropped.remove(&tip) {
+                lane.work += held.work;
+                tip = lane.held.entry(tip).or_insert(held).batch.parent;
             }
         }
+        dropped.into_iter().filter(|(_, held)| held.logged).map(|(tip, _)| tip).collect()
     }
 }
 

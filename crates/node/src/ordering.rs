@@ -261,7 +261,7 @@ impl Ordering {
             Record::Evidence(evidence) => {
                 tracing::warn!(culprit = evidence.culprit().0, "a validator equivocated");
             }
-            Record::Safety(_) => {}
+            Record::Safety(_) | Record::Abandon { .. } => {}
         }
         Ok(())
     }

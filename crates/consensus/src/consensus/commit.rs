@@ -163,14 +163,18 @@ impl Consensus {
         self.candidates.retain(|&(view, _), _| view > root.view);
         self.pacemaker.saw_commit();
         if root.height.0.is_multiple_of(CLEAR_LANES_EVERY) {
-            self.lanes.clear_clogged();
-            // What we may have voted on we must be able to supply.
-            let ordered = self.chain.nodes().flat_map(|node| match &node.payload {
-                Payload::Whole(batches) => batches.as_slice(),
-                _ => &[],
-            });
-            for batch in ordered.chain(self.author.sealed()) {
-                self.lanes.keep(batch);
+            self.clear_clogged_lanes();
+        }
+    }
+
+    /// We must stay able to supply our own batches, and those of any block that we voted for.
+    fn clear_clogged_lanes(&mut self) {
+        for lane in self.committee.validators() {
+            let ordered = self.chain.nodes().map(|node| node.block.cut[lane.index()]);
+            let own = self.author.sealed().filter(|batch| batch.lane == lane).map(Batch::tip);
+            let tips = self.lanes.clear_if_clogged(lane, ordered.chain(own));
+            if !tips.is_empty() {
+                self.outbox.append(Record::Abandon { lane, tips });
             }
         }
     }

@@ -83,3 +83,28 @@ fn a_lane_is_held_to_its_budget_whatever_the_size_of_its_batches() {
         assert!(kept < 2 * (2 << 20), "{kept} bytes");
     }
 }
+
+#[test]
+fn batches_of_blocks_that_failed_do_not_pile_up_on_the_disk() {
+    let mut s = Stage::starting();
+    s.genesis.parameters.max_lane_work = 2 << 20;
+    s.restart();
+    s.answer_probes(Certificates::default());
+    for _ in 0..29 {
+        let view = s.tip.view.0 + 1;
+        let junk = s.batch(3, Tip::START, vec![view as u8; 256 << 10]);
+        let failed = s.block_ordering(&s.tip, view, std::slice::from_ref(&junk));
+        s.propose(&failed);
+        s.hear(failed.author.0, Message::Batches(vec![junk]));
+        s.show(1, s.certificates(&s.tip, Some(view)));
+        for view in [view + 1, view + 2] {
+            s.tip = s.block(&s.tip, view);
+            s.propose(&s.tip.clone());
+            s.certify(&s.tip.clone());
+        }
+    }
+    assert_eq!(s.status().committed, Height(64));
+    // Its timeout syncs the log.
+    s.wait(s.status().timeout_ms);
+    assert!(s.disk.batches.len() <= 3, "{} batches", s.disk.batches.len());
+}

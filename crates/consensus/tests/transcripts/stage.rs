@@ -189,6 +189,9 @@ impl Stage {
                 Record::Batch(batch) => self.disk.batches.push(batch),
                 Record::Commit(commit) => self.disk.root = Some(commit.block),
                 Record::Restore(root) => self.disk.root = Some(root),
+                Record::Abandon { lane, tips } => {
+                    self.disk.batches.retain(|it| it.lane != lane || !tips.contains(&it.tip()));
+                }
                 Record::Evidence(_) => {}
             }
         }

@@ -95,6 +95,9 @@ impl Image {
                 self.history.clear();
                 self.move_root(block);
             }
+            Record::Abandon { lane, tips } => {
+                self.batches.retain(|(of, tip), _| *of != lane || !tips.contains(tip));
+            }
             Record::Block(_) | Record::Batch(_) | Record::Evidence(_) => {}
         }
     }

@@ -20,6 +20,9 @@ pub fn action(action: &Action) -> String {
         }
         Action::Append(Record::Block(stored)) => format!("store {}", block(stored)),
         Action::Append(Record::Batch(stored)) => format!("store {}", batch(stored)),
+        Action::Append(Record::Abandon { lane, tips }) => {
+            format!("abandon {} of lane {lane}", tips.len())
+        }
         Action::Append(Record::Commit(committed)) => format!("commit {}", block(&committed.block)),
         Action::Append(Record::Restore(root)) => format!("restore {}", block(root)),
         Action::Append(Record::Evidence(evidence)) => format!("accuse {}", evidence.culprit()),

@@ -1,6 +1,6 @@
 //! The durable side: consensus's records in a log.
 //!
-//! A batch is written once, when it arrives. The commit that orders it refers to it by its place.
+//! A batch is written once, before any vote for it. The commit that orders it refers to it by its place.
 
 mod history;
 mod writer;

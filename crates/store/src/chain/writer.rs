@@ -81,6 +81,12 @@ impl Chain {
             Record::Restore(block) if block.height > self.height() => {
                 self.commit(block, None, block.height + 1, Vec::new());
             }
+            // Nothing is written: the next segment's opening just does not list them.
+            Record::Abandon { lane, tips } => {
+                for &tip in tips {
+                    self.batches.remove(&(*lane, tip));
+                }
+            }
             Record::Evidence(evidence) => self.keep(evidence),
             // The committed chain has passed them.
             Record::Block(_) | Record::Batch(_) | Record::Restore(_) => {}

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyrun_consensus::Record;
-use tallyrun_protocol::{Height, ValidatorId};
+use tallyrun_protocol::{Height, Tip, ValidatorId};
 use tallyrun_store::{Error, Store};
 
 use crate::traffic::*;
@@ -129,4 +129,21 @@ fn a_snapshots_checkpoint_is_proven_without_the_results_of_its_height() {
         (proof.links, proof.certificate),
         ([50, 51].map(checkpoint).into(), certificate(52))
     );
+}
+
+#[test]
+fn an_abandoned_batch_is_not_carried_into_later_segments() {
+    let (dir, mut traffic) = (scratch(), Traffic::new(1));
+    let mut store = Store::open(dir.path(), config(3000)).unwrap().0;
+    let (lane, far_ahead) = (ValidatorId(1), Tip { sequence: 1 << 40, ..Tip::START });
+    let [kept, abandoned] = [(); 2].map(|()| traffic.batch(lane.0, far_ahead));
+    for batch in [&kept, &abandoned] {
+        store.append(&Record::Batch(batch.clone())).unwrap();
+    }
+    store.append(&Record::Abandon { lane, tips: vec![abandoned.tip()] }).unwrap();
+    fill(&mut store, &mut traffic, 200);
+    store.disk().sync().unwrap();
+    drop(store);
+    let batches = Store::open(dir.path(), config(3000)).unwrap().1.batches;
+    assert!(batches.contains(&kept) && !batches.contains(&abandoned));
 }

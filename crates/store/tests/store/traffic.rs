@@ -167,7 +167,7 @@ impl Traffic {
         Record::Restore(self.block(self.height))
     }
 
-    fn batch(&mut self, lane: u16, parent: Tip) -> Batch {
+    pub fn batch(&mut self, lane: u16, parent: Tip) -> Batch {
         let bytes =
             Vec::from_iter((0..self.random.random_range(8..200)).map(|_| self.random.random()));
         let (lane, signature) = (ValidatorId(lane), Signature([1; 64]));
@@ -219,7 +219,7 @@ impl Summary {
                 Record::Commit(CommittedBlock { block, .. }) | Record::Restore(block) => {
                     all.root = Some(block)
                 }
-                Record::Evidence(_) => {}
+                Record::Abandon { .. } | Record::Evidence(_) => {}
             }
         }
         let root = all.root.as_ref();

@@ -139,7 +139,7 @@ impl World {
                 let honest = self.machines[culprit.index()].is_honest();
                 require!(!honest, Fairness, "there is evidence against honest validator {culprit}");
             }
-            Record::Safety(_) | Record::Batch(_) => {}
+            Record::Safety(_) | Record::Batch(_) | Record::Abandon { .. } => {}
         }
         Ok(())
     }
