@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Aggregate, Batch, Block, Checkpoint, Digest, Height, Qc, Signature, Signers, Statement, Tip,
-    ValidatorId, View, bls,
+    Aggregate, Batch, BatchBody, Block, Checkpoint, Digest, Height, Qc, Signature, Signers,
+    Statement, Tip, ValidatorId, View, bls,
 };
+
+use crate::query::BLOCKS_MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -39,6 +41,14 @@ pub enum Message {
     FetchBatches(Vec<BatchRange>),
     /// Within a lane the latest comes first, so that each is checked by a hash already known.
     Batches(Vec<Batch>),
+}
+
+impl Message {
+    /// No honest message is longer: the longest is a run of blocks or, in a small network, batches.
+    pub fn max_bytes(validators: usize) -> usize {
+        let block_bytes = 1024 + 48 * validators;
+        (BLOCKS_MAX * block_bytes).max(2 * BatchBody::MAX_WORK as usize)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use tallyrun_consensus::{
 };
 use tallyrun_net::Receiver;
 use tallyrun_protocol::{
-    BatchBody, Block, Checkpoint, Envelope, Timestamp, ValidatorId, ValidatorKeys, codec,
+    BatchBody, Block, Checkpoint, Envelope, Timestamp, ValidatorId, ValidatorKeys,
 };
 use tallyrun_store::{self as store, Results, Store};
 use tokio::sync::{mpsc, oneshot};
@@ -174,7 +174,7 @@ impl Ordering {
     }
 
     fn take_frame(&mut self, now: Now, from: ValidatorId, frame: &Bytes) {
-        match codec::decode(frame) {
+        match PeerMessage::parse(frame, self.shared.committee.size()) {
             Ok(PeerMessage::Consensus(message)) => {
                 if let Some(interceptor) = &mut self.interceptor {
                     interceptor.received(now, from, &message);
