@@ -16,13 +16,14 @@ use tallyrun_protocol::{
 
 use crate::{
     Action, Config, Event, Message, Notary, Now, Proposal, Recovered, Standing, Status, SyncId,
+    Timeout, Vote,
     author::Author,
     certifier::{Certifier, certified_work},
     chain::{Chain, genesis_block},
     lanes::Lanes,
     outbox::Outbox,
     pacemaker::Pacemaker,
-    peers::Peers,
+    peers::{Peer, Peers},
     rules::Rules,
     schedule,
     startup::Startup,
@@ -73,7 +74,8 @@ pub struct Consensus {
     /// The last block that we voted for.
     voted: Option<Block>,
     /// Our last vote and timeout, as sent.
-    said: [Option<Message>; 2],
+    sent_vote: Option<Vote>,
+    sent_timeout: Option<Timeout>,
     /// The leaders of this view and the next ones.
     leaders: Vec<ValidatorId>,
     /// The last view in which we told the others what to vote on.
@@ -125,7 +127,8 @@ impl Consensus {
             parked: BTreeMap::new(),
             candidates: BTreeMap::new(),
             voted: None,
-            said: [None, None],
+            sent_vote: None,
+            sent_timeout: None,
             leaders: Vec::new(),
             led: View(0),
             lane_clock: own_lane::LaneClock::default(),
@@ -206,7 +209,7 @@ impl Consensus {
     pub fn standings(&self, now: Now) -> Vec<Standing> {
         let benched = schedule::benched(&self.committee, &self.head().schedule);
         let since_ms = now.ms.saturating_sub(self.pacemaker.silence_ms());
-        let standing = |(id, peer): (ValidatorId, &crate::peers::Peer)| Standing {
+        let standing = |(id, peer): (ValidatorId, &Peer)| Standing {
             active: self.peers.is_active(id, since_ms),
             benched: benched.contains(id),
             shunned: peer.as_signer.is_held(now.ms),
@@ -247,18 +250,26 @@ impl Consensus {
     /// Sends what a sync has set free. Only now does our own signature count, even with us.
     fn release(&mut self, synced: SyncId) {
         while let Some(message) = self.outbox.release(synced) {
-            if let Message::Batch(batch) = message {
-                self.send_batch(batch);
-                continue;
-            }
-            self.outbox.broadcast(Urgency::Urgent, message.clone());
-            if let Message::Vote(_) | Message::Timeout(_) = message {
-                self.said[usize::from(matches!(message, Message::Timeout(_)))] =
-                    Some(message.clone());
-                self.pacemaker.spoke_ms = self.now.ms;
-                self.receive(self.me, message);
+            match &message {
+                Message::Batch(batch) => self.send_batch(batch.clone()),
+                Message::Vote(vote) => {
+                    self.sent_vote = Some(*vote);
+                    self.cast(message);
+                }
+                Message::Timeout(timeout) => {
+                    self.sent_timeout = Some(timeout.clone());
+                    self.cast(message);
+                }
+                _ => self.outbox.broadcast(Urgency::Urgent, message),
             }
         }
+    }
+
+    /// Sends a vote or a timeout to everybody, ourselves included.
+    fn cast(&mut self, message: Message) {
+        self.outbox.broadcast(Urgency::Urgent, message.clone());
+        self.pacemaker.spoke_ms = self.now.ms;
+        self.receive(self.me, message);
     }
 
     fn shun(&mut self, liar: ValidatorId) {

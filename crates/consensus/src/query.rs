@@ -1,6 +1,6 @@
 //! A peer's request for blocks or batches, answered away from the core so that it slows nobody.
 
-use tallyrun_protocol::{Batch, Block, Height, Qc, Urgency, ValidatorId};
+use tallyrun_protocol::{Batch, Block, Height, Qc, Tip, Urgency, ValidatorId};
 
 use crate::{Archive, BatchRange, Message};
 
@@ -51,10 +51,7 @@ impl Query {
 
 impl BatchRange {
     /// The range's batches from the latest back, for as long as `find` has them.
-    pub(crate) fn walk(
-        self,
-        find: impl Fn(tallyrun_protocol::Tip) -> Option<Batch>,
-    ) -> impl Iterator<Item = Batch> {
+    pub(crate) fn walk(self, find: impl Fn(Tip) -> Option<Batch>) -> impl Iterator<Item = Batch> {
         let mut tip = self.tip;
         std::iter::from_fn(move || {
             let batch = (tip.sequence > self.after).then(|| find(tip))??;

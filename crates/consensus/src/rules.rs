@@ -1,4 +1,5 @@
-//! The safety rules. Whatever the rest of this crate gets wrong, these prevent a fork.
+//! The safety rules. They trust only `verifier` for certificates, `chain` for which blocks are
+//! certified, and `outbox` for the sync. No timer, leader or lane can make them fork.
 
 use tallyrun_protocol::{Block, Qc, Statement, View};
 

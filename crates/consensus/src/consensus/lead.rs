@@ -47,7 +47,7 @@ impl Consensus {
     pub(super) fn resend_proposal(&mut self) {
         let view = self.rules.view();
         // Our vote has left, so the block is synced.
-        let Some(Message::Vote(vote)) = &self.said[0] else { return };
+        let Some(vote) = &self.sent_vote else { return };
         let ours = self.candidates.get(&(view, self.me)).filter(|it| it.block.id() == vote.block);
         let Some(Candidate { block, signature, .. }) = ours else { return };
         let waiting = self.peers.active(self.active_since_ms());

@@ -125,15 +125,11 @@ impl Consensus {
         if self.is_due(self.pacemaker.spoke_ms + self.pacemaker.resend_ms()) {
             self.pacemaker.spoke_ms = self.now.ms;
             let certificates = Message::Certificates(self.rules.certificates().clone());
-            let recent = |message: &&Message| match message {
-                Message::Vote(vote) => vote.view >= self.rules.high_qc(),
-                Message::Timeout(timeout) => timeout.view + 1 >= self.rules.view(),
-                _ => false,
-            };
-            for message in
-                [&certificates].into_iter().chain(self.said.iter().flatten().filter(recent))
-            {
-                self.outbox.broadcast(Urgency::Urgent, message.clone());
+            let vote = self.sent_vote.filter(|vote| vote.view >= self.rules.high_qc());
+            let timeout = self.sent_timeout.clone().filter(|it| it.view + 1 >= self.rules.view());
+            let recent = vote.map(Message::Vote).into_iter().chain(timeout.map(Message::Timeout));
+            for message in [certificates].into_iter().chain(recent) {
+                self.outbox.broadcast(Urgency::Urgent, message);
             }
             self.resend_proposal();
         }
