@@ -11,6 +11,9 @@ use crate::Error;
 
 const COPY_CHUNK_BYTES: usize = 256 << 10;
 const NETWORK_TIMEOUT: Duration = Duration::from_secs(10);
+/// An exporter that has frozen inside a transaction must not lock its successor out for ever.
+const SETTINGS: &str =
+    "SET idle_in_transaction_session_timeout = '5min'; SET work_mem = '64MB'; SET jit = off";
 
 /// Where the database is: a `postgresql://` URL, or `key=value` pairs.
 pub struct Database(Config);
@@ -46,8 +49,7 @@ impl Database {
             .with_no_client_auth();
         let (client, connection) = self.0.connect(MakeRustlsConnect::new(tls)).await?;
         tokio::spawn(connection);
-        // An exporter that has frozen inside a transaction must not lock its successor out for ever.
-        client.batch_execute("SET idle_in_transaction_session_timeout = '5min'").await?;
+        client.batch_execute(SETTINGS).await?;
         Ok(client)
     }
 }
@@ -70,6 +72,10 @@ pub(crate) async fn copy<T>(
     sink.send(Bytes::from(text)).await?;
     sink.finish().await?;
     Ok(())
+}
+
+pub(crate) fn bigint(number: u64) -> i64 {
+    number.try_into().expect("heights, and the ids of what exists, are far smaller")
 }
 
 /// A lost connection, a rolled-back transaction, a lack of resources, or a server that is starting

@@ -2,10 +2,12 @@
 //!
 //! The exporter remembers nothing. Each run of blocks is one database transaction, which also moves
 //! the recorded height from just below the run to its end, or else does nothing. So whichever side
-//! crashes, and however many exporters run, every block is written once.
+//! crashes, and however many exporters run, every block is written once. The same holds for each
+//! shard of the balances, which has a height of its own.
 
 mod batch;
 mod database;
+mod folding;
 mod opening;
 
 use std::{path::Path, time::Duration};
@@ -15,6 +17,7 @@ use tallyrun_protocol::{CertifiedBlock, Genesis, Height};
 use tokio::{sync::mpsc, time::sleep};
 
 pub use database::Database;
+use folding::Folders;
 
 /// A longer run shares more of its balance updates, and holds more in memory.
 const BATCH_TRANSACTIONS: usize = 200_000;
@@ -97,6 +100,7 @@ impl Export<'_> {
     ) -> Result<(), Error> {
         let mut height = opening::resume(connection, self, on_event).await?;
         on_event(Event::Reached { height, transactions: 0 });
+        let mut folders = Folders::connect(&self.database, connection).await?;
         let until = self.until.unwrap_or(Height(u64::MAX));
         let mut blocks = read_ahead(self.client, height + 1, until);
         while let Some(first) = blocks.recv().await {
@@ -110,10 +114,11 @@ impl Export<'_> {
                 transactions += count(&block);
                 run.push(block);
             }
-            height = batch::write(connection, height, &run).await?;
+            batch::write(connection, &mut folders, height, &run).await?;
+            height = height + run.len() as u64;
             on_event(Event::Reached { height, transactions: transactions as u64 });
         }
-        Ok(())
+        folders.fold(height).await
     }
 }
 

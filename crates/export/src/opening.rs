@@ -14,8 +14,8 @@ const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('tallyrun export'))";
 /// Built after the load, which is several times faster than during it.
 const INDEXES: &str = "ALTER TABLE accounts ADD PRIMARY KEY (id);
                        CREATE INDEX ON accounts (member);
-                       ALTER TABLE balances ADD PRIMARY KEY (account, asset);
-                       ANALYZE accounts, balances, assets";
+                       ALTER TABLE folded ADD PRIMARY KEY (account, asset);
+                       ANALYZE accounts, folded, assets, shards";
 
 /// Returns the height that the database is at.
 pub(crate) async fn resume(
@@ -62,7 +62,7 @@ async fn open(transaction: &Transaction<'_>, export: &Export<'_>) -> Result<(), 
         writeln!(out, "{id}\t{}", account.member)
     })
     .await?;
-    copy(transaction, "balances", accounts(), |out, (id, account)| {
+    copy(transaction, "folded", accounts(), |out, (id, account)| {
         let row = |&Holding { asset, amount }| writeln!(out, "{id}\t{asset}\t{amount}\t{amount}");
         account.holdings.iter().try_for_each(row)
     })

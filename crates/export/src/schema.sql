@@ -1,5 +1,5 @@
--- Everything here changes in one database transaction with `progress`, so any query sees the ledger
--- exactly as it was at `progress.height`. Amounts count an asset's smallest units.
+-- Any query sees the ledger exactly as it was at `progress.height`, unless it names `shards` or
+-- `folded`, which are the exporter's own. Amounts count an asset's smallest units.
 
 CREATE TABLE progress (
     only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
@@ -27,8 +27,20 @@ CREATE TABLE accounts (
     frozen boolean NOT NULL DEFAULT false
 );
 
+-- Updating balances is most of the work, so it is done afterwards, a shard of the accounts on each
+-- of several connections. `folded` has each shard's balances at that shard's height.
+CREATE TABLE shards (
+    shard  integer PRIMARY KEY,
+    height bigint  NOT NULL
+);
+
+INSERT INTO shards SELECT generate_series(0, 3), 0;
+
+CREATE FUNCTION shard_of(account bigint) RETURNS bigint
+    LANGUAGE sql IMMUTABLE AS $$ SELECT account / 1024 % 4 $$;
+
 -- The spare room lets a row be updated within its page, without touching the index.
-CREATE TABLE balances (
+CREATE TABLE folded (
     account bigint      NOT NULL,
     asset   bigint      NOT NULL,
     opening numeric(20) NOT NULL DEFAULT 0,
@@ -77,6 +89,20 @@ UNION ALL
     SELECT height, index, time, kind, reference, from_account, to_account, 0::bigint, cash
     FROM transactions WHERE outcome = 'settled' AND cash > 0;
 
+-- What is folded, and the postings of the last moments that are not. The bounds on the height let
+-- the planner see that there are few of those.
+CREATE VIEW balance_parts AS
+    SELECT account, asset, opening, amount FROM folded
+UNION ALL
+    SELECT account, asset, 0::numeric(20), amount
+    FROM postings JOIN shards ON shard = shard_of(account) AND postings.height > shards.height
+    WHERE postings.height > (SELECT min(height) FROM shards)
+      AND postings.height <= (SELECT height FROM progress);
+
+CREATE VIEW balances AS
+    SELECT account, asset, sum(opening) AS opening, sum(amount) AS amount
+    FROM balance_parts GROUP BY account, asset;
+
 -- An amount in whole units, with exactly the asset's decimals.
 CREATE FUNCTION in_units(amount numeric, decimals integer) RETURNS numeric
     LANGUAGE sql IMMUTABLE AS $$ SELECT amount * ('1e-' || decimals)::numeric $$;
@@ -85,8 +111,8 @@ CREATE FUNCTION in_units(amount numeric, decimals integer) RETURNS numeric
 CREATE VIEW statement AS
     SELECT account, height, index, time, kind, reference, counterparty, asset, symbol,
            in_units(postings.amount, decimals) AS amount,
-           in_units(opening + sum(postings.amount) OVER earlier, decimals) AS balance
-    FROM postings JOIN balances USING (account, asset) JOIN assets ON assets.id = asset
+           in_units(coalesce(opening, 0) + sum(postings.amount) OVER earlier, decimals) AS balance
+    FROM postings LEFT JOIN folded USING (account, asset) JOIN assets ON assets.id = asset
     WINDOW earlier AS (PARTITION BY account, asset ORDER BY height, index);
 
 -- What all of a member's accounts hold, and have gained since the genesis, in whole units. Select
@@ -95,5 +121,5 @@ CREATE VIEW positions AS
     SELECT member, asset, symbol,
            in_units(sum(amount), decimals) AS held,
            in_units(sum(amount - opening), decimals) AS net
-    FROM accounts JOIN balances ON account = accounts.id JOIN assets ON assets.id = asset
+    FROM accounts JOIN balance_parts ON account = accounts.id JOIN assets ON assets.id = asset
     GROUP BY member, asset, symbol, decimals;

@@ -10,9 +10,12 @@ use crate::{
     shell::{Shell, wait_for},
 };
 
+/// The assets of which, at this instant, some has appeared or vanished.
+const UNBALANCED: &str = "SELECT count(*) FROM (
+    SELECT FROM balances GROUP BY asset HAVING sum(amount) <> sum(opening)) AS assets";
+
 fn export_all(shell: &Shell, postgres: &Postgres, options: &str) {
-    let height = shell.json("account 0")["height"].take();
-    shell.ok(&format!("export --postgres {} --until {height} {options}", postgres.url()));
+    shell.ok(&format!("export --postgres {} --once {options}", postgres.url()));
 }
 
 /// Every balance by its proof, and the number of transactions in the chain.
@@ -39,7 +42,7 @@ async fn ledger(shell: &Shell, accounts: u64) -> (String, usize) {
 
 fn random_rows(count: usize) -> String {
     let rows = (0..count).map(|_| {
-        let (from, to) = (rand::random_range(0..40), rand::random_range(40..80));
+        let (from, to) = (rand::random_range(0..40), rand::random_range(1_010..1_050));
         let (from, to) = if rand::random() { (from, to) } else { (to, from) };
         let (asset, quantity) = (rand::random_range(17..30), rand::random_range(1..400));
         match rand::random_range(0..10) {
@@ -57,6 +60,7 @@ fn everything_arrives_once_across_crashes_of_either_side() {
     let _devnet = shell.devnet("");
     let export = format!("export --postgres {}", postgres.url());
     let writing = "SELECT count(*) > 0 FROM pg_stat_activity WHERE backend_xid IS NOT NULL";
+    export_all(&shell, &postgres, "");
     let rival = shell.spawn(&export);
     for round in 0..6 {
         let exporter = shell.spawn(&export);
@@ -69,6 +73,7 @@ fn everything_arrives_once_across_crashes_of_either_side() {
             postgres.crash();
             postgres.start();
         }
+        assert_eq!(postgres.query(UNBALANCED).unwrap(), "0");
         paying.0.wait().unwrap();
     }
     let height = shell.json("account 0")["height"].take();
@@ -76,7 +81,7 @@ fn everything_arrives_once_across_crashes_of_either_side() {
     wait_for(|| postgres.query(&caught_up).as_deref() == Ok("t"));
     assert!(rival.stop(Signal::TERM), "one exporter outlived every crash of the database");
 
-    let (balances, transactions) = ledger(&shell, 1_000);
+    let (balances, transactions) = ledger(&shell, 1_100);
     let query = |sql| postgres.query(sql).unwrap();
     assert_eq!(query("SELECT count(*) FROM transactions"), transactions.to_string());
     let exported =

@@ -27,12 +27,12 @@ fn a_new_asset_lives_its_whole_life() {
     let _devnet = shell.devnet("");
     let asset = shell.json("upkeep create-asset EUR --issuer 101 --decimals 3")["created"].take();
     let account = shell.json("upkeep open-account 7")["created"].take();
-    assert_eq!((asset, account), (json!([1001]), json!([1000])));
-    shell.ok("upkeep issue 5.5 EUR --to 1000");
-    shell.ok("upkeep freeze 1000");
-    assert!(shell.expect(3, "sweep EUR --from 1000 --to 55").starts_with("frozen"));
-    shell.ok("upkeep unfreeze 1000");
-    shell.ok("sweep EUR --from 1000 --to 55");
+    assert_eq!((asset, account), (json!([1001]), json!([1100])));
+    shell.ok("upkeep issue 5.5 EUR --to 1100");
+    shell.ok("upkeep freeze 1100");
+    assert!(shell.expect(3, "sweep EUR --from 1100 --to 55").starts_with("frozen"));
+    shell.ok("upkeep unfreeze 1100");
+    shell.ok("sweep EUR --from 1100 --to 55");
     shell.ok("upkeep redeem 0.25 EUR --from 55");
     assert_eq!(shell.balance(55, 1001), 5_250);
 

@@ -81,7 +81,7 @@ impl Shell {
 
     /// Returns once the sample trade has settled.
     pub fn devnet(&self, options: &str) -> Job {
-        let mut job = self.spawn(&format!("devnet --dir net --accounts 1000 --json {options}"));
+        let mut job = self.spawn(&format!("devnet --dir net --accounts 1100 --json {options}"));
         let mut line = String::new();
         BufReader::new(job.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
         let ready: Value = serde_json::from_str(&line).expect("the devnet did not start");
