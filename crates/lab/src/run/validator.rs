@@ -18,6 +18,10 @@ use tallyrun_protocol::{Envelope, ValidatorId};
 
 use crate::liars::{self, Kind};
 
+/// Real members have machines of their own. Here their few threads would get next to nothing among
+/// the validators' hundreds, just when the machine is full, and the lab would measure itself.
+const NICER_THAN_THE_LAB: i32 = 5;
+
 #[derive(Debug, clap::Args)]
 pub struct Args {
     config: PathBuf,
@@ -45,6 +49,7 @@ struct Controls {
 }
 
 pub fn main(Args { config, id, liar, gang }: Args) -> Result<()> {
+    rustix::process::nice(NICER_THAN_THE_LAB)?;
     let controls = Arc::new(Mutex::new(Controls::default()));
     let listener = controls.clone();
     thread::Builder::new().name("lab".into()).spawn(move || obey(&listener))?;
