@@ -56,3 +56,8 @@ dialler and the port the listener, in both directions, and two stateless rules d
    up to the next slowdown, and so judged transactions that this caught on their way: 2,080 ms in
    that last second, and under 1,330 in the nineteen before. The slowdown now begins 2 s after the
    same window ends.
+4. **The lab measured itself.** With 100 validators at 5,000 tx/s on a crowded machine, the lab got
+   0.25 of a core, sent its envelopes 12.9 s late on average, and ended with 57% unanswered. Real
+   members do not queue for a core behind 100 validators, so these now run five steps nicer than the
+   lab. The next run, as crowded but not the same crowd, was 0.8 s late and certified everything. Its
+   p99 of 19.6 s says only that the validators had 7 cores between them.
