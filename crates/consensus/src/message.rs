@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Aggregate, Batch, BatchBody, Block, Checkpoint, Digest, Height, Qc, Signature, Signers,
-    Statement, Tip, ValidatorId, View, bls,
+    Aggregate, Batch, BatchBody, Block, Checkpoint, Digest, Height, Qc, Signature, Statement, Tip,
+    ValidatorId, View, bls,
 };
 
 use crate::query::BLOCKS_MAX;
@@ -118,8 +118,8 @@ pub struct Endorsement {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     pub tips: Vec<Tip>,
-    /// The lanes whose batches the sender has lately had to fetch in order to vote.
-    pub withheld: Signers,
+    /// Whether the sender has lately had to fetch batches in order to vote.
+    pub withheld: bool,
 }
 
 /// The batches of a lane from `tip` back to, and without, the sequence `after`.

@@ -49,8 +49,6 @@ pub struct Peer {
     pub unanswered: u8,
     /// For missed and late turns.
     pub as_leader: Grudge<60_000>,
-    /// For batches that we had to get from somebody else.
-    pub as_author: Grudge<1_000>,
     /// For lies. Whatever would cost us a pairing is ignored meanwhile.
     pub as_signer: Grudge<300_000>,
     pub turns_led: u64,
@@ -60,6 +58,9 @@ pub struct Peer {
 pub struct Peers {
     me: ValidatorId,
     peers: Vec<Peer>,
+    /// For blocks whose batches did not all come from their authors. It is held against nobody in
+    /// particular, or f withholders could each have a first offence.
+    pub withholding: Grudge<500>,
     /// Spreads our requests over the others.
     cursor: usize,
 }
@@ -88,7 +89,12 @@ impl Peers {
             }
             peer
         };
-        Self { me, peers: committee.validators().map(peer).collect(), cursor: me.index() }
+        Self {
+            me,
+            peers: committee.validators().map(peer).collect(),
+            withholding: Grudge::default(),
+            cursor: me.index(),
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (ValidatorId, &Peer)> {
@@ -132,14 +138,10 @@ impl Peers {
         ranked.into_iter().rev().take(most).map(|(.., Reverse(id))| id).collect()
     }
 
-    pub fn withholders(&self, now_ms: u64) -> Signers {
-        self.iter().filter(|(_, peer)| peer.as_author.is_held(now_ms)).map(|(id, _)| id).collect()
-    }
-
     /// How many of the active, ourselves included, say that some author withholds from them.
     pub fn accusers(&self, since_ms: u64, now_ms: u64) -> usize {
-        let others = self.active(since_ms).filter(|&id| self[id].marks.withheld.count() > 0);
-        others.count() + usize::from(self.withholders(now_ms).count() > 0)
+        let others = self.active(since_ms).filter(|&id| self[id].marks.withheld);
+        others.count() + usize::from(self.withholding.is_held(now_ms))
     }
 
     /// How many batches at the start of `run` are held by `quorum` validators, ourselves included.

@@ -68,8 +68,7 @@ impl Consensus {
             Payload::Partial(assembly) => assembly,
             _ => {
                 let mut assembly = Assembly::new(parent, block.clone(), &self.lanes);
-                let withheld = |lane: ValidatorId| self.peers[lane].as_author.is_held(self.now.ms);
-                if !certified && !assembly.missing().any(|range| withheld(range.lane)) {
+                if !certified && !self.peers.withholding.is_held(self.now.ms) {
                     assembly.ask_ms = self.now.ms + FETCH_GRACE_MS;
                 }
                 assembly
@@ -86,9 +85,11 @@ impl Consensus {
                 for batch in batches.iter().filter(|batch| self.lanes.keep(batch)) {
                     self.outbox.append(Record::Batch(batch.clone()));
                 }
-                if self.candidates.contains_key(&(block.view, block.author)) && self.has_caught_up()
+                if !assembly.second_hand.is_empty()
+                    && self.candidates.contains_key(&(block.view, block.author))
+                    && self.has_caught_up()
                 {
-                    self.blame_withholding(block.author, &assembly.second_hand);
+                    self.blame_withholding(block.author);
                 }
                 Payload::Whole(batches)
             }
@@ -98,13 +99,9 @@ impl Consensus {
     }
 
     /// The leader shares the blame if it should have known better.
-    fn blame_withholding(&mut self, leader: ValidatorId, lanes: &[ValidatorId]) {
-        let mut known = false;
-        for &lane in lanes {
-            let grudge = &mut self.peers[lane].as_author;
-            known |= grudge.is_held(self.now.ms);
-            grudge.add(1, self.now.ms);
-        }
+    fn blame_withholding(&mut self, leader: ValidatorId) {
+        let known = self.peers.withholding.is_held(self.now.ms);
+        self.peers.withholding.add(1, self.now.ms);
         if known && !self.peers[leader].as_leader.is_held(self.now.ms) {
             self.peers[leader].as_leader.add(1, self.now.ms);
         }

@@ -100,8 +100,8 @@ impl Consensus {
     /// Once a view, or as often as is useful while leaders are likely to go by them.
     pub(super) fn send_marks(&mut self) {
         let (view, (marked_ms, marked_view)) = (self.rules.view(), self.lane_clock.marked);
-        let withheld = self.peers.withholders(self.now.ms);
-        let needed = self.config.tips == Tips::Acknowledged || withheld.count() > 0;
+        let withheld = self.peers.withholding.is_held(self.now.ms);
+        let needed = self.config.tips == Tips::Acknowledged || withheld;
         if view > marked_view || needed && self.is_due(marked_ms + MARKS_PERIOD_MS) {
             self.lane_clock.marked = (self.now.ms, view);
             let tips = self.committee.validators().zip(&self.head().cut).map(|(lane, &ordered)| {

@@ -46,7 +46,7 @@ impl Lie for Censor {
                 }
             }
             Message::Marks(marks) => {
-                marks.withheld = rogue.honest.iter().copied().collect();
+                marks.withheld = true;
                 let lanes = rogue.committee.validators().zip(&mut marks.tips);
                 lanes
                     .filter(|(lane, _)| is_victim(rogue, *lane))
