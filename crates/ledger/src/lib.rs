@@ -4,6 +4,7 @@
 //! threads. *Upkeep* changes what payments take for granted: which accounts, assets and keys there
 //! are. It is rare, so it runs alone, between the payments before it and those after.
 
+mod assets;
 mod block;
 mod payment;
 mod registry;

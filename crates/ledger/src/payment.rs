@@ -1,7 +1,7 @@
 //! The rules for moving assets. Each checks in the order in which outcomes take precedence.
 
 use tallyrun_executor::View;
-use tallyrun_protocol::{AccountId, AssetId, Content, Outcome, PublicKey, Transaction};
+use tallyrun_protocol::{AccountId, AssetId, Content, Envelope, Outcome, PublicKey, Transaction};
 
 use crate::{Balance, Books, Standing};
 
@@ -9,10 +9,13 @@ use crate::{Balance, Books, Standing};
 #[derive(Clone, Copy)]
 pub(crate) struct Group<'a> {
     pub content: &'a Content,
-    /// Positions among its entries. An envelope has too few bytes for them to overflow.
+    /// Positions among its entries.
     pub start: u16,
     pub end: u16,
 }
+
+// An entry takes four bytes or more and is not alone in its envelope, so positions fit 16 bits.
+const _: () = assert!(Envelope::MAX_BYTES / 4 <= 1 << u16::BITS);
 
 impl<'a> Group<'a> {
     #[inline]
@@ -142,7 +145,7 @@ fn find(
     asset: AssetId,
 ) -> Result<(Standing, Standing), Outcome> {
     let sides = books.standing(from).zip(books.standing(to)).ok_or(Outcome::UnknownAccount)?;
-    books.registry().asset(asset).ok_or(Outcome::UnknownAsset)?;
+    require(books.registry().has_asset(asset), Outcome::UnknownAsset)?;
     Ok(sides)
 }
 

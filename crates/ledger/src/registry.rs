@@ -8,6 +8,8 @@ use tallyrun_protocol::{
     Transaction,
 };
 
+use crate::assets::Assets;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RegistryError {
     #[error("party {0} has the same key as an earlier party")]
@@ -22,15 +24,13 @@ pub enum RegistryError {
     NoCash,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Registry {
     governors: Governors,
     /// Each party, with the venues that it has mandated.
     parties: Vec<(Party, BTreeSet<PartyId>)>,
-    /// Each asset, with its supply.
-    assets: Vec<(Asset, u64)>,
     keys: BTreeMap<PublicKey, PartyId>,
-    symbols: BTreeMap<Symbol, AssetId>,
+    assets: Assets,
 }
 
 impl Registry {
@@ -39,9 +39,8 @@ impl Registry {
         let mut registry = Self {
             governors: genesis.governors.clone(),
             parties: Vec::new(),
-            assets: Vec::new(),
             keys: BTreeMap::new(),
-            symbols: BTreeMap::new(),
+            assets: Assets::default(),
         };
         for (position, party) in genesis.parties.iter().enumerate() {
             if registry.party_with_key(&party.key).is_some() {
@@ -58,7 +57,7 @@ impl Registry {
             registry.set_mandate(mandate, true);
         }
         for asset in &genesis.assets {
-            if registry.asset_with_symbol(asset.symbol).is_some()
+            if registry.has_symbol(asset.symbol)
                 || asset.decimals > Transaction::MAX_DECIMALS
                 || !registry.has_role(asset.issuer, Role::Issuer)
             {
@@ -66,15 +65,12 @@ impl Registry {
             }
             registry.push_asset(asset.clone());
         }
-        if registry.assets.is_empty() { Err(RegistryError::NoCash) } else { Ok(registry) }
+        if registry.has_asset(AssetId::CASH) { Ok(registry) } else { Err(RegistryError::NoCash) }
     }
 
     pub fn digest(&self) -> Digest {
-        Digest::of("registry", self)
-    }
-
-    pub fn governors(&self) -> &Governors {
-        &self.governors
+        let Self { governors, parties, keys, assets } = self;
+        Digest::of("registry", &(governors, parties, keys, assets.digest()))
     }
 
     /// In the order of their ids.
@@ -102,26 +98,30 @@ impl Registry {
 
     /// In the order of their ids.
     pub fn assets(&self) -> impl ExactSizeIterator<Item = &Asset> {
-        self.assets.iter().map(|(asset, _)| asset)
+        self.assets.listings().map(|(asset, _)| asset)
     }
 
     #[inline]
-    pub fn asset(&self, id: AssetId) -> Option<&Asset> {
-        Some(&self.assets.get(usize::try_from(id.0).ok()?)?.0)
+    pub fn has_asset(&self, id: AssetId) -> bool {
+        id.0 < self.assets.len() as u64
     }
 
-    pub fn asset_with_symbol(&self, symbol: Symbol) -> Option<AssetId> {
-        self.symbols.get(&symbol).copied()
+    pub(crate) fn issuer_of(&self, id: AssetId) -> Option<PartyId> {
+        self.has_asset(id).then(|| self.assets.listing(id).0.issuer)
+    }
+
+    pub(crate) fn has_symbol(&self, symbol: Symbol) -> bool {
+        self.assets.has_symbol(symbol)
     }
 
     /// How much of an asset, which must exist, all accounts hold together.
     pub fn supply(&self, asset: AssetId) -> u64 {
-        self.assets[asset.0 as usize].1
+        self.assets.listing(asset).1
     }
 
     /// Returns the supply that there was.
     pub fn set_supply(&mut self, asset: AssetId, supply: u64) -> u64 {
-        std::mem::replace(&mut self.assets[asset.0 as usize].1, supply)
+        std::mem::replace(self.assets.supply_mut(asset), supply)
     }
 
     #[inline]
@@ -152,13 +152,11 @@ impl Registry {
     }
 
     pub(crate) fn push_asset(&mut self, asset: Asset) {
-        self.symbols.insert(asset.symbol, AssetId(self.assets.len() as u64));
-        self.assets.push((asset, 0));
+        self.assets.push(asset, 0);
     }
 
     pub(crate) fn pop_asset(&mut self) {
-        let (asset, _) = self.assets.pop().expect("an asset was pushed");
-        self.symbols.remove(&asset.symbol);
+        self.assets.pop();
     }
 
     /// Returns the key that the party had.

@@ -66,7 +66,7 @@ fn apply(
     let registry = books.registry();
     let signed_by = |party| require(registry.signed(party, signers), Outcome::Unauthorized);
     let standing = |account| books.standing(account).ok_or(Outcome::UnknownAccount);
-    let issuer_of = |asset| Ok(registry.asset(asset).ok_or(Outcome::UnknownAsset)?.issuer);
+    let issuer_of = |asset| registry.issuer_of(asset).ok_or(Outcome::UnknownAsset);
 
     Ok(Some(match transaction {
         Transaction::Transfer { .. } | Transaction::Trade { .. } | Transaction::Sweep { .. } => {
@@ -88,7 +88,7 @@ fn apply(
         Transaction::CreateAsset { issuer, symbol, decimals } => {
             require_role(registry, issuer, Role::Issuer)?;
             signed_by(issuer)?;
-            require(registry.asset_with_symbol(symbol).is_none(), Outcome::SymbolInUse)?;
+            require(!registry.has_symbol(symbol), Outcome::SymbolInUse)?;
             let id = next_id(registry.assets().len() as u64)?;
             books.registry_mut().push_asset(Asset { symbol, decimals, issuer });
             Change::CreatedAsset(id)

@@ -142,7 +142,7 @@ impl Builder<'_> {
                 return Err(OpeningError::Account(id, "belongs to a party that is not a member"));
             }
             for held in &account.holdings {
-                if self.registry.asset(held.asset).is_none() {
+                if !self.registry.has_asset(held.asset) {
                     return Err(OpeningError::Account(id, "holds an asset that does not exist"));
                 }
                 part.supplies[held.asset.0 as usize] += u128::from(held.amount);

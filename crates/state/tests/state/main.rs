@@ -2,6 +2,7 @@
 
 mod chain;
 mod divergence;
+mod extremes;
 mod opening;
 mod proofs;
 mod rules;

@@ -1,0 +1,97 @@
+//! The list of assets, with their supplies.
+//!
+//! Any issuer can make it as long as it likes, and a block that changes it leaves the old list to its
+//! readers. So copies share their pages, and only a page that has changed is copied and hashed.
+
+use std::sync::{Arc, OnceLock};
+
+use rpds::RedBlackTreeSetSync;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tallyrun_protocol::{Asset, AssetId, Digest, Symbol};
+
+const PAGE_LEN: usize = 64;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Assets {
+    /// All full but the last, which is not empty.
+    pages: Vec<Arc<Page>>,
+    symbols: RedBlackTreeSetSync<Symbol>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Page {
+    /// Each asset, with its supply.
+    listings: Vec<(Asset, u64)>,
+    digest: OnceLock<Digest>,
+}
+
+impl Assets {
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.symbols.size()
+    }
+
+    pub fn has_symbol(&self, symbol: Symbol) -> bool {
+        self.symbols.contains(&symbol)
+    }
+
+    /// The asset, which must exist, and its supply.
+    pub fn listing(&self, id: AssetId) -> &(Asset, u64) {
+        &self.pages[id.0 as usize / PAGE_LEN].listings[id.0 as usize % PAGE_LEN]
+    }
+
+    /// In the order of their ids.
+    pub fn listings(&self) -> impl ExactSizeIterator<Item = &(Asset, u64)> {
+        (0..self.len()).map(|id| self.listing(AssetId(id as u64)))
+    }
+
+    pub fn supply_mut(&mut self, id: AssetId) -> &mut u64 {
+        &mut self.edit(id.0 as usize / PAGE_LEN)[id.0 as usize % PAGE_LEN].1
+    }
+
+    /// The asset's symbol must be new.
+    pub fn push(&mut self, asset: Asset, supply: u64) {
+        let id = self.len();
+        self.symbols.insert_mut(asset.symbol);
+        self.pages.resize_with(id / PAGE_LEN + 1, Arc::default);
+        self.edit(id / PAGE_LEN).push((asset, supply));
+    }
+
+    pub fn pop(&mut self) {
+        let (asset, _) = self.edit(self.pages.len() - 1).pop().expect("no page is empty");
+        self.symbols.remove_mut(&asset.symbol);
+        self.pages.truncate(self.len().div_ceil(PAGE_LEN));
+    }
+
+    pub fn digest(&self) -> Digest {
+        let digest_of = |page: &Arc<Page>| {
+            page.digest.get_or_init(|| Digest::of("asset-page", &page.listings)).0
+        };
+        Digest::of_bytes("assets", Vec::from_iter(self.pages.iter().map(digest_of)).as_flattened())
+    }
+
+    fn edit(&mut self, page: usize) -> &mut Vec<(Asset, u64)> {
+        let page = Arc::make_mut(&mut self.pages[page]);
+        page.digest.take();
+        &mut page.listings
+    }
+}
+
+impl Serialize for Assets {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(self.listings())
+    }
+}
+
+impl<'de> Deserialize<'de> for Assets {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let mut assets = Self::default();
+        for (asset, supply) in Vec::<(Asset, u64)>::deserialize(from)? {
+            if assets.has_symbol(asset.symbol) {
+                return Err(serde::de::Error::custom("two assets have one symbol"));
+            }
+            assets.push(asset, supply);
+        }
+        Ok(assets)
+    }
+}

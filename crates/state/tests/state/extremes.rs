@@ -1,0 +1,53 @@
+//! Envelopes that are ordered to do harm: as large as they can be, or made to slow later blocks.
+
+use tallyrun_protocol::development::ISSUER;
+use tallyrun_protocol::*;
+use tallyrun_state::Rebuild;
+
+use crate::chain::*;
+
+#[test]
+fn the_most_transactions_that_fit_an_envelope_each_get_an_outcome() {
+    for linked in [false, true] {
+        let mut chain = Chain::new(20, 2);
+        let one = chain.envelope(&[key(20)], &[open(20)], false).bytes().len();
+        // Each further entry takes four bytes, and their count grows by two.
+        let count = 1 + (Envelope::MAX_BYTES - one - 2) / 4;
+        let envelope = chain.envelope(&[key(20)], &vec![open(20); count], linked);
+        assert!(envelope.bytes().len() + 4 > Envelope::MAX_BYTES);
+        let result = chain.execute(&[envelope]).results.remove(0);
+        assert_eq!(result.outcomes, vec![Outcome::Settled; count]);
+        assert!(result.created.into_iter().eq(20..20 + count as u64));
+    }
+}
+
+#[test]
+fn a_change_to_one_asset_does_not_copy_or_hash_the_others() {
+    let mut chain = Chain::new(20, 1);
+    let create = |number: u64| Transaction::CreateAsset {
+        issuer: ISSUER,
+        symbol: format!("X{number}").parse().unwrap(),
+        decimals: 0,
+    };
+    let mut bytes_allocated = |transactions: &[Transaction]| {
+        let envelope = [chain.envelope(&[key(ISSUER.0)], transactions, true)];
+        let execute =
+            || assert_eq!(chain.execute(&envelope).results[0].outcomes[0], Outcome::Settled);
+        allocation_counter::measure(execute).bytes_total
+    };
+    let assets = 200_000;
+    for batch in Vec::from_iter((0..assets).map(create)).chunks(10_000) {
+        bytes_allocated(batch);
+    }
+    let issue = Transaction::Issue { to: AccountId(19), asset: AssetId(70_000), quantity: 1 };
+    assert!(bytes_allocated(&[create(assets), issue]) < 4 * assets);
+
+    let chunks = Vec::from_iter(chain.state.snapshot().unwrap().into_chunks());
+    let rebuild = Rebuild::new(&chain.genesis, chain.state.checkpoint(), &chunks[0]).unwrap();
+    chunks.iter().enumerate().for_each(|(index, chunk)| rebuild.add(index, chunk).unwrap());
+    let mut rebuilt = Chain::resume(rebuild.finish().unwrap(), chain.genesis.clone(), 1);
+    let again = [chain.envelope(&[key(ISSUER.0)], &[create(7), issue, create(assets + 1)], false)];
+    let executed = rebuilt.execute(&again);
+    assert_eq!(executed.results[0].outcomes[0], Outcome::SymbolInUse);
+    assert_eq!(executed.checkpoint, chain.execute(&again).checkpoint);
+}
