@@ -20,7 +20,7 @@ pub struct Divergence {
     pub height: Height,
     /// The first transaction whose result differs, or else the first that settled in `account`.
     pub transaction: Option<TransactionDifference>,
-    /// The lowest account that differs.
+    /// An account of that transaction that differs, or else the lowest that does.
     pub account: Option<AccountDifference>,
     pub registry_differs: bool,
     pub seen_differs: bool,
@@ -38,6 +38,8 @@ pub struct TransactionDifference {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AccountDifference {
+    /// Of the states that were compared, which may be past the block's.
+    pub height: Height,
     pub id: AccountId,
     pub expected: Option<Account>,
     pub found: Option<Account>,
@@ -53,8 +55,13 @@ impl Divergence {
         found: Execution<'_>,
     ) -> Option<Self> {
         let states = expected.state.zip(found.state);
-        let account = states.and_then(|(expected, found)| first_account(expected, found));
-        let transaction = first_result(envelopes, expected.results, found.results).or_else(|| {
+        let transaction = first_result(envelopes, expected.results, found.results);
+        let account = states.and_then(|(expected, found)| {
+            let named = transaction.iter().flat_map(|it| it.transaction).flat_map(accounts_of);
+            let suspects = named.chain(accounts_of_differing_segments(expected, found));
+            first_account(suspects, expected, found)
+        });
+        let transaction = transaction.or_else(|| {
             let account = account.as_ref()?;
             expected.results.iter().find_map(|result| first_settled_in(account, envelopes, result))
         });
@@ -66,13 +73,26 @@ impl Divergence {
     }
 }
 
-fn first_account(expected: &State, found: &State) -> Option<AccountDifference> {
+/// The last segment is always among them, because an empty account hashes like an absent one.
+fn accounts_of_differing_segments(
+    expected: &State,
+    found: &State,
+) -> impl Iterator<Item = AccountId> {
     let [ours, theirs] = [expected, found].map(|state| state.accounts.read().segment_roots());
     (0..ours.len().max(theirs.len()))
-        .filter(|&index| ours.get(index) != theirs.get(index) || index + 1 == ours.len())
+        .filter(move |&index| ours.get(index) != theirs.get(index) || index + 1 == ours.len())
         .flat_map(|index| index * segment::ACCOUNTS..(index + 1) * segment::ACCOUNTS)
         .map(|id| AccountId(id as u64))
+}
+
+fn first_account(
+    suspects: impl Iterator<Item = AccountId>,
+    expected: &State,
+    found: &State,
+) -> Option<AccountDifference> {
+    suspects
         .map(|id| AccountDifference {
+            height: found.checkpoint.height,
             id,
             expected: expected.account(id),
             found: found.account(id),
@@ -111,7 +131,7 @@ fn first_settled_in(
         .zip(transactions_of(result, envelopes))
         .zip(&result.outcomes)
         .find(|((_, transaction), outcome)| {
-            **outcome == Outcome::Settled && names(transaction, account.id)
+            **outcome == Outcome::Settled && accounts_of(*transaction).contains(&account.id)
         })?;
     let settled = Some(Outcome::Settled);
     Some(TransactionDifference {
@@ -134,17 +154,17 @@ fn transactions_of(
         .map(|entry| entry.transaction)
 }
 
-fn names(transaction: &Transaction, id: AccountId) -> bool {
+fn accounts_of(transaction: Transaction) -> Vec<AccountId> {
     use Transaction::*;
-    match *transaction {
+    match transaction {
         Transfer { from, to, .. } | Trade { from, to, .. } | Sweep { from, to, .. } => {
-            from == id || to == id
+            vec![from, to]
         }
         Freeze { account }
         | Unfreeze { account }
         | Issue { to: account, .. }
-        | Redeem { from: account, .. } => account == id,
-        _ => false,
+        | Redeem { from: account, .. } => vec![account],
+        _ => Vec::new(),
     }
 }
 
@@ -174,7 +194,7 @@ impl fmt::Display for TransactionDifference {
         };
         write!(f, "transaction {} (envelope {}) ", self.index, self.envelope)?;
         if self.expected == self.found {
-            write!(f, "is {} in both, with different effects", name(self.expected))?;
+            write!(f, "is {} in both, and is the first suspect", name(self.expected))?;
         } else {
             write!(f, "should be {} but is {}", name(self.expected), name(self.found))?;
         }
@@ -184,7 +204,7 @@ impl fmt::Display for TransactionDifference {
 
 impl fmt::Display for AccountDifference {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "account {} ", self.id)?;
+        write!(f, "at height {}, account {} ", self.height, self.id)?;
         let (Some(expected), Some(found)) = (&self.expected, &self.found) else {
             return f.write_str(if self.found.is_some() {
                 "should not exist"

@@ -39,3 +39,20 @@ fn the_first_differing_transaction_and_account_are_named() {
         );
     }
 }
+
+#[test]
+fn an_account_of_the_differing_transaction_is_named_before_those_that_it_spoiled_later() {
+    let run = |amount| {
+        let mut chain = Chain::new(200, 1);
+        let envelopes = [chain.envelope(&[key(50)], &[transfer(50, 51, 0, amount)], false)];
+        let results = chain.execute(&envelopes).results;
+        let later = chain.envelope(&[key(51)], &[sweep(51, 20, 0)], false);
+        chain.execute(&[later]);
+        (results, chain.state, envelopes)
+    };
+    let ((results, state, envelopes), (suspect_results, suspect, _)) = (run(5), run(u64::MAX));
+    let expected = Execution { results: &results, state: Some(&state) };
+    let found = Execution { results: &suspect_results, state: Some(&suspect) };
+    let text = Divergence::find(Height(1), &envelopes, expected, found).unwrap().to_string();
+    assert!(text.contains("at height 2, account 50 should hold 99999995"), "{text}");
+}
