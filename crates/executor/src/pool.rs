@@ -6,7 +6,7 @@
 //! more of the tasks itself.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::{Arc, PoisonError};
+use std::sync::{Arc, PoisonError, TryLockError};
 
 use super::sync::{AtomicBool, Mutex, RwLock, linger, thread};
 
@@ -86,7 +86,11 @@ impl Pool {
 
     /// Runs `job` here and on up to `helpers` other threads, and returns once all have left it.
     fn run(&self, helpers: usize, job: Job<'_>) {
-        let Ok(_turn) = self.turn.try_lock() else { return job(0) };
+        // A lock that an earlier caller's panic has poisoned is taken all the same.
+        let turn = self.turn.try_lock();
+        if matches!(turn, Err(TryLockError::WouldBlock)) {
+            return job(0);
+        }
         #[expect(
             unsafe_code,
             reason = "starting scoped threads for every step costs more than the step"
