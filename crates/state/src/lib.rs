@@ -3,6 +3,8 @@
 //! A [`State`] is always between two blocks. It executes the next one, proves accounts, and lends
 //! itself to a [`Snapshot`] that another thread writes while execution goes on.
 
+#![deny(clippy::iter_over_hash_type)]
+
 mod accounts;
 mod divergence;
 mod hashing;
