@@ -47,7 +47,8 @@ pub struct Options {
     /// Transactions in a block.
     #[arg(long, default_value = "8000")]
     block: NonZeroUsize,
-    /// About how many microseconds of hashing to add to each execution of a transaction.
+    /// About how many microseconds of hashing to add to each execution of a payment, or of a
+    /// linked group of them.
     #[arg(long)]
     work_us: Option<u64>,
     /// How many to generate [default: 2,000,000, or five seconds' worth of --work-us].
@@ -79,6 +80,7 @@ struct Run {
     tx_per_second: f64,
     speedup: f64,
     execution_speedup: f64,
+    /// A linked group that runs again counts once. Only `mixed` has any.
     executions_per_tx: f64,
     matches_serial: bool,
     #[serde(skip_serializing_if = "Option::is_none")]

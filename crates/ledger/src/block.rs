@@ -31,15 +31,15 @@ pub fn settle<B: Books>(
     let mut verdicts =
         Verdicts { results: Vec::with_capacity(plan.groups.len()), created: Vec::new() };
     let mut reruns = 0;
+    // Each stretch of payments, and then the upkeep that ends it.
     for &end in plan.upkeep.iter().chain([&plan.groups.len()]) {
         let report = engine.execute(books, &plan.groups[verdicts.results.len()..end]);
         verdicts.results.extend(report.results);
         reruns += report.reruns;
         if let Some(&group) = plan.groups.get(end) {
-            let created = upkeep::run(books, group);
-            verdicts
-                .results
-                .push(created.map(|ids| verdicts.created.extend(ids.iter().map(|&id| (end, id)))));
+            let result = upkeep::run(books, group);
+            verdicts.created.extend(result.iter().flatten().map(|&id| (end, id)));
+            verdicts.results.push(result.map(drop));
         }
     }
 

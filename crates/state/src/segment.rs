@@ -233,7 +233,7 @@ pub(crate) fn prefetch_balances<'a>(balances: impl Iterator<Item = (&'a Segment,
 
 /// Writes the digests of the portfolios at these places, a segment and an offset, into their records.
 pub(crate) fn rehash_portfolios(segments: &mut [Segment], places: &[(usize, u16)]) {
-    // They leave their maps for the while, which lets them all be borrowed at once.
+    // They leave their maps meanwhile, so that all can be borrowed at once.
     let mut taken: Vec<_> = (places.iter())
         .filter_map(|&(segment, offset)| {
             Some((segment, offset, segments[segment].portfolios.remove(&offset)?))

@@ -5,7 +5,6 @@ use tallyrun_protocol::merkle::ARITY;
 use tallyrun_protocol::record::PER_LEAF;
 
 use crate::hashing;
-
 use crate::segment::{self, Segment};
 
 pub(crate) const SHARDS: usize = 64;
