@@ -27,6 +27,9 @@ use crate::{
 const MAX_QUEUED_WORK: u64 = 32 << 20;
 const MAX_QUEUED_BLOCKS: usize = 1_024;
 const MAX_QUEUED_READS: usize = 4_096;
+/// An account can hold any number of assets, so a turn of reads ends once it has listed this many.
+const MAX_HOLDINGS_PER_TURN: usize = 1 << 20;
+const SNAPSHOT_POLL: Duration = Duration::from_millis(50);
 /// While catching up, a certificate is taken from the chain once in this many heights.
 const CERTIFICATE_STRIDE: u64 = 32;
 
@@ -185,10 +188,17 @@ impl Execution {
         Ok(())
     }
 
+    /// Reads that do not fit the turn are dropped, which refuses them.
     fn prove(&self, reads: Vec<Read>) {
+        let mut holdings = 0;
         for (id, reply) in reads {
+            let proof = self.state.prove(id);
+            holdings += proof.account.as_ref().map_or(0, |account| account.holdings.len());
             // The client may have gone.
-            let _ = reply.send((self.state.prove(id), self.last.clone()));
+            let _ = reply.send((proof, self.last.clone()));
+            if holdings >= MAX_HOLDINGS_PER_TURN {
+                break;
+            }
         }
     }
 
@@ -280,7 +290,14 @@ impl Execution {
             "DIVERGED from the certified state: answering no more; run `tallyrun audit`"
         );
         let path = self.shared.config.data.join(DIVERGED_STATE);
-        if let Some(Err(error)) = self.state.snapshot().map(|snapshot| snapshot.save(&path)) {
+        // There is one snapshot at a time, and the keeper may still be writing its own.
+        let snapshot = loop {
+            match self.state.snapshot() {
+                Some(snapshot) => break snapshot,
+                None => std::thread::sleep(SNAPSHOT_POLL),
+            }
+        };
+        if let Err(error) = snapshot.save(&path) {
             tracing::error!(%error, "cannot keep the diverged state");
         }
         self.shared.agenda.wait_until_closed();
