@@ -13,6 +13,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
+use parking_lot::Mutex;
 use tallyrun_protocol::{Genesis, Opening, ValidatorId, development};
 
 pub use crate::node::create_store;
@@ -156,8 +157,12 @@ fn paths(dir: &Path, validator: u16) -> (PathBuf, PathBuf) {
     (dir, config)
 }
 
+/// A port looks free until its validator starts, so without `first_port` each call goes on from
+/// where the one before ended.
 pub fn free_addresses(first_port: Option<u16>, count: usize) -> Result<Vec<SocketAddr>> {
-    let first = first_port.unwrap_or_else(|| rand::random_range(PORTS));
+    static NEXT_PORT: Mutex<Option<u16>> = Mutex::new(None);
+    let mut next_port = NEXT_PORT.lock();
+    let first = first_port.or(*next_port).unwrap_or_else(|| rand::random_range(PORTS));
     let free: Vec<_> = (first..PORTS.end)
         .chain(PORTS.start..first)
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
@@ -165,6 +170,9 @@ pub fn free_addresses(first_port: Option<u16>, count: usize) -> Result<Vec<Socke
         .take(count)
         .collect();
     ensure!(free.len() == count, "this machine has too few free ports; stop other networks");
+    if first_port.is_none() {
+        *next_port = free.last().map(|address| address.port() + 1);
+    }
     Ok(free)
 }
 
