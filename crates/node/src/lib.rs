@@ -18,6 +18,7 @@
 mod admission;
 mod api;
 mod audit;
+mod budget;
 mod certification;
 mod clock;
 pub mod config;

@@ -20,12 +20,14 @@ use tallyrun_store::{self as store, Results, Store};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    Hook, Interceptor, Outgoing, clock, lag::Lag, own_lane::OwnLane, peer_message::PeerMessage,
-    queries::Query, shared::Shared, snapshots::message::Reply,
+    Hook, Interceptor, Outgoing, budget::Budget, clock, lag::Lag, own_lane::OwnLane,
+    peer_message::PeerMessage, queries::Query, shared::Shared, snapshots::message::Reply,
 };
 
 /// The longest sleep, whatever the core's deadline.
 const MAX_SLEEP_MS: u64 = 1_000;
+/// How much of this thread all peers' frames may take.
+const PEERS_CPU_SHARE: f64 = 0.75;
 
 /// What the other threads tell this one.
 pub enum Input {
@@ -53,6 +55,7 @@ pub struct Ordering {
     helpers: Helpers,
     interceptor: Hook<dyn Interceptor>,
     own_lane: OwnLane,
+    attention: Budget,
     started: Instant,
     last_sync: SyncId,
     /// The disk is full, so no frames are taken until a sync succeeds.
@@ -88,6 +91,7 @@ impl Ordering {
             helpers,
             interceptor,
             own_lane: OwnLane::new(shared.metrics.stages.clone()),
+            attention: Budget::new(shared.committee.size(), PEERS_CPU_SHARE, Instant::now()),
             started: Instant::now(),
             last_sync: SyncId::default(),
             held_back: false,
@@ -123,9 +127,7 @@ impl Ordering {
             for input in first.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok())) {
                 self.take_input(now, input);
             }
-            for (from, frame) in frames.drain(..) {
-                self.take_frame(now, from, &frame);
-            }
+            self.take_frames(now, frames.drain(..));
             self.act(now)?;
             self.publish();
 
@@ -170,6 +172,21 @@ impl Ordering {
             Input::Restored(block) => self.core.handle(now, Event::Restore(block)),
             // The client may have gone.
             Input::Standings(reply) => drop(reply.send(self.core.standings(now))),
+        }
+    }
+
+    /// A peer that is over its share of this thread goes unheard, as if its link were losing frames.
+    fn take_frames(&mut self, now: Now, frames: impl Iterator<Item = (ValidatorId, Bytes)>) {
+        let (at, mut cpu) = (Instant::now(), None);
+        for (from, frame) in frames {
+            if !self.attention.allows(from, at) {
+                self.shared.metrics.dropped_frames.inc();
+                continue;
+            }
+            let before = cpu.unwrap_or_else(clock::thread_cpu);
+            self.take_frame(now, from, &frame);
+            let spent = *cpu.insert(clock::thread_cpu()) - before;
+            self.attention.charge(from, spent.as_secs_f64(), at);
         }
     }
 
