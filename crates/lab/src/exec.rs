@@ -22,9 +22,10 @@ use tallyrun_protocol::{Checkpoint, Genesis, Outcome, Timestamp, development};
 
 use self::burden::{Burdened, Computation};
 use self::replica::Replica;
-use self::workload::{Kind, Packer, Workload};
+use self::workload::{Kind, MIN_ACCOUNTS, Packer, Workload};
 use crate::trace;
 
+const WARM_UP_BLOCKS: usize = 3;
 const DEFAULT_TRANSACTIONS: usize = 2_000_000;
 /// With added work, the default is as many transactions as take the serial run this long.
 const DEFAULT_WORK_US: u64 = 5_000_000;
@@ -111,7 +112,8 @@ pub fn run_with<E: Engine>(options: &Options, engine: impl Fn(Executor) -> E) ->
     let (workload, blocks) = options.blocks(&genesis)?;
     let computation = options.work_us.map(Computation::of_about);
 
-    let serial = Pass::measure(&genesis, &blocks, Burdened::new(Executor::serial(), computation))?;
+    let reference = Burdened::new(options.warmed(Executor::serial())?, computation);
+    let serial = Pass::measure(&genesis, &blocks, reference)?;
     let transactions = serial.outcomes.len();
     let ns_per_tx = |time: Duration| time.as_nanos() as f64 / transactions as f64;
     println!("threads       tx/s  speed-up  execution alone  executions/tx  limit");
@@ -128,8 +130,8 @@ pub fn run_with<E: Engine>(options: &Options, engine: impl Fn(Executor) -> E) ->
             Some(1..) => Executor::new(threads).with_grain(NonZeroUsize::MIN),
             _ => Executor::new(threads),
         };
-        let pass =
-            Pass::measure(&genesis, &blocks, Burdened::new(engine(executor()), computation))?;
+        let engine = Burdened::new(options.warmed(engine(executor()))?, computation);
+        let pass = Pass::measure(&genesis, &blocks, engine)?;
         let run = Run {
             threads,
             tx_per_second: 1e9 / ns_per_tx(pass.elapsed),
@@ -169,6 +171,20 @@ pub fn run_with<E: Engine>(options: &Options, engine: impl Fn(Executor) -> E) ->
 }
 
 impl Options {
+    /// Runs a few blocks on another ledger, untimed. A new thread's first blocks pay for the pages of
+    /// its heap, which a validator does once.
+    fn warmed<E: Engine>(&self, engine: E) -> Result<E> {
+        let genesis =
+            development::genesis(1, self.accounts.clamp(MIN_ACCOUNTS, 1 << 20), Timestamp(0));
+        let (mut workload, mut packer) =
+            (Workload::new(Kind::Uniform, &genesis, 0)?, Packer::new(&genesis));
+        let mut replica = Replica::new(&genesis)?;
+        for _ in 0..WARM_UP_BLOCKS {
+            replica.execute(&packer.pack(workload.draw(self.block.get().min(100_000))), &engine);
+        }
+        Ok(engine)
+    }
+
     /// The workload's name, and each block's envelopes.
     fn blocks(&self, genesis: &Genesis) -> Result<(String, Vec<Vec<Bytes>>)> {
         let (mut packer, size) = (Packer::new(genesis), self.block.get());
