@@ -27,8 +27,11 @@ def query(network, tmp_path):
     config = config.replace("127.0.0.1:8640", network.urls[0].removeprefix("http://"))
     (tmp_path / "prometheus.yml").write_text(config)
     (tmp_path / "alerts.yml").symlink_to(DEPLOY / "alerts.yml")
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    # While this is bound and does not listen, the port goes only to one that asks for it by number.
+    reserved = socket.socket()
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reserved.bind(("127.0.0.1", 0))
+    address = f"127.0.0.1:{reserved.getsockname()[1]}"
 
     def query(expression: str) -> list:
         url = f"http://{address}/api/v1/query?{urllib.parse.urlencode({'query': expression})}"
@@ -38,7 +41,7 @@ def query(network, tmp_path):
 
     options = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]
     command = ["prometheus", *options, f"--web.listen-address={address}"]
-    with subprocess.Popen(command, cwd=tmp_path) as prometheus:
+    with reserved, subprocess.Popen(command, cwd=tmp_path) as prometheus:
         yield query
         prometheus.kill()
 

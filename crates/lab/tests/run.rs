@@ -73,7 +73,7 @@ fn the_findings_of_several_machines_merge_into_one_report() {
     let hosts = "localhost validators=3\nlocalhost\nlocalhost validators=0 replays\n";
     fs::write(folder.path().join("hosts"), hosts).unwrap();
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
-    let first_port = 2_000 + std::process::id() % 500 * 8;
+    let first_port = tallyrun_node::ports::reserve(8).unwrap()[0];
     let machines = [0, 1, 2].map(|index| {
         let own = format!("--index={index} --start={start} --first-port={first_port}");
         let shared = "--hosts=hosts --seed=1 --out=found --rate=100 --seconds=4 --linger=15";

@@ -7,25 +7,19 @@
 
 use std::{
     fs,
-    net::{Ipv4Addr, SocketAddr, TcpListener},
-    ops::Range,
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Result, anyhow, ensure};
-use parking_lot::Mutex;
 use tallyrun_protocol::{Genesis, Opening, ValidatorId, development};
 
 pub use crate::node::create_store;
 use crate::{
     Config, KeyFile, clock,
     config::{Api, DelayProfile, Development, Execution, Peers, share_of_cores},
-    genesis_file,
+    genesis_file, ports,
 };
-
-/// Below the ports that systems hand to outgoing connections, one of which could otherwise take a
-/// validator's port while it restarts.
-const PORTS: Range<u16> = 10_000..32_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Plan {
@@ -93,7 +87,12 @@ pub fn lay_out(dir: &Path, plan: &Plan) -> Result<Layout> {
 fn create(dir: &Path, plan: &Plan, genesis_path: &Path) -> Result<()> {
     let count = usize::from(plan.validators);
     let genesis = development::genesis(plan.validators, plan.accounts, clock::wall());
-    let addresses = free_addresses(plan.first_port, 2 * count)?;
+    let ports = match plan.first_port {
+        Some(first) => ports::free_from(first, 2 * count)?,
+        None => ports::reserve(2 * count)?,
+    };
+    let addresses =
+        Vec::from_iter(ports.into_iter().map(|port| (Ipv4Addr::LOCALHOST, port).into()));
     let (apis, peers) = addresses.split_at(count);
     for id in (0..plan.validators).map(ValidatorId) {
         let seat = Seat {
@@ -155,25 +154,6 @@ fn paths(dir: &Path, validator: u16) -> (PathBuf, PathBuf) {
     let dir = dir.join(format!("validator-{validator}"));
     let config = dir.join("config.toml");
     (dir, config)
-}
-
-/// A port looks free until its validator starts, so without `first_port` each call goes on from
-/// where the one before ended.
-pub fn free_addresses(first_port: Option<u16>, count: usize) -> Result<Vec<SocketAddr>> {
-    static NEXT_PORT: Mutex<Option<u16>> = Mutex::new(None);
-    let mut next_port = NEXT_PORT.lock();
-    let first = first_port.or(*next_port).unwrap_or_else(|| rand::random_range(PORTS));
-    let free: Vec<_> = (first..PORTS.end)
-        .chain(PORTS.start..first)
-        .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
-        .filter(|address| TcpListener::bind(address).is_ok())
-        .take(count)
-        .collect();
-    ensure!(free.len() == count, "this machine has too few free ports; stop other networks");
-    if first_port.is_none() {
-        *next_port = free.last().map(|address| address.port() + 1);
-    }
-    Ok(free)
 }
 
 #[cfg(test)]

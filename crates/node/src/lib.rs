@@ -37,6 +37,7 @@ mod node;
 mod ordering;
 mod own_lane;
 mod peer_message;
+pub mod ports;
 mod priority;
 mod problem;
 mod process;

@@ -1,19 +1,13 @@
-use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt};
 
 use rustix::process::Signal;
+use tallyrun_node::ports;
 
 use crate::shell::{Job, Shell, wait_for};
 
 const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 const ASSEMBLE: &str = "genesis assemble --name harbour --time 2024-01-02T08:00:00Z \
                         --parties parties.csv --assets assets.csv --balances balances.csv";
-
-/// Below the ports that the system hands out, one of which might be taken before it is used.
-fn free_address() -> String {
-    let addresses =
-        std::iter::repeat_with(|| format!("127.0.0.1:{}", rand::random_range(2_000..8_000)));
-    addresses.into_iter().find(|address| TcpListener::bind(address).is_ok()).unwrap()
-}
 
 /// Each validator makes its key on its own machine, and only its descriptor reaches `shell`.
 fn prepare(shell: &Shell) -> [Shell; 4] {
@@ -30,11 +24,11 @@ fn prepare(shell: &Shell) -> [Shell; 4] {
     NAMES.map(|name| {
         let machine = Shell::new();
         machine.ok("keys new validator.key --validator");
+        let ports = ports::reserve(2).unwrap();
         let descriptor = machine.ok(&format!(
             "genesis describe --key validator.key --network-name harbour --name {name} \
-             --peer {} --api http://{}",
-            free_address(),
-            free_address()
+             --peer 127.0.0.1:{} --api http://127.0.0.1:{}",
+            ports[0], ports[1]
         ));
         shell.write(&format!("{name}.json"), &descriptor);
         machine

@@ -81,7 +81,10 @@ impl Shell {
 
     /// Returns once the sample trade has settled.
     pub fn devnet(&self, options: &str) -> Job {
-        let mut job = self.spawn(&format!("devnet --dir net --accounts 1100 --json {options}"));
+        // Reserved here, so that the ports stay this test's while its devnet is stopped.
+        let port = tallyrun_node::ports::reserve(8).unwrap()[0];
+        let mut job =
+            self.spawn(&format!("devnet --dir net --accounts 1100 --port {port} --json {options}"));
         let mut line = String::new();
         BufReader::new(job.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
         let ready: Value = serde_json::from_str(&line).expect("the devnet did not start");

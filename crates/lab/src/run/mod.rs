@@ -42,7 +42,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tallyrun_net::DelayProfile;
-use tallyrun_node::devnet;
+use tallyrun_node::ports;
 use tallyrun_protocol::{PartyId, development};
 
 use self::{
@@ -142,11 +142,11 @@ pub fn run(RunArgs { common, seed, trace }: RunArgs) -> Result<bool> {
     };
     let plan = Plan::new(scenario, seed);
     let (network, now) = (&plan.scenario.network, SystemTime::now());
-    let ports = devnet::free_addresses(None, 2 * usize::from(network.validators))?;
-    let address = |pair: &[std::net::SocketAddr]| Address {
+    let ports = ports::reserve(2 * usize::from(network.validators))?;
+    let address = |pair: &[u16]| Address {
         host: Ipv4Addr::LOCALHOST.to_string(),
-        api_port: pair[0].port(),
-        peer_port: pair[1].port(),
+        api_port: pair[0],
+        peer_port: pair[1],
     };
     let ground = Ground {
         genesis: &development::genesis(network.validators, network.accounts, timestamp(now)),

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use socket2::{Domain, Socket, Type};
 use tallyrun_net::{Config, Delays, LinkStatus, Network, Receiver, Sender, Tuning};
 use tallyrun_protocol::{Digest, SecretKey, ValidatorId};
 use tokio::time::{sleep, timeout};
@@ -20,8 +21,15 @@ pub fn key(id: u16) -> SecretKey {
     SecretKey::from_seed([id as u8; 32])
 }
 
+/// A socket that does not listen stays bound beside it for good, so that the system gives the port
+/// to nobody else while a test restarts its node.
 pub fn any_port() -> Network {
-    Network::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap()
+    let keeper = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    keeper.set_reuse_address(true).unwrap();
+    keeper.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let address = keeper.local_addr().unwrap().as_socket().unwrap();
+    std::mem::forget(keeper);
+    Network::bind(address).unwrap()
 }
 
 /// Bound ports and a config that names them.
