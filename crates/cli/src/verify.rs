@@ -92,7 +92,11 @@ fn envelope(saved: &Value, committee: &Committee) -> Result<EnvelopeReport> {
         }
         (None, None) => bail!("it holds no proof of a result, an expiry or an account"),
     };
-    let Some(envelope) = envelope else { return Ok(EnvelopeReport::of_id(id, expiry, verdict)) };
+    let Some(envelope) = envelope else {
+        // Validators attest to whatever expiry they are asked about, even of a settled envelope.
+        ensure!(expiry.is_none(), "an expiry is proven only beside its envelope; ask for that too");
+        return Ok(EnvelopeReport::of_id(id, None, verdict));
+    };
     let same_expiry = expiry.is_none_or(|expiry| expiry == envelope.content().expiry);
     ensure!(envelope.id() == id && same_expiry, ProofError::WrongSubject);
     Ok(EnvelopeReport::of(envelope, verdict))

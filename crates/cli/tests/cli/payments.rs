@@ -1,5 +1,6 @@
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
+use tallyrun_protocol::{Content, Envelope, PartyId, development};
 
 use crate::shell::{OPENING_CASH, Shell};
 
@@ -68,9 +69,17 @@ fn saved_answers_verify_offline_and_altered_ones_do_not() {
     let devnet = shell.devnet("");
     let result = shell.json("transfer 1 USD --from 100 --to 101");
     let read = shell.json("account 101");
-    let never = format!("result {:064} --expiry {} --json", 1, tallyrun_client::now());
-    let expiry: Value = serde_json::from_str(&shell.expect(5, &never)).unwrap();
+    let paid: Envelope = serde_json::from_value(result["envelope"].clone()).unwrap();
+    let Content { network, entries, .. } = paid.content().clone();
+    let key = development::party_key(PartyId(0));
+    let stale = Envelope::sign(network, tallyrun_client::now(), 1, entries, &[&key]).unwrap();
+    shell.write("stale.json", &json!(stale).to_string());
+    let expiry: Value = serde_json::from_str(&shell.expect(5, "sign stale.json --json")).unwrap();
+    let unbacked = format!("result {:064} --expiry {} --json", 1, stale.content().expiry);
+    shell.write("unbacked.json", &shell.expect(5, &unbacked));
     devnet.stop(Signal::INT);
+
+    shell.fails("verify unbacked.json", "only beside its envelope");
 
     let alterations = [
         (&result, "/outcomes/0", json!("frozen")),
