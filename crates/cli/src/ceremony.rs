@@ -138,12 +138,14 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
     let [members, venues, issuers] = [Role::Member, Role::Venue, Role::Issuer].map(count);
     let warning = if genesis.is_development() { " (everybody knows its keys)" } else { "" };
 
+    // Names are escaped, or a handed genesis could print a hash of its choice and hide its own.
     let mut rows = vec![
-        ["name".into(), format!("{name}{warning}")],
+        ["name".into(), format!("{}{warning}", name.escape_debug())],
         ["opens".into(), humantime::format_rfc3339_seconds(opens).to_string()],
     ];
     rows.extend(validators.iter().enumerate().map(|(id, validator)| {
-        [format!("validator {id}"), format!("{} {}", validator.identity_key, validator.name)]
+        let (key, name) = (validator.identity_key, validator.name.escape_debug());
+        [format!("validator {id}"), format!("{key} {name}")]
     }));
     rows.extend([
         ["governors".into(), format!("any {} of {}", governors.threshold, governors.keys.len())],

@@ -20,6 +20,7 @@ const TRANSFER: Duration = Duration::from_secs(25);
 const MAX_ANSWER_BYTES: usize = 8 << 20;
 const MAX_PAGE_BYTES: usize = 256 << 20;
 const PAGE_BLOCKS: usize = 64;
+const MAX_MESSAGE_CHARS: usize = 300;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Question<'a> {
@@ -94,7 +95,8 @@ impl Client {
     pub async fn status(&self, validator: usize, within: Duration) -> Result<Status, Failure> {
         let ask = async {
             let exchange = self.exchange(validator, Question::Status);
-            let status: Status = exchange.fetch().await?;
+            let mut status: Status = exchange.fetch().await?;
+            status.health.reason = status.health.reason.as_deref().map(one_line);
             let ours = status.network == self.committee().network();
             let checked = ours.then_some(()).ok_or(ProofError::WrongSubject);
             exchange.conclude(Answer::Status(&status), checked, None)?;
@@ -228,9 +230,19 @@ async fn body_of(
 ) -> Result<Vec<u8>, Failure> {
     match timeout(within, request).await {
         Ok(Ok((status, body))) if status.is_success() => Ok(body),
-        Ok(Ok((status, body))) => Err(serde_json::from_slice(&body)
-            .map_or(Failure::Garbled(status.as_u16()), Failure::Refused)),
+        Ok(Ok((status, body))) => Err(match serde_json::from_slice::<Problem>(&body) {
+            Ok(problem) => {
+                Failure::Refused(Problem { message: one_line(&problem.message), ..problem })
+            }
+            Err(_) => Failure::Garbled(status.as_u16()),
+        }),
         Ok(Err(error)) => Err(Failure::Unreachable(error.to_string())),
         Err(_) => Err(Failure::Unreachable("timed out".into())),
     }
+}
+
+/// A validator's words end up in logs and on terminals, where they must not pass for a verdict of
+/// this client's by beginning a line or moving the cursor.
+fn one_line(text: &str) -> String {
+    text.chars().take(MAX_MESSAGE_CHARS).map(|c| if c.is_control() { ' ' } else { c }).collect()
 }

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+from dataclasses import astuple
 
 import pytest
 
@@ -16,7 +17,7 @@ def http(status: int, body: bytes) -> list[bytes]:
 
 
 def refusal(retry_after_ms: object) -> list[bytes]:
-    problem = {"code": "malformed", "message": "no", "retry_after_ms": retry_after_ms}
+    problem = {"code": "malformed", "message": "no\n\x1b[2J", "retry_after_ms": retry_after_ms}
     return http(400, json.dumps(problem).encode())
 
 
@@ -55,4 +56,6 @@ def test_a_submission_ends_unknown(name):
         server.close()
         return verdict
 
-    assert isinstance(asyncio.run(submit()), t.Unknown)
+    verdict = asyncio.run(submit())
+    assert isinstance(verdict, t.Unknown)
+    assert "\x1b" not in str(astuple(verdict)[0])

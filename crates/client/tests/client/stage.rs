@@ -128,7 +128,7 @@ fn reply(body: &impl Serialize) -> Response {
 }
 
 fn refuse(code: Code, retry_after_ms: Option<u64>) -> Response {
-    let problem = Problem { code, message: "no".into(), retry_after_ms };
+    let problem = Problem { code, message: "no\n\x1b[2Jexpired".into(), retry_after_ms };
     (StatusCode::SERVICE_UNAVAILABLE, Json(problem)).into_response()
 }
 

@@ -22,6 +22,13 @@ async fn one_refusal_is_not_final() {
 }
 
 #[tokio::test]
+async fn a_validator_cannot_write_a_line_of_its_own_on_the_terminal() {
+    let client = Stage::new([Act::Refuse(Code::BadSignature, None); 4]).await.client();
+    let verdict = client.submit(&envelope(&client), AMPLE).await;
+    assert!(matches!(verdict, Verdict::Refused(problem) if problem.message == "no  [2Jexpired"));
+}
+
+#[tokio::test]
 async fn more_refusals_than_there_are_liars_are_a_refusal() {
     let client = Stage::new([Act::Refuse(Code::UnknownSigner, None); 4]).await.client();
     let verdict = client.submit(&envelope(&client), AMPLE).await;

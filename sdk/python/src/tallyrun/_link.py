@@ -16,6 +16,7 @@ _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=2, sock_read=HOLD_MS / 1
 _MAX_ANSWER_BYTES = 32 << 20
 # A liar could name any time.
 _LONGEST_REST_S = 5.0
+_MAX_MESSAGE_CHARS = 300
 
 
 class Link:
@@ -73,5 +74,10 @@ def _problem(status: int, body: bytearray) -> Problem:
         fields = None
     match fields:
         case {"code": str(code), "message": str(message), "retry_after_ms": int() | None as ms}:
-            return Problem(code, message, None if ms is None else max(ms, 0))
+            return Problem(_one_line(code), _one_line(message), None if ms is None else max(ms, 0))
     raise UnreachableError(f"HTTP {status} from something that is not a validator")
+
+
+def _one_line(text: str) -> str:
+    """A validator's words end up in logs and on terminals, where they must not begin a line."""
+    return "".join(char if char.isprintable() else " " for char in text[:_MAX_MESSAGE_CHARS])
