@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 import json
+import socket
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import astuple
 
 import pytest
@@ -59,3 +61,14 @@ def test_a_submission_ends_unknown(name):
     verdict = asyncio.run(submit())
     assert isinstance(verdict, t.Unknown)
     assert "\x1b" not in str(astuple(verdict)[0])
+
+
+def test_closing_a_blocking_client_ends_the_calls_that_wait_on_it():
+    with socket.create_server(("127.0.0.1", 0)) as silent, ThreadPoolExecutor() as threads:
+        url = f"http://127.0.0.1:{silent.getsockname()[1]}"
+        with t.BlockingClient(t.Client(GENESIS, [url])) as client:
+            call = threads.submit(client.account, 1, timeout=600)
+            connection, _ = silent.accept()
+        with connection, pytest.raises(CancelledError):
+            call.result(timeout=60)
+    client.close()
