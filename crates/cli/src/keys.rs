@@ -43,10 +43,7 @@ pub fn run(command: Command, output: Output) -> Result<Exit> {
         }
         Command::Show { file } => KeyFile::read(&file)?,
     };
-    let public = match key.purpose {
-        Purpose::Validator => key.validator_keys()?.identity.public(),
-        Purpose::Party => key.party_key()?.public(),
-    };
+    let public = key.reader_key().public();
     if key.development {
         eprintln!("This is a development key. Everybody knows it, and real networks refuse it.");
     }

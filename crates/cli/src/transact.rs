@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
+use tallyrun_node::genesis_file::development_keys;
 use tallyrun_protocol::{
     AccountId, AssetId, Entry, Envelope, PartyId, PublicKey, Role, Symbol, Transaction,
 };
@@ -188,6 +189,12 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
     let assets = Assets::current(&session).await;
     let transaction = command.transaction(&assets)?;
     transaction.check()?;
+    if let Transaction::AdmitParty { key, .. } | Transaction::RotateKey { key, .. } = transaction {
+        ensure!(
+            session.genesis.is_development() || development_keys().all(|known| known != key),
+            "everybody knows this development key; make a real one with `tallyrun keys new`"
+        );
+    }
     let entries = vec![Entry { reference: sending.reference, linked: false, transaction }];
     let keys = sending.signers.keys_for(&entries, &session, &assets).await?;
     let envelope = session.client.sign(entries, &Vec::from_iter(&keys))?;

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use anyhow::{Result, anyhow, ensure};
-use tallyrun_protocol::{Genesis, PartyId, ValidatorId, development};
+use tallyrun_protocol::{Genesis, PartyId, PublicKey, ValidatorId, development};
 
 /// Takes the file on trust; [`check`] is for whoever is about to depend on it.
 pub fn read(path: &Path) -> Result<Genesis> {
@@ -27,19 +27,23 @@ pub fn check(genesis: &Genesis) -> Result<()> {
     if genesis.is_development() {
         return Ok(());
     }
-    let validators = (0..Genesis::MAX_VALIDATORS as u16)
-        .map(|id| development::validator_keys(ValidatorId(id)).identity);
-    let parties = (0..=development::ISSUER.0).map(|id| development::party_key(PartyId(id)));
-    let mut known = validators.chain(parties).chain([development::governor_key()]);
     let used: Vec<_> = (genesis.validators.iter().map(|validator| validator.identity_key))
         .chain(genesis.parties.iter().map(|party| party.key))
         .chain(genesis.governors.keys.iter().copied())
         .collect();
     ensure!(
-        !known.any(|key| used.contains(&key.public())),
+        !development_keys().any(|key| used.contains(&key)),
         "the genesis holds a development key, which everybody knows; assemble it from real keys"
     );
     Ok(())
+}
+
+/// The keys that any development network begins with.
+pub fn development_keys() -> impl Iterator<Item = PublicKey> {
+    let validators = (0..Genesis::MAX_VALIDATORS as u16)
+        .map(|id| development::validator_keys(ValidatorId(id)).identity);
+    let parties = (0..=development::ISSUER.0).map(|id| development::party_key(PartyId(id)));
+    validators.chain(parties).chain([development::governor_key()]).map(|key| key.public())
 }
 
 #[cfg(test)]

@@ -72,7 +72,12 @@ impl KeyFile {
         let file = File::options().write(true).create_new(true).mode(0o600).open(path);
         file.and_then(|mut file| {
             file.write_all(text.as_bytes())?;
-            if self.development { Ok(()) } else { file.sync_all() }
+            if self.development {
+                return Ok(());
+            }
+            // Its public key is about to be published, so the file and its name must both last.
+            file.sync_all()?;
+            File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
         })
         .map_err(|error| {
             anyhow!("cannot create the key {}: {error}; choose another path", path.display())

@@ -65,7 +65,8 @@ fn four_strangers_found_a_network_and_settle_on_it() {
     let shell = Shell::new();
     let validators = found(&shell);
     shell.fails("transfer 1 EUR --from 1 --to 0", "--key");
-    shell.ok("keys new known.key --development 1");
+    let known = shell.ok("keys new known.key --development 1");
+    shell.fails(&format!("upkeep rotate-key 1 {known} --key buyer.key"), "development key");
     shell.fails("transfer 1 EUR --from 1 --to 0 --key known.key", "development key");
 
     // The seller has mandated the venue, and the buyer signs for itself.
