@@ -25,7 +25,10 @@ use axum::{
 };
 use tallyrun_protocol::api::Code;
 
-pub use self::server::{bind, serve};
+pub use self::{
+    address::Address,
+    server::{bind, serve},
+};
 use self::{readers::Gate, reply::Refusal};
 use crate::{config::Readers, door::Door, problem::refuse, shared::Shared};
 

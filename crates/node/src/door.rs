@@ -11,6 +11,7 @@ use tallyrun_protocol::{
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
+    api::Address,
     clock,
     ordering::Input,
     problem::{refuse, retry},
@@ -32,6 +33,8 @@ struct Submission {
     envelope: Envelope,
     party: PublicKey,
     ticket: Arc<Ticket>,
+    /// Charged for a forgery here, because its client need not stay for the verdict.
+    address: Option<Arc<Address>>,
     verdict: oneshot::Sender<Result<(), Problem>>,
 }
 
@@ -44,12 +47,18 @@ impl Door {
     }
 
     /// Puts the envelope into the lane unless it is already there, or says why not.
-    pub async fn admit(&self, envelope: Envelope, ticket: Arc<Ticket>) -> Result<(), Problem> {
+    pub async fn admit(
+        &self,
+        envelope: Envelope,
+        ticket: Arc<Ticket>,
+        address: Option<Arc<Address>>,
+    ) -> Result<(), Problem> {
         let party = self.inspect(&envelope)?;
         self.shared.pulse.lock().accepting(&self.shared.config.admission)?;
         let (verdict, answer) = oneshot::channel();
         let full = || retry(Code::QueueFull, "too many submissions are being checked", 100);
-        self.queue.try_send(Submission { envelope, party, ticket, verdict }).map_err(|_| full())?;
+        let submission = Submission { envelope, party, ticket, address, verdict };
+        self.queue.try_send(submission).map_err(|_| full())?;
         answer.await.map_err(|_| full())?
     }
 
@@ -89,7 +98,10 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
         }
         let mut admitted = Vec::with_capacity(group.len());
         for (submission, well_signed) in group.drain(..).zip(well_signed) {
-            let Submission { envelope, party, ticket, verdict } = submission;
+            let Submission { envelope, party, ticket, address, verdict } = submission;
+            if let Some(address) = address.filter(|_| !well_signed) {
+                address.charge_forgery();
+            }
             let work = BatchBody::envelope_work(envelope.bytes());
             let party_work = shared.tickets.pending_work(&party);
             let rate = rates.entry(party).or_insert_with(|| Rate::new(per_second, now));

@@ -56,13 +56,18 @@ impl Address {
     }
 
     pub fn open_request(&self, is_read: bool) -> Result<Share, Problem> {
-        let (now, mut rates) = (Instant::now(), self.rates.lock());
-        rates.forgeries.check(now, "bad signatures from this address")?;
+        self.rates.lock().forgeries.check(Instant::now(), "bad signatures from this address")?;
         if is_read {
-            rates.reads.check(now, "reads from this address")?;
-            rates.reads.charge(1, now);
+            self.charge_read()?;
         }
         take(&self.requests, 1, "requests")
+    }
+
+    pub fn charge_read(&self) -> Result<(), Problem> {
+        let (now, mut rates) = (Instant::now(), self.rates.lock());
+        rates.reads.check(now, "reads from this address")?;
+        rates.reads.charge(1, now);
+        Ok(())
     }
 
     pub fn open_page(&self) -> Result<Share, Problem> {

@@ -2,7 +2,7 @@
 
 use std::{future::pending, sync::Arc, time::Duration};
 
-use axum::extract::State;
+use axum::{Extension, extract::State};
 use serde::Deserialize;
 use tallyrun_protocol::{
     Digest, Envelope, ExpiryStatement, Timestamp,
@@ -11,6 +11,7 @@ use tallyrun_protocol::{
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
+    Address,
     extract::{Path, Query, Submitted, TimeoutMs},
     reply::{Format, Reply},
 };
@@ -35,11 +36,12 @@ pub async fn submit(
     State((shared, door)): State<(Arc<Shared>, Door)>,
     Query(params): Query<Params>,
     format: Format,
+    address: Option<Extension<Arc<Address>>>,
     Submitted(envelope): Submitted,
 ) -> Reply {
-    let expiry = Some(envelope.content().expiry);
+    let (expiry, address) = (Some(envelope.content().expiry), address.map(|it| it.0));
     let inquiry = Inquiry::new(&shared, envelope.id(), Params { expiry, ..params });
-    let fate = inquiry.submit(&door, envelope).await;
+    let fate = inquiry.submit(&door, envelope, address).await;
     Ok(format.reply(&fate.inspect_err(|problem| shared.metrics.refused(problem.code))?))
 }
 
@@ -71,10 +73,21 @@ impl<'a> Inquiry<'a> {
     }
 
     /// An envelope that is already known never reaches the door, so it is never refused there.
-    async fn submit(&self, door: &Door, envelope: Envelope) -> Result<Fate, Problem> {
+    async fn submit(
+        &self,
+        door: &Door,
+        envelope: Envelope,
+        address: Option<Arc<Address>>,
+    ) -> Result<Fate, Problem> {
+        // An expired one can only be looked for, on the disk, and it takes no key to send one.
+        if let Some(address) = &address
+            && envelope.content().expiry < clock::wall()
+        {
+            address.charge_read()?;
+        }
         let search = self.look_up().await?;
         if let Search::NotFound = search {
-            door.admit(envelope, self.ticket.clone()).await?;
+            door.admit(envelope, self.ticket.clone(), address).await?;
         }
         self.follow(search).await
     }

@@ -24,19 +24,22 @@ use crate::{
 };
 
 pub async fn serve(mut router: Router, connection: Arc<Connection>, request: Request) -> Reply {
-    let (address, (head, body)) = (connection.address.as_deref(), request.into_parts());
+    let (address, (mut head, body)) = (connection.address.as_deref(), request.into_parts());
     let is_read = head.method != Method::POST && !asks_after_live_envelope(&head.uri);
     let is_page = head.uri.path().starts_with("/v1/blocks");
     let _request = address.map(|address| address.open_request(is_read)).transpose()?;
     let page = address.filter(|_| is_page).map(|address| address.open_page()).transpose()?;
 
     let body = if body.is_end_stream() { body } else { receive(body, &connection).await?.into() };
+    if let Some(address) = &connection.address {
+        head.extensions.insert(address.clone());
+    }
     let owed = connection.owe();
     let Ok(response) = router.call(Request::from_parts(head, body)).await;
     drop(owed);
 
-    let forged = matches!(response.extensions().get(), Some(Code::BadSignature | Code::Forbidden));
-    if let Some(address) = address.filter(|_| forged) {
+    let bad_pass = response.extensions().get() == Some(&Code::Forbidden);
+    if let Some(address) = address.filter(|_| bad_pass) {
         address.charge_forgery();
     }
     Ok(if is_page { meter(response, connection, page) } else { response })

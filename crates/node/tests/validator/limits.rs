@@ -5,8 +5,8 @@ use std::{fs, num::NonZeroU64};
 use tallyrun_client::{self as client, Client, ReadError, Verdict, Verifier};
 use tallyrun_node::config::{Api, Readers, Tls};
 use tallyrun_protocol::{
-    AccountId, AssetId, Digest, Entry, Envelope, PartyId, ReadPass, SecretKey, Signature,
-    Transaction, ValidatorId,
+    AccountId, AssetId, Content, Digest, Entry, Envelope, PartyId, ReadPass, SecretKey, Signature,
+    Timestamp, Transaction, ValidatorId,
     api::{Code, Problem},
     development,
 };
@@ -65,6 +65,21 @@ async fn an_address_that_reads_too_fast_can_still_settle() {
     };
     eventually(limited).await;
     network.settle(0, &network.payment(1, 60_000)).await;
+}
+
+#[tokio::test]
+async fn submitting_what_has_expired_counts_as_reading() {
+    let network = running_with(|api| {
+        api.limits.shared_addresses.clear();
+        api.limits.address_reads_per_second = NonZeroU64::new(5).unwrap();
+    })
+    .await;
+    let content = Content { expiry: Timestamp(1), ..network.payment(1, 0).content().clone() };
+    let stale = Envelope::new(content, vec![Signature([1; 64])]).unwrap();
+    let limited = async || {
+        (network.submit(0, "none", stale.bytes()).await == Err(Code::RateLimited)).then_some(())
+    };
+    eventually(limited).await;
 }
 
 #[tokio::test]
