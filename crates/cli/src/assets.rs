@@ -16,6 +16,8 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Assets {
     by_id: Vec<Asset>,
     by_symbol: HashMap<Symbol, AssetId>,
+    /// Whether enough validators were heard to add any asset to the genesis's.
+    is_current: bool,
 }
 
 /// An asset as the user named it, which decides how its amounts are read.
@@ -27,7 +29,7 @@ pub struct Unit {
 
 impl Assets {
     pub fn of_genesis(genesis: &Genesis) -> Self {
-        Self::new(genesis.assets.clone())
+        Self::new(genesis.assets.clone(), false)
     }
 
     /// Adds the assets created since the genesis. Their list comes without a proof, and a false
@@ -49,16 +51,17 @@ impl Assets {
                 break;
             }
         }
-        Self::new(assets)
+        Self::new(assets, lists.len() > committee.max_faulty())
     }
 
-    fn new(by_id: Vec<Asset>) -> Self {
+    fn new(by_id: Vec<Asset>, is_current: bool) -> Self {
         let by_symbol = by_id.iter().zip(0..).map(|(asset, id)| (asset.symbol, AssetId(id)));
-        Self { by_symbol: by_symbol.collect(), by_id }
+        Self { by_symbol: by_symbol.collect(), by_id, is_current }
     }
 
-    pub fn all(&self) -> &[Asset] {
-        &self.by_id
+    pub fn all(&self) -> Result<&[Asset]> {
+        ensure!(self.is_current, "too few validators list the assets; see `tallyrun status`");
+        Ok(&self.by_id)
     }
 
     pub fn get(&self, id: AssetId) -> Option<&Asset> {

@@ -68,12 +68,13 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
         }
         Command::Assets(connection) => {
             let assets = Assets::current(&connection.open()?).await;
+            let assets = assets.all()?;
             let mut rows = vec![["ID", "SYMBOL", "DECIMALS", "ISSUER"].map(String::from)];
-            rows.extend(assets.all().iter().enumerate().map(|(id, asset)| {
+            rows.extend(assets.iter().enumerate().map(|(id, asset)| {
                 let (symbol, decimals, issuer) = (asset.symbol, asset.decimals, asset.issuer);
                 [id.to_string(), symbol.to_string(), decimals.to_string(), issuer.to_string()]
             }));
-            output.print(&assets.all(), table(&rows));
+            output.print(&assets, table(&rows));
             Ok(Exit::Done)
         }
         Command::Status(connection) => Ok(status(&connection.open()?, output).await),
