@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     validators: Option<u16>,
     /// How many accounts [default: 100000, or as before]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(2..))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(2..1 << 32))]
     accounts: Option<u64>,
     /// Delays between the validators: none, continents or continents-half
     #[arg(long, default_value = "none", value_name = "PROFILE")]

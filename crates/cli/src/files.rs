@@ -6,7 +6,8 @@ use anyhow::{Context, Result, anyhow};
 use serde::{Serialize, de::DeserializeOwned};
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    fs::read(path)
+        .map_err(|error| anyhow!("cannot read {}: {error}; check the path", path.display()))
 }
 
 /// `what` completes the sentence "the file is not ...".

@@ -46,7 +46,7 @@ pub fn run(args: Args, output: Output) -> Result<Exit> {
         Some(path) => genesis_file::read(path)?,
         None => args.network.read()?.1,
     };
-    genesis.check()?;
+    genesis_file::check(&genesis)?;
     let (committee, assets) = (Committee::new(&genesis)?, Assets::of_genesis(&genesis));
     let saved: Value = files::read_json(&args.file, "JSON")?;
     let (proven, text) = match saved.get("state") {

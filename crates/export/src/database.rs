@@ -22,7 +22,7 @@ impl FromStr for Database {
     type Err = Error;
 
     fn from_str(url: &str) -> Result<Self, Error> {
-        let mut config: Config = url.parse()?;
+        let mut config: Config = url.parse().map_err(Error::Url)?;
         // TLS that falls back to nothing protects nothing, and most servers' certificates are their
         // own, which the check would refuse.
         if config.get_ssl_mode() == SslMode::Prefer {
@@ -35,7 +35,7 @@ impl FromStr for Database {
 }
 
 impl Database {
-    pub(crate) async fn connect(&self) -> Result<Client, Error> {
+    pub(crate) async fn connect(&self) -> Result<Client, tokio_postgres::Error> {
         let mut roots = rustls::RootCertStore::empty();
         if self.0.get_ssl_mode() != SslMode::Disable {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);

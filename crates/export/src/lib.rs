@@ -47,6 +47,10 @@ pub enum Event {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error("{}; give a URL such as postgresql://user@host/books", database::explain(.0))]
+    Url(tokio_postgres::Error),
+    #[error("PostgreSQL: {}; check the URL, and that the server runs", database::explain(.0))]
+    Unreachable(tokio_postgres::Error),
     #[error("PostgreSQL: {}", database::explain(.0))]
     Postgres(tokio_postgres::Error),
     #[error("the database holds another network; use an empty database or schema")]
@@ -73,14 +77,14 @@ impl From<tokio_postgres::Error> for Error {
 impl Export<'_> {
     /// Fails if the database cannot be reached at first, and after that only if waiting cannot help.
     pub async fn run(&self, mut on_event: impl FnMut(Event)) -> Result<(), Error> {
-        let mut connection = Ok(self.database.connect().await?);
+        let mut connection = Ok(self.database.connect().await.map_err(Error::Unreachable)?);
         loop {
             let failure = match connection {
                 Ok(mut connection) => match self.follow(&mut connection, &mut on_event).await {
                     Ok(()) => return Ok(()),
                     Err(failure) => failure,
                 },
-                Err(failure) => failure,
+                Err(failure) => Error::Postgres(failure),
             };
             match &failure {
                 Error::Postgres(error) if database::may_pass(error) => {}

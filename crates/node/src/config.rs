@@ -158,8 +158,10 @@ impl Config {
         let text = fs::read_to_string(path).map_err(|error| {
             anyhow!("cannot read the config {}: {error}; check the path", path.display())
         })?;
-        let mut config: Self = parse_toml(&text)
-            .map_err(|error| anyhow!("the config {} is wrong {error}", path.display()))?;
+        let mut config: Self = parse_toml(&text).map_err(|error| {
+            let name = path.display();
+            anyhow!("the config {name} is wrong {error}; `tallyrun config` prints a right one")
+        })?;
         let folder = path.parent().unwrap_or(Path::new(""));
         let Self { genesis, key, data, balances, api, .. } = &mut config;
         let tls = api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
