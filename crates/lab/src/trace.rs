@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
     AccountId, AssetId, PartyId, Transaction,
@@ -58,6 +58,7 @@ impl Row {
     fn parse(record: &csv::StringRecord, not_before_us: u64) -> Result<Self> {
         let Fields(at_us, kind, from, to, asset, quantity, cash) = record
             .deserialize(None)
+            .ok()
             .context("expected transfer, trade or sweep, and unsigned 64-bit numbers")?;
         ensure!(at_us >= not_before_us, "at_us goes back; sort the rows by it");
         let transaction = match kind {
@@ -72,8 +73,9 @@ impl Row {
 
 pub fn read(path: &Path) -> Result<Vec<Row>> {
     let named = || format!("trace {}", path.display());
+    let reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path);
     let mut reader =
-        csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path).with_context(named)?;
+        reader.map_err(|error| anyhow!("cannot read the {}: {error}; check the path", named()))?;
     let header = reader.headers().with_context(named)?;
     ensure!(header == COLUMNS[..], "{}: the first line must be {}", named(), COLUMNS.join(","));
     let (mut rows, mut record) = (Vec::<Row>::new(), csv::StringRecord::new());
