@@ -200,6 +200,12 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
     let envelope = session.client.sign(entries, &Vec::from_iter(&keys))?;
     match &sending.draft {
         Some(path) => {
+            ensure!(
+                !path.exists(),
+                "{} may hold a payment that is on its way; finish it with `tallyrun sign`, or \
+                 choose another file",
+                path.display()
+            );
             let mut draft = Draft::new(envelope.content().clone(), &sending.cosigners);
             draft.sign(&keys)?;
             draft.save(path, output)

@@ -57,6 +57,7 @@ fn without_a_quorum_the_result_is_not_known_and_can_be_found_later() {
     signal(Signal::CONT).unwrap();
     assert!(matches!(stalled.status.code(), Some(4 | 6)));
 
+    shell.fails("transfer 1 USD --from 100 --to 101 --draft payment.json", "on its way");
     let settled = shell.json("sign payment.json");
     let found = shell.json(&format!("result {}", settled["id"].as_str().unwrap()));
     assert_eq!(found["height"], settled["height"]);
