@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Usage: crowd.sh VALIDATORS ENVELOPES_PER_SECOND SECONDS
+# Usage: crowd.sh VALIDATORS ENVELOPES_PER_SECOND SECONDS [STALL_SECONDS]
 #
 # Runs the client's `crowd` example against a fresh devnet with the `continents` delays. Run it from
-# the top of the repository, after `cargo build --release --bins --examples`.
+# the top of the repository, after `cargo build --release --bins --examples`. A stall pauses the
+# last third of the validators and one more, three seconds in.
 set -euo pipefail
 dir=$(mktemp -d)
 trap 'kill $(jobs -pr); wait; rm -r "$dir"' EXIT
@@ -14,6 +15,10 @@ crowd=$!
 ticks() { awk '{ print $14 + $15 }' /proc/$crowd/stat 2>/dev/null; }
 until sleep 0.02 && [ -s "$dir/report" ]; do kill -0 $crowd; done
 signing=$(ticks)
+if [ $# = 4 ]; then
+    paused=$(jq ".validators[-$(($1 / 3 + 1)):][].pid" "$dir/network.json")
+    (sleep 3; kill -STOP $paused; sleep "$4"; kill -CONT $paused) &
+fi
 while now=$(ticks) && peak=$(grep VmHWM /proc/$crowd/status 2>/dev/null); do
     used=$((now - signing)) memory=${peak//[^0-9]/}
     sleep 0.1
