@@ -1,0 +1,34 @@
+# Root signatures at once, or with the next vote
+
+After executing a block each validator sends its **endorsement** of the checkpoint to all. That is a
+second broadcast in every view, beside the vote. With `lazy_endorsements` it waits for the next write to
+each peer instead, for at most `lazy_ms` (80).
+
+## In the simulator
+
+`tallyrun-lab forecast --cases CASE --seed S [--lazy-endorsements]` at 6efd0c9: 100 validators, message
+delays only, ms at the worst honest validator, for seeds 0 / 1 / 2. "Late" is the second half of the
+16 s. Writes are packets a second from each validator. Without slashes, a figure is the median of the
+seeds.
+
+| Case | Sent | p50 | p99 | Late p99 | Writes |
+|---|---|---|---|---|---|
+| healthy | at once | 1,042 | 1,251 / 1,265 / 1,250 | | 1,755 |
+| | riding | 1,060 | 1,294 / 1,288 / 1,279 | | 1,355 |
+| jitter tripled | at once | 1,160 | 1,400 / 1,407 / 1,408 | 1,402 / 1,392 / 1,419 | 1,642 |
+| | riding | 1,183 | 1,468 / 1,446 / 1,436 | 1,425 / 1,422 / 1,440 | 1,323 |
+| 33 killed | at once | 1,253 | 2,863 / 2,060 / 2,949 | 1,403 / 1,391 / 1,394 | 1,092 |
+| | riding | 1,330 | 2,140 / 2,697 / 2,698 | 1,478 / 1,482 / 1,485 | 871 |
+
+Just after the kill, the p99 depends on which dead leaders are drawn, and tells the two apart no better
+than it does the seeds.
+
+## Why at once is the default
+
+Riding saves 23% of the writes, which at about [20 us each](links.md) is 0.008 of a core. It costs 30 ms
+of p99 when healthy, and 90 ms with a third dead, when the certificate needs the last survivor's
+signature. Latency is what we are measured by, so riding is a setting for validators short of CPU.
+
+The simulator flatters riding. The QC that commits a block also sets off the next vote, which leaves
+after a sync of 2 to 8 ms. A simulated block executes in 1 to 15 ms, so its endorsement often catches
+that vote. With real blocks that take longer it would miss the vote, and wait for the timer.

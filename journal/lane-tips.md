@@ -1,0 +1,37 @@
+# Acknowledged lane tips, or optimistic ones
+
+A leader can order every batch that it holds (**optimistic**), or only those that a quorum has marked as
+held (**acknowledged**). The first saves a message delay. But a liar can show a batch to the leader
+alone, and then every voter must fetch it in the middle of the view. Both are in the product, as the
+`tips` setting.
+
+## In the simulator
+
+`tallyrun-lab forecast --cases CASE --seed S [--acknowledged-tips]` at 6efd0c9: 100 validators, message
+delays only, ms at the worst honest validator, for seeds 0 / 1 / 2. "Late" is the second half of the
+16 s. Writes are packets a second from each validator. Without slashes, a figure is the median of the
+seeds.
+
+| Case | Tips | p50 | p99 | Late p99 | Writes |
+|---|---|---|---|---|---|
+| healthy | optimistic | 1,042 | 1,251 / 1,265 / 1,250 | | 1,755 |
+| | acknowledged | 1,226 | 1,434 / 1,432 / 1,429 | | 3,159 |
+| jitter tripled | optimistic | 1,160 | 1,400 / 1,407 / 1,408 | 1,402 / 1,392 / 1,419 | 1,642 |
+| | acknowledged | 1,381 | 1,602 / 1,589 / 1,602 | 1,580 / 1,579 / 1,599 | 3,019 |
+| 33 killed | optimistic | 1,253 | 2,863 / 2,060 / 2,949 | 1,403 / 1,391 / 1,394 | 1,092 |
+| | acknowledged | 1,505 | 2,866 / 2,102 / 3,100 | 1,943 / 1,782 / 2,057 | 1,975 |
+| 33 withholders | optimistic | 1,303 | 1,782 / 1,738 / 3,089 | 1,510 / 1,496 / 3,158 | 1,759 |
+| | acknowledged | 1,244 | 1,435 / 1,438 / 1,448 | 1,430 / 1,426 / 1,481 | 2,948 |
+| 33 lane forkers | optimistic | 1,346 | 1,831 / 1,663 / 2,130 | 1,533 / 1,562 / 1,816 | 2,223 |
+| | acknowledged | 1,263 | 1,527 / 1,899 / 1,629 | 1,456 / 1,912 / 1,693 | 3,228 |
+
+## Why optimistic is the default
+
+On a healthy network acknowledging costs 180 ms and 80% more writes: a batch must reach everybody at
+once instead of riding with a vote, and marks go out every 40 ms. With a third dead it is worse, since a
+quorum is then every survivor: the late p99 is 390 to 660 ms higher, and over 2 s in one seed.
+
+Acknowledged tips win against withholders, who then have almost no effect. So optimistic leaders fall
+back on them while f+1 voters say that they had to fetch. That recovers most of the difference, not
+all: a few views are slow each time that the accusations lapse, and in one seed the p99 was 3.1 s. A
+network that expects such attacks should set `tips = "acknowledged"`.
