@@ -189,35 +189,51 @@ impl<'a> Checker<'a> {
 
     fn check_reads(&mut self, height: Height, checkpoint: Digest) {
         for read in self.reads.remove(&height).unwrap_or_default() {
-            let (stale, untrue) = promises_of(read.source);
-            let Read { source, account, floor, .. } = read;
-            let named = format_args!("a read of account {account} at {height} from {source:?}");
-            if height < *floor {
-                self.violations.add(stale, format_args!("{named} is older than {floor}"));
-            }
+            self.check_freshness(read);
             if read.checkpoint != checkpoint {
-                self.violations.add(P2, format_args!("{named} has another root than the chain"));
+                self.violations.add(P2, format_args!("{read} has another root than the chain"));
             }
-            if read.answer != self.model.account(*account) {
-                self.violations.add(untrue, format_args!("{named} differs from a serial replay"));
+            if read.answer != self.model.account(read.account) {
+                let what = format_args!("{read} differs from a serial replay");
+                self.violations.add(promises_of(read.source).1, what);
             }
         }
     }
 
-    pub fn finish(mut self) -> Verdict {
-        for (height, reads) in &self.reads {
-            let source = reads[0].source;
-            let what = format_args!("{source:?} answered from height {height}, beyond the chain");
-            self.violations.add(promises_of(source).1, what);
+    fn check_freshness(&mut self, read: &Read) {
+        if read.height < read.floor {
+            let what = format_args!("{read} is older than {}", read.floor);
+            self.violations.add(promises_of(read.source).0, what);
         }
-        for Sent { id, receipts, custody, end, .. } in &self.record.sent {
-            let confirmed = !receipts.is_empty() || matches!(end, End::Certified { .. });
-            if confirmed && self.awaited.contains_key(id) {
+    }
+
+    /// `cut_short` is why the chain could not be read to its end. That fails the run, and leaves
+    /// open what the rest of the chain holds.
+    pub fn finish(mut self, cut_short: Option<String>) -> Verdict {
+        let (whole, reached) = (cut_short.is_none(), Height(self.checkpoints.len() as u64));
+        for (height, reads) in std::mem::take(&mut self.reads) {
+            if whole {
+                let source = reads[0].source;
+                let what =
+                    format_args!("{source:?} answered from height {height}, beyond the chain");
+                self.violations.add(promises_of(source).1, what);
+            } else {
+                reads.iter().for_each(|read| self.check_freshness(read));
+            }
+        }
+        for sent @ Sent { id, custody, end, .. } in &self.record.sent {
+            let met = !self.awaited.contains_key(id);
+            if !met && sent.heights().any(|height| whole || height <= reached) {
                 let what = format_args!("envelope {id} had a receipt, but is not in the chain");
+                let what = format_args!("{what} up to height {reached}");
                 self.violations.add(P1, what);
             }
             if *custody == Custody::Accepted && matches!(end, End::Unanswered | End::Refused) {
-                let fate = if self.awaited.contains_key(id) { "is not" } else { "is" };
+                let fate = match (met, whole) {
+                    (true, _) => "is",
+                    (false, true) => "is not",
+                    (false, false) => "may be",
+                };
                 let what = format_args!("envelope {id} was accepted and {fate} in the chain");
                 let what = format_args!("{what}, but its member never got a proof");
                 self.violations.add(P5, what);
@@ -231,7 +247,9 @@ impl<'a> Checker<'a> {
         }
         self.check_timeline();
         let replayed = (self.depth == Depth::Replay).then_some(self.checkpoints);
-        Verdict { violations: self.violations.0, anchor: self.anchor, replayed }
+        let unread = cut_short.map(|detail| Violation { promise: Run, detail });
+        let violations = unread.into_iter().chain(self.violations.0).collect();
+        Verdict { violations, anchor: self.anchor, replayed }
     }
 
     fn check_timeline(&mut self) {

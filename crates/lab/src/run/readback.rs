@@ -11,8 +11,7 @@ use tokio::{sync::mpsc, task::block_in_place};
 use super::{
     check::{Checker, Depth, Verdict},
     machine::Run,
-    record::{End, Record},
-    violation::{Promise, Violation},
+    record::{Record, Sent},
 };
 use crate::trace::{COLUMNS, Row};
 
@@ -21,7 +20,7 @@ const STRETCH_BLOCKS: u64 = 64;
 const STRETCHES_AT_ONCE: usize = 4;
 
 /// Reads as far as anything in the record points, and on to a block of the time `until`. If the
-/// chain ends short of that, the checker says what is missing.
+/// chain cannot be read that far, the run fails.
 pub async fn check(
     run: &Run,
     record: &Record,
@@ -48,22 +47,12 @@ pub async fn check(
         })?;
     }
     csv.as_mut().map(csv::Writer::flush).transpose()?;
-    let mut verdict = checker.finish();
-    if let Err(error) = fetching.await? {
-        let violation = Violation { promise: Promise::Run, detail: format!("{error:#}") };
-        verdict.violations.insert(0, violation);
-    }
-    Ok(verdict)
+    Ok(checker.finish(fetching.await?.err().map(|error| format!("{error:#}"))))
 }
 
 fn highest(record: &Record) -> Height {
-    let receipts = record.sent.iter().flat_map(|sent| &sent.receipts).map(|(_, told)| told.height);
-    let results = record.sent.iter().filter_map(|sent| match sent.end {
-        End::Certified { place, .. } => Some(place.height),
-        _ => None,
-    });
     let reads = record.all_reads().map(|read| read.height);
-    receipts.chain(results).chain(reads).max().unwrap_or_default()
+    record.sent.iter().flat_map(Sent::heights).chain(reads).max().unwrap_or_default()
 }
 
 /// Fetches several stretches at once, as the source may be far away, and hands them on in order.

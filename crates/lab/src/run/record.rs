@@ -2,7 +2,7 @@
 //!
 //! Times are microseconds since the load began.
 
-use std::ops::Range;
+use std::{fmt, ops::Range};
 
 use tallyrun_protocol::{
     Account, AccountId, CertifiedAccount, CertifiedResult, Digest, Height, PartyId, ValidatorId,
@@ -44,6 +44,17 @@ pub struct Sent {
     pub said_expired: bool,
     pub custody: Custody,
     pub end: End,
+}
+
+impl Sent {
+    /// Where its receipts and its certified result place it.
+    pub fn heights(&self) -> impl Iterator<Item = Height> {
+        let certified = match self.end {
+            End::Certified { place, .. } => Some(place),
+            _ => None,
+        };
+        self.receipts.iter().map(|&(_, place)| place).chain(certified).map(|place| place.height)
+    }
 }
 
 /// Whether any validator took the envelope, as far as its member can tell.
@@ -103,5 +114,11 @@ impl Read {
     pub fn new(source: Source, account: AccountId, floor: Height, got: CertifiedAccount) -> Self {
         let (height, checkpoint) = (got.height(), got.proof.checkpoint().id());
         Self { source, account, floor, height, checkpoint, answer: got.state.account }
+    }
+}
+
+impl fmt::Display for Read {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a read of account {} at {} from {:?}", self.account, self.height, self.source)
     }
 }

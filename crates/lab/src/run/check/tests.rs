@@ -15,6 +15,7 @@ const VALIDATOR: ValidatorId = ValidatorId(1);
 struct History {
     chain: Vec<CertifiedBlock>,
     record: Record,
+    cut_short: Option<String>,
 }
 
 fn payment(nonce: u64) -> Envelope {
@@ -27,7 +28,7 @@ fn payment(nonce: u64) -> Envelope {
 impl History {
     fn honest() -> Self {
         let record = Record { members: vec![PartyId(20)], ..Record::default() };
-        let mut history = Self { chain: Vec::new(), record };
+        let mut history = Self { chain: Vec::new(), record, cut_short: None };
         for nth in 1..=3 {
             history.send(nth, Outcome::Settled);
         }
@@ -88,7 +89,8 @@ impl History {
     fn broken(&self, depth: Depth) -> Vec<Promise> {
         let mut checker = Checker::new(&self.record, 1_000, depth);
         self.chain.iter().for_each(|block| checker.block(block));
-        checker.finish().violations.iter().map(|violation| violation.promise).collect()
+        let verdict = checker.finish(self.cut_short.clone());
+        verdict.violations.iter().map(|violation| violation.promise).collect()
     }
 }
 
@@ -105,6 +107,32 @@ fn catches(promise: Promise, plant: impl FnOnce(&mut History)) {
 fn an_honest_history_passes() {
     assert_eq!(History::honest().broken(Depth::Replay), []);
     assert_eq!(History::honest().broken(Depth::Follow), []);
+}
+
+#[test]
+fn a_chain_that_cannot_be_read_fails_the_run_and_is_not_judged_beyond_what_was_read() {
+    for blocks in 0..=3 {
+        catches(Run, |history| {
+            history.record.reads[0].source = Source::Client;
+            history.chain.truncate(blocks);
+            history.cut_short = Some("timed out".into());
+        });
+    }
+}
+
+#[test]
+fn what_does_not_depend_on_the_unread_part_is_still_reported() {
+    let beside_the_run = |promise, plant: fn(&mut Record)| {
+        let mut history = History::honest();
+        history.chain.truncate(1);
+        history.cut_short = Some("timed out".into());
+        plant(&mut history.record);
+        assert_eq!(history.broken(Depth::Replay), [Run, promise]);
+    };
+    beside_the_run(P1, |record| record.sent[2].receipts[0].1.height = Height(1));
+    beside_the_run(P3, |record| record.reads[0].floor = Height(3));
+    beside_the_run(P5, |record| record.sent[2].end = End::Unanswered);
+    beside_the_run(P7, |record| record.sent[0].end = End::Expired);
 }
 
 #[test]
