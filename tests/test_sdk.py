@@ -60,9 +60,10 @@ async def test_refused_expired_and_unknown_are_different_results(network):
         assert isinstance(refused, t.Refused) and refused.problem.code == "unknown_signer"
 
         unsent = client.sign([PAYMENT], [MEMBER])
-        assert isinstance(await client.lookup(unsent.id, timeout=0.5), t.Unknown)
-        expired = await client.lookup(unsent.id, unsent.content.expiry, timeout=PATIENCE)
+        assert isinstance(await client.lookup(unsent, timeout=0.5), t.Unknown)
+        expired = await client.lookup(unsent, timeout=PATIENCE)
         assert len({statement.validator for statement in expired.statements}) == 2
+        assert isinstance(await client.lookup(unsent.id, timeout=0.5), t.Unknown)
         assert isinstance(await client.submit(unsent, timeout=PATIENCE), t.Expired)
 
 

@@ -8,6 +8,7 @@ mod draft;
 mod export;
 mod files;
 mod keys;
+mod memory;
 mod network;
 mod output;
 mod pass;

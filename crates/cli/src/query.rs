@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Subcommand;
 use futures::future::join_all;
 use serde_json::json;
 use tallyrun_client::now;
-use tallyrun_protocol::{AccountId, Digest, Height, Timestamp};
+use tallyrun_protocol::{AccountId, Digest, Height};
 
 use crate::{
     assets::Assets,
@@ -31,12 +31,12 @@ pub enum Command {
         connection: Connection,
     },
     /// Find out what became of an envelope
+    ///
+    /// Anybody can find a result. An expiry is proven only for an envelope that you sent from this
+    /// machine, as it takes the envelope itself.
     Result {
         /// The envelope's id, which is printed before it is sent
         id: Digest,
-        /// The envelope's expiry, also printed then. It takes this to prove that it has expired
-        #[arg(long, value_name = "UNIX_MS")]
-        expiry: Option<Timestamp>,
         #[command(flatten)]
         connection: Connection,
     },
@@ -54,15 +54,16 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
             output.print(&report, report.text(&Assets::current(&session).await));
             Ok(Exit::Done)
         }
-        Command::Result { id, expiry, connection } => {
+        Command::Result { id, connection } => {
             let session = connection.open()?;
-            // Validators attest to whatever window they are asked about.
-            ensure!(
-                expiry.is_none_or(|expiry| expiry >= session.genesis.time),
-                "that expiry is before the genesis; give it in milliseconds, exactly as printed"
-            );
-            let verdict = session.client.lookup(id, expiry, session.timeout).await;
-            let report = EnvelopeReport::of_id(id, expiry, verdict);
+            let Session { client, memory, timeout, .. } = &session;
+            let report = match memory.recall(id) {
+                Some(envelope) => {
+                    let verdict = client.lookup(&envelope, *timeout).await;
+                    EnvelopeReport::of(envelope, verdict)
+                }
+                None => EnvelopeReport::of_id(id, client.lookup_id(id, *timeout).await),
+            };
             output.print(&report, report.text(&Assets::of_genesis(&session.genesis)));
             Ok(report.exit())
         }

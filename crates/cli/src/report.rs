@@ -34,11 +34,13 @@ struct Summary {
 
 impl EnvelopeReport {
     pub fn of(envelope: Envelope, verdict: Verdict) -> Self {
-        let report = Self::of_id(envelope.id(), Some(envelope.content().expiry), verdict);
-        Self { envelope: Some(envelope), ..report }
+        let report = Self::of_id(envelope.id(), verdict);
+        // A result's proof says nothing about the expiry, and nobody needs it any more.
+        let expiry = report.summary.is_none().then_some(envelope.content().expiry);
+        Self { expiry, envelope: Some(envelope), ..report }
     }
 
-    pub fn of_id(id: Digest, expiry: Option<Timestamp>, verdict: Verdict) -> Self {
+    pub fn of_id(id: Digest, verdict: Verdict) -> Self {
         let (fate, summary) = match &verdict {
             Verdict::Certified(certified) => {
                 let result = &certified.result;
@@ -54,9 +56,7 @@ impl EnvelopeReport {
             Verdict::Refused(_) => ("refused", None),
             Verdict::Unknown(_) => ("unknown", None),
         };
-        // A result's proof says nothing about the expiry, and nobody needs it any more.
-        let expiry = expiry.filter(|_| summary.is_none());
-        Self { id, fate, summary, expiry, envelope: None, verdict }
+        Self { id, fate, summary, expiry: None, envelope: None, verdict }
     }
 
     pub fn exit(&self) -> Exit {
@@ -72,21 +72,15 @@ impl EnvelopeReport {
     }
 
     pub fn text(&self, assets: &Assets) -> String {
-        let advice = match self.expiry {
-            Some(expiry) => format!(
-                "It may yet settle. Before you pay again, ask:\n  \
-                 tallyrun result {} --expiry {expiry}",
-                self.id
-            ),
-            None => "To prove that it has expired, give --expiry.".into(),
+        let advice = match self.envelope {
+            Some(_) => format!("Before you pay again, ask:\n  tallyrun result {}", self.id),
+            None => "An id alone cannot prove an expiry: ask where the envelope was sent.".into(),
         };
+        let advice = format!("It may yet settle. {advice}");
         match &self.verdict {
             Verdict::Certified(certified) => self.certified_text(certified, assets),
             Verdict::Expired(statements) => {
-                let premise = self.expiry.filter(|_| self.envelope.is_none());
-                let premise = premise.map(|expiry| format!(", if its expiry is {expiry}"));
-                let (count, premise) = (statements.len(), premise.unwrap_or_default());
-                format!("expired: {count} validators attest that it can never commit{premise}")
+                format!("expired: {} validators attest that it can never commit", statements.len())
             }
             Verdict::Refused(problem) => format!("refused: {problem}\n{advice}"),
             Verdict::Unknown(Some(failure)) => format!("not known yet (last: {failure})\n{advice}"),

@@ -1,20 +1,16 @@
 //! A command's connection to a network.
 
-use std::{
-    env,
-    fs::{self, File},
-    io::{self, Read},
-    os::unix::fs::FileExt,
-    path::PathBuf,
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tallyrun_client::{Client, Config, Verifier};
 use tallyrun_node::KeyFile;
-use tallyrun_protocol::{AccountId, CertifiedAccount, Digest, Genesis, Height};
+use tallyrun_protocol::{AccountId, CertifiedAccount, Genesis, Height};
 
-use crate::network::{Network, NetworkArg};
+use crate::{
+    memory::Memory,
+    network::{Network, NetworkArg},
+};
 
 #[derive(clap::Args)]
 pub struct Connection {
@@ -41,6 +37,7 @@ pub struct Session {
     pub network: Network,
     pub genesis: Genesis,
     pub client: Client,
+    pub memory: Memory,
     pub timeout: Duration,
 }
 
@@ -58,8 +55,9 @@ impl Connection {
             ..Config::new(urls)
         };
         let client = Client::new(Verifier::new(&genesis)?, config)?;
-        client.raise_min_height(highest_seen(network.network, Height(0)).unwrap_or_default());
-        Ok(Session { network, genesis, client, timeout: self.timeout })
+        let memory = Memory { network: network.network };
+        client.raise_min_height(memory.highest_seen(Height(0)).unwrap_or_default());
+        Ok(Session { network, genesis, client, memory, timeout: self.timeout })
     }
 }
 
@@ -73,24 +71,6 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         // A user without a home folder still has `--min-height`.
-        highest_seen(self.network.network, self.client.min_height()).ok();
+        self.memory.highest_seen(self.client.min_height()).ok();
     }
-}
-
-/// Records `height`, and returns the highest that any of this user's commands has verified, so that
-/// one command never reads from before what another has shown.
-fn highest_seen(network: Digest, height: Height) -> io::Result<Height> {
-    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
-    let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-    let folder = state.ok_or(io::ErrorKind::NotFound)?.join("tallyrun");
-    fs::create_dir_all(&folder)?;
-    let path = folder.join(format!("{network}.height"));
-    let mut file =
-        File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    file.lock()?;
-    let mut text = String::new();
-    file.read_to_string(&mut text)?;
-    let highest = height.max(text.trim().parse().unwrap_or_default());
-    file.write_all_at(format!("{highest}\n").as_bytes(), 0)?;
-    Ok(highest)
 }

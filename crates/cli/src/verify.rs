@@ -73,33 +73,33 @@ fn account(saved: &Value, committee: &Committee) -> Result<AccountReport> {
 
 fn envelope(saved: &Value, committee: &Committee) -> Result<EnvelopeReport> {
     let SavedEnvelope { envelope, certified, expired } = SavedEnvelope::deserialize(saved)?;
-    let (id, expiry, verdict) = match (certified, expired) {
+    match (certified, expired) {
         (Some(certified), _) => {
             certified.verify_inclusion()?;
             certified.proof.certificate.verify(committee)?;
-            (certified.result.envelope, None, Verdict::Certified(certified))
+            let (id, verdict) = (certified.result.envelope, Verdict::Certified(certified));
+            let Some(envelope) = envelope else { return Ok(EnvelopeReport::of_id(id, verdict)) };
+            ensure!(envelope.id() == id, ProofError::WrongSubject);
+            Ok(EnvelopeReport::of(envelope, verdict))
         }
         (None, Some(statements)) => {
-            let first = *statements.first().ok_or(ProofError::TooFewSigners)?;
+            // Validators attest to whatever expiry they are asked about, even of a settled envelope.
+            let envelope = envelope
+                .context("an expiry is proven only beside its envelope; ask for that too")?;
+            let subject = (envelope.id(), envelope.content().expiry);
             for statement in &statements {
-                let same = (statement.envelope, statement.expiry) == (first.envelope, first.expiry);
-                ensure!(same, ProofError::WrongSubject);
+                ensure!(
+                    (statement.envelope, statement.expiry) == subject,
+                    ProofError::WrongSubject
+                );
                 ensure!(statement.is_authentic(committee), ProofError::BadSignature);
             }
             let signers = BTreeSet::from_iter(statements.iter().map(|each| each.validator));
             ensure!(signers.len() > committee.max_faulty(), ProofError::TooFewSigners);
-            (first.envelope, Some(first.expiry), Verdict::Expired(statements))
+            Ok(EnvelopeReport::of(envelope, Verdict::Expired(statements)))
         }
         (None, None) => bail!("it holds no proof of a result, an expiry or an account"),
-    };
-    let Some(envelope) = envelope else {
-        // Validators attest to whatever expiry they are asked about, even of a settled envelope.
-        ensure!(expiry.is_none(), "an expiry is proven only beside its envelope; ask for that too");
-        return Ok(EnvelopeReport::of_id(id, None, verdict));
-    };
-    let same_expiry = expiry.is_none_or(|expiry| expiry == envelope.content().expiry);
-    ensure!(envelope.id() == id && same_expiry, ProofError::WrongSubject);
-    Ok(EnvelopeReport::of(envelope, verdict))
+    }
 }
 
 /// The report as JSON, if the file claims nothing else: a reader may well look only at the summary.

@@ -76,10 +76,16 @@ impl Client {
         }
     }
 
-    /// Finds out what became of an envelope without sending it. Its expiry is needed to prove that
-    /// it has expired.
-    pub async fn lookup(&self, id: Digest, expiry: Option<Timestamp>, within: Duration) -> Verdict {
-        timeout(within, self.inquire(id, expiry)).await.unwrap_or(Verdict::Unknown(None))
+    /// Finds out what became of an envelope without sending it.
+    pub async fn lookup(&self, envelope: &Envelope, within: Duration) -> Verdict {
+        let inquiry = self.inquire(envelope.id(), Some(envelope.content().expiry));
+        timeout(within, inquiry).await.unwrap_or(Verdict::Unknown(None))
+    }
+
+    /// The same for one who has only the id. The verdict is `Certified` or `Unknown`: validators
+    /// attest to whatever expiry they are asked about, and only the envelope shows the true one.
+    pub async fn lookup_id(&self, id: Digest, within: Duration) -> Verdict {
+        timeout(within, self.inquire(id, None)).await.unwrap_or(Verdict::Unknown(None))
     }
 
     /// Asks every validator in turn, f+1 at a time, until there is proof one way or the other.

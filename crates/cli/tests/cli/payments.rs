@@ -1,6 +1,6 @@
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
-use tallyrun_protocol::{Content, Envelope, PartyId, development};
+use tallyrun_protocol::{Content, Digest, Envelope, PartyId, development};
 
 use crate::shell::{OPENING_CASH, Shell};
 
@@ -65,19 +65,42 @@ fn without_a_quorum_the_result_is_not_known_and_can_be_found_later() {
 }
 
 #[test]
-fn saved_answers_verify_offline_and_altered_ones_do_not() {
+fn an_id_is_called_expired_only_where_its_envelope_was_kept() {
     let shell = Shell::new();
-    let devnet = shell.devnet("");
+    let _devnet = shell.devnet("");
     let result = shell.json("transfer 1 USD --from 100 --to 101");
-    let read = shell.json("account 101");
+    let (paid, stale) = (result["id"].as_str().unwrap(), write_stale(&shell, &result));
+    shell.expect(5, "sign stale.json");
+    shell.expect(5, &format!("result {stale}"));
+
+    let network = result["envelope"]["content"]["network"].as_str().unwrap();
+    let kept = |id: &str| shell.path(&format!("state/tallyrun/{network}.{id}.envelope"));
+    assert!(!kept(paid).exists());
+    let other = format!("{:064}", 1);
+    std::fs::rename(kept(&stale.to_string()), kept(&other)).unwrap();
+    shell.expect(6, &format!("result {stale} --timeout 1s"));
+    shell.expect(6, &format!("result {other} --timeout 1s"));
+}
+
+/// Writes the payment of `result` to stale.json, signed anew to expire at once.
+fn write_stale(shell: &Shell, result: &Value) -> Digest {
     let paid: Envelope = serde_json::from_value(result["envelope"].clone()).unwrap();
     let Content { network, entries, .. } = paid.content().clone();
     let key = development::party_key(PartyId(0));
     let stale = Envelope::sign(network, tallyrun_client::now(), 1, entries, &[&key]).unwrap();
     shell.write("stale.json", &json!(stale).to_string());
+    stale.id()
+}
+
+#[test]
+fn saved_answers_verify_offline_and_altered_ones_do_not() {
+    let shell = Shell::new();
+    let devnet = shell.devnet("");
+    let result = shell.json("transfer 1 USD --from 100 --to 101");
+    let read = shell.json("account 101");
+    write_stale(&shell, &result);
     let expiry: Value = serde_json::from_str(&shell.expect(5, "sign stale.json --json")).unwrap();
-    let unbacked = format!("result {:064} --expiry {} --json", 1, stale.content().expiry);
-    shell.write("unbacked.json", &shell.expect(5, &unbacked));
+    shell.write("unbacked.json", &json!({ "expired": expiry["expired"] }).to_string());
     devnet.stop(Signal::INT);
 
     shell.fails("verify unbacked.json", "only beside its envelope");

@@ -66,6 +66,19 @@ async fn an_expiry_takes_more_statements_than_there_are_liars() {
 }
 
 #[tokio::test]
+async fn an_id_alone_never_proves_an_expiry() {
+    let mut stage = Stage::new([Act::Honest; 4]).await;
+    stage.config.lifetime = Duration::ZERO;
+    let client = stage.client();
+    let unsent = envelope(&client);
+    assert!(matches!(client.lookup(&unsent, AMPLE).await, Verdict::Expired(_)));
+    assert_eq!(client.lookup_id(unsent.id(), BRIEF).await, Verdict::Unknown(None));
+
+    stage.script.lock().chain.commit(&unsent);
+    assert!(matches!(client.lookup_id(unsent.id(), AMPLE).await, Verdict::Certified(_)));
+}
+
+#[tokio::test]
 async fn a_liar_that_commits_and_reports_an_expiry_is_not_believed() {
     let lie: fn(&_, _, &_) -> Fate = |chain, _, sent: &tallyrun_protocol::Envelope| {
         expired(chain, 0, sent.id(), sent.content().expiry)
@@ -73,7 +86,7 @@ async fn a_liar_that_commits_and_reports_an_expiry_is_not_believed() {
     let client = Stage::with_home(Act::ForgeFate(lie)).await.client();
     let sent = envelope(&client);
     assert!(matches!(client.submit(&sent, AMPLE).await, Verdict::Certified(_)));
-    let found = client.lookup(sent.id(), Some(sent.content().expiry), AMPLE).await;
+    let found = client.lookup(&sent, AMPLE).await;
     assert!(matches!(found, Verdict::Certified(_)));
 }
 
@@ -82,7 +95,7 @@ async fn every_call_ends_at_its_deadline() {
     let client = Stage::new([Act::Censor; 4]).await.client();
     let sent = envelope(&client);
     assert_eq!(client.submit(&sent, BRIEF).await, Verdict::Unknown(None));
-    assert_eq!(client.lookup(sent.id(), None, BRIEF).await, Verdict::Unknown(None));
+    assert_eq!(client.lookup_id(sent.id(), BRIEF).await, Verdict::Unknown(None));
     assert!(matches!(client.blocks(Height(9), 0, BRIEF).await, Err(ReadError::TimedOut(_))));
 }
 

@@ -151,7 +151,7 @@ impl Member {
             let last_call = self.run.end_us().max(sent_us + LIFETIME.as_micros() as u64);
             let inquiry = async {
                 let _turn = self.inquiries.acquire().await;
-                self.client.lookup(id, Some(expiry), LAST_CALL).await
+                self.client.lookup(&envelope, LAST_CALL).await
             };
             tokio::select! {
                 found = inquiry => verdict = found,

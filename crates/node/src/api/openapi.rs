@@ -99,8 +99,9 @@ fn submit() -> Value {
 
 fn fate() -> Value {
     let mut fate = read("fate", "What became of an envelope", named("Fate"));
-    let expiry =
-        "The envelope's expiry. Without it the validator cannot state that it has expired.";
+    let expiry = "Without it the validator cannot state that the envelope has expired. Take it \
+        from the envelope itself: a statement about any other expiry proves nothing, and can be \
+        had for an envelope that has settled.";
     fate["parameters"] =
         json!([id(hex(32)), wait(), timeout(), query("expiry", integer(64), expiry)]);
     refusing(fate, &["400", "404", "410"])

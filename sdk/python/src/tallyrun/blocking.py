@@ -54,10 +54,8 @@ class BlockingClient:
     def submit(self, envelope: Envelope, *, timeout: float = DEFAULT_TIMEOUT) -> Verdict:
         return self._run(self._client.submit(envelope, timeout=timeout))
 
-    def lookup(
-        self, envelope: bytes, expiry: int | None = None, *, timeout: float = DEFAULT_TIMEOUT
-    ) -> Verdict:
-        return self._run(self._client.lookup(envelope, expiry, timeout=timeout))
+    def lookup(self, envelope: Envelope | bytes, *, timeout: float = DEFAULT_TIMEOUT) -> Verdict:
+        return self._run(self._client.lookup(envelope, timeout=timeout))
 
     def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:
         return self._run(self._client.account(account, timeout=timeout))

@@ -116,10 +116,17 @@ class Client:
         return await self._pursue(envelope.id, envelope.content.expiry, bytes(envelope), timeout)
 
     async def lookup(
-        self, envelope: bytes, expiry: int | None = None, *, timeout: float = DEFAULT_TIMEOUT
+        self, envelope: Envelope | bytes, *, timeout: float = DEFAULT_TIMEOUT
     ) -> Verdict:
-        """Finds out what became of the envelope with this id. ``Expired`` needs its expiry."""
-        verdict = await self._pursue(envelope, expiry, None, timeout)
+        """Finds out what became of an envelope, or of the one with this id, without sending it.
+
+        An id alone gives ``Certified`` or ``Unknown``: validators attest to whatever expiry they
+        are asked about, and only the envelope shows the true one.
+        """
+        if isinstance(envelope, Envelope):
+            verdict = await self._pursue(envelope.id, envelope.content.expiry, None, timeout)
+        else:
+            verdict = await self._pursue(envelope, None, None, timeout)
         return Unknown(verdict.problem.message) if isinstance(verdict, Refused) else verdict
 
     async def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:

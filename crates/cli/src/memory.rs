@@ -1,0 +1,61 @@
+//! What one command leaves for this user's later ones, under `~/.local/state/tallyrun`.
+
+use std::{
+    env,
+    fs::{self, File},
+    io::Read,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result};
+use tallyrun_protocol::{Digest, Envelope, Height};
+
+use crate::files;
+
+pub struct Memory {
+    pub network: Digest,
+}
+
+impl Memory {
+    /// Records `height`, and returns the highest that any command has verified, so that one command
+    /// never reads from before what another has shown.
+    pub fn highest_seen(&self, height: Height) -> Result<Height> {
+        let path = self.path("height")?;
+        let mut file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        file.lock()?;
+        let mut text = String::new();
+        file.read_to_string(&mut text)?;
+        let highest = height.max(text.trim().parse().unwrap_or_default());
+        file.write_all_at(format!("{highest}\n").as_bytes(), 0)?;
+        Ok(highest)
+    }
+
+    pub fn keep(&self, envelope: &Envelope) -> Result<()> {
+        files::replace(&self.envelope_path(envelope.id())?, envelope.bytes())
+    }
+
+    /// The envelope with this id, if it was kept and is intact.
+    pub fn recall(&self, id: Digest) -> Option<Envelope> {
+        let bytes = fs::read(self.envelope_path(id).ok()?).ok()?;
+        Envelope::parse(bytes.into()).ok().filter(|envelope| envelope.id() == id)
+    }
+
+    pub fn forget(&self, id: Digest) -> Result<()> {
+        Ok(fs::remove_file(self.envelope_path(id)?)?)
+    }
+
+    fn envelope_path(&self, id: Digest) -> Result<PathBuf> {
+        self.path(&format!("{id}.envelope"))
+    }
+
+    fn path(&self, name: &str) -> Result<PathBuf> {
+        let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+        let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
+        let folder = state.context("there is no home folder")?.join("tallyrun");
+        fs::create_dir_all(&folder)
+            .with_context(|| format!("cannot create {}", folder.display()))?;
+        Ok(folder.join(format!("{}.{name}", self.network)))
+    }
+}
