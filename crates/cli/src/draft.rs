@@ -13,9 +13,9 @@ use crate::{
     files,
     output::{Exit, Output},
     report::describe,
+    send::send,
     session::Connection,
     signers::Signers,
-    transact,
 };
 
 /// Sign a draft, and send it once everybody has
@@ -60,7 +60,7 @@ pub async fn run(args: Args, output: Output) -> Result<Exit> {
     }
     files::write_json(&args.draft, &draft)?;
     let envelope = Envelope::new(draft.content, draft.signatures.into_iter().flatten().collect())?;
-    Ok(transact::send(envelope, &session, &assets, output).await)
+    Ok(send(envelope, &session, &assets, output).await)
 }
 
 impl Draft {

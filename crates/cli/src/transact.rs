@@ -4,18 +4,15 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
-use tallyrun_client::Verdict;
 use tallyrun_node::genesis_file::development_keys;
-use tallyrun_protocol::{
-    AccountId, AssetId, Entry, Envelope, PartyId, PublicKey, Role, Symbol, Transaction,
-};
+use tallyrun_protocol::{AccountId, AssetId, Entry, PartyId, PublicKey, Role, Symbol, Transaction};
 
 use crate::{
     assets::Assets,
     draft::Draft,
     output::{Exit, Output},
-    report::EnvelopeReport,
-    session::{Connection, Session},
+    send::send,
+    session::Connection,
     signers::Signers,
 };
 
@@ -213,22 +210,6 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
         }
         None => Ok(send(envelope, &session, &assets, output).await),
     }
-}
-
-pub async fn send(envelope: Envelope, session: &Session, assets: &Assets, output: Output) -> Exit {
-    // Whoever loses this process must still be able to ask what became of the envelope. Its id
-    // is enough to find a result, but it takes the envelope to prove that it has expired.
-    if let Err(error) = session.memory.keep(&envelope) {
-        eprintln!("warning: `tallyrun result` will be unable to prove an expiry: {error:#}");
-    }
-    eprintln!("sending envelope {}", envelope.id());
-    let verdict = session.client.submit(&envelope, session.timeout).await;
-    if matches!(verdict, Verdict::Certified(_)) {
-        session.memory.forget(envelope.id()).ok();
-    }
-    let report = EnvelopeReport::of(envelope, verdict);
-    output.print(&report, report.text(assets));
-    report.exit()
 }
 
 impl Command {

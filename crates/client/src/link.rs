@@ -19,12 +19,11 @@ use crate::{
     Config, ConfigError,
     latest::Latest,
     passes::Passes,
-    roster::{Fault, Roster},
+    roster::{Fault, REDIAL_PAUSE, Roster},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const TLS_TIMEOUT: Duration = Duration::from_secs(3);
-pub(crate) const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 const PING_PERIOD: Duration = Duration::from_millis(250);
 /// A ping that takes this much longer than the last one sends the work to other validators.
 const SILENCE: Duration = Duration::from_millis(600);

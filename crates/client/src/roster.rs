@@ -6,8 +6,7 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::{sync::Notify, time::Instant};
 
-use crate::link::REDIAL_PAUSE;
-
+pub(crate) const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 /// A liar could otherwise name any time, and an honest validator rarely knows further ahead.
 const LONGEST_REST: Duration = Duration::from_secs(30);
 /// A validator that keeps clean for this long starts afresh.

@@ -1,0 +1,27 @@
+//! Sends one envelope, and reports what became of it.
+
+use tallyrun_client::Verdict;
+use tallyrun_protocol::Envelope;
+
+use crate::{
+    assets::Assets,
+    output::{Exit, Output},
+    report::EnvelopeReport,
+    session::Session,
+};
+
+pub async fn send(envelope: Envelope, session: &Session, assets: &Assets, output: Output) -> Exit {
+    // Whoever loses this process must still be able to ask what became of the envelope. Its id
+    // is enough to find a result, but it takes the envelope to prove that it has expired.
+    if let Err(error) = session.memory.keep(&envelope) {
+        eprintln!("warning: `tallyrun result` will be unable to prove an expiry: {error:#}");
+    }
+    eprintln!("sending envelope {}", envelope.id());
+    let verdict = session.client.submit(&envelope, session.timeout).await;
+    if matches!(verdict, Verdict::Certified(_)) {
+        session.memory.forget(envelope.id()).ok();
+    }
+    let report = EnvelopeReport::of(envelope, verdict);
+    output.print(&report, report.text(assets));
+    report.exit()
+}
