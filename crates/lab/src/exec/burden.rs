@@ -1,8 +1,10 @@
 //! An engine under a stopwatch, whose transactions can be made as heavy as a contract's.
 
-use std::cell::Cell;
-use std::hint::black_box;
-use std::time::{Duration, Instant};
+use std::{
+    cell::Cell,
+    hint::black_box,
+    time::{Duration, Instant},
+};
 
 use tallyrun_executor::{Engine, Executor, Report, Store, Team, Transaction, View};
 

@@ -1,17 +1,22 @@
 //! `tallyrun-lab state`: what a state costs to build, to keep, to save under load and to load.
 
-use std::num::NonZeroUsize;
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{
+    fs,
+    num::NonZeroUsize,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{Timestamp, development};
 use tallyrun_state::State;
 
-use super::replica::{BLOCK_INTERVAL_MS, Replica};
-use super::workload::{ENVELOPE_LEN, Kind, Packer, Workload};
+use super::{
+    replica::{BLOCK_INTERVAL_MS, Replica},
+    workload::{ENVELOPE_LEN, Kind, Packer, Workload},
+};
 
 /// 40,000 transactions a second.
 const BLOCK: usize = 8_000;

@@ -3,20 +3,23 @@
 //! A round draws a workload, a number of accounts and a number of threads from its seed, and each of
 //! its blocks draws a size. Rounds run side by side, so that threads are preempted at odd moments.
 
-use std::num::NonZeroUsize;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    num::NonZeroUsize,
+    sync::atomic::{AtomicU64, Ordering},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_executor::{Engine, Executor};
 use tallyrun_protocol::{AccountId, Envelope, Outcome, Timestamp, development};
 use tallyrun_state::{Divergence, Execution};
 
-use super::replica::Replica;
-use super::workload::{Kind, MIN_ACCOUNTS, Packer, Workload};
+use super::{
+    replica::Replica,
+    workload::{Kind, MIN_ACCOUNTS, Packer, Workload},
+};
 
 const ROUND_TRANSACTIONS: usize = 200_000;
 const ROUND_BLOCKS: usize = 400;
@@ -109,7 +112,7 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
             found.reruns <= found.transactions,
             "{kind}: more than two executions a transaction"
         );
-        // The two share their way of keeping a root up to date, which a proof checks from scratch.
+        // Both update their roots with the same code, so a proof checks that code from scratch.
         let proof = parallel.state.prove(AccountId(rng.random_range(0..MIN_ACCOUNTS)));
         ensure!(proof.state_root() == Some(found.checkpoint.state_root), "{kind}: a stale root");
 

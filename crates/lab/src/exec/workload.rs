@@ -1,24 +1,23 @@
 //! Workloads that each lean on the executor in a different way.
 
-use std::fmt;
-use std::num::NonZeroUsize;
+use std::{fmt, num::NonZeroUsize};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyrun_protocol::development::{
-    self, ISSUER, MARKET_ACCOUNTS, MEMBERS, VENUE, member_of, security_of,
-};
 use tallyrun_protocol::{
     AccountId, AssetId, Content, Digest, Entry, Genesis, Opening, PartyId, PublicKey, Role,
     Signature, Timestamp, Transaction, codec,
+    development::{self, ISSUER, MARKET_ACCOUNTS, MEMBERS, VENUE, member_of, security_of},
 };
 
 use super::replica::BLOCK_INTERVAL_MS;
-use crate::market::{MARKET_ACCOUNT, Market};
-use crate::trace::{self, Row};
+use crate::{
+    market::{MARKET_ACCOUNT, Market},
+    trace::{self, Row},
+};
 
 /// What a member gathers in 25 ms, on average, when the network does 40,000 a second.
 pub const ENVELOPE_LEN: NonZeroUsize = NonZeroUsize::new(10).unwrap();

@@ -60,12 +60,8 @@ impl Rogue {
         // Accomplices send blocks that are misshapen, or from a future that would crowd out the rest.
         let likely = |block: &&Block| {
             [block.cut.len(), block.schedule.doubt.len()] == [self.committee.size(); 2]
-                && block
-                    .cut
-                    .iter()
-                    .map(|tip| tip.sequence)
-                    .chain([block.work])
-                    .all(|n| n < u64::MAX)
+                && block.cut.iter().all(|tip| tip.sequence < u64::MAX)
+                && block.work < u64::MAX
                 && block.time <= now.wall + 60_000
         };
         for block in blocks.iter().filter(likely) {

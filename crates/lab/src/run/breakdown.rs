@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::findings::Findings;
+use super::{
+    findings::Findings,
+    watch::{STAGE_COUNT, STAGE_SUM, THREAD_CPU},
+};
 
-const STAGE_SUM: &str = "tallyrun_stage_seconds_sum";
-const STAGE_COUNT: &str = "tallyrun_stage_seconds_count";
-const THREAD_CPU: &str = "tallyrun_thread_cpu_seconds_total";
 /// In their order, after the members' gathering.
 const STAGES: [&str; 5] = ["lane", "proposal", "commit", "execution", "certificate"];
 
@@ -16,11 +16,6 @@ const STAGES: [&str; 5] = ["lane", "proposal", "commit", "execution", "certifica
 pub struct Slice {
     pub name: String,
     pub value: f64,
-}
-
-/// Whether a line of a validator's metrics is one of those used here.
-pub fn is_wanted(line: &str) -> bool {
-    [STAGE_SUM, STAGE_COUNT, THREAD_CPU].iter().any(|name| line.starts_with(name))
 }
 
 /// The mean time in each stage, in milliseconds.

@@ -2,13 +2,22 @@
 
 use std::fmt;
 
-use super::{page::Escaped, report::Mark};
+use super::report::Mark;
 
 const WIDTH: f64 = 920.0;
 const LEFT: f64 = 62.0;
 const RIGHT: f64 = WIDTH - 14.0;
 const TOP: f64 = 34.0;
 const BOTTOM: f64 = 214.0;
+
+/// Text for HTML or SVG.
+pub struct Escaped<'a>(pub &'a str);
+
+impl fmt::Display for Escaped<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0.replace('&', "&amp;").replace('<', "&lt;"))
+    }
+}
 
 pub struct Chart<'a> {
     pub title: &'a str,

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use tallyrun_protocol::Timestamp;
 use tokio::time::{Instant, sleep_until};
 
 #[derive(Clone, Copy, Debug)]
@@ -32,4 +33,8 @@ impl Clock {
             sleep_until(at).await;
         }
     }
+}
+
+pub fn timestamp(time: SystemTime) -> Timestamp {
+    Timestamp(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }

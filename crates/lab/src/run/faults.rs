@@ -10,10 +10,10 @@ use tallyrun_protocol::ValidatorId;
 use tokio::task::{JoinSet, block_in_place};
 
 use super::{
+    context::Run,
     fleet::Fleet,
-    machine::Run,
+    folder::{copy_folder, remove_folder},
     plan::Episode,
-    process::{copy_folder, remove_folder},
     readers::Readers,
     scenario::{Cut, Effect},
 };

@@ -17,8 +17,9 @@ use tallyrun_protocol::{Genesis, ValidatorId};
 use toml::Table;
 
 use super::{
+    folder::remove_folder,
     plan::Plan,
-    process::{Process, remove_folder},
+    process::Process,
     sandbox::Sandbox,
     scenario::{Effect, one_line, overlay},
 };

@@ -10,16 +10,14 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
-use tallyrun_client::{Client, Config, Verifier};
-use tallyrun_protocol::{
-    AccountId, CertifiedAccount, Genesis, Height, PartyId, Timestamp, ValidatorId, api::Status,
-};
+use tallyrun_protocol::{Genesis, PartyId, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::{
     arrivals::Arrivals,
     check::{Depth, first_commit_us},
-    clock::Clock,
+    clock::{Clock, timestamp},
+    context::Run,
     faults::Faults,
     findings::{Findings, Load},
     fleet::{Address, Fleet, Site},
@@ -32,23 +30,9 @@ use super::{
     violation::{Promise, Violation},
     watch::Watch,
 };
-use crate::keyring::Keyring;
 
 /// For all validators to be healthy at the start, and to have caught up at the end.
 const READY_WITHIN: Duration = Duration::from_secs(120);
-const STATUS_WITHIN: Duration = Duration::from_secs(1);
-const READ_WITHIN: Duration = Duration::from_secs(3);
-
-/// What all parts of a run on this machine share.
-pub struct Run {
-    pub plan: Arc<Plan>,
-    pub clock: Clock,
-    pub urls: Vec<String>,
-    pub verifier: Arc<Verifier>,
-    pub keyring: Keyring,
-    /// For questions to one particular validator.
-    observer: Client,
-}
 
 /// What this machine is to do.
 pub struct Part {
@@ -59,33 +43,6 @@ pub struct Part {
     /// How long after the load other machines may still need this one's validators.
     pub linger: Duration,
     pub committed: Option<PathBuf>,
-}
-
-impl Run {
-    pub fn end_us(&self) -> u64 {
-        self.plan.scenario.load.seconds * 1_000_000
-    }
-
-    pub async fn status(&self, validator: ValidatorId) -> Result<Status> {
-        Ok(self.observer.status(validator.index(), STATUS_WITHIN).await?)
-    }
-
-    pub async fn metrics(&self, validator: ValidatorId) -> Result<String> {
-        let page = self.observer.unverified(validator.index(), "/metrics", STATUS_WITHIN).await?;
-        Ok(String::from_utf8(page)?)
-    }
-
-    /// The validator's bare answer, which a client might have rejected.
-    pub async fn read(
-        &self,
-        validator: ValidatorId,
-        account: AccountId,
-        min_height: Height,
-    ) -> Result<CertifiedAccount> {
-        let path = format!("/v1/accounts/{account}?min_height={min_height}&timeout_ms=2000");
-        let body = self.observer.unverified(validator.index(), &path, READ_WITHIN).await?;
-        Ok(serde_json::from_slice(&body)?)
-    }
 }
 
 pub fn play(
@@ -100,16 +57,8 @@ pub fn play(
     let runtime = runtime.worker_threads((cores / 4).clamp(2, 8)).enable_all().build()?;
     let urls =
         Vec::from_iter(addresses.iter().map(|to| format!("http://{}:{}", to.host, to.api_port)));
-    let verifier = Verifier::new(genesis)?;
     let findings = runtime.block_on(async {
-        let mut run = Run {
-            plan: Arc::new(plan),
-            clock: Clock::starting_now(),
-            observer: Client::new(verifier.clone(), Config::new(&urls))?,
-            keyring: Keyring::new(genesis.network()),
-            urls,
-            verifier,
-        };
+        let mut run = Run::new(plan, genesis, urls)?;
         fleet.sites.iter().try_for_each(|site| site.process.lock().start())?;
         let ready_ms = if fleet.resumed { None } else { ready(&run, fleet, part.start).await? };
         run.clock = part.start.map_or_else(Clock::starting_now, Clock::starting_at);
@@ -160,7 +109,7 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     }
     let reading = tokio::spawn(readers.clone().read_during_load());
     let watching = tokio::spawn(Watch::keep(run.clone(), fleet.clone()));
-    let (history, (loads, lab_cpu_us, crashes)) =
+    let (history, Supervised { validators_cpu_us, lab_cpu_us, crashes }) =
         tokio::try_join!(faults.clone().inflict_all(), async { Ok(supervise(&run, fleet).await) })?;
     let mut watched = watching.await?;
     reading.await?;
@@ -196,7 +145,7 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     let crashes = crashes.map(|detail| Violation { promise: Promise::Run, detail });
     findings.verdict.violations.extend(crashes);
 
-    for (site, cpu_us) in fleet.sites.iter().zip(loads) {
+    for (site, cpu_us) in fleet.sites.iter().zip(validators_cpu_us) {
         if let Some(counters) = watched.counters.remove(&site.id) {
             let peak_rss_kib = site.process.lock().usage().peak_rss_kib;
             findings.loads.insert(site.id, Load { cpu_us, peak_rss_kib, counters });
@@ -210,8 +159,15 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     Ok(findings)
 }
 
-/// Through the load: the CPU time of each validator and of the lab, and who stopped unbidden.
-async fn supervise(run: &Run, fleet: &Fleet) -> (Vec<u64>, u64, Vec<String>) {
+/// What the processes did during the load.
+struct Supervised {
+    validators_cpu_us: Vec<u64>,
+    lab_cpu_us: u64,
+    /// Of those that stopped by themselves.
+    crashes: Vec<String>,
+}
+
+async fn supervise(run: &Run, fleet: &Fleet) -> Supervised {
     let cpu_us = || {
         let validators = fleet.sites.iter().map(|site| site.process.lock().usage().cpu_us);
         (Vec::from_iter(validators), Usage::of(std::process::id()).unwrap_or_default().cpu_us)
@@ -224,18 +180,15 @@ async fn supervise(run: &Run, fleet: &Fleet) -> (Vec<u64>, u64, Vec<String>) {
     }
     let after = cpu_us();
     let used = after.0.iter().zip(before.0).map(|(after, before)| after.saturating_sub(before));
-    (used.collect(), after.1 - before.1, crashes)
+    Supervised { validators_cpu_us: used.collect(), lab_cpu_us: after.1 - before.1, crashes }
 }
 
 fn crash_of(site: &Site) -> Option<String> {
     let mut process = site.process.lock();
     let status = process.exited()?;
     let log = fs::read_to_string(process.log()).unwrap_or_default();
+    // A panic ends with a note about backtraces.
     let last = log.lines().rfind(|line| !line.starts_with("note:")).unwrap_or_default();
     let gave_up_on_its_disk = site.own_disk && status.code().is_some();
     (!gave_up_on_its_disk).then(|| format!("validator {} stopped ({status}): {last}", site.id))
-}
-
-pub fn timestamp(time: SystemTime) -> Timestamp {
-    Timestamp(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }

@@ -20,17 +20,17 @@ use tokio::task::JoinSet;
 
 use super::{
     arrivals::Arrivals,
+    context::Run,
     histogram::Histogram,
-    machine::Run,
     model,
     plan::Plan,
     record::{Custody, End, Sent},
     tally::Tally,
 };
 
-/// Timers ring up to a millisecond late, and a member may gather for 25.
+/// A member may gather for 25 ms, and timers ring up to a millisecond late.
 const GATHER_US: u64 = 24_000;
-/// Fits an envelope whatever the numbers in them.
+/// So many entries fit in an envelope, however large their numbers.
 const MOST_ENTRIES: usize = 4_000;
 const LIFETIME: Duration = Duration::from_secs(30);
 /// How long after the load, or an envelope's expiry, its fate may still be found out.

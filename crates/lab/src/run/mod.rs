@@ -8,12 +8,15 @@ mod breakdown;
 mod chart;
 mod check;
 mod clock;
+mod context;
 mod expect;
 mod faults;
 mod findings;
 mod fleet;
+mod folder;
 mod histogram;
 mod hosts;
+mod judge;
 mod machine;
 mod member;
 mod model;
@@ -30,6 +33,7 @@ mod tally;
 pub mod validator;
 mod violation;
 mod watch;
+mod window;
 
 use std::{
     fs,
@@ -47,9 +51,10 @@ use tallyrun_protocol::{PartyId, development};
 
 use self::{
     check::Depth,
+    clock::timestamp,
     findings::Findings,
     fleet::{Address, Fleet, Ground},
-    machine::{Part, timestamp},
+    machine::Part,
     page::Page,
     plan::Plan,
     report::Report,
@@ -165,7 +170,7 @@ pub fn run(RunArgs { common, seed, trace }: RunArgs) -> Result<bool> {
         committed: common.committed_file(),
     };
     let findings = Findings::merge(vec![common.play(&plan, &ground, part)?])?;
-    publish(&Report::new(&plan, &findings, trace.is_some()), &common.out)
+    publish(&judge::report(&plan, &findings, trace.is_some()), &common.out)
 }
 
 /// Plays one machine's part. Tells whether this machine saw every promise hold.
@@ -226,7 +231,7 @@ pub fn merge(MergeArgs { findings, out }: MergeArgs) -> Result<bool> {
     let mut machines = Vec::new();
     findings.iter().try_for_each(|path| Findings::read_all(path, &mut machines))?;
     let findings = Findings::merge(machines)?;
-    publish(&Report::new(&findings.plan()?, &findings, false), &out)
+    publish(&judge::report(&findings.plan()?, &findings, false), &out)
 }
 
 impl Common {

@@ -4,19 +4,11 @@ use std::fmt::{self, Display};
 
 use super::{
     breakdown::Slice,
-    chart::{Chart, Line},
+    chart::{Chart, Escaped, Line},
     report::{Checked, Figure, Report},
 };
 
 pub struct Page<'a>(pub &'a Report);
-
-pub struct Escaped<'a>(pub &'a str);
-
-impl Display for Escaped<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0.replace('&', "&amp;").replace('<', "&lt;"))
-    }
-}
 
 impl Display for Page<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

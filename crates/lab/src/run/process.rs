@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::Write,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
@@ -126,20 +126,4 @@ impl Usage {
             peak_rss_kib: peak.and_then(|kib| kib.parse().ok()).unwrap_or(0),
         })
     }
-}
-
-/// Replaces `to` with a copy of `from`.
-pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
-    remove_folder(to)?;
-    fs::create_dir_all(to)?;
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        let (from, to) = (entry.path(), to.join(entry.file_name()));
-        if entry.file_type()?.is_dir() { copy_folder(&from, &to)? } else { _ = fs::copy(from, to)? }
-    }
-    Ok(())
-}
-
-pub fn remove_folder(folder: &Path) -> io::Result<()> {
-    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
 }

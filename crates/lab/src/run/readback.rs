@@ -10,7 +10,7 @@ use tokio::{sync::mpsc, task::block_in_place};
 
 use super::{
     check::{Checker, Depth, Verdict},
-    machine::Run,
+    context::Run,
     record::{Record, Sent},
 };
 use crate::trace::{COLUMNS, Row};

@@ -11,7 +11,7 @@ use tokio::{
 };
 
 use super::{
-    machine::Run,
+    context::Run,
     member::Member,
     record::{Read, Source},
 };

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, ops::Range};
 
 use serde::Serialize;
 use tallyrun_net::DelayProfile;
-use tallyrun_protocol::{PartyId, ValidatorId};
+use tallyrun_protocol::ValidatorId;
 
 use super::{
     breakdown::{self, Slice},
@@ -12,9 +12,8 @@ use super::{
     faults::Return,
     findings::Findings,
     plan::Plan,
-    tally::Tally,
     violation::Violation,
-    watch::Lag,
+    window::Window,
 };
 use crate::liars::Kind;
 
@@ -107,50 +106,8 @@ pub struct Timeline {
     pub lag_blocks: Vec<u64>,
 }
 
-/// The transactions that were meant to be sent in some seconds.
-pub struct Window<'a> {
-    pub findings: &'a Findings,
-    pub seconds: Range<usize>,
-}
-
-impl Window<'_> {
-    pub fn members(&self) -> impl Iterator<Item = (PartyId, Tally)> {
-        let tallies = self.findings.tallies.iter();
-        tallies.map(|(&member, seconds)| (member, Tally::sum(&seconds[self.seconds.clone()])))
-    }
-
-    pub fn all(&self) -> Tally {
-        Tally::sum(&self.by_second())
-    }
-
-    pub fn worst_member_p99(&self) -> Option<f64> {
-        worst(self.members().map(|(_, tally)| tally.wait_ms(990)))
-    }
-
-    pub fn worst_10s_p99(&self) -> Option<f64> {
-        let seconds = self.by_second();
-        worst(seconds.windows(seconds.len().clamp(1, 10)).map(|ten| Tally::sum(ten).wait_ms(990)))
-    }
-
-    pub fn lag(&self) -> Lag {
-        self.findings.progress.lags[self.seconds.clone()]
-            .iter()
-            .copied()
-            .fold(Lag::default(), Lag::max)
-    }
-
-    fn by_second(&self) -> Vec<Tally> {
-        let members = self.findings.tallies.values();
-        let sum = |second: usize| Tally::sum(members.clone().map(|tallies| &tallies[second]));
-        self.seconds.clone().map(sum).collect()
-    }
-}
-
-pub fn worst(values: impl Iterator<Item = Option<f64>>) -> Option<f64> {
-    values.flatten().reduce(f64::max)
-}
-
 impl Report {
+    /// The figures alone, with no expectation judged yet.
     pub fn new(plan: &Plan, findings: &Findings, trace: bool) -> Self {
         let (scenario, progress) = (&plan.scenario, &findings.progress);
         let seconds = scenario.load.seconds;
@@ -163,7 +120,7 @@ impl Report {
         let faults = plan.episodes.iter().map(|episode| (&episode.fault.name, episode.span()));
         let phases = scenario.load.phases.iter();
         let phases = phases.filter_map(|phase| Some((&phase.name, plan.span_of(&phase.name)?)));
-        let mut report = Self {
+        Self {
             scenario: scenario.name.clone(),
             validators: scenario.network.validators,
             accounts: scenario.network.accounts,
@@ -229,11 +186,7 @@ impl Report {
                 p99_ms: by_second.iter().map(|second| second.wait_ms(990)).collect(),
                 lag_blocks: progress.lags.iter().map(|lag| lag.blocks).collect(),
             },
-        };
-        let expectations = scenario.expectations.iter();
-        report.expectations =
-            expectations.map(|each| each.judge(plan, findings, &report)).collect();
-        report
+        }
     }
 
     pub fn passed(&self) -> bool {
@@ -252,16 +205,6 @@ impl fmt::Display for Figure {
             Some(value) if value >= 100.0 || value.fract() == 0.0 => write!(f, "{value:.0}"),
             Some(value) if value >= 1.0 => write!(f, "{value:.1}"),
             Some(value) => write!(f, "{value:.3}"),
-        }
-    }
-}
-
-impl Judgement {
-    pub fn word(&self) -> &'static str {
-        match self.met {
-            Some(true) => "met",
-            Some(false) => "MISSED",
-            None => "skipped",
         }
     }
 }

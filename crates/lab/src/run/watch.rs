@@ -7,7 +7,11 @@ use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Height, ValidatorId, View, api::Status};
 use tokio::time::sleep;
 
-use super::{fleet::Fleet, machine::Run};
+use super::{context::Run, fleet::Fleet};
+
+pub const STAGE_SUM: &str = "tallyrun_stage_seconds_sum";
+pub const STAGE_COUNT: &str = "tallyrun_stage_seconds_count";
+pub const THREAD_CPU: &str = "tallyrun_thread_cpu_seconds_total";
 
 /// Between two requests for a status, among all the machine's validators together.
 const POLL_US: u64 = 4_000;
@@ -141,13 +145,18 @@ impl Watch {
         for at_us in times.chain([self.run.end_us()]) {
             self.run.clock.reach(at_us).await;
             let Ok(page) = self.run.metrics(validator).await else { continue };
-            let samples = page.lines().filter(|line| super::breakdown::is_wanted(line));
+            let samples = page.lines().filter(|line| is_wanted(line));
             for (name, value) in samples.filter_map(|line| line.rsplit_once(' ')) {
                 counters.entry(name.into()).or_default().sample(value.parse().unwrap_or(0.0));
             }
         }
         counters.into_iter().map(|(name, rise)| (name, rise.total)).collect()
     }
+}
+
+/// Whether a line of a validator's metrics is one of those that the report uses.
+fn is_wanted(line: &str) -> bool {
+    [STAGE_SUM, STAGE_COUNT, THREAD_CPU].iter().any(|name| line.starts_with(name))
 }
 
 /// How much a counter has risen since its first sample. A restart takes it back to zero.

@@ -146,7 +146,7 @@ fn torment(world: &mut World) -> Checked<u64> {
     let dice = &mut world.dice;
     let mut kinds: Vec<_> =
         (0..dice.random_range(1..8)).map(|_| dice.random_range(0..Fault::KINDS)).collect();
-    kinds.push(Fault::KINDS);
+    kinds.push(Fault::MEND);
     let longest_gap = 100 + up_to_one_of(dice, &[300, 1_500, 4_000]);
     let end = dice.random_range(2_000..15_000);
     let mut inflicted = 0;

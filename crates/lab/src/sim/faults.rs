@@ -61,8 +61,10 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// A kind is a number below this. The likelier faults have two.
     pub const KINDS: u32 = 17;
     pub const PARTITION: u32 = 3;
+    pub const MEND: u32 = Self::KINDS;
 
     pub fn draw(kind: u32, world: &mut World) -> Self {
         let (machines, dice) = (world.machines.len(), &mut world.dice);

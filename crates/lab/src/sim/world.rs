@@ -102,20 +102,13 @@ impl World {
         Ok(())
     }
 
-    /// Runs until `done`, and says whether that took no longer than `limit_ms`.
-    pub fn run_until(
-        &mut self,
-        limit_ms: u64,
-        mut done: impl FnMut(&mut Self) -> bool,
-    ) -> Checked<bool> {
+    /// Runs until `done`, or for `limit_ms` at most.
+    pub fn run_until(&mut self, limit_ms: u64, mut done: impl FnMut(&mut Self) -> bool) -> Checked {
         let end = self.now + limit_ms;
-        while !done(self) {
-            if self.now >= end {
-                return Ok(false);
-            }
+        while !done(self) && self.now < end {
             self.run_for(20.min(end - self.now))?;
         }
-        Ok(true)
+        Ok(())
     }
 
     pub fn honest(&self) -> impl Iterator<Item = &Machine> {

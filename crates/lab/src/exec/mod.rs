@@ -8,11 +8,13 @@ mod replica;
 pub mod soak;
 mod workload;
 
-use std::fmt::Write as _;
-use std::fs;
-use std::num::NonZeroUsize;
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::{
+    fmt::Write as _,
+    fs,
+    num::NonZeroUsize,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -20,9 +22,11 @@ use serde::Serialize;
 use tallyrun_executor::{Engine, Executor};
 use tallyrun_protocol::{Checkpoint, Genesis, Outcome, Timestamp, development};
 
-use self::burden::{Burdened, Computation};
-use self::replica::Replica;
-use self::workload::{Kind, MIN_ACCOUNTS, Packer, Workload};
+use self::{
+    burden::{Burdened, Computation},
+    replica::Replica,
+    workload::{Kind, MIN_ACCOUNTS, Packer, Workload},
+};
 use crate::trace;
 
 const WARM_UP_BLOCKS: usize = 3;

@@ -1,0 +1,63 @@
+//! What all parts of a run on this machine share, and their way to ask one particular validator.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use tallyrun_client::{Client, Config, Verifier};
+use tallyrun_protocol::{AccountId, CertifiedAccount, Genesis, Height, ValidatorId, api::Status};
+
+use super::{clock::Clock, plan::Plan};
+use crate::keyring::Keyring;
+
+const STATUS_WITHIN: Duration = Duration::from_secs(1);
+const READ_WITHIN: Duration = Duration::from_secs(3);
+
+pub struct Run {
+    pub plan: Arc<Plan>,
+    pub clock: Clock,
+    pub urls: Vec<String>,
+    pub verifier: Arc<Verifier>,
+    pub keyring: Keyring,
+    /// For questions to one particular validator.
+    observer: Client,
+}
+
+impl Run {
+    /// Its clock starts now.
+    pub fn new(plan: Plan, genesis: &Genesis, urls: Vec<String>) -> Result<Self> {
+        let verifier = Verifier::new(genesis)?;
+        Ok(Self {
+            plan: Arc::new(plan),
+            clock: Clock::starting_now(),
+            observer: Client::new(verifier.clone(), Config::new(&urls))?,
+            keyring: Keyring::new(genesis.network()),
+            urls,
+            verifier,
+        })
+    }
+
+    pub fn end_us(&self) -> u64 {
+        self.plan.scenario.load.seconds * 1_000_000
+    }
+
+    pub async fn status(&self, validator: ValidatorId) -> Result<Status> {
+        Ok(self.observer.status(validator.index(), STATUS_WITHIN).await?)
+    }
+
+    pub async fn metrics(&self, validator: ValidatorId) -> Result<String> {
+        let page = self.observer.unverified(validator.index(), "/metrics", STATUS_WITHIN).await?;
+        Ok(String::from_utf8(page)?)
+    }
+
+    /// The validator's bare answer, which a client might have rejected.
+    pub async fn read(
+        &self,
+        validator: ValidatorId,
+        account: AccountId,
+        min_height: Height,
+    ) -> Result<CertifiedAccount> {
+        let path = format!("/v1/accounts/{account}?min_height={min_height}&timeout_ms=2000");
+        let body = self.observer.unverified(validator.index(), &path, READ_WITHIN).await?;
+        Ok(serde_json::from_slice(&body)?)
+    }
+}
