@@ -87,13 +87,11 @@ impl Team<'_> {
     }
 
     /// Cuts `0..len` into pieces for [`Team::map`]. Each round of them shares out half of what is
-    /// left, so that the threads finish together, but no piece is cut smaller than `least`. Nor is
-    /// any much larger, or a thread that is short of a core would hold all the others up.
+    /// left, so that the threads finish together, but no piece is cut smaller than `least`.
     pub fn split(&self, len: usize, least: usize) -> Vec<Range<usize>> {
-        let least = least.max(1);
         let (mut pieces, mut start) = (Vec::new(), 0);
         while start < len {
-            let size = (len - start).div_ceil(2 * self.threads - 1).clamp(least, 16 * least);
+            let size = (len - start).div_ceil(2 * self.threads - 1).max(least);
             let end = len.min(start + size * self.threads);
             pieces.extend((start..end).step_by(size).map(|from| from..end.min(from + size)));
             start = end;
@@ -118,7 +116,8 @@ impl Team<'_> {
             Versions::build(shard, at, &chunks)
         });
         let (report, last_values) = frontier::validate(store, transactions, &chunks, &versions);
-
+        // Memory is freed fastest by the thread that allocated it.
+        self.map(chunks, drop);
         self.map(
             store.shards_mut().iter_mut().zip(versions).zip(last_values),
             |((shard, versions), last_values)| {

@@ -25,11 +25,10 @@ use tallyrun_protocol::{Checkpoint, Genesis, Outcome, Timestamp, development};
 use self::{
     burden::{Burdened, Computation},
     replica::Replica,
-    workload::{Kind, MIN_ACCOUNTS, Packer, Workload},
+    workload::{Kind, Packer, Workload},
 };
 use crate::trace;
 
-const WARM_UP_BLOCKS: usize = 3;
 const DEFAULT_TRANSACTIONS: usize = 2_000_000;
 /// With added work, the default is as many transactions as take the serial run this long.
 const DEFAULT_WORK_US: u64 = 5_000_000;
@@ -116,8 +115,7 @@ pub fn run_with<E: Engine>(options: &Options, engine: impl Fn(Executor) -> E) ->
     let (workload, blocks) = options.blocks(&genesis)?;
     let computation = options.work_us.map(Computation::of_about);
 
-    let reference = Burdened::new(options.warmed(Executor::serial())?, computation);
-    let serial = Pass::measure(&genesis, &blocks, reference)?;
+    let serial = Pass::measure(&genesis, &blocks, Burdened::new(Executor::serial(), computation))?;
     let transactions = serial.outcomes.len();
     let ns_per_tx = |time: Duration| time.as_nanos() as f64 / transactions as f64;
     println!("threads       tx/s  speed-up  execution alone  executions/tx  limit");
@@ -134,8 +132,8 @@ pub fn run_with<E: Engine>(options: &Options, engine: impl Fn(Executor) -> E) ->
             Some(1..) => Executor::new(threads).with_grain(NonZeroUsize::MIN),
             _ => Executor::new(threads),
         };
-        let engine = Burdened::new(options.warmed(engine(executor()))?, computation);
-        let pass = Pass::measure(&genesis, &blocks, engine)?;
+        let pass =
+            Pass::measure(&genesis, &blocks, Burdened::new(engine(executor()), computation))?;
         let run = Run {
             threads,
             tx_per_second: 1e9 / ns_per_tx(pass.elapsed),
@@ -175,20 +173,6 @@ pub fn run_with<E: Engine>(options: &Options, engine: impl Fn(Executor) -> E) ->
 }
 
 impl Options {
-    /// Runs a few blocks on another ledger, untimed. A new thread's first blocks pay for the pages of
-    /// its heap, which a validator does once.
-    fn warmed<E: Engine>(&self, engine: E) -> Result<E> {
-        let genesis =
-            development::genesis(1, self.accounts.clamp(MIN_ACCOUNTS, 1 << 20), Timestamp(0));
-        let (mut workload, mut packer) =
-            (Workload::new(Kind::Uniform, &genesis, 0)?, Packer::new(&genesis));
-        let mut replica = Replica::new(&genesis)?;
-        for _ in 0..WARM_UP_BLOCKS {
-            replica.execute(&packer.pack(workload.draw(self.block.get().min(100_000))), &engine);
-        }
-        Ok(engine)
-    }
-
     /// The workload's name, and each block's envelopes.
     fn blocks(&self, genesis: &Genesis) -> Result<(String, Vec<Vec<Bytes>>)> {
         let (mut packer, size) = (Packer::new(genesis), self.block.get());
