@@ -83,8 +83,8 @@ that an id can outlast its expiry by up to a horizon. The index over the log is 
 
 ## Limits
 
-- The registry is cloned and hashed whole in a block that changes it. That suits thousands of parties
-  and assets, not millions.
+- A block that changes the registry copies and hashes all the parties, though only the changed pages
+  of assets. That suits thousands of parties, not millions.
 - A segment's chunk is about 200 KB at first, and grows with what its accounts hold.
 - If senders gave millions of envelopes one second of expiry, that second's table would pause a block
   each time it doubled.

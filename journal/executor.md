@@ -1,0 +1,105 @@
+# The executor: needs and changes, against textbook Block-STM
+
+## The problem
+
+A settlement takes about 250 ns in a serial loop that prefetches, and a whole block about 1.1 µs a
+transaction from bytes to roots. One market account is in 30% of trades and can run dry. The executor
+has to beat that loop, stay fast on that account, and never differ from serial execution.
+
+## The options
+
+**Textbook Block-STM** (built: [`experiments/block-stm`](../experiments/block-stm)). Versions are
+values, so every debit and credit reads, and each transaction is scheduled and validated on its own.
+
+**Speculate in chunks, commit each in order** (not built). Simple, but the committing thread does about
+what the serial loop does, which caps the whole pipeline below 5x by the figures above.
+
+**Needs and changes, validated only where in doubt** (built and chosen;
+[how it works](../docs/execution.md)). A debit records what it needs and how to fail without it, and
+tells the transaction nothing. Sums by shard show which counters could fall short in any order, and
+only transactions on those pass through the one ordered step.
+
+## The comparison
+
+25M accounts, blocks of 8,000, envelopes of ten, signatures not included. A 32-core AMD EPYC virtual
+machine, commit `12011e8`, with the commands in [the experiment's README](../experiments/block-stm).
+Both executors get the same state, decoding and parallel hashing. Each point is one run. One thread of
+ours *is* the serial loop, so its scatter, 0.86x to 1.29x over all repeats, shows the noise.
+
+![Speed-up against threads for each workload](executor-speedup.png)
+
+| 32 threads: speed-up (executions a transaction) | Ours | Block-STM | Ours, +100 µs | Block-STM, +100 µs |
+|---|---|---|---|---|
+| `uniform` | 5.9x (1.00) | 0.85x (1.00) | 14x | **19x** |
+| `market` | 5.5x (1.00) | 0.31x (1.38) | 21x | 2.6x |
+| `all-hot` | 4.2x (1.00) | 0.06x (2.98) | 15x | 0.82x |
+| `dry` | 2.8x (1.00) | 0.07x (2.80) | 23x | 0.87x |
+| `chain` | 3.6x (1.00) | 0.14x (2.11) | 26x | 0.89x |
+| `sweeps` | 1.9x (2.00) | 0.14x (3.10) | 0.92x | 0.91x |
+| `mixed` | 1.5x (1.04) | 0.43x (1.19) | 8.1x | 5.2x |
+
+Block-STM reaches its paper's 17-20x where the paper measured it, on heavy transactions that rarely
+conflict, and there it beat us in this run of a single block. On plain settlements it never reaches
+the serial loop, and a hot account takes away everything.
+
+Three things flatter us. The added work comes after a transaction's accesses, so a conflict wastes all
+of it. Production versions of Block-STM have deferred counters, which the paper's lacks. And on
+`chain` and `sweeps` we net a block's changes and never rehash an account that ends where it began,
+which the serial loop does; that is why two threads can show more than 2x.
+
+## Against the targets
+
+Three runs each, on the same machine and commit, of
+
+    tallyrun-lab exec --workload W --accounts 25000000 --threads T --out out
+        [--block 50000 | --work-us 100 --transactions 32000]
+
+| | Target | `uniform` | `market` | `all-hot` |
+|---|---|---|---|---|
+| Serial, ns a transaction | | 1,160 / 1,112 / 1,172 | 1,129 / 1,233 / 1,195 | |
+| 8 threads | 3x | 4.12 / 4.38 / 3.92 | 4.14 / 5.14 / 4.52 | |
+| the execution step alone | | 2.22 / 2.33 / 2.27 | 2.79 / 3.54 / 3.11 | |
+| 32 threads, blocks of 50,000 | 6x | 7.20 / 6.83 / **5.77** | 7.00 / 6.05 / 6.54 | |
+| the execution step alone | | 5.26 / 4.70 / 3.66 | 5.41 / 4.40 / 4.85 | |
+| 32 threads, +100 µs | | 28.1 / 19.8 / 26.4 | 27.2 / 24.5 / 26.2 | 26.7 / 23.5 / 25.8 |
+| as a share of the work alone | 85%, 75%, 75% | 94 / **80** / 89 | 108 / 82 / 110 | 109 / 95 / 106 |
+
+The share passes 100% because its denominator is a noisy sample of a tenth of a second. Every median
+meets its target, and the runs in bold do not. Six more runs of `uniform` with blocks of 50,000, on
+the two variants below, gave 5.11x to 7.27x with a median of 5.9x, so 6x is the edge of what this
+machine gives and not a safe margin.
+
+Without added work no workload at any thread count fell below 0.86x, and none below 1.19x on two
+threads or more. The execution step alone does lose: 0.76x to 1.0x on two threads for `uniform` and
+`market`, and 0.40x to 0.71x on `sweeps`. With added work `sweeps` falls to 0.66x on two threads,
+since all its speculation is wasted.
+
+## What was tried on the way
+
+| Change | Effect |
+|---|---|
+| A pool on a mutex and a condition variable, asleep between the eight steps of a block | Replaced. On a busy Xeon, steps that take 80 µs serially took 150 to 270 µs on 8 and 32 threads. |
+| A shard stays on its thread, and helpers stay awake within a block | 3.7-4.3x on 8 threads, but 5.0-6.4x on 32 with large blocks, and 74-79% on `market` with added work (commit `05b9f91`) |
+| Pieces dealt in equal rounds and stolen largest first, a longer wait before sleeping, mimalloc | The table above |
+| Warming the threads on another ledger before timing (`c1c83ab`) | Worse, and taken back |
+| Capping the size of a piece as well (`86aea2a`) | No better, and taken back |
+
+**One thing is not understood.** With added work and eight threads or more, the first block of a pass
+can take 30 to 45 ms too long, which is why the one-block points in the plot sag at 16 and 32 threads.
+The first guess, new threads faulting in their heaps, was wrong: with a warm-up the delay came every
+time, and `uniform` fell to 85 / 77 / 87% over seven blocks (`market` to 77 / 78 / 70%). The second
+guess, a slow thread holding a large piece, was wrong too: 73 / 78 / 71% over four blocks. What remains
+is that the kernel wakes helpers that have slept onto too few cores. If so, a validator, whose helpers
+sleep between blocks, gains less than this benchmark, whose blocks follow each other at once.
+
+loom reported a deadlock in the new pool. Its model of `park` was blamed first, wrongly: the report
+stayed with a hand-written one. It comes from loom not ordering a plain store against a concurrent
+swap, and it went when that store became a swap.
+
+## The soak
+
+`tallyrun-lab soak` compares every outcome and root with serial execution, over random workloads,
+ledgers, block sizes and 1 to 64 threads. A run of 1,035,861,891 transactions on 100 two-core machines
+at commit `fb55a38` found no difference. In a run of ten million, as in CI, 34% of the transactions
+failed and 6% ran twice. Its own test plants an executor that reorders, and the soak names the height
+at which it differs.
