@@ -65,7 +65,10 @@ impl Consensus {
         };
         // We may have voted for this parent, proposed on it at once, and lost both with our disk.
         let may_repeat = Some(parent.view) == self.startup.forgotten() && parent.view + 1 == view;
-        if may_repeat || !self.is_due(seen_ms + BUSY_INTERVAL_MS) {
+        // The parent's time on its way counts too, as far as its author's clock is right.
+        let left_ms = (parent.time + BUSY_INTERVAL_MS).since(self.now.wall);
+        let ready_ms = (seen_ms + BUSY_INTERVAL_MS).min(self.now.ms.saturating_add(left_ms));
+        if may_repeat || !self.is_due(ready_ms) {
             return false;
         }
         let known = self.certifier.highest().into_iter().chain(&parent.certificate);
