@@ -27,39 +27,24 @@ pub(crate) enum Stage {
 }
 
 pub(crate) struct Pace {
-    usual: Mutex<[Estimate; 2]>,
+    /// How long each stage takes when all goes well.
+    usual: Mutex<[Duration; 2]>,
     /// The time of the last committed block by one validator's word, and when it was given.
     witnessed: Latest<(Timestamp, Instant)>,
-}
-
-/// A moving mean and deviation, as TCP keeps for its round trips.
-#[derive(Clone, Copy)]
-struct Estimate {
-    mean: Duration,
-    deviation: Duration,
-}
-
-impl Estimate {
-    fn patience(self) -> Duration {
-        (self.mean + 4 * self.deviation + MARGIN).clamp(LEAST_PATIENCE, MOST_PATIENCE)
-    }
 }
 
 impl Pace {
     /// Starts from what a network that spans the globe takes.
     pub fn new() -> Self {
-        let guess = |ms| Estimate {
-            mean: Duration::from_millis(ms),
-            deviation: Duration::from_millis(100),
-        };
-        Self { usual: Mutex::new([guess(1_000), guess(1_400)]), witnessed: Latest::new() }
+        let usual = Mutex::new([1_000, 1_200].map(Duration::from_millis));
+        Self { usual, witnessed: Latest::new() }
     }
 
+    /// Believes a quick answer sooner than a slow one, which a validator can fake.
     pub fn learn(&self, stage: Stage, took: Duration) {
-        let took = took.min(MOST_PATIENCE);
-        let Estimate { mean, deviation } = &mut self.usual.lock()[stage as usize];
-        *deviation = (*deviation * 31 + mean.abs_diff(took)) / 32;
-        *mean = (*mean * 31 + took) / 32;
+        let usual = &mut self.usual.lock()[stage as usize];
+        let weight = if took < *usual { 16 } else { 256 };
+        *usual = (*usual * (weight - 1) + took.min(MOST_PATIENCE)) / weight;
     }
 }
 
@@ -68,11 +53,13 @@ impl Client {
     /// `round` counts the validators that have already been given up on.
     pub(crate) async fn overdue(&self, validator: usize, sent: Instant, stage: Stage, round: u32) {
         let usual = *self.0.pace.usual.lock();
-        let patience = usual[stage as usize].patience() * (1 << (round / 2).min(3));
+        let patience =
+            (usual[stage as usize] * 3 / 2 + MARGIN).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        let patience = patience * (1 << (round / 2).min(3));
         sleep_until(sent + patience).await;
 
         // A block that commits on time is made about halfway through the wait.
-        let due = usual[Stage::Committed as usize].mean * 2 / 3;
+        let due = usual[Stage::Committed as usize];
         let due =
             crate::now().0.saturating_sub(sent.elapsed().saturating_sub(due).as_millis() as u64);
         let moved_on = async {
