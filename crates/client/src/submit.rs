@@ -182,6 +182,8 @@ impl<'a> Delivery<'a> {
                     if self.lead.is_some() {
                         self.overdue += 1;
                         window.narrow();
+                        // One in three may be just as bad, and there is no time to find out.
+                        questions.extend(self.choose_lead().map(|it| self.ask(it, it.sent)));
                     }
                     alarm = match self.choose_lead() {
                         Some(attempt) => {
