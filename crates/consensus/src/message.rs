@@ -118,7 +118,7 @@ pub struct Endorsement {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     pub tips: Vec<Tip>,
-    /// Whether the sender has lately had to fetch batches in order to vote.
+    /// Whether the sender has lately had to wait for batches in order to vote.
     pub withheld: bool,
 }
 

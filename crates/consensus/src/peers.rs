@@ -58,7 +58,7 @@ pub struct Peer {
 pub struct Peers {
     me: ValidatorId,
     peers: Vec<Peer>,
-    /// For blocks whose batches did not all come from their authors. It is held against nobody in
+    /// For blocks whose batches did not all come in time from their authors. It is held against nobody in
     /// particular, or f withholders could each have a first offence.
     pub withholding: Grudge<500>,
     /// Spreads our requests over the others.

@@ -85,7 +85,13 @@ impl Consensus {
                 for batch in batches.iter().filter(|batch| self.lanes.keep(batch)) {
                     self.outbox.append(Record::Batch(batch.clone()));
                 }
-                if !assembly.second_hand.is_empty()
+                // An author that supplies its batches only when asked holds up votes just as well.
+                let held_up = block.view == self.pacemaker.view
+                    && self
+                        .pacemaker
+                        .proposal_ms
+                        .is_some_and(|at| self.now.ms > at + FETCH_GRACE_MS);
+                if (held_up || !assembly.second_hand.is_empty())
                     && self.candidates.contains_key(&(block.view, block.author))
                     && self.has_caught_up()
                 {
