@@ -188,7 +188,6 @@ impl Consensus {
 
     pub fn status(&self) -> Status {
         let (root, decided) = (self.chain.root(), self.chain.decided());
-        let lane_room = self.parameters.max_lane_work.saturating_sub(self.author.work());
         Status {
             view: self.rules.view(),
             leaders: self.leaders.clone(),
@@ -199,7 +198,7 @@ impl Consensus {
             voting: self.startup.has_recovered()
                 && self.high_block().is_some()
                 && decided.height <= root.height + 1,
-            lane_room: if self.has_caught_up() { lane_room } else { 0 },
+            lane_room: if self.has_caught_up() { self.lane_room() } else { 0 },
             uncertified_work: decided.work.saturating_sub(certified_work(self.certifier.highest())),
             timeouts: self.timeouts_seen,
             timeout_ms: self.pacemaker.timeout_ms(),

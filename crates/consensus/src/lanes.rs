@@ -45,6 +45,10 @@ impl Lanes {
         Self { lanes: lanes.collect(), budget: max_lane_work.saturating_mul(2) }
     }
 
+    pub fn work(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.work).sum()
+    }
+
     pub fn get(&self, lane: ValidatorId, tip: Tip) -> Option<&Batch> {
         self.lanes.get(lane.index())?.held.get(&tip).map(|held| &held.batch)
     }
