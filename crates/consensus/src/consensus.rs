@@ -199,7 +199,10 @@ impl Consensus {
                 && self.high_block().is_some()
                 && decided.height <= root.height + 1,
             lane_room: if self.has_caught_up() { self.lane_room() } else { 0 },
-            uncertified_work: decided.work.saturating_sub(certified_work(self.certifier.highest())),
+            uncertified_work: self
+                .head()
+                .work
+                .saturating_sub(certified_work(self.certifier.highest())),
             timeouts: self.timeouts_seen,
             timeout_ms: self.pacemaker.timeout_ms(),
         }
