@@ -40,3 +40,10 @@ party use four fifths of the lane. The options above were reasoned about, not ru
 The test is that nothing has committed for two seconds, not that too few links are up. Links can be up
 while views fail, and after a partition the first commit is the proof that work will drain. The price
 is that the first transaction after healing starts one commit later than it could have.
+
+## Refusing sooner
+
+`backlog` then missed its bound on lag, with 6.7 MB against 6 (seed 717000444). When refusals ended,
+everything that members had kept back came in at once, and counted as lag only when it committed, 0.8 s
+later. Work now counts from the proposal that orders it. The same seed gave 5.1 MB, and two others 2.7
+and 3.4.

@@ -14,8 +14,8 @@ client that moves quickly therefore multiplies the load exactly when there is no
 - A responsive validator is **overdue** after its usual time plus a margin, learned only from receipts
   that a certificate later bore out, and only if a **witness**, some other validator, says that the
   chain has moved on without the envelope.
-- One verdict moves every envelope that waits on that validator. They scatter at random, and the first
-  validator to deliver gets the later ones. The home gets one trial envelope at a time.
+- One verdict moves every envelope that waits on that validator, each [to two others](withholding.md).
+  They scatter at random, and the first validator to deliver gets the later ones. The home gets one trial envelope at a time.
 - A **window** bounds the envelopes on their way. Trouble halves it, down to 512; a success adds one.
 
 ## The witness
