@@ -68,7 +68,8 @@ alike still differ by 104 and 128 ms, so that is the fairer size of the gain.
 | | 2969392136 | 6,528 | 15,040 | 55 | 9.1 | 276 | 0.7 |
 
 The baseline's first run collapsed. Of 800,000 transactions, 110,901 were certified, 1,276 expired and
-687,823 were never answered, and the checker reported ten violations of P5: accepted envelopes that
+687,823 were never answered, and the checker listed ten violations of P5, the most it keeps:
+accepted envelopes that
 came to no end within the run. An earlier series of three runs of the baseline, on the same kind of
 machine, collapsed like this every time. [lab.md](lab.md), [client-failover.md](client-failover.md) and
 [validator-threads.md](validator-threads.md) have the causes. The later commit refused 58 to 66% of the
