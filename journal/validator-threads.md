@@ -53,7 +53,7 @@ under half a second in the other runs), so those rows show what happens past sat
 
 - **mimalloc saved less than the profile promised:** about 4% of the CPU, for 45 MiB more. So close to
   saturation that was still worth keeping.
-- **Priorities took 120 to 160 ms off the median** at no cost, nearly all of it from ordering.
+- **Priorities took 120 to 160 ms off the median,** nearly all of it from ordering.
 - **They also make overload worse,** as seed 0 shows. Ordering no longer slows down when the cores run
   out, so execution fell 45 blocks behind, and the bound on work (16 MiB, eight seconds at this rate)
   refused nothing. That led to the bound on time in [admission.md](admission.md).
@@ -89,3 +89,6 @@ Signatures are half of everything on this processor, and a quarter on one with I
 check is the square root that decompresses each signature's `R`. An author could send the missing
 coordinate along, which takes a few multiplications to confirm, but no library we could use accepts a
 point in that form.
+
+Priorities were later taken out again. At saturation they turned a p99 of under 2 s into one of over
+8 s, in [every run](baseline.md), for a gain of about 50 ms below it.

@@ -38,7 +38,6 @@ mod ordering;
 mod own_lane;
 mod peer_message;
 pub mod ports;
-mod priority;
 mod problem;
 mod process;
 mod queries;

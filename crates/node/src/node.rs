@@ -18,7 +18,6 @@ use crate::{
     genesis_file,
     metrics::Metrics,
     ordering::{Helpers, Ordering},
-    priority::Priority,
     queries,
     screening::Screening,
     shared::Shared,
@@ -123,26 +122,21 @@ impl Node {
         })?;
         node.spawn("disk", &shared, move |shared| disk::serve(&shared, &disk, sync_requests))?;
         node.spawn("queries", &shared, |shared| {
-            Priority::Lower.adopt();
             queries::serve(&shared, asked);
             Ok(())
         })?;
         node.spawn("signatures", &shared, |shared| {
-            Priority::Lowest.adopt();
             shared.screening.run();
             Ok(())
         })?;
         node.spawn("execute", &shared, |shared| {
-            Priority::Lower.adopt();
             Execution::start(shared, results, snapshots, before_block)?.run()
         })?;
         node.spawn("snapshots", &shared, |_| {
-            Priority::Lower.adopt();
             keeper.run();
             Ok(())
         })?;
         node.spawn("transfer", &shared, |shared| {
-            Priority::Lower.adopt();
             transfer::run(&shared, replies);
             Ok(())
         })?;

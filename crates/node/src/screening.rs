@@ -11,8 +11,6 @@ use parking_lot::{Condvar, Mutex};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tallyrun_protocol::{Batch, CommittedBlock, Envelope, Genesis, ed25519};
 
-use crate::priority::Priority;
-
 /// The fewest envelopes that are worth another thread, and the most that are checked as one.
 const SHARE: std::ops::RangeInclusive<usize> = 64..=1024;
 
@@ -47,9 +45,7 @@ enum Stage {
 
 impl Screening {
     pub fn new(genesis: &Genesis, threads: NonZeroUsize) -> Result<Self> {
-        let pool = ThreadPoolBuilder::new()
-            .num_threads(threads.get())
-            .start_handler(|_| Priority::Lowest.adopt());
+        let pool = ThreadPoolBuilder::new().num_threads(threads.get());
         let helpers = (threads.get() > 1)
             .then(|| pool.thread_name(|number| format!("signatures-{number}")).build());
         let lanes = genesis.validators.iter().map(|_| Lane::default()).collect();
