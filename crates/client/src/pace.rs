@@ -58,7 +58,7 @@ impl Client {
         let patience = patience * (1 << (round / 2).min(3));
         sleep_until(sent + patience).await;
 
-        // A block that commits on time is made about halfway through the wait.
+        // A block made this long after the sending had every chance to order the envelope.
         let due = usual[Stage::Committed as usize];
         let due =
             crate::now().0.saturating_sub(sent.elapsed().saturating_sub(due).as_millis() as u64);

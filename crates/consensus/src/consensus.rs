@@ -188,6 +188,7 @@ impl Consensus {
 
     pub fn status(&self) -> Status {
         let (root, decided) = (self.chain.root(), self.chain.decided());
+        let waiting_work = self.lanes.honest_work(self.committee.max_faulty());
         Status {
             view: self.rules.view(),
             leaders: self.leaders.clone(),
@@ -198,11 +199,9 @@ impl Consensus {
             voting: self.startup.has_recovered()
                 && self.high_block().is_some()
                 && decided.height <= root.height + 1,
-            lane_room: if self.has_caught_up() { self.lane_room() } else { 0 },
-            uncertified_work: self
-                .head()
-                .work
-                .saturating_sub(certified_work(self.certifier.highest())),
+            lane_room: if self.has_caught_up() { self.lane_room(waiting_work) } else { 0 },
+            uncertified_work: waiting_work
+                + decided.work.saturating_sub(certified_work(self.certifier.highest())),
             timeouts: self.timeouts_seen,
             timeout_ms: self.pacemaker.timeout_ms(),
         }

@@ -148,7 +148,7 @@ pub struct Status {
     pub voting: bool,
     /// How much more work the own lane takes.
     pub lane_room: u64,
-    /// Work that is ordered, if not yet committed, and not covered by a state certificate.
+    /// Committed work that no state certificate covers, and what honest lanes surely have waiting.
     pub uncertified_work: u64,
     /// Views that this validator left by a TC.
     pub timeouts: u64,

@@ -45,8 +45,12 @@ impl Lanes {
         Self { lanes: lanes.collect(), budget: max_lane_work.saturating_mul(2) }
     }
 
-    pub fn work(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.work).sum()
+    /// The work that waits in all but the `max_faulty` fullest lanes, which liars cannot inflate.
+    pub fn honest_work(&self, max_faulty: usize) -> u64 {
+        let mut works = Vec::from_iter(self.lanes.iter().map(|lane| lane.work));
+        let (_, fullest, rest) =
+            works.select_nth_unstable_by_key(max_faulty, |&work| Reverse(work));
+        *fullest + rest.iter().sum::<u64>()
     }
 
     pub fn get(&self, lane: ValidatorId, tip: Tip) -> Option<&Batch> {

@@ -128,7 +128,7 @@ fn register_chain(shared: &Shared, page: &mut Registry) {
         ("executed_height", "The highest block executed here", progress.executed.0),
         ("certified_height", "The highest executed block that is certified", progress.certified.0),
         ("lag_work_bytes", "Committed work that is not executed", pulse.lag_work),
-        ("uncertified_work_bytes", "Ordered work that is not certified", status.uncertified_work),
+        ("uncertified_work_bytes", "Accepted work that is not certified", status.uncertified_work),
         ("max_lag_work_bytes", "The lag at which it refuses submissions", max_lag_work),
         ("disk_free_bytes", "Room left on the data folder's disk", pulse.disk_free_bytes),
         ("lane_room_bytes", "Work that the own lane still takes", status.lane_room),

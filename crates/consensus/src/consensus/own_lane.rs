@@ -7,7 +7,7 @@ use crate::{Marks, Message, Record, Tips};
 
 const MARKS_PERIOD_MS: u64 = 40;
 /// How many blocks' worth of work may wait in all lanes before each is held to an equal share.
-const BACKLOG_BLOCKS: u64 = 3;
+const BACKLOG_BLOCKS: u64 = 2;
 const GAPS_PERIOD_MS: u64 = 100;
 
 #[derive(Default)]
@@ -24,11 +24,11 @@ pub struct LaneClock {
 
 impl Consensus {
     /// Were every lane to fill, new work would wait for seconds behind the old.
-    pub(super) fn lane_room(&self) -> u64 {
+    pub(super) fn lane_room(&self, waiting_work: u64) -> u64 {
         let backlog = self.parameters.max_block_work.saturating_mul(BACKLOG_BLOCKS);
         let share = (backlog / self.committee.size() as u64).saturating_sub(self.author.work());
         let room = self.parameters.max_lane_work.saturating_sub(self.author.work());
-        room.min(share.max(backlog.saturating_sub(self.lanes.work())))
+        room.min(share.max(backlog.saturating_sub(waiting_work)))
     }
 
     /// If the chain is taking a fork of our lane that was lost with a disk, we go on from there.
