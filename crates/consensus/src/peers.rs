@@ -27,6 +27,14 @@ impl<const BASE_MS: u64> Grudge<BASE_MS> {
         self.until_ms = now_ms + (BASE_MS << self.points);
     }
 
+    /// Adds a point unless the last is very recent, so that one mishap counts once or twice.
+    pub fn add_incident(&mut self, now_ms: u64) {
+        let last_ms = self.until_ms.saturating_sub(BASE_MS << self.points);
+        if self.points == 0 || now_ms >= last_ms + 2 * BASE_MS {
+            self.add(1, now_ms);
+        }
+    }
+
     pub fn ease(&mut self) {
         self.points = self.points.saturating_sub(1);
     }

@@ -107,7 +107,7 @@ impl Consensus {
     /// The leader shares the blame if it should have known better.
     fn blame_withholding(&mut self, leader: ValidatorId) {
         let known = self.peers.withholding.is_held(self.now.ms);
-        self.peers.withholding.add(1, self.now.ms);
+        self.peers.withholding.add_incident(self.now.ms);
         if known && !self.peers[leader].as_leader.is_held(self.now.ms) {
             self.peers[leader].as_leader.add(1, self.now.ms);
         }
