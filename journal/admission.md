@@ -47,3 +47,6 @@ is that the first transaction after healing starts one commit later than it coul
 everything that members had kept back came in at once, and counted as lag only when it committed, 0.8 s
 later. Work now counts from the proposal that orders it. The same seed gave 5.1 MB, and two others 2.7
 and 3.4.
+
+A review showed that liars who keep blocks full could then hold everybody in `backlog`. So what counts
+is the work waiting in all lanes but the f fullest, which they cannot inflate: 3.2 MB on that seed.

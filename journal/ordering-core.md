@@ -75,3 +75,7 @@ leader that is waiting for a far parent then waited 25 ms more. It now counts fr
 Of 100,000 simulator seeds, 9 took over 5 s after healing to commit something new from every lane. In 8
 of them every lane was full, and new work waited behind the old. An author now keeps to an equal share
 once three blocks' worth is waiting in all. That left 2 seeds, both with f liars at work.
+
+That sum included liars' junk, with which seven of them could have capped every honest lane for good. It
+now leaves out the f fullest lanes, and the bound is two blocks' worth. [Testing](../docs/testing.md) has
+the count of seeds since.

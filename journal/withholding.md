@@ -51,3 +51,10 @@ the next thing to try.
 
 Against bad signers and flooders the chain itself runs at 2.8 and 2.2 blocks a second at this size,
 and we have not found out why. Honest validators spend 0.2 of a core answering the flooders' queries.
+
+## What the one memory cost
+
+It counted each block that had to wait. When 33 of 100 real validators died with batches half sent, four
+or five blocks waited, and leaders stayed cautious for 14 s: a p99 of 2,144 from 10 s after the crash.
+It now counts once a second at most. That gave 1,880, and `forecast --cases withholder --seconds 24`
+still gives 1,692 and 3,005 for seeds 0 and 1. The real runs against liars above are from before it.
