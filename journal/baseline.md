@@ -134,6 +134,6 @@ members' gathering, which is probably the harness; about 60 ms is in proposal an
 ## What this leaves open
 
 Every commit measured here has the priorities, and on this processor they cost far more than they
-gain. Without them five runs of six meet 2 s, with little to spare. A processor with IFMA, and
+gain, so 4d975ec took them out. Without them five runs of six meet 2 s, with little to spare. A processor with IFMA, and
 validators on machines of their own, were not part of this comparison. Runs of 20 s say nothing of
 what grows slowly.
