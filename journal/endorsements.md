@@ -32,3 +32,16 @@ signature. Latency is what we are measured by, so riding is a setting for valida
 The simulator flatters riding. The QC that commits a block also sets off the next vote, which leaves
 after a sync of 2 to 8 ms. A simulated block executes in 1 to 15 ms, so its endorsement often catches
 that vote. With real blocks that take longer it would miss the vote, and wait for the timer.
+
+## On real machines
+
+`quayline-crash --seconds 50 --accounts 1000000` at 89888c4, 100 validators on 99 machines, one run each,
+with three such networks on the machines at once. In each, three or four machines could not read the chain
+back before our short `--linger` ended, so their members' answers went unchecked: take these as a guide.
+
+| | Worst member's p99, healthy | From 10 s after 33 are killed | Ordering, cores |
+|---|---|---|---|
+| as shipped | 1,376 | 2,480 | 0.076 |
+| riding | 1,456 | 2,192 | 0.072 |
+
+Riding cost 80 ms, more than in the simulator, as we expected. After the kill, one run tells nothing.

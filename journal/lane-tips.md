@@ -35,3 +35,17 @@ Acknowledged tips win against withholders, who then have almost no effect. So op
 back on them while f+1 voters say that they had to fetch. That recovers most of the difference, not
 all: a few views are slow each time that the accusations lapse, and in one seed the p99 was 3.1 s. A
 network that expects such attacks should set `tips = "acknowledged"`.
+
+## On real machines
+
+`quayline-crash --seconds 50 --accounts 1000000` at 89888c4, 100 validators on 99 machines, one run each,
+with three such networks on the machines at once. In each, three or four machines could not read the chain
+back before our short `--linger` ended, so their members' answers went unchecked: take these as a guide.
+
+| | Worst member's p99, healthy | From 10 s after 33 are killed | Ordering, cores |
+|---|---|---|---|
+| as shipped | 1,376 | 2,480 | 0.076 |
+| acknowledged | 1,632 | 2,368 | 0.093 |
+
+Healthy, the simulator was right. After the kill, 14 s are too few to tell them apart: an optimistic
+network [is cautious for a while](withholding.md) too.

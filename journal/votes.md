@@ -53,3 +53,16 @@ validators, seed 0). At about [20 us a write](links.md), the saving at 300 is 0.
 
 For that it adds 340 ms to the healthy p99 at 300, and with a third dead it stays above 2 s. It could
 win only where validators are so short of CPU that the simulator's premise fails.
+
+## On real machines
+
+`quayline --seconds 20 --accounts 1000000` at 4f496e7, 300 validators on 99 machines, one run each, healthy:
+
+| Votes | p50 | Worst member's p99 | Ordering, cores |
+|---|---|---|---|
+| broadcast | 1,152 | 7,776 | 0.098 |
+| collected | 1,560 | 1,912 | 0.072 |
+
+The first run's p99 is spoiled: some machines were still busy with the run before and started late. The
+two-minute run of [the shipped code](../docs/performance.md) gave 1,440. The medians and the CPU bear out
+the simulator.
