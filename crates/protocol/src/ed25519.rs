@@ -3,6 +3,9 @@
 //! Parties sign envelopes with it, and validators whatever need not be aggregated. The message is
 //! always 41 bytes: the byte 8, `tallyrun`, and a digest. Any RFC 8032 library can sign that.
 
+#[cfg(any(target_arch = "x86_64", test))]
+mod avx2;
+
 use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
@@ -45,7 +48,7 @@ impl SecretKey {
 
 impl PublicKey {
     pub fn verifies(&self, digest: &Digest, signature: &Signature) -> bool {
-        Claim::new(self, &digest.0, signature).holds(NAMESPACE)
+        Claim { key: self, message: &digest.0, signature }.holds(NAMESPACE)
     }
 }
 
@@ -60,9 +63,7 @@ pub fn check_envelopes(envelopes: &[&Envelope], entropy: [u8; 32]) -> Vec<bool> 
 }
 
 fn check_group(group: &[&Envelope], rng: &mut ChaCha20Rng, verdicts: &mut Vec<bool>) {
-    let claims = Vec::from_iter(group.iter().flat_map(|envelope| {
-        envelope.signed_by().map(|(key, signature)| Claim::new(key, envelope.id().0, signature))
-    }));
+    let claims = Vec::from_iter(group.iter().copied().flat_map(Claim::of));
     if claims.len() < SMALLEST_BATCH {
         verdicts.extend(group.iter().map(|envelope| envelope.is_well_signed()));
     } else if all_hold(&claims, NAMESPACE, rng) {
@@ -77,34 +78,47 @@ fn check_group(group: &[&Envelope], rng: &mut ChaCha20Rng, verdicts: &mut Vec<bo
 }
 
 /// That a key signed a message.
-struct Claim<M> {
-    key: VerifyingKey,
-    message: M,
-    signature: signing::Signature,
+struct Claim<'a> {
+    key: &'a PublicKey,
+    message: &'a [u8],
+    signature: &'a Signature,
 }
 
-impl<M: AsRef<[u8]>> Claim<M> {
-    fn new(key: &PublicKey, message: M, signature: &Signature) -> Self {
-        Self { key: decode(&key.0), message, signature: decode(&signature.0) }
+impl Claim<'_> {
+    fn of(envelope: &Envelope) -> impl Iterator<Item = Claim<'_>> {
+        let message = &envelope.signed().0;
+        envelope.signed_by().map(|(key, signature)| Claim { key, message, signature })
+    }
+
+    fn decoded(&self) -> (VerifyingKey, signing::Signature) {
+        (decode(&self.key.0), decode(&self.signature.0))
     }
 
     fn holds(&self, namespace: &[u8]) -> bool {
-        self.key.verify(namespace, self.message.as_ref(), &self.signature)
+        let (key, signature) = self.decoded();
+        key.verify(namespace, self.message, &signature)
     }
 }
 
-fn all_hold<M: AsRef<[u8]> + Sync>(
-    claims: &[Claim<M>],
-    namespace: &[u8],
-    rng: &mut ChaCha20Rng,
-) -> bool {
+/// The same verdict either way. The library is three times as fast with AVX-512 IFMA, but makes no
+/// use of AVX2.
+fn all_hold(claims: &[Claim], namespace: &[u8], rng: &mut ChaCha20Rng) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
+        return avx2::all_hold(claims, namespace, rng);
+    }
+    library_all_hold(claims, namespace, rng)
+}
+
+fn library_all_hold(claims: &[Claim], namespace: &[u8], rng: &mut ChaCha20Rng) -> bool {
+    let decoded = Vec::from_iter(claims.iter().map(|claim| (claim.decoded(), claim.message)));
     VerifyingKey::verify_batch(
         rng,
-        claims,
-        |_, Claim { key, message, signature }| BatchEntry {
+        &decoded,
+        |_, ((public_key, signature), message)| BatchEntry {
             namespace,
-            message: message.as_ref(),
-            public_key: key,
+            message,
+            public_key,
             signature,
         },
         &Sequential,

@@ -115,6 +115,11 @@ impl Envelope {
         self.id
     }
 
+    /// The id again, for as long as the envelope lives.
+    pub(crate) fn signed(&self) -> &Digest {
+        &self.id
+    }
+
     pub fn content(&self) -> &Content {
         &self.parts.content
     }

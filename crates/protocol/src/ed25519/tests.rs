@@ -44,6 +44,11 @@ fn rng() -> ChaCha20Rng {
     ChaCha20Rng::from_seed([1; 32])
 }
 
+/// The verdicts of both batched checks, whichever of them this processor would be given.
+fn batched(claims: &[Claim], namespace: &[u8]) -> [bool; 2] {
+    [library_all_hold, avx2::all_hold].map(|all_hold| all_hold(claims, namespace, &mut rng()))
+}
+
 fn content(signers: Vec<PublicKey>, nonce: u64) -> Content {
     let (from, to) = (AccountId(1), AccountId(2));
     let transaction = Transaction::Sweep { from, to, asset: AssetId::CASH };
@@ -82,13 +87,13 @@ fn agreed_good(cases: &[Envelope]) -> usize {
         assert_eq!(case.is_well_signed(), good, "single check of case {at}");
         let mut group = Vec::from_iter(&company);
         group.insert(at % 9, case);
-        let claims = Vec::from_iter(group.iter().flat_map(|it| {
-            it.signed_by().map(|(key, signature)| Claim::new(key, it.id().0, signature))
-        }));
-        assert_eq!(all_hold(&claims, NAMESPACE, &mut rng()), good, "batched check of case {at}");
+        let claims = Vec::from_iter(group.into_iter().flat_map(Claim::of));
+        assert_eq!(batched(&claims, NAMESPACE), [good; 2], "batched checks of case {at}");
         expected.push(good);
     }
     assert_eq!(check_envelopes(&Vec::from_iter(cases), [2; 32]), expected);
+    let together = Vec::from_iter(cases.iter().flat_map(Claim::of));
+    assert_eq!(batched(&together, NAMESPACE), [!expected.contains(&false); 2]);
     expected.into_iter().filter(|good| *good).count()
 }
 
@@ -137,9 +142,13 @@ fn wycheproof_vectors_that_read_as_framed_pass_as_they_are() {
     for (key, message, signature, valid) in wycheproof() {
         let Some((&length @ ..0x80, rest)) = message.split_first() else { continue };
         let Some((namespace, rest)) = rest.split_at_checked(length.into()) else { continue };
-        let claims = [(); SMALLEST_BATCH].map(|()| Claim::new(&key, rest, &signature));
+        let claims = [(); SMALLEST_BATCH].map(|()| Claim {
+            key: &key,
+            message: rest,
+            signature: &signature,
+        });
         assert_eq!(claims[0].holds(namespace), valid);
-        assert_eq!(all_hold(&claims, namespace, &mut rng()), valid);
+        assert_eq!(batched(&claims, namespace), [valid; 2]);
         tried += 1;
     }
     assert!(tried > 10);
@@ -204,6 +213,8 @@ fn errors_that_would_cancel_in_a_plain_sum_are_both_found() {
     };
     let group = [&shifted(0, Scalar::ONE), &honest(1), &shifted(2, -Scalar::ONE)];
     assert_eq!(check_envelopes(&group, [3; 32]), [false, true, false]);
+    let claims = Vec::from_iter(group.into_iter().flat_map(Claim::of));
+    assert_eq!(batched(&claims, NAMESPACE), [false; 2]);
 }
 
 #[test]
@@ -216,7 +227,11 @@ fn exactly_the_bad_envelopes_are_found_in_groups_of_any_size() {
             let expected =
                 Vec::from_iter((0..size).map(|_| !rng.next_u32().is_multiple_of(one_in)));
             let group = (0..size).map(|at| if expected[at] { &good[at] } else { &bad[at] });
-            assert_eq!(check_envelopes(&Vec::from_iter(group), [4; 32]), expected);
+            assert_eq!(check_envelopes(&Vec::from_iter(group.clone()), [4; 32]), expected);
+            if size > 0 {
+                let claims = Vec::from_iter(group.flat_map(Claim::of));
+                assert_eq!(batched(&claims, NAMESPACE), [!expected.contains(&false); 2]);
+            }
         }
     }
 }
