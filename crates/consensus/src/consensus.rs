@@ -222,6 +222,9 @@ impl Consensus {
 
     fn receive(&mut self, from: ValidatorId, message: Message) {
         let shunned = self.peers[from].as_signer.is_held(self.now.ms);
+        if let Message::Vote(vote) = &message {
+            self.note_holder(from, vote.block);
+        }
         let outcome = match message {
             // These cost no pairing, and a liar's lane may be ordered by those who do not know it.
             Message::Batch(batch) => self.on_batch(from, &batch),

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use tallyrun_protocol::{Batch, Committee, Digest, Schedule, Signers, ValidatorId};
+use tallyrun_protocol::{Batch, Block, Committee, Digest, Schedule, Signers, ValidatorId};
 
 use crate::Marks;
 
@@ -51,6 +51,8 @@ pub struct Peer {
     /// The block of the highest QC that it has shown us.
     pub announced: Option<Digest>,
     pub marks: Marks,
+    /// A committed block that it has shown to hold with all before it, and when it did.
+    pub holds: Option<(Block, u64)>,
     /// When we may next ask it for a gap in its lane.
     pub ask_gap_ms: u64,
     /// How often we have asked it for history since it last gave us any.

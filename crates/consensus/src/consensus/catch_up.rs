@@ -16,6 +16,8 @@ const BLOCKS_AHEAD: u64 = 128;
 const BLOCK_SOURCES: usize = 2;
 /// A peer that wants nothing older than this many blocks is about to vote, not catching up.
 const RECENT_BLOCKS: u64 = 4;
+/// How long a vote shows what its sender holds. After that it may have lost its disk.
+const HOLDS_MS: u64 = 2_000;
 
 impl Consensus {
     pub(super) fn lacks_high_block(&self) -> bool {
@@ -90,12 +92,26 @@ impl Consensus {
         Ok(())
     }
 
+    /// A voter holds the block's ancestors and their batches, and is not sent them again.
+    pub(super) fn note_holder(&mut self, voter: ValidatorId, block: Digest) {
+        if self.chain.get(block).is_some() {
+            self.peers[voter].holds = Some((self.chain.root().clone(), self.now.ms));
+        }
+    }
+
+    fn held_by(&self, peer: ValidatorId) -> Option<&Block> {
+        let (block, shown_ms) = self.peers[peer].holds.as_ref()?;
+        (self.now.ms < shown_ms + HOLDS_MS).then_some(block)
+    }
+
     pub(super) fn on_fetch_blocks(
         &mut self,
         from: ValidatorId,
         after: Height,
         toward: Digest,
     ) -> Result<(), Lie> {
+        // It may not know that what it holds is committed, so it still gets the rest.
+        let after = self.held_by(from).map_or(after, |held| held.height.max(after));
         let best = self.high_block().unwrap_or(self.chain.decided()).id();
         // Going as far as we can brings the asker level with the proposals that it has parked.
         let beyond = self.chain.ancestry(best).any(|node| node.block.id() == toward);
@@ -120,6 +136,11 @@ impl Consensus {
         let lanes = self.committee.size();
         if ranges.len() > lanes || ranges.iter().any(|range| range.lane.index() >= lanes) {
             return Err(Lie);
+        }
+        let is_needless =
+            |held: &Block| ranges.iter().any(|it| it.after < held.cut[it.lane.index()].sequence);
+        if self.held_by(from).is_some_and(is_needless) {
+            return Ok(());
         }
         let (mut held, mut room) = (Vec::new(), self.parameters.max_block_work);
         for range in &mut ranges {

@@ -1,5 +1,6 @@
 //! One validator on a stage, with the test playing the other three. Signatures are real.
 
+mod history;
 mod lanes;
 mod leaders;
 mod memory;

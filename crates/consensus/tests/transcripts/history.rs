@@ -1,0 +1,92 @@
+//! Who is given history.
+
+use std::slice::from_ref;
+
+use tallyrun_consensus::{Action, Archive, BatchRange, Message};
+use tallyrun_protocol::{Batch, Block, Height, Qc, Tip, ValidatorId};
+
+use crate::stage::Stage;
+
+const ASKER: u16 = 1;
+
+/// One committed batch, and the same block at every height.
+struct Past(Block, Batch);
+
+impl Archive for Past {
+    fn block(&self, _: Height) -> Option<(Block, Option<Qc>)> {
+        Some((self.0.clone(), None))
+    }
+
+    fn batch(&self, _: ValidatorId, _: u64) -> Option<Batch> {
+        Some(self.1.clone())
+    }
+}
+
+/// Block 10 and its batch are committed, and all have just voted for blocks 11 and 12.
+fn past() -> (Stage, Past) {
+    let mut s = Stage::new();
+    let batch = s.batch(2, Tip::START, "old");
+    s.hear(2, Message::Batch(batch.clone()));
+    let b10 = s.block_ordering(&s.tip, 10, from_ref(&batch));
+    let b11 = s.block(&b10, 11);
+    for block in [&b10, &b11] {
+        s.propose(block);
+        s.certify(block);
+    }
+    s.tip = s.block(&b11, 12);
+    s.propose(&s.tip.clone());
+    s.hear(ASKER, s.vote(ASKER, &s.tip));
+    assert_eq!(s.status().committed, Height(10));
+    (s, Past(b10, batch))
+}
+
+/// How many blocks or batches the request brings.
+fn ask(s: &mut Stage, past: &Past, request: Message) -> usize {
+    s.actions.clear();
+    s.hear(ASKER, request);
+    let answers = s.actions.iter().flat_map(|action| match action {
+        Action::Query(query) => query.answer(past),
+        _ => Vec::new(),
+    });
+    let count = |(_, answer)| match answer {
+        Message::Blocks { blocks, .. } => blocks.len(),
+        Message::Batches(batches) => batches.len(),
+        other => panic!("{other:?}"),
+    };
+    answers.map(count).sum()
+}
+
+fn everything(s: &mut Stage, past: &Past) -> [usize; 2] {
+    let range = BatchRange { lane: past.1.lane, after: 0, tip: past.1.tip() };
+    let blocks = Message::FetchBlocks { after: Height(0), toward: s.tip.id() };
+    [blocks, Message::FetchBatches(vec![range])].map(|request| ask(s, past, request))
+}
+
+#[test]
+fn a_voter_is_given_only_what_is_not_committed() {
+    let (mut s, past) = past();
+    assert_eq!(everything(&mut s, &past), [2, 0]);
+
+    let fresh = s.batch(2, past.1.tip(), "fresh");
+    s.hear(2, Message::Batch(fresh.clone()));
+    let range = BatchRange { lane: fresh.lane, after: 1, tip: fresh.tip() };
+    assert_eq!(ask(&mut s, &past, Message::FetchBatches(vec![range])), 1);
+}
+
+#[test]
+fn being_shunned_earns_a_voter_no_history() {
+    let (mut s, past) = past();
+    s.hear(ASKER, Message::Marks(Default::default()));
+    assert_eq!(s.shunned(), [ASKER]);
+    s.wait(3_000);
+    s.hear(ASKER, s.vote(ASKER, &s.tip));
+    assert_eq!(everything(&mut s, &past), [2, 0]);
+}
+
+#[test]
+fn a_voter_that_then_loses_its_disk_is_given_everything() {
+    let (mut s, past) = past();
+    s.wait(2_000);
+    s.hear(ASKER, s.timeout(ASKER, 12, &past.0));
+    assert_eq!(everything(&mut s, &past), [12, 1]);
+}
