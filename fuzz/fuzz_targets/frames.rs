@@ -12,8 +12,9 @@ fuzz_target!(|input: &[u8]| {
     let Some((&step, bytes)) = input.split_first() else { return };
     let decode = |step: usize| {
         let (mut decoder, mut frames) = (wire::Decoder::default(), Vec::new());
-        let end =
-            bytes.chunks(step).try_for_each(|read| decoder.decode(read, &mut frames).map(drop));
+        let end = (bytes.chunks(step)).try_for_each(|read| {
+            decoder.decode(read, wire::MAX_FRAME_BYTES, &mut frames).map(drop)
+        });
         (frames, end)
     };
     assert_eq!(decode(usize::from(step) + 1), decode(usize::MAX));

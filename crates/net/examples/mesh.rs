@@ -96,6 +96,7 @@ async fn measure(options: Options, me: ValidatorId) -> Result<[f64; 10], tallyru
     let config = Config {
         network: Digest::ZERO,
         validators: (0..options.validators).map(validator).collect(),
+        max_frame_bytes: tallyrun_net::MAX_FRAME_BYTES,
         delays,
         tuning: Tuning { lazy_ms, read_interval_ms, ..Tuning::default() },
     };

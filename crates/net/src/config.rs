@@ -14,6 +14,8 @@ pub struct Config {
     pub network: Digest,
     /// Every validator's identity key and `host:port`, our own included, in the order of their ids.
     pub validators: Vec<(PublicKey, String)>,
+    /// A peer that begins a longer frame loses its connection, so that unfinished frames hold little.
+    pub max_frame_bytes: usize,
     pub delays: Delays,
     pub tuning: Tuning,
 }

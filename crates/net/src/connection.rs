@@ -67,9 +67,14 @@ impl Connection {
     }
 
     /// Reads the socket once, and appends the frames that this completes.
-    pub fn read(&mut self, scratch: &mut [u8], frames: &mut Vec<Bytes>) -> io::Result<Intake> {
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        max_frame_bytes: usize,
+        frames: &mut Vec<Bytes>,
+    ) -> io::Result<Intake> {
         // The handshake may have read past its own end.
-        let mut pieces = self.decode(frames)?;
+        let mut pieces = self.decode(max_frame_bytes, frames)?;
         let bytes = match self.socket.read(scratch) {
             Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer")),
             Ok(bytes) => bytes,
@@ -82,18 +87,19 @@ impl Connection {
                 return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer"));
             }
             self.tls.process_new_packets().map_err(io::Error::other)?;
-            pieces += self.decode(frames)?;
+            pieces += self.decode(max_frame_bytes, frames)?;
         }
         // A short read emptied the socket, which saves the call that would only say so.
         Ok(Intake { bytes, pieces, more: bytes == scratch.len() || self.hung_up })
     }
 
-    fn decode(&mut self, frames: &mut Vec<Bytes>) -> io::Result<usize> {
+    fn decode(&mut self, max_frame_bytes: usize, frames: &mut Vec<Bytes>) -> io::Result<usize> {
         let mut reader = self.tls.reader();
         let mut pieces = 0;
         while let Ok(record @ [_, ..]) = reader.fill_buf() {
             let length = record.len();
-            pieces += 1 + self.decoder.decode(record, frames).map_err(io::Error::other)?;
+            let fragments = self.decoder.decode(record, max_frame_bytes, frames);
+            pieces += 1 + fragments.map_err(io::Error::other)?;
             reader.consume(length);
         }
         Ok(pieces)

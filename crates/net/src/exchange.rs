@@ -29,6 +29,8 @@ pub(crate) struct Peer {
     pub outbox: Outbox,
     pub status: LinkStatus,
     pub black_holed: bool,
+    /// The receiver wants nothing read from it before then.
+    pub paused_until: Option<Instant>,
     /// Whether the peer is in `Exchange::due`.
     due: bool,
     /// When its waiting lazy frames must be written.
@@ -39,6 +41,11 @@ pub(crate) struct Peer {
 impl Peer {
     pub fn inbox_is_full(&self) -> bool {
         self.inbox_bytes >= INBOX_BYTES_PER_PEER
+    }
+
+    /// Whether the receiver will take more from it.
+    pub fn is_wanted(&self, now: Instant) -> bool {
+        !self.inbox_is_full() && self.paused_until.is_none_or(|end| end <= now)
     }
 }
 

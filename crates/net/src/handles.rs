@@ -115,6 +115,12 @@ impl Receiver {
         }
     }
 
+    /// Leaves a peer's socket unread until then, so that TCP pushes back on it. What has been read
+    /// already still arrives.
+    pub fn pause(&self, peer: ValidatorId, until: Instant) {
+        self.shared.exchange.lock().peer(peer).paused_until = Some(until);
+    }
+
     /// Closes the port and every link, and waits until they are closed.
     pub async fn close(mut self) {
         self.tasks.shutdown().await;

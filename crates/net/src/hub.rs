@@ -61,6 +61,7 @@ struct Link {
 pub(crate) struct Hub {
     shared: Arc<Shared>,
     links: Vec<Link>,
+    max_frame_bytes: usize,
     trigger: Trigger,
     poll: Poll,
     events: Events,
@@ -88,6 +89,7 @@ impl Hub {
         let link = |_| Link { connection: None, budget: Budget::new(rate, now), unread: false };
         Ok(Self {
             links: (0..validators).map(link).collect(),
+            max_frame_bytes: config.max_frame_bytes,
             trigger,
             poll,
             // Room for every event at once: the runtime reports the poller only on a new one.
@@ -163,8 +165,10 @@ impl Hub {
         }
         let mut deadline = self.next_inspection;
         for &id in &self.unread {
-            if !exchange.peer(id).inbox_is_full() {
-                deadline = deadline.min(self.links[id.index()].budget.spent_until(now)?);
+            let peer = exchange.peer(id);
+            if !peer.inbox_is_full() {
+                let spent = self.links[id.index()].budget.spent_until(now);
+                deadline = deadline.min(spent.max(peer.paused_until).filter(|&end| end > now)?);
             }
         }
         if let Trigger::Tick(_) = self.trigger {
@@ -244,13 +248,13 @@ impl Hub {
         let Link { connection: Some(connection), budget, .. } = &mut self.links[id.index()] else {
             return Ok(false);
         };
-        if budget.spent_until(now).is_some() || self.shared.exchange.lock().peer(id).inbox_is_full()
+        if budget.spent_until(now).is_some() || !self.shared.exchange.lock().peer(id).is_wanted(now)
         {
             // The silence is ours, not the peer's.
             connection.last_read = now;
             return Ok(true);
         }
-        let intake = connection.read(&mut self.ciphertext, &mut self.frames);
+        let intake = connection.read(&mut self.ciphertext, self.max_frame_bytes, &mut self.frames);
         for frame in self.frames.drain(..) {
             self.delay_line.push(id, frame, now);
         }

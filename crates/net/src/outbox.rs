@@ -92,7 +92,7 @@ mod tests {
     fn deliver(outbox: &mut Outbox, mut wire: Vec<u8>) -> Vec<Bytes> {
         outbox.drain_into(&mut wire, usize::MAX);
         let mut frames = Vec::new();
-        Decoder::default().decode(&wire, &mut frames).unwrap();
+        Decoder::default().decode(&wire, MAX_FRAME_BYTES, &mut frames).unwrap();
         frames
     }
 

@@ -68,6 +68,7 @@ impl Decoder {
     pub fn decode(
         &mut self,
         mut input: &[u8],
+        max_frame_bytes: usize,
         frames: &mut Vec<Bytes>,
     ) -> Result<usize, Malformed> {
         let mut fragments = 0;
@@ -84,7 +85,7 @@ impl Decoder {
                 if self.header == HEARTBEAT {
                     continue;
                 }
-                self.begin_fragment()?;
+                self.begin_fragment(max_frame_bytes)?;
             }
             let part = take(&mut input, self.fragment_missing);
             let partial = &mut self.partial[self.stream];
@@ -98,11 +99,11 @@ impl Decoder {
         Ok(fragments)
     }
 
-    fn begin_fragment(&mut self) -> Result<(), Malformed> {
+    fn begin_fragment(&mut self, max_frame_bytes: usize) -> Result<(), Malformed> {
         let [tag, length @ ..] = self.header;
         let missing = u32::from_le_bytes(length) as usize;
         let partial = self.partial.get_mut(usize::from(tag)).ok_or(Malformed::Stream(tag))?;
-        if missing > MAX_FRAME_BYTES {
+        if missing > max_frame_bytes {
             return Err(Malformed::Oversized(missing));
         }
         if partial.missing == 0 {
@@ -144,7 +145,7 @@ mod tests {
     fn decode(wire: &[u8], step: usize) -> Result<Vec<Bytes>, Malformed> {
         let (mut decoder, mut frames) = (Decoder::default(), Vec::new());
         for piece in wire.chunks(step) {
-            decoder.decode(piece, &mut frames)?;
+            decoder.decode(piece, MAX_FRAME_BYTES, &mut frames)?;
         }
         Ok(frames)
     }

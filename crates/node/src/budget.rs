@@ -18,7 +18,12 @@ impl Budget {
     }
 
     pub fn allows(&self, peer: ValidatorId, now: Instant) -> bool {
-        self.paid_until[peer.index()] <= now + BURST
+        self.wait(peer, now).is_zero()
+    }
+
+    /// How long until the peer is within its share again.
+    pub fn wait(&self, peer: ValidatorId, now: Instant) -> Duration {
+        self.paid_until[peer.index()].saturating_duration_since(now + BURST)
     }
 
     pub fn charge(&mut self, peer: ValidatorId, used: f64, now: Instant) {

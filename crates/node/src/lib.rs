@@ -17,6 +17,7 @@
 
 mod admission;
 mod api;
+mod attention;
 mod audit;
 mod budget;
 mod certification;

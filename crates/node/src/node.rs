@@ -4,6 +4,7 @@ use std::sync::{Arc, mpsc as std_mpsc};
 
 use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
+use tallyrun_consensus::Message;
 use tallyrun_ledger::Registry;
 use tallyrun_net::{DelayProfile, Delays, Network};
 use tallyrun_protocol::{Committee, Genesis, ValidatorId, ValidatorKeys};
@@ -224,6 +225,7 @@ fn links_config(config: &Config, genesis: &Genesis) -> Result<tallyrun_net::Conf
     Ok(tallyrun_net::Config {
         network: genesis.network(),
         validators: keys.zip(addresses.iter().cloned()).collect(),
+        max_frame_bytes: Message::max_bytes(validators.len()),
         delays: Delays {
             profile: development.delays,
             jitter_multiplier: development.jitter_multiplier,

@@ -20,14 +20,19 @@ use tallyrun_store::{self as store, Results, Store};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    Hook, Interceptor, Outgoing, budget::Budget, clock, lag::Lag, own_lane::OwnLane,
-    peer_message::PeerMessage, queries::Query, shared::Shared, snapshots::message::Reply,
+    Hook, Interceptor, Outgoing,
+    attention::{self, Attention},
+    clock,
+    lag::Lag,
+    own_lane::OwnLane,
+    peer_message::PeerMessage,
+    queries::Query,
+    shared::Shared,
+    snapshots::message::Reply,
 };
 
 /// The longest sleep, whatever the core's deadline.
 const MAX_SLEEP_MS: u64 = 1_000;
-/// How much of this thread all peers' frames may take.
-const PEERS_CPU_SHARE: f64 = 0.75;
 
 /// What the other threads tell this one.
 pub enum Input {
@@ -55,7 +60,7 @@ pub struct Ordering {
     helpers: Helpers,
     interceptor: Hook<dyn Interceptor>,
     own_lane: OwnLane,
-    attention: Budget,
+    attention: Attention,
     started: Instant,
     last_sync: SyncId,
     /// The disk is full, so no frames are taken until a sync succeeds.
@@ -91,7 +96,7 @@ impl Ordering {
             helpers,
             interceptor,
             own_lane: OwnLane::new(shared.metrics.stages.clone()),
-            attention: Budget::new(shared.committee.size(), PEERS_CPU_SHARE, Instant::now()),
+            attention: Attention::new(shared.committee.size(), Instant::now()),
             started: Instant::now(),
             last_sync: SyncId::default(),
             held_back: false,
@@ -127,7 +132,7 @@ impl Ordering {
             for input in first.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok())) {
                 self.take_input(now, input);
             }
-            self.take_frames(now, frames.drain(..));
+            self.take_frames(now, &mut frames, &receiver);
             self.act(now)?;
             self.publish();
 
@@ -175,23 +180,26 @@ impl Ordering {
         }
     }
 
-    /// A peer that is over its share of this thread goes unheard, as if its link were losing frames.
-    fn take_frames(&mut self, now: Now, frames: impl Iterator<Item = (ValidatorId, Bytes)>) {
+    fn take_frames(&mut self, now: Now, frames: &mut Vec<(ValidatorId, Bytes)>, links: &Receiver) {
         let (at, mut cpu) = (Instant::now(), None);
-        for (from, frame) in frames {
-            if !self.attention.allows(from, at) {
+        for (from, frame) in frames.drain(..) {
+            if !self.attention.hears(from, at) {
                 self.shared.metrics.dropped_frames.inc();
                 continue;
             }
             let before = cpu.unwrap_or_else(clock::thread_cpu);
-            self.take_frame(now, from, &frame);
-            let spent = *cpu.insert(clock::thread_cpu()) - before;
-            self.attention.charge(from, spent.as_secs_f64(), at);
+            let message = PeerMessage::parse(&frame);
+            let liability = message.as_ref().map_or(Duration::MAX, attention::liability);
+            self.take_message(now, from, message);
+            let handling = liability.min(*cpu.insert(clock::thread_cpu()) - before);
+            if let Some(until) = self.attention.charge(from, frame.len(), handling, at) {
+                links.pause(from, until);
+            }
         }
     }
 
-    fn take_frame(&mut self, now: Now, from: ValidatorId, frame: &Bytes) {
-        match PeerMessage::parse(frame, self.shared.committee.size()) {
+    fn take_message(&mut self, now: Now, from: ValidatorId, message: Result<PeerMessage>) {
+        match message {
             Ok(PeerMessage::Consensus(message)) => {
                 if let Some(interceptor) = &mut self.interceptor {
                     interceptor.received(now, from, &message);

@@ -1,6 +1,6 @@
 //! What a frame between validators holds.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_consensus::Message;
@@ -17,9 +17,8 @@ pub enum PeerMessage {
 }
 
 impl PeerMessage {
-    /// The length is checked first, since a byte can decode to 32 and some messages are kept.
-    pub fn parse(frame: &[u8], validators: usize) -> Result<Self> {
-        ensure!(frame.len() <= Message::max_bytes(validators), "it is longer than any message");
+    /// A byte can decode to 32, so the links take no frame over [`Message::max_bytes`].
+    pub fn parse(frame: &[u8]) -> Result<Self> {
         Ok(codec::decode(frame)?)
     }
 
@@ -66,7 +65,7 @@ mod tests {
             (batches(&[256 << 10, BatchBody::MAX_WORK]), 1, true),
             (batches(&[4 << 20]), 100, false),
         ] {
-            assert_eq!(PeerMessage::parse(&message.frame(), validators).is_ok(), taken);
+            assert_eq!(message.frame().len() <= Message::max_bytes(validators), taken);
         }
     }
 }

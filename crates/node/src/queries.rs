@@ -3,17 +3,19 @@
 
 use std::{
     sync::mpsc::{self, Receiver, SyncSender},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use tallyrun_protocol::{Urgency, ValidatorId};
 
 use crate::{
-    budget::Budget, peer_message::PeerMessage, shared::Shared, snapshots::message::Request,
+    budget::Budget, clock, peer_message::PeerMessage, shared::Shared, snapshots::message::Request,
 };
 
 /// For all peers together.
 const BYTES_PER_SECOND: f64 = (64 << 20) as f64;
+/// How much of a core they may take. A search that finds little is charged by its time.
+const CPU_SHARE: f64 = 0.5;
 /// What a query costs even if there is nothing to say.
 const QUERY_BYTES: usize = 16 << 10;
 /// A peer that has not taken this much of its earlier answers gets no more.
@@ -57,7 +59,7 @@ pub fn queue(validators: usize) -> (SyncSender<Query>, Receiver<Query>) {
 
 /// Runs until the ordering thread has gone.
 pub fn serve(shared: &Shared, queries: Receiver<Query>) {
-    let mut budget = Budget::new(shared.committee.size(), BYTES_PER_SECOND, Instant::now());
+    let mut budget = Budget::new(shared.committee.size(), 1.0, Instant::now());
     for query in queries {
         let (peer, now) = (query.asker(), Instant::now());
         let backed_up = (shared.links.links().iter())
@@ -66,12 +68,29 @@ pub fn serve(shared: &Shared, queries: Receiver<Query>) {
             shared.metrics.dropped_queries.inc();
             continue;
         }
-        let mut bytes = QUERY_BYTES;
+        let (mut bytes, before) = (0, clock::thread_cpu());
         for (urgency, message) in query.answer(shared) {
             let frame = message.frame();
             bytes += frame.len();
             shared.links.send(peer, frame, urgency);
         }
-        budget.charge(peer, bytes as f64, now);
+        budget.charge(peer, cost(bytes, clock::thread_cpu() - before), now);
+    }
+}
+
+/// How many seconds of the whole budget an answer uses up.
+fn cost(bytes: usize, cpu: Duration) -> f64 {
+    f64::max((QUERY_BYTES + bytes) as f64 / BYTES_PER_SECOND, cpu.as_secs_f64() / CPU_SHARE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fruitless_search_costs_its_time_and_a_full_answer_only_its_bytes() {
+        let cpu = Duration::from_millis(10);
+        assert!(cost(0, cpu) > cost(1 << 20, Duration::ZERO));
+        assert_eq!(cost(8 << 20, cpu), cost(8 << 20, Duration::ZERO));
     }
 }

@@ -95,6 +95,24 @@ async fn a_flooder_is_held_to_its_budget_and_others_are_heard() {
 }
 
 #[tokio::test]
+async fn a_paused_peer_is_read_later_and_loses_nothing() {
+    let [a, mut b] = connected(|_| ()).await;
+    let end = Instant::now() + Duration::from_millis(300);
+    b.receiver.pause(DIALLER, end);
+    a.sender.send(ACCEPTOR, "vote".into(), Urgent);
+    assert_eq!(b.next().await.1, "vote");
+    assert!(Instant::now() >= end);
+}
+
+#[tokio::test]
+async fn a_frame_over_the_limit_costs_the_connection() {
+    let [a, b] = connected(|it| it.max_frame_bytes = 1_000).await;
+    a.sender.send(ACCEPTOR, vec![0; 1_001].into(), Bulk);
+    until(|| b.link(DIALLER).connections > 1).await;
+    assert_eq!(b.link(DIALLER).frames_received, 0);
+}
+
+#[tokio::test]
 async fn injected_delays_hold_frames_back() {
     let [a, mut b] = connected(|it| it.delays = DelayProfile::Continents.into()).await;
     let sent = Instant::now();

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
-use tallyrun_net::{Config, Delays, LinkStatus, Network, Receiver, Sender, Tuning};
+use tallyrun_net::{
+    Config, Delays, LinkStatus, MAX_FRAME_BYTES, Network, Receiver, Sender, Tuning,
+};
 use tallyrun_protocol::{Digest, SecretKey, ValidatorId};
 use tokio::time::{sleep, timeout};
 
@@ -40,6 +42,7 @@ pub fn plan<const N: usize>() -> ([Network; N], Config) {
     let config = Config {
         network: Digest([7; 32]),
         validators: validators.collect(),
+        max_frame_bytes: MAX_FRAME_BYTES,
         delays: Delays::default(),
         tuning: Tuning::default(),
     };

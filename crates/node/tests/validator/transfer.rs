@@ -109,6 +109,7 @@ impl Source {
         };
         let keys = genesis.validators.iter().map(|validator| validator.identity_key);
         let links = tallyrun_net::Config {
+            max_frame_bytes: tallyrun_net::MAX_FRAME_BYTES,
             network: genesis.network(),
             validators: keys.zip(config.peers.addresses).collect(),
             delays: Default::default(),
