@@ -66,6 +66,12 @@ impl Lanes {
         }
     }
 
+    /// Whether its author has skipped or forked something on the way to this batch.
+    pub fn is_out_of_line(&self, batch: &Batch) -> bool {
+        let latest = self.lanes[batch.lane.index()].latest;
+        latest.is_some_and(|latest| ![batch.parent, batch.tip()].contains(&latest))
+    }
+
     /// Holds the batch by which its author says that the lane now ends.
     pub fn receive_latest(&mut self, batch: &Batch) {
         self.lanes[batch.lane.index()].latest = Some(batch.tip());
@@ -76,11 +82,11 @@ impl Lanes {
     pub fn gap(&self, lane: ValidatorId, base: Tip) -> Option<BatchRange> {
         let ours @ Lane { held, latest, .. } = &self.lanes[lane.index()];
         let mut tip = latest.filter(|_| ours.has_room(BatchBody::MAX_WORK, self.budget))?;
+        let reached = Some(self.reach(lane, base)).filter(|&reached| reached != tip)?;
         while tip.sequence > base.sequence {
             let Some(Held { batch, .. }) = held.get(&tip) else {
-                let run = self.extension(lane, base);
-                let reached = run.last().map(Batch::tip).filter(|end| end.sequence < tip.sequence);
-                return Some(BatchRange { lane, after: reached.unwrap_or(base).sequence, tip });
+                let after = if reached.sequence < tip.sequence { reached } else { base }.sequence;
+                return Some(BatchRange { lane, after, tip });
             };
             tip = batch.parent;
         }
@@ -103,22 +109,25 @@ impl Lanes {
 
     /// The run that goes on from `base`: to the author's latest batch, or else the longest.
     pub fn extension(&self, lane: ValidatorId, base: Tip) -> Vec<Batch> {
+        self.run(lane, base, self.reach(lane, base)).unwrap_or_default()
+    }
+
+    /// Where the [extension](Self::extension) ends. It looks no further than the first gap.
+    pub fn reach(&self, lane: ValidatorId, base: Tip) -> Tip {
         let Lane { held, latest, .. } = &self.lanes[lane.index()];
-        if let Some(run) = latest.and_then(|latest| self.run(lane, base, latest)) {
-            return run;
-        }
         let first = Tip { sequence: base.sequence.saturating_add(1), batch: Digest::ZERO };
-        let mut reached = BTreeMap::new();
+        let mut reached = vec![base];
         for (&tip, Held { batch, .. }) in held.range(first..) {
-            if batch.parent == base || reached.contains_key(&batch.parent) {
-                reached.insert(tip, batch);
+            if batch.parent.sequence > reached[reached.len() - 1].sequence {
+                break;
+            } else if reached.binary_search(&batch.parent).is_ok() {
+                if Some(tip) == *latest {
+                    return tip;
+                }
+                reached.push(tip);
             }
         }
-        let last = reached.values().next_back();
-        let run = std::iter::successors(last, |batch| reached.get(&batch.parent));
-        let mut run: Vec<_> = run.map(|&batch| batch.clone()).collect();
-        run.reverse();
-        run
+        reached[reached.len() - 1]
     }
 
     /// Cuts the runs down to fit `room` together. The lane that has had least goes next, so a heavy

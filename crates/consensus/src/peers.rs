@@ -68,7 +68,7 @@ pub struct Peer {
 pub struct Peers {
     me: ValidatorId,
     peers: Vec<Peer>,
-    /// For blocks whose batches did not all come in time from their authors. It is held against nobody in
+    /// For batches that did not come in time from their authors. It is held against nobody in
     /// particular, or f withholders could each have a first offence.
     pub withholding: Grudge<500>,
     /// Spreads our requests over the others.
@@ -148,10 +148,10 @@ impl Peers {
         ranked.into_iter().rev().take(most).map(|(.., Reverse(id))| id).collect()
     }
 
-    /// How many of the active, ourselves included, say that some author withholds from them.
-    pub fn accusers(&self, since_ms: u64, now_ms: u64) -> usize {
-        let others = self.active(since_ms).filter(|&id| self[id].marks.withheld);
-        others.count() + usize::from(self.withholding.is_held(now_ms))
+    /// How many of the active, ourselves included, accuse no author of withholding.
+    pub fn content(&self, since_ms: u64, now_ms: u64) -> usize {
+        let active = self.active(since_ms).filter(|&id| !self[id].marks.withheld);
+        active.count() - usize::from(self.withholding.is_held(now_ms))
     }
 
     /// How many batches at the start of `run` are held by `quorum` validators, ourselves included.

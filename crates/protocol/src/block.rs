@@ -26,7 +26,7 @@ pub struct BlockBody {
 }
 
 /// All that decides who leads after a block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {
     /// The leaders of the next views, which are already fixed.
     pub next: [ValidatorId; 2],
@@ -34,6 +34,8 @@ pub struct Schedule {
     pub recent: Vec<ValidatorId>,
     /// For each validator, how persistently recent leaders have doubted it.
     pub doubt: Vec<u8>,
+    /// For each validator, how persistently its votes have reached recent leaders after a quorum's.
+    pub lateness: Vec<u8>,
 }
 
 impl Identify for BlockBody {

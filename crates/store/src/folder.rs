@@ -16,7 +16,7 @@ pub const RESULTS: &str = "results";
 pub const IDS: &str = "ids";
 const FORMAT: &str = "FORMAT";
 const LOCK: &str = "LOCK";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// The right to write in a data folder. The system takes it back when the process ends.
 #[derive(Debug)]

@@ -21,6 +21,9 @@ impl Consensus {
         if batch.lane != from {
             return Err(Lie);
         }
+        if self.lanes.is_out_of_line(batch) {
+            self.peers.withholding.add_incident(self.now.ms);
+        }
         self.lanes.receive_latest(batch);
         for assembly in self.chain.assemblies() {
             assembly.offer(batch, from, &self.lanes);

@@ -4,8 +4,11 @@ use tallyrun_protocol::{Batch, Block, BlockBody, Statement, Urgency, ValidatorId
 
 use super::{Consensus, proposals::Candidate};
 use crate::{
-    Certificates, Marks, Message, Proposal, Record, Tips, certifier::certified_work, chain,
-    schedule, verifier::Lie,
+    Certificates, Marks, Message, Proposal, Record, Tips,
+    certifier::certified_work,
+    chain,
+    schedule::{self, Opinion},
+    verifier::Lie,
 };
 
 /// Keeps a fast network from spending its time on certificates.
@@ -84,8 +87,6 @@ impl Consensus {
         for batch in runs.iter().flatten() {
             cut[batch.lane.index()] = batch.tip();
         }
-        let (most, since_ms) = (self.committee.max_faulty(), self.active_since_ms());
-        let doubted = self.peers.doubted(&parent.schedule, most, since_ms, self.now.ms);
         let block = Block::new(BlockBody {
             height: parent.height + 1,
             view,
@@ -94,7 +95,7 @@ impl Consensus {
             time: self.now.wall.max(parent.time + 1),
             cut,
             work: parent.work + runs.iter().flatten().map(|batch| batch.work()).sum::<u64>(),
-            schedule: schedule::after(&self.committee, parent, view, &doubted),
+            schedule: schedule::after(&self.committee, parent, view, &self.opinion(parent)),
             certificate,
         });
         let signature = self.identity.sign(&self.committee.digest(Statement::Proposal(block.id())));
@@ -107,6 +108,16 @@ impl Consensus {
         self.candidates.insert((view, self.me), candidate);
         self.outbox.hold(Message::Proposal(Proposal { block, signature, certificates }));
         true
+    }
+
+    fn opinion(&self, parent: &Block) -> Opinion {
+        let (most, since_ms) = (self.committee.max_faulty(), self.active_since_ms());
+        let qc = self.rules.certificates().qc.as_ref();
+        let is_late = |&id: &ValidatorId| qc.is_some_and(|qc| !qc.quorum.signers.contains(id));
+        Opinion {
+            doubted: self.peers.doubted(&parent.schedule, most, since_ms, self.now.ms),
+            late: self.committee.validators().filter(is_late).collect(),
+        }
     }
 
     /// The batches by which to extend the parent's cut: a run for each lane that has any.
@@ -126,10 +137,10 @@ impl Consensus {
         runs
     }
 
-    /// An honest author's batch reaches the voters before our block does. Once f+1 say otherwise,
-    /// one of them honest, no lane is trusted: f withholders could take turns at slowing each view.
+    /// An honest author's batch reaches the voters before our block does. Once a QC would need the
+    /// vote of one who says otherwise, no lane is trusted: f withholders could take turns.
     fn is_data_withheld(&self) -> bool {
-        self.peers.accusers(self.active_since_ms(), self.now.ms) > self.committee.max_faulty()
+        self.peers.content(self.active_since_ms(), self.now.ms) < self.committee.quorum()
     }
 
     pub(super) fn on_marks(&mut self, from: ValidatorId, marks: Marks) -> Result<(), Lie> {

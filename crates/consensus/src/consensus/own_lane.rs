@@ -114,9 +114,8 @@ impl Consensus {
         let needed = self.config.tips == Tips::Acknowledged || withheld;
         if view > marked_view || needed && self.is_due(marked_ms + MARKS_PERIOD_MS) {
             self.lane_clock.marked = (self.now.ms, view);
-            let tips = self.committee.validators().zip(&self.head().cut).map(|(lane, &ordered)| {
-                self.lanes.extension(lane, ordered).last().map_or(ordered, Batch::tip)
-            });
+            let ordered = self.committee.validators().zip(&self.head().cut);
+            let tips = ordered.map(|(lane, &ordered)| self.lanes.reach(lane, ordered));
             let marks = Message::Marks(Marks { tips: tips.collect(), withheld });
             self.outbox.send(self.leaders.iter().copied(), Urgency::Prompt, marks);
         }

@@ -4,8 +4,8 @@ use tallyrun_protocol::{Urgency, ValidatorId};
 
 use super::Consensus;
 use crate::{
-    Certificates, Message, Record, Timeout, pacemaker::Pacemaker, schedule, startup::Startup,
-    verifier::Lie,
+    Certificates, Message, Record, Timeout, chain::Payload, pacemaker::Pacemaker, schedule,
+    startup::Startup, verifier::Lie,
 };
 
 /// A missed turn weighs twice as much as a late one.
@@ -78,6 +78,7 @@ impl Consensus {
             || self.timeouts.count(view) > self.committee.max_faulty()
             || self.is_leader_silent()
             || self.is_leader_shunned()
+            || self.is_data_refused()
             || self.is_vote_lost();
         if hopeless || self.is_due(self.pacemaker.deadline_ms()) {
             self.pacemaker.timed_out = Some(view);
@@ -105,6 +106,16 @@ impl Consensus {
         self.leaders
             .first()
             .is_some_and(|&leader| self.peers[leader].as_signer.is_held(self.now.ms))
+    }
+
+    /// Whether the leader has let a round trip pass without sending the batches that it ordered.
+    fn is_data_refused(&self) -> bool {
+        let turn = self.leaders.first().map(|&leader| (self.rules.view(), leader));
+        let candidate = turn.and_then(|turn| self.candidates.get(&turn));
+        let node = candidate.and_then(|candidate| self.chain.get(candidate.block.id()));
+        self.pacemaker.proposal_ms.is_some()
+            && node
+                .is_some_and(|node| matches!(&node.payload, Payload::Partial(it) if it.asked > 1))
     }
 
     /// Whether too many have voted for another block, timed out without voting, or gone, for the

@@ -70,6 +70,32 @@ fn missing_data_is_asked_of_the_leader_and_only_the_named_batch_will_do() {
 }
 
 #[test]
+fn a_leader_that_does_not_send_what_it_ordered_is_given_one_round_trip() {
+    let mut s = Stage::new();
+    s.propose(&s.block_ordering(&s.tip, 10, &[s.batch(2, Tip::START, "withheld")]));
+    s.wait(500);
+    assert_eq!(s.transcript(), NOTHING);
+    s.wait(100);
+    assert_eq!(s.transcript(), ["timeout 10 qc 9"]);
+}
+
+#[test]
+fn a_gap_or_a_fork_is_reported_to_the_leaders_before_it_holds_up_a_vote() {
+    let accuses_after = |parent: fn(&Batch) -> Tip| {
+        let mut s = Stage::new();
+        let first = s.batch(2, Tip::START, "first");
+        for batch in [first.clone(), first.clone(), s.batch(2, parent(&first), "second")] {
+            s.hear(2, Message::Batch(batch));
+        }
+        s.wait(50);
+        s.sent().any(|(_, message)| matches!(message, Message::Marks(marks) if marks.withheld))
+    };
+    assert!(!accuses_after(Batch::tip));
+    assert!(accuses_after(|first| first.parent));
+    assert!(accuses_after(|first| Tip { sequence: 2, ..first.tip() }));
+}
+
+#[test]
 fn a_leader_cannot_write_in_anothers_lane() {
     let mut s = Stage::new();
     let [leader, victim] = s.tip.schedule.next;

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tallyrun_consensus::{genesis_block, schedule};
+use tallyrun_consensus::{
+    genesis_block,
+    schedule::{self, Opinion},
+};
 use tallyrun_protocol::{
     Block, BlockBody, Committee, Signers, Timestamp, ValidatorId, View, development,
 };
@@ -16,17 +19,17 @@ fn network(validators: u16) -> (Committee, Block) {
     (committee, first)
 }
 
-/// Plays `views` views. `doubts` gives a leader's doubts, or `None` if it lets its turn go by.
+/// Plays `views` views. `opinion` gives a leader's opinion, or `None` if it lets its turn go by.
 /// Returns each view's leader.
 fn play(
     (committee, mut tip): (Committee, Block),
     views: u64,
-    mut doubts: impl FnMut(ValidatorId, &Block) -> Option<Signers>,
+    mut opinion: impl FnMut(ValidatorId, &Block) -> Option<Opinion>,
 ) -> Vec<ValidatorId> {
     let turn = |view| {
         let author = schedule::leader(&committee, &tip, view);
-        if let Some(doubted) = doubts(author, &tip) {
-            let schedule = schedule::after(&committee, &tip, view, &doubted);
+        if let Some(opinion) = opinion(author, &tip) {
+            let schedule = schedule::after(&committee, &tip, view, &opinion);
             let height = tip.height + 1;
             tip =
                 Block::new(BlockBody { view, height, author, schedule, ..BlockBody::clone(&tip) });
@@ -45,12 +48,21 @@ fn while_views_fail_nobody_leads_twice_before_a_quorum_has_had_a_turn() {
 }
 
 #[test]
+fn the_first_leader_to_answer_after_a_stall_makes_both_blocks_of_a_commit() {
+    let mut answers = [false, false, false, true, true, true].into_iter();
+    let leaders = play(network(100), 6, |_, _| answers.next()?.then(Opinion::default));
+    assert_eq!(leaders[3], leaders[4]);
+    assert_eq!(BTreeSet::from_iter(leaders).len(), 5);
+}
+
+#[test]
 fn a_third_of_mute_leaders_is_found_out_without_stalling_the_chain() {
     let is_mute = |validator: &ValidatorId| validator.0 % 3 == 1;
     let mut found = BTreeSet::new();
     let leaders = play(network(100), 800, |leader, _| {
         found.extend(Some(leader).filter(is_mute));
-        (!is_mute(&leader)).then(|| found.iter().copied().collect())
+        let doubted = found.iter().copied().collect();
+        (!is_mute(&leader)).then(|| Opinion { doubted, ..Opinion::default() })
     });
     assert!(!leaders[20..].windows(2).any(|pair| pair.iter().all(is_mute)));
     assert!(leaders.iter().filter(|leader| is_mute(leader)).count() <= 33 + 3);
@@ -67,11 +79,36 @@ fn liars_cannot_doubt_their_way_to_most_of_the_turns() {
                 Vec::from_iter((0..validators).map(ValidatorId).filter(|id| !is_liar(id)));
             victims.sort_by_key(|id| (!recent.contains(id), u8::MAX - doubt[id.index()]));
             victims.truncate(if is_liar(&leader) { f } else { 0 });
-            Some(victims.into_iter().collect())
+            Some(Opinion { doubted: victims.into_iter().collect(), ..Opinion::default() })
         });
         let theirs = leaders.iter().filter(|leader| is_liar(leader)).count();
         assert!(theirs < 1_000, "{theirs} turns among {validators} validators");
     }
+}
+
+#[test]
+fn a_fifth_is_excused_for_being_late_and_no_more() {
+    let late: Signers = (0..33).map(ValidatorId).collect();
+    let leaders = play(network(100), 2_000, |_, _| {
+        Some(Opinion { late: late.clone(), ..Opinion::default() })
+    });
+    assert_eq!(BTreeSet::from_iter(&leaders[20..]).len(), 80);
+    assert!((33..100).all(|id| leaders[20..].contains(&ValidatorId(id))));
+}
+
+#[test]
+fn liars_who_are_never_late_still_cannot_doubt_their_way_to_most_of_the_turns() {
+    let is_liar = |validator: &ValidatorId| validator.0 >= 67;
+    let leaders = play(network(100), 6_000, |leader, tip| {
+        let (recent, doubt) = (&tip.schedule.recent, &tip.schedule.doubt);
+        let mut victims = Vec::from_iter((0..67).map(ValidatorId));
+        victims.sort_by_key(|id| (!recent.contains(id), u8::MAX - doubt[id.index()]));
+        victims.truncate(if is_liar(&leader) { 33 } else { 0 });
+        let late = (0..33).map(ValidatorId).collect();
+        Some(Opinion { doubted: victims.into_iter().collect(), late })
+    });
+    let theirs = leaders.iter().filter(|leader| is_liar(leader)).count();
+    assert!(theirs < 3_000, "{theirs} turns");
 }
 
 #[test]

@@ -15,7 +15,8 @@ use std::{
 use bytes::Bytes;
 use tallyrun_consensus::{
     Action, Bls, Certificates, Config, Consensus, Event, Message, Notary, Now, Proposal, Record,
-    Recovered, Safety, Setup, Status, SyncId, Tc, Timeout, Vote, genesis_block, schedule,
+    Recovered, Safety, Setup, Status, SyncId, Tc, Timeout, Vote, genesis_block,
+    schedule::{self, Opinion},
 };
 use tallyrun_protocol::{
     Aggregate, Batch, BatchBody, Block, BlockBody, Committee, Digest, Genesis, Height, Qc,
@@ -235,14 +236,15 @@ impl Stage {
 
     /// A valid empty block by the rightful leader.
     pub fn block(&self, parent: &Block, view: u64) -> Block {
-        let (view, doubted) = (View(view), [SUBJECT].into_iter().collect());
+        let opinion = Opinion { doubted: [SUBJECT].into_iter().collect(), ..Opinion::default() };
+        let view = View(view);
         Block::new(BlockBody {
             height: parent.height + 1,
             view,
             author: schedule::leader(&self.committee, parent, view),
             parent: parent.id(),
             time: parent.time + 1,
-            schedule: schedule::after(&self.committee, parent, view, &doubted),
+            schedule: schedule::after(&self.committee, parent, view, &opinion),
             ..BlockBody::clone(parent)
         })
     }

@@ -30,7 +30,7 @@ impl Replica {
             time: last.time + BLOCK_INTERVAL_MS,
             cut: Vec::new(),
             work: last.work + bytes as u64,
-            schedule: Schedule { next: [ValidatorId(0); 2], recent: Vec::new(), doubt: Vec::new() },
+            schedule: Schedule::default(),
             certificate: None,
         });
         let team = engine.team(bytes.div_ceil(BYTES_PER_TRANSACTION));

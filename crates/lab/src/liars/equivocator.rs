@@ -1,7 +1,10 @@
 //! A leader with two blocks for each turn. The second is sometimes valid and sometimes not.
 
 use rand::RngExt;
-use tallyrun_consensus::{Message, Proposal, schedule};
+use tallyrun_consensus::{
+    Message, Proposal,
+    schedule::{self, Opinion},
+};
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{Block, BlockBody, Digest, Signers, Tip, ValidatorId};
 
@@ -92,7 +95,12 @@ fn fork(rogue: &Rogue, meant: &Block) -> Option<BlockBody> {
         parent: parent.id(),
         cut: parent.cut.clone(),
         work: parent.work,
-        schedule: schedule::after(committee, parent, view, &doubted),
+        schedule: schedule::after(
+            committee,
+            parent,
+            view,
+            &Opinion { late: doubted.clone(), doubted },
+        ),
         ..(**meant).clone()
     })
 }

@@ -124,7 +124,10 @@ fn report_totals(passed: &[(u64, Summary)]) {
         total(|it| it.envelopes),
     );
     let mean = total(|it| it.recovery_ms) / passed.len() as u64;
-    println!("recovery: {mean} ms on average, {} ms at worst (seed {seed})", slowest.recovery_ms);
+    let mut all = Vec::from_iter(passed.iter().map(|(_, it)| it.recovery_ms));
+    let (p999, worst) =
+        (*all.select_nth_unstable(passed.len() * 999 / 1000).1, slowest.recovery_ms);
+    println!("recovery in ms: mean {mean}, p99.9 {p999}, worst {worst} (seed {seed})");
     println!(
         "digest: {}",
         Digest::of("runs", &Vec::from_iter(passed.iter().map(|(_, it)| it.digest)))

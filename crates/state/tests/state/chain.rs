@@ -110,7 +110,7 @@ impl Chain {
             time: last.time + 1_000,
             cut: Vec::new(),
             work: 0,
-            schedule: Schedule { next: [ValidatorId(0); 2], recent: Vec::new(), doubt: Vec::new() },
+            schedule: Schedule::default(),
             certificate: None,
         });
         self.state.execute(&block, envelopes, &self.executor)

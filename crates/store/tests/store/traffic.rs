@@ -184,7 +184,7 @@ impl Traffic {
             time: Timestamp(100 * height),
             cut: self.cut.clone(),
             work: 0,
-            schedule: Schedule { next: [ValidatorId(0); 2], recent: Vec::new(), doubt: Vec::new() },
+            schedule: Schedule::default(),
             certificate: certified.map(certificate),
         })
     }
