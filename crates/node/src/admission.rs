@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tallyrun_consensus::Status;
 use tallyrun_protocol::{
-    Timestamp,
+    Height, Timestamp,
     api::{Code, Problem},
 };
 
@@ -21,6 +21,8 @@ const FAIR_SHARE: u64 = 4;
 pub struct Pulse {
     pub status: Status,
     pub last_commit: Option<Instant>,
+    /// When a quorum had said how far the chain has got.
+    pub joined: Option<Instant>,
     /// The time of the last committed block.
     pub time: Timestamp,
     /// Committed work that this validator has not executed.
@@ -50,6 +52,14 @@ impl Pulse {
         Err(retry(Code::CatchingUp, reason, 100))
     }
 
+    /// The height to answer from, if all that it lacks are blocks not yet proven to have committed.
+    /// After all have restarted that proof takes some views, whose blocks can carry new envelopes.
+    pub fn nearly_answering(&self, progress: &Progress) -> Option<Height> {
+        let Progress { loaded, diverged, executed, .. } = *progress;
+        let current = loaded && !diverged && executed >= self.status.decided;
+        self.status.answer_from.filter(|&height| current && executed < height)
+    }
+
     /// Enters the backlog above either bound, and leaves it at half of both. The bound on work limits
     /// memory; at a low rate it would allow a wait of minutes, which the bound on time does not.
     pub fn judge_backlog(&mut self, limits: &config::Admission) {
@@ -58,12 +68,13 @@ impl Pulse {
             || self.lag_ms > limits.max_lag_ms / share;
     }
 
-    /// Refuses whenever new work would only wait.
+    /// Refuses whenever new work would only wait. Clients stay away for as long as they are told,
+    /// and any of these can end at once, so they are told to come back soon.
     pub fn accepting(&self, limits: &config::Admission) -> Result<(), Problem> {
         let max_gap = Duration::from_millis(limits.max_commit_gap_ms);
         if self.disk_full {
-            Err(retry(Code::DiskFull, "this validator's disk is nearly full", 5_000))
-        } else if self.last_commit.is_none_or(|at| at.elapsed() > max_gap) {
+            Err(retry(Code::DiskFull, "this validator's disk is nearly full", 250))
+        } else if self.last_commit.max(self.joined).is_none_or(|at| at.elapsed() > max_gap) {
             Err(retry(Code::NoQuorum, "no quorum: blocks are not committing", 100))
         } else if self.status.decided.since(self.status.committed) > MAX_UNFETCHED_BLOCKS {
             let Status { committed, decided, .. } = self.status;
@@ -110,8 +121,6 @@ impl Pulse {
 
 #[cfg(test)]
 mod tests {
-    use tallyrun_protocol::Height;
-
     use super::*;
 
     fn limits() -> config::Admission {
@@ -166,5 +175,26 @@ mod tests {
         pulse.status.answer_from = Some(Height(9));
         assert!(pulse.answering(&at(8)).is_err());
         assert!(pulse.answering(&at(9)).is_ok());
+    }
+
+    #[test]
+    fn work_is_taken_before_the_first_commit_only_by_one_that_has_executed_all_it_can() {
+        let mut pulse = Pulse { last_commit: None, ..committing() };
+        let at =
+            |height| Progress { loaded: true, executed: Height(height), ..Progress::default() };
+        pulse.status.decided = Height(8);
+        assert_eq!(pulse.nearly_answering(&at(8)), None);
+        assert_eq!(pulse.accepting(&limits()).unwrap_err().code, Code::NoQuorum);
+
+        (pulse.status.answer_from, pulse.joined) = (Some(Height(9)), Some(Instant::now()));
+        let heights = [7, 8, 9].map(|height| pulse.nearly_answering(&at(height)));
+        assert_eq!(heights, [None, Some(Height(9)), None]);
+        assert_eq!(pulse.accepting(&limits()), Ok(()));
+    }
+
+    #[test]
+    fn a_full_disk_keeps_no_client_away_for_long() {
+        let refusal = Pulse { disk_full: true, ..committing() }.accepting(&limits()).unwrap_err();
+        assert!(refusal.code == Code::DiskFull && refusal.retry_after_ms.unwrap() <= 500);
     }
 }

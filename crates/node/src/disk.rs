@@ -12,7 +12,7 @@ use tallyrun_store::{Disk, Error};
 use crate::{ordering::Input, shared::Shared};
 
 /// How often the free space is measured, and a sync that found none is tried again.
-const PERIOD: Duration = Duration::from_millis(500);
+const PERIOD: Duration = Duration::from_millis(250);
 
 /// Serves all waiting requests with one sync, until the ordering thread has gone.
 pub fn serve(shared: &Shared, disk: &Disk, requests: Receiver<SyncId>) -> Result<()> {

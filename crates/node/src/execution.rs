@@ -19,6 +19,7 @@ use crate::{
     certification::{Divergence, ExecutedBlock},
     hooks::{BeforeBlock, Hook},
     ordering::Input,
+    replay::Replay,
     shared::Shared,
     snapshots::{Schedule, keeper::Job, transfer::Restoration},
 };
@@ -141,6 +142,7 @@ pub struct Execution {
     results: Results,
     before_block: Hook<BeforeBlock>,
     executor: Executor,
+    replay: Replay,
     schedule: Schedule,
     snapshots: mpsc::Sender<Job>,
     state: State,
@@ -166,7 +168,18 @@ impl Execution {
         tracing::info!(height = checkpoint.height.0, ?took, "the state is loaded");
         let (last, schedule) = begin_at(&shared, &state);
         let executor = Executor::new(shared.config.execution.threads.get());
-        Ok(Self { shared, results, before_block, executor, schedule, snapshots, state, last })
+        let replay = Replay::new(shared.history.clone(), checkpoint.height);
+        Ok(Self {
+            shared,
+            results,
+            before_block,
+            executor,
+            replay,
+            schedule,
+            snapshots,
+            state,
+            last,
+        })
     }
 
     pub fn run(mut self) -> Result<()> {
@@ -238,7 +251,8 @@ impl Execution {
 
     fn execute(&mut self, committed: &CommittedBlock, committed_at: Option<Instant>) -> Result<()> {
         let Shared { screening, certification, tickets, registry, metrics, .. } = &*self.shared;
-        let mut envelopes = screening.take(committed);
+        let mut envelopes =
+            self.replay.envelopes(committed).unwrap_or_else(|| screening.take(committed));
         if let Some(hook) = &mut self.before_block {
             hook(&committed.block, &mut envelopes);
         }

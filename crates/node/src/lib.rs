@@ -7,7 +7,7 @@
 //! | `disk` | `disk` | syncs the log |
 //! | `queries` | `queries` | gives peers history and snapshots |
 //! | `signatures` | `screening` | checks batches between their arrival and their commit |
-//! | `execute` | `execution` | executes committed blocks, and proves accounts |
+//! | `execute` | `execution`, `replay` | executes committed blocks, and proves accounts |
 //! | `snapshots` | `snapshots::keeper` | writes snapshots, and prunes history |
 //! | `transfer` | `snapshots::transfer` | takes a snapshot from peers when far behind |
 //!
@@ -43,6 +43,7 @@ mod problem;
 mod process;
 mod queries;
 mod rate;
+mod replay;
 mod screening;
 mod shared;
 mod snapshots;

@@ -303,6 +303,9 @@ impl Ordering {
         if status.voting && !pulse.status.voting {
             tracing::info!(view = status.view.0, height = status.committed.0, "voting");
         }
+        if status.answer_from.is_some() {
+            pulse.joined.get_or_insert_with(Instant::now);
+        }
         pulse.status = status;
         pulse.last_commit = self.last_commit;
         pulse.time = self.committed_time;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{
-    Committee, Genesis, SecretKey, ValidatorId,
+    Committee, Genesis, Height, SecretKey, ValidatorId,
     api::{Health, Problem},
 };
 use tokio::sync::mpsc;
@@ -49,6 +49,11 @@ impl Shared {
     pub fn answering(&self) -> Result<(), Problem> {
         let progress = self.certification.progress();
         self.pulse.lock().answering(&progress)
+    }
+
+    pub fn nearly_answering(&self) -> Option<Height> {
+        let progress = self.certification.progress();
+        self.pulse.lock().nearly_answering(&progress)
     }
 
     pub fn health(&self) -> Health {

@@ -8,7 +8,7 @@ use tallyrun_protocol::{
     Digest, Envelope, ExpiryStatement, Timestamp,
     api::{Fate, Problem, Wait},
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{
     Address,
@@ -85,6 +85,16 @@ impl<'a> Inquiry<'a> {
         {
             address.charge_read()?;
         }
+        if self.wait != Wait::None
+            && let Some(height) = self.shared.nearly_answering()
+            && self.admit_early(door, &envelope, address.clone()).await
+        {
+            // It is taken, so it may not be refused; and nothing may be said yet.
+            let caught_up =
+                self.shared.certification.wait_for(|it| it.executed >= height || it.diverged);
+            let lifetime_ms = envelope.content().expiry.since(clock::wall());
+            timeout(Duration::from_millis(lifetime_ms), caught_up).await.ok();
+        }
         let search = self.look_up().await?;
         if let Search::NotFound = search {
             door.admit(envelope, self.ticket.clone(), address).await?;
@@ -92,8 +102,23 @@ impl<'a> Inquiry<'a> {
         self.follow(search).await
     }
 
+    /// Whether it went into the lane. A refusal now might rest on an old state, so none is given.
+    async fn admit_early(
+        &self,
+        door: &Door,
+        envelope: &Envelope,
+        address: Option<Arc<Address>>,
+    ) -> bool {
+        matches!(self.search().await, Ok(Search::NotFound))
+            && door.admit(envelope.clone(), self.ticket.clone(), address).await.is_ok()
+    }
+
     async fn look_up(&self) -> Result<Search, Problem> {
         self.shared.answering()?;
+        self.search().await
+    }
+
+    async fn search(&self) -> Result<Search, Problem> {
         if self.ticket.is_pending() {
             return Ok(Search::Coming);
         }

@@ -1,12 +1,16 @@
 //! Restarts, lost disks and a corrupted state.
 
-use tallyrun_node::{Hooks, audit};
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use tallyrun_node::{BeforeBlock, Hook, Hooks, audit};
 use tallyrun_protocol::{
-    AssetId, CertifiedAccount, Envelope,
+    AssetId, Block, CertifiedAccount, Content, Envelope, Height,
     api::{Code, Fate},
+    development,
 };
 
-use crate::network::{Network, OPENING_CASH, PATIENCE, PAYER};
+use crate::network::{Network, OPENING_CASH, PATIENCE, PAYER, eventually};
 
 #[tokio::test]
 async fn results_keep_their_place_when_all_restart_and_nobody_answers_alone() {
@@ -68,4 +72,53 @@ async fn a_validator_that_diverges_stops_answering_and_the_audit_names_the_place
     assert_eq!(report.height, height);
     assert!(fault.contains(&format!("transaction 0 (envelope {})", envelope.id())), "{fault}");
     assert!(fault.contains("account 100 should hold 99999975"), "{fault}");
+}
+
+#[tokio::test]
+async fn a_restart_does_not_copy_results_that_differ_from_the_certified_ones() {
+    let mut network = Network::lay_out(4);
+    let before_block = Box::new(|_: &_, envelopes: &mut Vec<Envelope>| envelopes.clear());
+    network.start(3, Hooks { before_block: Some(before_block), ..Hooks::default() });
+    network.start_the_rest().await;
+    let height = network.settle(0, &network.payment(25, 100_000)).await.height();
+    network.until(3, |status| status.committed > height + 10).await;
+    network.stop(3);
+
+    let (before_block, executed) = witness();
+    network.start(3, Hooks { before_block, ..Hooks::default() });
+    let count = eventually(async || executed.lock().get(&height).copied()).await;
+    assert_eq!(count, 1);
+}
+
+#[tokio::test]
+async fn a_restart_executes_only_what_the_certified_results_name() {
+    let mut network = Network::lay_out(1);
+    let before_block = Box::new(|_: &_, envelopes: &mut Vec<Envelope>| {
+        envelopes.retain(|envelope| envelope.content().nonce != 0);
+    });
+    network.start(0, Hooks { before_block: Some(before_block), ..Hooks::default() });
+    network.start_the_rest().await;
+    let Content { network: id, expiry, entries, .. } =
+        network.payment(1, 100_000).content().clone();
+    let key = development::party_key(development::member_of(PAYER));
+    // It stands for one with a bad signature, which the door would not let in.
+    let dropped = Envelope::sign(id, expiry, 0, entries, &[&key]).unwrap();
+    network.submit(0, "none", dropped.bytes()).await.unwrap();
+    let height = network.settle(0, &network.payment(25, 100_000)).await.height();
+    network.until(0, |status| status.certified > height + 10).await;
+    network.stop(0);
+
+    network.start_the_rest().await;
+    let payer = network.client(0).account(PAYER, PATIENCE).await.unwrap().state.account.unwrap();
+    assert_eq!(payer.balance(AssetId::CASH), OPENING_CASH - 25);
+}
+
+/// Notes how many envelopes each height is given to execute.
+fn witness() -> (Hook<BeforeBlock>, Arc<Mutex<BTreeMap<Height, usize>>>) {
+    let counts = Arc::new(Mutex::new(BTreeMap::new()));
+    let notes = counts.clone();
+    let note = move |block: &Block, envelopes: &mut Vec<Envelope>| {
+        notes.lock().insert(block.height, envelopes.len());
+    };
+    (Some(Box::new(note)), counts)
 }
