@@ -8,7 +8,7 @@ use tallyrun_protocol::{
     api::{Code, Problem},
 };
 
-use crate::{certification::Progress, config, problem::retry};
+use crate::{certification::Progress, config, problem::retry, strain::Strain};
 
 /// A validator that lacks the data of more decided blocks than this is catching up.
 const MAX_UNFETCHED_BLOCKS: u64 = 16;
@@ -30,6 +30,7 @@ pub struct Pulse {
     /// How long the oldest of that work has waited.
     pub lag_ms: u64,
     pub backlogged: bool,
+    pub strain: Strain,
     /// All the work that has gone from the door into the lane.
     pub submitted_work: u64,
     pub disk_full: bool,
@@ -66,6 +67,7 @@ impl Pulse {
         let share = if self.backlogged { 2 } else { 1 };
         self.backlogged = self.worst_lag() > limits.max_lag_work / share
             || self.lag_ms > limits.max_lag_ms / share;
+        self.strain.judge(self.lag_work, limits.max_lag_ms, Instant::now());
     }
 
     /// Refuses whenever new work would only wait. Clients stay away for as long as they are told,
@@ -111,6 +113,22 @@ impl Pulse {
             Err(retry(Code::RateLimited, "this party has its share of the lane pending", 100))
         } else {
             Ok(())
+        }
+    }
+
+    /// Refuses a party that has its share of a strained execution pending. A refused member goes to
+    /// the next validator, so each allows only its own part of that share.
+    pub fn is_fair(
+        &self,
+        limits: &config::Admission,
+        validators: usize,
+        party_work: u64,
+    ) -> Result<(), Problem> {
+        match self.strain.allowance(self.worst_lag(), limits.max_lag_ms, Instant::now()) {
+            Some(allowance) if party_work > allowance / validators as u64 => {
+                Err(retry(Code::RateLimited, "this party has its share of execution pending", 100))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -87,6 +87,7 @@ impl Door {
 
 async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
     let (mut group, mut admitted_work) = (Vec::new(), 0);
+    let limits = &shared.config.admission;
     let per_second = shared.config.api.limits.party_transactions_per_second;
     let mut rates = HashMap::<PublicKey, Rate>::new();
     while waiting.recv_many(&mut group, MAX_GROUP).await > 0 {
@@ -106,12 +107,9 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
             let party_work = shared.tickets.pending_work(&party);
             let rate = rates.entry(party).or_insert_with(|| Rate::new(per_second, now));
             let outcome = match well_signed {
-                true => (rate.check(now, "transactions from this party")).and(pulse.fits(
-                    &shared.config.admission,
-                    admitted_work,
-                    party_work,
-                    work,
-                )),
+                true => (rate.check(now, "transactions from this party"))
+                    .and(pulse.fits(limits, admitted_work, party_work, work))
+                    .and(pulse.is_fair(limits, shared.committee.size(), party_work)),
                 false => Err(refuse(Code::BadSignature, "a signature does not verify")),
             };
             let pending = Pending { party, work, expiry: envelope.content().expiry };

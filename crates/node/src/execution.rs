@@ -251,12 +251,14 @@ impl Execution {
 
     fn execute(&mut self, committed: &CommittedBlock, committed_at: Option<Instant>) -> Result<()> {
         let Shared { screening, certification, tickets, registry, metrics, .. } = &*self.shared;
+        let (started, work) = (Instant::now(), committed.block.work - self.last.checkpoint.work);
         let mut envelopes =
             self.replay.envelopes(committed).unwrap_or_else(|| screening.take(committed));
         if let Some(hook) = &mut self.before_block {
             hook(&committed.block, &mut envelopes);
         }
         let executed = self.state.execute(&committed.block, &envelopes, &self.executor);
+        self.shared.pulse.lock().strain.executed(work, started.elapsed());
         self.shared.latest.record(&executed, &envelopes);
         let Executed { checkpoint, results, tree, transactions, .. } = executed;
         self.shared.tell_ordering(Input::Executed(checkpoint));

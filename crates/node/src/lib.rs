@@ -48,6 +48,7 @@ mod screening;
 mod shared;
 mod snapshots;
 mod stop;
+mod strain;
 mod tickets;
 
 pub use audit::{Audit, audit};

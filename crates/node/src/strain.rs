@@ -1,0 +1,63 @@
+//! How fast execution is, and whether it has lately had more work than it can do.
+
+use std::time::{Duration, Instant};
+
+/// The weight that the blocks so far keep, each time that one more is measured.
+const MEMORY: f64 = 0.875;
+/// Strain begins when this part of the allowed lag is waiting.
+const ONSET: u64 = 8;
+/// It outlasts the lag, because those who were refused come back with all that they have kept.
+const AFTERMATH: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Strain {
+    work: f64,
+    seconds: f64,
+    /// When too much was last waiting.
+    felt: Option<Instant>,
+}
+
+impl Strain {
+    pub fn executed(&mut self, work: u64, took: Duration) {
+        if work > 0 {
+            self.work = MEMORY * self.work + work as f64;
+            self.seconds = MEMORY * self.seconds + took.as_secs_f64();
+        }
+    }
+
+    pub fn judge(&mut self, lag_work: u64, max_lag_ms: u64, now: Instant) {
+        if self.work_in(max_lag_ms).is_some_and(|allowed| lag_work > allowed / ONSET) {
+            self.felt = Some(now);
+        }
+    }
+
+    /// Under strain, how much one party may have pending in all lanes together: what could still be
+    /// executed within the allowed lag after the `waiting` work, and at least a quarter of it all.
+    pub fn allowance(&self, waiting: u64, max_lag_ms: u64, now: Instant) -> Option<u64> {
+        self.felt.filter(|&at| now < at + AFTERMATH)?;
+        self.work_in(max_lag_ms).map(|allowed| allowed.saturating_sub(waiting).max(allowed / 4))
+    }
+
+    fn work_in(&self, ms: u64) -> Option<u64> {
+        (self.seconds > 0.0).then(|| (self.work / self.seconds * ms as f64 / 1e3) as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parties_are_held_to_what_execution_can_do_while_it_lags_and_a_little_longer() {
+        let (mut strain, now) = (Strain::default(), Instant::now());
+        strain.executed(1_000, Duration::from_millis(250));
+        strain.executed(0, Duration::from_secs(1));
+        strain.judge(1_000, 2_000, now);
+        assert_eq!(strain.allowance(1_000, 2_000, now), None);
+
+        strain.judge(1_001, 2_000, now);
+        let allowances = [0, 5_000, 9_000].map(|waiting| strain.allowance(waiting, 2_000, now));
+        assert_eq!(allowances, [8_000, 3_000, 2_000].map(Some));
+        assert_eq!(strain.allowance(0, 2_000, now + AFTERMATH), None);
+    }
+}
