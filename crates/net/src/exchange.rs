@@ -10,8 +10,8 @@ use tallyrun_protocol::{Urgency, ValidatorId};
 use tokio::sync::Notify;
 
 use crate::budget::PIECE_BYTES;
-use crate::handles::LinkStatus;
 use crate::outbox::Outbox;
+use crate::status::LinkStatus;
 use crate::wire::{self, FRAGMENT_BYTES};
 
 /// A peer with this much in the inbox is not read until the receiver has taken it.

@@ -22,11 +22,13 @@ mod hub;
 mod network;
 mod outbox;
 mod socket;
+mod status;
 mod tls;
 mod wire;
 
 pub use config::{Config, Tuning};
 pub use delay::{DelayProfile, Delays};
-pub use handles::{BlackHoles, LinkStatus, Receiver, Sender};
+pub use handles::{BlackHoles, Receiver, Sender};
 pub use network::{Error, Network};
+pub use status::LinkStatus;
 pub use wire::{MAX_FRAME_BYTES, WIRE_VERSION};

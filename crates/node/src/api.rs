@@ -1,13 +1,13 @@
 //! The HTTP API, over HTTP/1.1 and HTTP/2. Its bodies are described in [`tallyrun_protocol::api`].
 
 mod accounts;
-mod address;
 mod blocks;
 mod connections;
 mod console;
 mod envelopes;
 mod extract;
 mod guard;
+mod metrics;
 mod network;
 mod openapi;
 mod readers;
@@ -25,10 +25,7 @@ use axum::{
 };
 use tallyrun_protocol::api::Code;
 
-pub use self::{
-    address::Address,
-    server::{bind, serve},
-};
+pub use self::server::{bind, serve};
 use self::{readers::Gate, reply::Refusal};
 use crate::{config::Readers, door::Door, problem::refuse, shared::Shared};
 

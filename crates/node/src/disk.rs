@@ -9,7 +9,7 @@ use anyhow::Result;
 use tallyrun_consensus::SyncId;
 use tallyrun_store::{Disk, Error};
 
-use crate::{ordering::Input, shared::Shared};
+use crate::{input::Input, shared::Shared};
 
 /// How often the free space is measured, and a sync that found none is tried again.
 const PERIOD: Duration = Duration::from_millis(250);

@@ -11,9 +11,9 @@ use tallyrun_protocol::{
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    api::Address,
+    address::Address,
     clock,
-    ordering::Input,
+    input::Input,
     problem::{refuse, retry},
     rate::Rate,
     shared::Shared,

@@ -1,141 +1,32 @@
 //! The execution thread: runs committed blocks in order, and proves accounts between two of them.
 
 use std::{
-    collections::VecDeque,
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use parking_lot::{Condvar, Mutex};
 use tallyrun_executor::Executor;
-use tallyrun_protocol::{AccountId, AccountProof, Block, CommittedBlock, EnvelopeResult, Height};
+use tallyrun_protocol::{Block, CommittedBlock, EnvelopeResult, Height};
 use tallyrun_state::{Executed, State};
 use tallyrun_store::{self as store, Results};
-use tokio::sync::oneshot;
 
 use crate::{
+    agenda::{Read, Restoration, Task},
     audit::DIVERGED_STATE,
     certification::{Divergence, ExecutedBlock},
     hooks::{BeforeBlock, Hook},
-    ordering::Input,
+    input::Input,
     replay::Replay,
     shared::Shared,
-    snapshots::{Schedule, keeper::Job, transfer::Restoration},
+    snapshots::{Schedule, keeper::Job},
 };
 
-/// Past either of these, committed blocks wait in the store instead of in memory.
-const MAX_QUEUED_WORK: u64 = 32 << 20;
-const MAX_QUEUED_BLOCKS: usize = 1_024;
-const MAX_QUEUED_READS: usize = 4_096;
 /// An account can hold any number of assets, so a turn of reads ends once it has listed this many.
 const MAX_HOLDINGS_PER_TURN: usize = 1 << 20;
 const SNAPSHOT_POLL: Duration = Duration::from_millis(50);
 /// While catching up, a certificate is taken from the chain once in this many heights.
 const CERTIFICATE_STRIDE: u64 = 32;
-
-type Read = (AccountId, oneshot::Sender<(AccountProof, Arc<ExecutedBlock>)>);
-
-/// What the execution thread has to do.
-#[derive(Default)]
-pub struct Agenda {
-    items: Mutex<Items>,
-    changed: Condvar,
-}
-
-#[derive(Default)]
-struct Items {
-    committed: Height,
-    /// In rising order, with gaps where there was no room, each with the time of its commit.
-    blocks: VecDeque<(CommittedBlock, Instant)>,
-    reads: Vec<Read>,
-    restoration: Option<Box<Restoration>>,
-    closed: bool,
-}
-
-enum Task {
-    Prove(Vec<Read>),
-    Execute(CommittedBlock, Instant),
-    ExecuteFromStore(Height),
-    Restore(Box<Restoration>),
-}
-
-impl Agenda {
-    /// Announces that the store holds the chain up to `height`.
-    pub fn stored(&self, height: Height) {
-        let mut items = self.items.lock();
-        items.committed = items.committed.max(height);
-        self.changed.notify_one();
-    }
-
-    /// Hands over a block that has been appended to the store.
-    pub fn commit(&self, committed: CommittedBlock) {
-        let mut items = self.items.lock();
-        items.committed = committed.block.height;
-        let span = |(first, _): &(CommittedBlock, _)| committed.block.work - first.block.work;
-        if items.blocks.front().map_or(0, span) <= MAX_QUEUED_WORK
-            && items.blocks.len() < MAX_QUEUED_BLOCKS
-        {
-            items.blocks.push_back((committed, Instant::now()));
-        }
-        self.changed.notify_one();
-    }
-
-    /// Hands over a certified state, to go on from if it is ahead.
-    pub fn restore(&self, restoration: Restoration) {
-        self.items.lock().restoration = Some(restoration.into());
-        self.changed.notify_one();
-    }
-
-    /// The account in the latest executed state, unless too many are waiting.
-    pub async fn read(&self, id: AccountId) -> Option<(AccountProof, Arc<ExecutedBlock>)> {
-        let (reply, answer) = oneshot::channel();
-        {
-            let mut items = self.items.lock();
-            if items.reads.len() >= MAX_QUEUED_READS {
-                return None;
-            }
-            items.reads.push((id, reply));
-        }
-        self.changed.notify_one();
-        answer.await.ok()
-    }
-
-    pub fn close(&self) {
-        self.items.lock().closed = true;
-        self.changed.notify_all();
-    }
-
-    /// Reads and blocks take turns, so that neither can starve the other.
-    fn next(&self, height: Height, may_read: bool) -> Option<Task> {
-        let mut items = self.items.lock();
-        while !items.closed {
-            if let Some(restoration) = items.restoration.take() {
-                return Some(Task::Restore(restoration));
-            }
-            let behind = height <= items.committed;
-            if !items.reads.is_empty() && (may_read || !behind) {
-                return Some(Task::Prove(std::mem::take(&mut items.reads)));
-            }
-            items.blocks.retain(|(queued, _)| queued.block.height >= height);
-            match items.blocks.pop_front_if(|(first, _)| first.block.height == height) {
-                Some((block, committed_at)) => return Some(Task::Execute(block, committed_at)),
-                None if behind => return Some(Task::ExecuteFromStore(height)),
-                None => self.changed.wait(&mut items),
-            }
-        }
-        None
-    }
-
-    fn wait_for_restoration(&self) {
-        let waiting = |items: &mut Items| items.restoration.is_none() && !items.closed;
-        self.changed.wait_while(&mut self.items.lock(), waiting);
-    }
-
-    fn wait_until_closed(&self) {
-        self.changed.wait_while(&mut self.items.lock(), |items| !items.closed);
-    }
-}
 
 pub struct Execution {
     shared: Arc<Shared>,

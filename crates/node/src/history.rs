@@ -2,7 +2,6 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use quick_cache::{Weighter, sync::Cache};
 use tallyrun_protocol::{
     CertifiedBlock, CheckpointProof, Digest, Envelope, EnvelopeResult, Height, Timestamp,
     api::{Code, Problem},
@@ -17,29 +16,6 @@ use crate::{
     screening,
     shared::Shared,
 };
-
-/// How many envelopes' results the old blocks in memory may hold together, at some 200 bytes each.
-const MAX_CACHED_RESULTS: u64 = 1 << 17;
-
-/// Old blocks that clients have asked about. Loading one costs as much as hundreds of answers, and
-/// after a delay every client asks late, which is just when the validator has least time to spare.
-pub struct OldBlocks(Cache<Height, Arc<ExecutedBlock>, ByResults>);
-
-#[derive(Clone)]
-struct ByResults;
-
-impl Weighter<Height, Arc<ExecutedBlock>> for ByResults {
-    fn weight(&self, _: &Height, block: &Arc<ExecutedBlock>) -> u64 {
-        block.results.len() as u64 + 8
-    }
-}
-
-impl Default for OldBlocks {
-    fn default() -> Self {
-        // So few items make one shard, which has room for the largest block.
-        Self(Cache::with_weighter(32, MAX_CACHED_RESULTS, ByResults))
-    }
-}
 
 pub enum Search {
     Found(Place),
@@ -106,7 +82,7 @@ async fn executed_block(
         let (proof, results) = proven(shared, height)?;
         Ok(Arc::new(ExecutedBlock::proven(proof, results)))
     });
-    shared.old_blocks.0.get_or_insert_async(&height, load).await
+    shared.old_blocks.get(height, load).await
 }
 
 pub async fn off_thread<T: Send + 'static>(

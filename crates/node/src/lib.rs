@@ -7,7 +7,7 @@
 //! | `disk` | `disk` | syncs the log |
 //! | `queries` | `queries` | gives peers history and snapshots |
 //! | `signatures` | `screening` | checks batches between their arrival and their commit |
-//! | `execute` | `execution`, `replay` | executes committed blocks, and proves accounts |
+//! | `execute` | `agenda`, `execution`, `replay` | executes committed blocks, and proves accounts |
 //! | `snapshots` | `snapshots::keeper` | writes snapshots, and prunes history |
 //! | `transfer` | `snapshots::transfer` | takes a snapshot from peers when far behind |
 //!
@@ -15,7 +15,9 @@
 //!
 //! Every error that leaves this crate is one line, which names the problem and the remedy.
 
+mod address;
 mod admission;
+mod agenda;
 mod api;
 mod attention;
 mod audit;
@@ -30,11 +32,13 @@ mod execution;
 pub mod genesis_file;
 mod history;
 mod hooks;
+mod input;
 mod key_file;
 mod lag;
 mod latest;
 mod metrics;
 mod node;
+mod old_blocks;
 mod ordering;
 mod own_lane;
 mod peer_message;

@@ -110,38 +110,19 @@ impl Node {
         let keeper = Keeper::new(shared.clone(), disk.clone(), results.clone(), begun);
         let helpers = Helpers { syncs, queries, transfer };
         let ordering = Ordering::new(shared.clone(), keys, opened, helpers, messages);
-        node.spawn("ordering", &shared, move |shared| {
-            let _closing = Closing(&shared);
-            // As a spawned task, it wakes the links' task and is woken by it without a system call.
-            let ordering = runtime.spawn(ordering.run(receiver, inputs));
-            runtime.block_on(async {
-                tokio::select! {
-                    ended = ordering => ended?,
-                    () = shared.stop.requested() => Ok(()),
-                }
-            })
+        let mut crew = Crew { threads: &mut node.threads, shared };
+        crew.spawn("ordering", move |shared| {
+            order(&shared, &runtime, ordering.run(receiver, inputs))
         })?;
-        node.spawn("disk", &shared, move |shared| disk::serve(&shared, &disk, sync_requests))?;
-        node.spawn("queries", &shared, |shared| {
-            queries::serve(&shared, asked);
-            Ok(())
-        })?;
-        node.spawn("signatures", &shared, |shared| {
-            shared.screening.run();
-            Ok(())
-        })?;
-        node.spawn("execute", &shared, |shared| {
+        crew.spawn("disk", move |shared| disk::serve(&shared, &disk, sync_requests))?;
+        crew.spawn_infallible("queries", |shared| queries::serve(&shared, asked))?;
+        crew.spawn_infallible("signatures", |shared| shared.screening.run())?;
+        crew.spawn("execute", |shared| {
             Execution::start(shared, results, snapshots, before_block)?.run()
         })?;
-        node.spawn("snapshots", &shared, |_| {
-            keeper.run();
-            Ok(())
-        })?;
-        node.spawn("transfer", &shared, |shared| {
-            transfer::run(&shared, replies);
-            Ok(())
-        })?;
-        node.spawn("api", &shared, |shared| api::serve(&shared, listener, router))?;
+        crew.spawn_infallible("snapshots", |_| keeper.run())?;
+        crew.spawn_infallible("transfer", |shared| transfer::run(&shared, replies))?;
+        crew.spawn("api", |shared| api::serve(&shared, listener, router))?;
         Ok(node)
     }
 
@@ -154,16 +135,6 @@ impl Node {
         self.threads.stop.request();
         self.threads.join()
     }
-
-    fn spawn(
-        &mut self,
-        name: &str,
-        shared: &Arc<Shared>,
-        work: impl FnOnce(Arc<Shared>) -> Result<()> + Send + 'static,
-    ) -> Result<()> {
-        let shared = shared.clone();
-        self.threads.spawn(name, || work(shared))
-    }
 }
 
 impl Drop for Node {
@@ -173,6 +144,51 @@ impl Drop for Node {
             tracing::error!("{error:#}");
         }
     }
+}
+
+/// Starts threads that each get a handle to what they share.
+struct Crew<'a> {
+    threads: &'a mut Threads,
+    shared: Arc<Shared>,
+}
+
+impl Crew<'_> {
+    fn spawn(
+        &mut self,
+        name: &str,
+        work: impl FnOnce(Arc<Shared>) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let shared = self.shared.clone();
+        self.threads.spawn(name, || work(shared))
+    }
+
+    fn spawn_infallible(
+        &mut self,
+        name: &str,
+        work: impl FnOnce(Arc<Shared>) + Send + 'static,
+    ) -> Result<()> {
+        self.spawn(name, |shared| {
+            work(shared);
+            Ok(())
+        })
+    }
+}
+
+/// Runs `ordering` beside the links until it fails or the validator stops.
+fn order(
+    shared: &Shared,
+    runtime: &runtime::Runtime,
+    ordering: impl Future<Output = Result<()>> + Send + 'static,
+) -> Result<()> {
+    let _closing = Closing(shared);
+    // As a spawned task, it wakes the links' task and is woken by it without a system call.
+    let ordering = runtime.spawn(ordering);
+    runtime.block_on(async {
+        tokio::select! {
+            ended = ordering => ended?,
+            () = shared.stop.requested() => Ok(()),
+        }
+    })
 }
 
 /// Releases the threads that wait for the ordering thread, however that ends.

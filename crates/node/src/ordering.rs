@@ -9,20 +9,17 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use tallyrun_consensus::{
-    Action, Bls, Consensus, Event, Now, Record, Recovered, Setup, Standing, SyncId,
-};
+use tallyrun_consensus::{Action, Bls, Consensus, Event, Now, Record, Recovered, Setup, SyncId};
 use tallyrun_net::Receiver;
-use tallyrun_protocol::{
-    BatchBody, Block, Checkpoint, Envelope, Timestamp, ValidatorId, ValidatorKeys,
-};
+use tallyrun_protocol::{BatchBody, Block, Timestamp, ValidatorId, ValidatorKeys};
 use tallyrun_store::{self as store, Results, Store};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 use crate::{
     Hook, Interceptor, Outgoing,
     attention::{self, Attention},
     clock,
+    input::Input,
     lag::Lag,
     own_lane::OwnLane,
     peer_message::PeerMessage,
@@ -33,17 +30,6 @@ use crate::{
 
 /// The longest sleep, whatever the core's deadline.
 const MAX_SLEEP_MS: u64 = 1_000;
-
-/// What the other threads tell this one.
-pub enum Input {
-    /// Envelopes that the door admitted, and when.
-    Submit(Vec<Envelope>, Instant),
-    Synced(SyncId),
-    Executed(Checkpoint),
-    /// The state now comes from a snapshot taken after this block.
-    Restored(Block),
-    Standings(oneshot::Sender<Vec<Standing>>),
-}
 
 /// The ends of the queues to the threads that work for this one.
 pub struct Helpers {

@@ -40,10 +40,11 @@ impl Query {
                 .map(|(urgency, message)| (urgency, PeerMessage::Consensus(message)))
                 .collect(),
             Self::Snapshot(_, request) => {
-                let reply = request.answer(shared).unwrap_or_else(|error| {
-                    tracing::debug!("cannot give a peer a snapshot: {error:#}");
-                    None
-                });
+                let reply =
+                    request.answer(&shared.shelf, &shared.history).unwrap_or_else(|error| {
+                        tracing::debug!("cannot give a peer a snapshot: {error:#}");
+                        None
+                    });
                 Vec::from_iter(
                     reply.map(|reply| (Urgency::Bulk, PeerMessage::SnapshotReply(reply))),
                 )

@@ -11,9 +11,9 @@ use tallyrun_protocol::{
 use tokio::sync::mpsc;
 
 use crate::{
-    Config, admission::Pulse, certification::Certification, execution::Agenda, history::OldBlocks,
-    latest::Latest, metrics::Metrics, ordering::Input, screening::Screening, snapshots::Shelf,
-    stop::Stop, tickets::Tickets,
+    Config, admission::Pulse, agenda::Agenda, certification::Certification, input::Input,
+    latest::Latest, metrics::Metrics, old_blocks::OldBlocks, screening::Screening,
+    snapshots::Shelf, stop::Stop, tickets::Tickets,
 };
 
 pub struct Shared {

@@ -7,7 +7,7 @@ use std::{
 
 use tallyrun_protocol::Height;
 
-use crate::folder;
+use crate::layout;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -46,8 +46,8 @@ impl Error {
 
 fn remedy(file: &Path) -> &'static str {
     match file.parent().and_then(Path::file_name).and_then(|name| name.to_str()) {
-        Some(folder::IDS) => "stop the validator and delete that folder, which it will rebuild",
-        Some(folder::RESULTS) => {
+        Some(layout::IDS) => "stop the validator and delete that folder, which it will rebuild",
+        Some(layout::RESULTS) => {
             "stop the validator and delete that folder, which it can do without"
         }
         _ => "move the data folder aside and start with an empty one, to recover from the peers",

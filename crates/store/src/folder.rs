@@ -1,4 +1,4 @@
-//! The data folder: its layout, its lock, and the file that says whose it is.
+//! The data folder: its lock, and the file that says whose it is.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -8,12 +8,8 @@ use std::{
 
 use tallyrun_protocol::{Digest, ValidatorId};
 
-use crate::{Error, Result, error::At};
+use crate::{Error, Result, error::At, layout::CHAIN};
 
-pub const CHAIN: &str = "chain";
-pub const RESULTS: &str = "results";
-/// Inside [`RESULTS`], so that it goes when they go.
-pub const IDS: &str = "ids";
 const FORMAT: &str = "FORMAT";
 const LOCK: &str = "LOCK";
 const VERSION: u32 = 2;

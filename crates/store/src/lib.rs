@@ -15,6 +15,7 @@ mod chain;
 mod error;
 mod folder;
 mod ids;
+mod layout;
 mod log;
 mod reader;
 mod results;

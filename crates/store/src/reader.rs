@@ -13,7 +13,7 @@ use tallyrun_protocol::{
 use crate::{
     Error, Lookup, Result,
     chain::{Chain, History},
-    folder,
+    folder, layout,
     results::Executed,
 };
 
@@ -29,8 +29,8 @@ impl Reader {
     /// running. It leaves the index of envelopes aside: every [`find`](Self::find) is unknown.
     pub fn inspect(dir: &Path, network: Digest) -> Result<Self> {
         folder::inspect(dir, network)?;
-        let executed = Arc::new(Executed::inspect(&dir.join(folder::RESULTS))?);
-        Ok(Self { history: Chain::inspect(&dir.join(folder::CHAIN))?, executed })
+        let executed = Arc::new(Executed::inspect(&dir.join(layout::RESULTS))?);
+        Ok(Self { history: Chain::inspect(&dir.join(layout::CHAIN))?, executed })
     }
 
     /// The heights, up to the last committed, that are all held with their batches. It is empty,

@@ -9,7 +9,8 @@ use tallyrun_protocol::{Digest, Height, ValidatorId};
 use crate::{
     Error, Reader, Result, Results,
     chain::Chain,
-    folder::{self, Folder},
+    folder::Folder,
+    layout,
     log::Log,
     results::{Executed, Upkeep},
 };
@@ -60,8 +61,8 @@ impl Store {
     /// has no [`Recovered::safety`].
     pub fn open(dir: &Path, config: Config) -> Result<(Self, Recovered)> {
         let folder = Arc::new(Folder::claim(dir, config.network, config.validator)?);
-        let (chain, recovered) = Chain::open(&dir.join(folder::CHAIN), config.segment_bytes)?;
-        let executed = Arc::new(Executed::open(&dir.join(folder::RESULTS), &config)?);
+        let (chain, recovered) = Chain::open(&dir.join(layout::CHAIN), config.segment_bytes)?;
+        let executed = Arc::new(Executed::open(&dir.join(layout::RESULTS), &config)?);
         let _upkeep = Upkeep::start(executed.clone())?;
         let disk = Disk { chain: chain.log().clone(), executed, pruning: Arc::default(), folder };
         Ok((Self { chain, _upkeep, disk }, recovered))

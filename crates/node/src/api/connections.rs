@@ -10,8 +10,10 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep_until};
 
-use super::address::{Address, host_of};
-use crate::config::Limits;
+use crate::{
+    address::{Address, host_of},
+    config::Limits,
+};
 
 /// Belongs to the task that accepts. A connection ends when the last reference to it is dropped.
 pub struct Connections {

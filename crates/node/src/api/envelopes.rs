@@ -11,11 +11,11 @@ use tallyrun_protocol::{
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{
-    Address,
     extract::{Path, Query, Submitted, TimeoutMs},
     reply::{Format, Reply},
 };
 use crate::{
+    address::Address,
     certification::Place,
     clock,
     door::Door,

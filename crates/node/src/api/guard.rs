@@ -17,8 +17,9 @@ use tallyrun_protocol::{
 use tokio::time::timeout;
 use tower_service::Service;
 
-use super::{address::Share, connections::Connection, reply::Reply};
+use super::{connections::Connection, reply::Reply};
 use crate::{
+    address::Share,
     clock,
     problem::{refuse, retry},
 };

@@ -10,8 +10,11 @@ use axum::{
 use tallyrun_protocol::api::{Status, ValidatorStatus};
 use tokio::sync::oneshot;
 
-use super::reply::{Format, Reply};
-use crate::{history, metrics, ordering::Input, problem::internal, shared::Shared};
+use super::{
+    metrics,
+    reply::{Format, Reply},
+};
+use crate::{history, input::Input, problem::internal, shared::Shared};
 
 pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Response {
     let progress = shared.certification.progress();

@@ -16,11 +16,10 @@ use tokio::{net::TcpStream, runtime};
 use tokio_rustls::TlsAcceptor;
 
 use super::{
-    address::MAX_OPEN_REQUESTS,
     connections::{Connection, Connections},
     guard, tls,
 };
-use crate::{Hook, config, shared::Shared};
+use crate::{Hook, address::MAX_OPEN_REQUESTS, config, shared::Shared};
 
 /// Far more than any client of this API needs for a request's line and headers.
 const MAX_HEAD_BYTES: usize = 16 << 10;

@@ -5,8 +5,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Block, Checkpoint, CheckpointProof, Committee, Height};
 use tallyrun_state::SnapshotFile;
+use tallyrun_store::Reader;
 
-use crate::shared::Shared;
+use super::shelf::Shelf;
 
 /// Most chunks fit in one piece.
 pub const PIECE_BYTES: usize = 512 << 10;
@@ -51,21 +52,21 @@ pub struct Piece {
 }
 
 impl Request {
-    pub(crate) fn answer(self, shared: &Shared) -> Result<Option<Reply>> {
+    pub(crate) fn answer(self, shelf: &Shelf, history: &Reader) -> Result<Option<Reply>> {
         match self {
             Self::Offer { above } => {
-                let newest = shared.shelf.newest().filter(|&newest| newest > above);
-                let Some(file) = newest.and_then(|height| shared.shelf.lend(height)) else {
+                let newest = shelf.newest().filter(|&newest| newest > above);
+                let Some(file) = newest.and_then(|height| shelf.lend(height)) else {
                     return Ok(None);
                 };
-                let (history, checkpoint) = (&shared.history, file.checkpoint());
+                let checkpoint = file.checkpoint();
                 let history_from = *history.committed_heights().start();
                 let held = history.proof_of(checkpoint)?.zip(history.block(checkpoint.height)?);
                 Ok(held.map(|(proof, (block, _))| {
                     Reply::Offer(Offer { proof, block, history_from }.into())
                 }))
             }
-            Self::Piece(id) => match shared.shelf.lend(id.snapshot) {
+            Self::Piece(id) => match shelf.lend(id.snapshot) {
                 Some(file) => Ok(Piece::read(&file, id)?.map(Reply::Piece)),
                 None => Ok(None),
             },

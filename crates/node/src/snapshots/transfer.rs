@@ -16,7 +16,7 @@ use super::{
     download::Download,
     message::{Offer, Reply, Request},
 };
-use crate::{peer_message::PeerMessage, shared::Shared};
+use crate::{agenda::Restoration, peer_message::PeerMessage, shared::Shared};
 
 /// How long to gather offers, and how often to consider asking for them.
 const ROUND: Duration = Duration::from_secs(1);
@@ -33,12 +33,6 @@ pub type Replies = Receiver<(ValidatorId, Reply)>;
 /// A reply that finds the queue full is dropped, and asked for again.
 pub fn queue(validators: usize) -> (SyncSender<(ValidatorId, Reply)>, Replies) {
     mpsc::sync_channel(256 + validators)
-}
-
-/// A state from peers, and the offer that proves it.
-pub struct Restoration {
-    pub state: State,
-    pub offer: Offer,
 }
 
 /// The ordering thread has gone.

@@ -14,6 +14,7 @@ use crate::{
     chain::History,
     folder::{self, Folder},
     ids::Ids,
+    layout,
     log::{Log, Place},
 };
 
@@ -100,7 +101,7 @@ impl Executed {
         let mut executed = Self::new(log, last);
         let (floor, top) = (executed.log.floor(), executed.span().1);
         let (ids, next) =
-            Ids::open(&dir.join(folder::IDS), config.staggered_ids_per_run(), floor, top)?;
+            Ids::open(&dir.join(layout::IDS), config.staggered_ids_per_run(), floor, top)?;
         let mut next = executed.log.next_held(next)?;
         while let Some((height, place)) = next {
             let (heading, results): (Heading, Vec<_>) = executed.log.read(place)?;

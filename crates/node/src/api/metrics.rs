@@ -1,0 +1,112 @@
+//! The validator's counters and its present state, in the text format that Prometheus reads.
+
+use std::{collections::BTreeMap, fs, sync::atomic::AtomicU64};
+
+use prometheus_client::{
+    encoding::text,
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::ConstGauge,
+    },
+    registry::Registry,
+};
+use tallyrun_net::LinkStatus;
+
+use crate::{metrics::Label, shared::Shared};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn render(shared: &Shared) -> String {
+    let mut page = Registry::with_prefix("tallyrun");
+    shared.metrics.register(&mut page);
+    register_chain(shared, &mut page);
+    register_links(shared, &mut page);
+    register_process(&mut page);
+    let mut text = String::new();
+    text::encode(&mut text, &page).expect("a string takes any text");
+    text
+}
+
+fn register_chain(shared: &Shared, page: &mut Registry) {
+    let (pulse, progress) = (shared.pulse.lock().clone(), shared.certification.progress());
+    let (status, max_lag_work) = (&pulse.status, shared.config.admission.max_lag_work);
+    for (name, help, value) in [
+        ("healthy", "1 if connected, current and voting", shared.health().healthy.into()),
+        ("diverged", "1 if the state differs from the certified one", progress.diverged.into()),
+        ("backlogged", "1 while lag makes it refuse submissions", pulse.backlogged.into()),
+        ("disk_full", "1 while the disk makes it refuse submissions", pulse.disk_full.into()),
+        ("view", "The current view", status.view.0),
+        ("proposed_height", "The highest block seen", status.proposed.0),
+        ("committed_height", "The highest block committed here", status.committed.0),
+        ("executed_height", "The highest block executed here", progress.executed.0),
+        ("certified_height", "The highest executed block that is certified", progress.certified.0),
+        ("lag_work_bytes", "Committed work that is not executed", pulse.lag_work),
+        ("uncertified_work_bytes", "Accepted work that is not certified", status.uncertified_work),
+        ("max_lag_work_bytes", "The lag at which it refuses submissions", max_lag_work),
+        ("disk_free_bytes", "Room left on the data folder's disk", pulse.disk_free_bytes),
+        ("lane_room_bytes", "Work that the own lane still takes", status.lane_room),
+    ] {
+        page.register(name, help, ConstGauge::new(value as i64));
+    }
+    let lag = ConstGauge::new(pulse.lag_ms as f64 / 1e3);
+    page.register("lag_seconds", "How long the oldest unexecuted work has waited", lag);
+    let limit = ConstGauge::new(status.timeout_ms as f64 / 1e3);
+    page.register("view_timeout_seconds", "The current limit on a view", limit);
+    page.register("timeouts", "Views that ended in a timeout", ConstCounter::new(status.timeouts));
+}
+
+fn register_links(shared: &Shared, page: &mut Registry) {
+    let links = shared.links.links();
+    let total = |of: fn(&LinkStatus) -> u64| links.iter().map(|(_, link)| of(link)).sum::<u64>();
+    for (name, help, value) in [
+        ("peers", "Other validators in the network", total(|_| 1)),
+        ("peers_connected", "Peers with a live link", total(|link| link.connected.into())),
+        ("peer_queued_bytes", "Bytes waiting to be sent", total(|link| link.queued_bytes)),
+    ] {
+        page.register(name, help, ConstGauge::new(value as i64));
+    }
+    for (name, help, value) in [
+        ("peer_connections", "Links established", total(|link| link.connections)),
+        ("peer_sent_bytes", "Bytes sent to peers", total(|link| link.bytes_sent)),
+        ("peer_received_bytes", "Bytes received from peers", total(|link| link.bytes_received)),
+        ("peer_sent_frames", "Frames sent to peers", total(|link| link.frames_sent)),
+        ("peer_received_frames", "Frames received", total(|link| link.frames_received)),
+        ("peer_dropped_frames", "Frames given up unsent", total(|link| link.frames_dropped)),
+        ("peer_writes", "Writes to peers' sockets", total(|link| link.writes)),
+        ("peer_throttles", "Times that a peer spent its budget", total(|link| link.throttled)),
+    ] {
+        page.register(name, help, ConstCounter::new(value));
+    }
+}
+
+/// Only systems with a `/proc` have these.
+fn register_process(page: &mut Registry) {
+    let mut ticks = BTreeMap::<String, u64>::new();
+    for task in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        let stat = fs::read_to_string(task.path().join("stat")).unwrap_or_default();
+        if let Some((name, used)) = thread_ticks(&stat) {
+            *ticks.entry(name.into()).or_default() += used;
+        }
+    }
+    let cpu = Family::<Label<String>, Counter<f64, AtomicU64>>::default();
+    let ticks_per_second = rustix::param::clock_ticks_per_second() as f64;
+    for (name, ticks) in ticks {
+        cpu.get_or_create(&[("thread", name)]).inc_by(ticks as f64 / ticks_per_second);
+    }
+    page.register("thread_cpu_seconds", "CPU time by the threads' name", cpu);
+
+    let statm = fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    if let Some(pages) = statm.split(' ').nth(1).and_then(|pages| pages.parse::<i64>().ok()) {
+        let bytes = ConstGauge::new(pages * rustix::param::page_size() as i64);
+        page.register("resident_memory_bytes", "Memory in use", bytes);
+    }
+}
+
+/// A thread's name without its number, and its user and system time together.
+fn thread_ticks(stat: &str) -> Option<(&str, u64)> {
+    let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
+    let ticks: Option<u64> =
+        fields.split(' ').skip(11).take(2).map(|it| it.parse::<u64>().ok()).sum();
+    Some((name.split('-').next()?, ticks?))
+}

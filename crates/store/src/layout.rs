@@ -1,0 +1,6 @@
+//! The folders inside a data folder.
+
+pub const CHAIN: &str = "chain";
+pub const RESULTS: &str = "results";
+/// Inside [`RESULTS`], so that it goes when they go.
+pub const IDS: &str = "ids";
