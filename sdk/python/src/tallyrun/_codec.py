@@ -10,7 +10,7 @@ import functools
 import types
 import typing
 from collections.abc import Callable
-from typing import Annotated, Any, NamedTuple, TypeVar
+from typing import Annotated, Any, NamedTuple, Self, TypeVar
 
 from .errors import MalformedError
 
@@ -43,6 +43,17 @@ def decode_as(hint: Any, data: bytes) -> Any:
     if source.at != len(data):
         raise MalformedError("something follows the end")
     return value
+
+
+class Canonical:
+    """A dataclass that users can keep or pass on as its canonical bytes."""
+
+    @classmethod
+    def parse(cls, data: bytes) -> Self:
+        return decode(cls, data)
+
+    def __bytes__(self) -> bytes:
+        return encode(self)
 
 
 class _Source:

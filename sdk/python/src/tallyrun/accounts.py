@@ -4,9 +4,8 @@ import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
-from typing import Self
 
-from ._codec import U64, Bytes32, Bytes64, decode, encode
+from ._codec import U64, Bytes32, Bytes64, Canonical, encode
 from ._hashing import Path, digest, plain
 from .proofs import CheckpointProof
 from .transactions import CASH
@@ -41,7 +40,7 @@ class StateSummary:
 
 
 @dataclass(frozen=True)
-class CertifiedAccount:
+class CertifiedAccount(Canonical):
     id: U64
     account: Account | None
     """``None`` if there is no such account, which is proven too."""
@@ -72,13 +71,6 @@ class CertifiedAccount:
             if self.path.root(plain(b"".join(records))) != self.summary.accounts_root:
                 return None
         return digest("state", encode(self.summary))
-
-    @classmethod
-    def parse(cls, data: bytes) -> Self:
-        return decode(cls, data)
-
-    def __bytes__(self) -> bytes:
-        return encode(self)
 
     def __repr__(self) -> str:
         return f"CertifiedAccount(id={self.id}, height={self.height}, account={self.account})"

@@ -6,7 +6,7 @@ from functools import cached_property
 from typing import Self
 
 from . import transactions
-from ._codec import U64, Bytes32, Bytes64, decode, encode
+from ._codec import U64, Bytes32, Bytes64, Canonical, encode
 from ._hashing import digest
 from .errors import MalformedError
 from .keys import SecretKey
@@ -43,7 +43,7 @@ class Content:
 
 
 @dataclass(frozen=True)
-class Envelope:
+class Envelope(Canonical):
     """A well-formed envelope. Save ``bytes(envelope)`` before sending it for the first time."""
 
     content: Content
@@ -76,10 +76,6 @@ class Envelope:
         if len(bytes(envelope)) > MAX_BYTES:
             raise MalformedError(f"an envelope may have at most {MAX_BYTES} bytes")
         return envelope
-
-    @classmethod
-    def parse(cls, data: bytes) -> Self:
-        return decode(cls, data)
 
     @property
     def id(self) -> bytes:

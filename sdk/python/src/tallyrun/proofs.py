@@ -4,9 +4,8 @@ import enum
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Self
 
-from ._codec import U16, U32, U64, Bytes32, Bytes64, Bytes96, decode, encode
+from ._codec import U16, U32, U64, Bytes32, Bytes64, Bytes96, Canonical, encode
 from ._hashing import Path, digest
 from .envelope import Entry, Envelope
 
@@ -75,7 +74,7 @@ class EnvelopeResult:
 
 
 @dataclass(frozen=True)
-class Certified:
+class Certified(Canonical):
     """The envelope committed, with these outcomes. Proven and final."""
 
     result: EnvelopeResult
@@ -93,13 +92,6 @@ class Certified:
     @property
     def outcomes(self) -> tuple[Outcome, ...]:
         return self.result.outcomes
-
-    @classmethod
-    def parse(cls, data: bytes) -> Self:
-        return decode(cls, data)
-
-    def __bytes__(self) -> bytes:
-        return encode(self)
 
     def __repr__(self) -> str:
         outcomes = ", ".join(self.outcomes)
