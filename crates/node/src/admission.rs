@@ -8,7 +8,9 @@ use tallyrun_protocol::{
     api::{Code, Problem},
 };
 
-use crate::{certification::Progress, config, problem::retry, strain::Strain};
+use crate::{
+    certification::Progress, config, problem::retry, strain::Strain, tickets::PendingWork,
+};
 
 /// A validator that lacks the data of more decided blocks than this is catching up.
 const MAX_UNFETCHED_BLOCKS: u64 = 16;
@@ -116,19 +118,36 @@ impl Pulse {
         }
     }
 
-    /// Refuses a party that has its share of a strained execution pending. A refused member goes to
-    /// the next validator, so each allows only its own part of that share.
-    pub fn is_fair(
+    /// Lag shows a second after the work was taken, too late to stop a flood. So under strain each
+    /// validator keeps to its part of what can be executed in time, and a party to half of what
+    /// the others leave of that.
+    pub fn bears(
         &self,
         limits: &config::Admission,
         validators: usize,
-        party_work: u64,
+        pending: PendingWork,
+        work: u64,
     ) -> Result<(), Problem> {
-        match self.strain.allowance(self.worst_lag(), limits.max_lag_ms, Instant::now()) {
-            Some(allowance) if party_work > allowance / validators as u64 => {
-                Err(retry(Code::RateLimited, "this party has its share of execution pending", 100))
-            }
-            _ => Ok(()),
+        let capacity = self.strain.capacity(limits.max_lag_ms, Instant::now());
+        let Some(part) = capacity.map(|capacity| capacity / validators as u64) else {
+            return Ok(());
+        };
+        let room = part.saturating_sub(pending.total);
+        // An envelope that is larger than the whole part must have its turn too.
+        if pending.total == 0 || pending.party + work <= room {
+            Ok(())
+        } else if work > room {
+            Err(retry(
+                Code::Backlog,
+                "execution lags, and this validator has its part pending",
+                100,
+            ))
+        } else {
+            Err(retry(
+                Code::RateLimited,
+                "execution lags, and this party has its share pending",
+                100,
+            ))
         }
     }
 
@@ -182,6 +201,24 @@ mod tests {
         assert!((400..500).contains(&heavy));
         assert_eq!(pulse.fits(&limits(), heavy, 20, 10), Ok(()));
         assert_eq!(pulse.fits(&limits(), 495, 0, 10).unwrap_err().code, Code::QueueFull);
+    }
+
+    #[test]
+    fn under_strain_a_validator_keeps_to_its_part_and_a_party_to_half_of_that() {
+        let mut pulse = committing();
+        let bears = |pulse: &Pulse, total, party, work| {
+            pulse.bears(&limits(), 4, PendingWork { total, party }, work).map_err(|it| it.code)
+        };
+        pulse.strain.executed(200, Duration::from_secs(1));
+        assert_eq!(bears(&pulse, 500, 500, 10), Ok(()));
+
+        pulse.lag_work = 100;
+        pulse.judge_backlog(&limits());
+        assert_eq!(bears(&pulse, 40, 40, 10), Ok(()));
+        assert_eq!(bears(&pulse, 50, 50, 10), Err(Code::RateLimited));
+        assert_eq!(bears(&pulse, 70, 20, 10), Ok(()));
+        assert_eq!(bears(&pulse, 95, 0, 10), Err(Code::Backlog));
+        assert_eq!(bears(&pulse, 0, 0, 500), Ok(()));
     }
 
     #[test]

@@ -104,12 +104,12 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
                 address.charge_forgery();
             }
             let work = BatchBody::envelope_work(envelope.bytes());
-            let party_work = shared.tickets.pending_work(&party);
+            let held = shared.tickets.pending_work(&party);
             let rate = rates.entry(party).or_insert_with(|| Rate::new(per_second, now));
             let outcome = match well_signed {
                 true => (rate.check(now, "transactions from this party"))
-                    .and(pulse.fits(limits, admitted_work, party_work, work))
-                    .and(pulse.is_fair(limits, shared.committee.size(), party_work)),
+                    .and(pulse.fits(limits, admitted_work, held.party, work))
+                    .and(pulse.bears(limits, shared.committee.size(), held, work)),
                 false => Err(refuse(Code::BadSignature, "a signature does not verify")),
             };
             let pending = Pending { party, work, expiry: envelope.content().expiry };

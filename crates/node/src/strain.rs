@@ -31,11 +31,9 @@ impl Strain {
         }
     }
 
-    /// Under strain, how much one party may have pending in all lanes together: what could still be
-    /// executed within the allowed lag after the `waiting` work, and at least a quarter of it all.
-    pub fn allowance(&self, waiting: u64, max_lag_ms: u64, now: Instant) -> Option<u64> {
-        self.felt.filter(|&at| now < at + AFTERMATH)?;
-        self.work_in(max_lag_ms).map(|allowed| allowed.saturating_sub(waiting).max(allowed / 4))
+    /// Under strain, how much can be executed within the allowed lag.
+    pub fn capacity(&self, max_lag_ms: u64, now: Instant) -> Option<u64> {
+        self.felt.filter(|&at| now < at + AFTERMATH).and(self.work_in(max_lag_ms))
     }
 
     fn work_in(&self, ms: u64) -> Option<u64> {
@@ -48,16 +46,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn parties_are_held_to_what_execution_can_do_while_it_lags_and_a_little_longer() {
+    fn strain_begins_when_work_waits_for_its_time_and_outlasts_that() {
         let (mut strain, now) = (Strain::default(), Instant::now());
         strain.executed(1_000, Duration::from_millis(250));
         strain.executed(0, Duration::from_secs(1));
         strain.judge(1_000, 2_000, now);
-        assert_eq!(strain.allowance(1_000, 2_000, now), None);
-
+        assert_eq!(strain.capacity(2_000, now), None);
         strain.judge(1_001, 2_000, now);
-        let allowances = [0, 5_000, 9_000].map(|waiting| strain.allowance(waiting, 2_000, now));
-        assert_eq!(allowances, [8_000, 3_000, 2_000].map(Some));
-        assert_eq!(strain.allowance(0, 2_000, now + AFTERMATH), None);
+        strain.judge(0, 2_000, now);
+        assert_eq!(strain.capacity(2_000, now), Some(8_000));
+        assert_eq!(strain.capacity(2_000, now + AFTERMATH), None);
     }
 }

@@ -25,6 +25,7 @@ struct Table {
     entries: HashMap<Digest, Entry>,
     /// The work of each party's pending envelopes.
     pending_work: HashMap<PublicKey, u64>,
+    total_work: u64,
     next_sweep: Timestamp,
 }
 
@@ -43,6 +44,13 @@ pub struct Pending {
     pub expiry: Timestamp,
 }
 
+/// The work of the pending envelopes, and of one party's among them.
+#[derive(Clone, Copy)]
+pub struct PendingWork {
+    pub total: u64,
+    pub party: u64,
+}
+
 /// An interest in one envelope.
 pub struct Ticket {
     tickets: Tickets,
@@ -58,15 +66,18 @@ impl Tickets {
         Ticket { tickets: self.clone(), id, place: entry.place.clone() }
     }
 
-    pub fn pending_work(&self, party: &PublicKey) -> u64 {
-        self.0.lock().pending_work.get(party).copied().unwrap_or(0)
+    pub fn pending_work(&self, party: &PublicKey) -> PendingWork {
+        let table = self.0.lock();
+        let party = table.pending_work.get(party).copied().unwrap_or(0);
+        PendingWork { total: table.total_work, party }
     }
 
     /// Tells those who wait for the block's envelopes, and forgets the envelopes that it outlived.
     pub fn resolve(&self, block: &Arc<ExecutedBlock>) {
         let mut table = self.0.lock();
-        let Table { entries, pending_work, next_sweep } = &mut *table;
+        let Table { entries, pending_work, total_work, next_sweep } = &mut *table;
         let mut release = |Pending { party, work, .. }| {
+            *total_work -= work;
             if let hash_map::Entry::Occupied(mut held) = pending_work.entry(party) {
                 *held.get_mut() -= work;
                 if *held.get() == 0 {
@@ -119,6 +130,7 @@ impl Ticket {
         }
         entry.pending = Some(pending);
         *table.pending_work.entry(pending.party).or_default() += pending.work;
+        table.total_work += pending.work;
         true
     }
 }
