@@ -14,6 +14,14 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn a_validator_that_keeps_crashing_during_a_long_catch_up_gets_there() {
+    let options = Options { validators: Some(4), absence: true, ..Options::default() };
+    for seed in 0..10 {
+        run(seed, options).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
 fn a_seed_replays_to_the_same_digest_and_another_does_not() {
     let digest = |seed| run(seed, Options::default()).unwrap().digest;
     let digests: Vec<_> = (40..46).map(digest).collect();
@@ -23,7 +31,8 @@ fn a_seed_replays_to_the_same_digest_and_another_does_not() {
 
 #[test]
 fn one_twin_too_many_forks_the_chain() {
-    let options = Options { validators: Some(4), twins: Some(2), no_audit: true, verbose: false };
+    let options =
+        Options { validators: Some(4), twins: Some(2), no_audit: true, ..Options::default() };
     let forks = |seed| run(seed, options).is_err_and(|found| found.promise == Promise::Agreement);
     assert!((0..100).any(forks));
 }

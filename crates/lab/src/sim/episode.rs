@@ -8,7 +8,7 @@ use tallyrun_consensus::{Config, Tips};
 use tallyrun_protocol::{BatchBody, Digest, Parameters};
 
 use super::{
-    Dice,
+    Dice, absence,
     cast::{Cast, Role},
     faults::{Fault, up_to_one_of},
     machine::{Machine, Pace},
@@ -37,6 +37,9 @@ pub struct Options {
     /// Judge only what is committed, not whether each signature keeps to the rules.
     #[arg(long)]
     pub no_audit: bool,
+    /// Begin with a validator that misses hundreds of blocks, and crashes while it catches up.
+    #[arg(long)]
+    pub absence: bool,
     /// Print every fault, event and action.
     #[arg(long)]
     pub verbose: bool,
@@ -54,7 +57,8 @@ pub struct Summary {
 
 pub fn run(seed: u64, options: Options) -> Checked<Summary> {
     let mut world = draw_world(Dice::seed_from_u64(seed), options);
-    play(&mut world).map_err(|Violation { promise, detail }| Violation {
+    let absent = if options.absence { absence::play(&mut world) } else { Ok(()) };
+    absent.and_then(|()| play(&mut world)).map_err(|Violation { promise, detail }| Violation {
         promise,
         detail: format!("{detail} (at {} ms; {})", world.now, world.cast),
     })
@@ -148,7 +152,7 @@ fn torment(world: &mut World) -> Checked<u64> {
         (0..dice.random_range(1..8)).map(|_| dice.random_range(0..Fault::KINDS)).collect();
     kinds.push(Fault::MEND);
     let longest_gap = 100 + up_to_one_of(dice, &[300, 1_500, 4_000]);
-    let end = dice.random_range(2_000..15_000);
+    let end = world.now + dice.random_range(2_000..15_000);
     let mut inflicted = 0;
     // Twins that start out together are soon caught and shunned.
     if world.machines.len() > world.cast.committee.size() && world.dice.random() {

@@ -1,5 +1,6 @@
 //! The deterministic simulator: the product's own consensus core, in a world drawn from a seed.
 
+mod absence;
 mod audit;
 mod cast;
 mod chain;
@@ -103,11 +104,12 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn report_failure(seed: u64, options: Options, what: &str) {
-    let Options { validators, twins, no_audit, verbose: _ } = options;
+    let Options { validators, twins, no_audit, absence, verbose: _ } = options;
     let flags = [
         validators.map(|validators| format!(" --validators {validators}")),
         twins.map(|twins| format!(" --twins {twins}")),
         no_audit.then(|| " --no-audit".into()),
+        absence.then(|| " --absence".into()),
     ];
     let flags: String = flags.into_iter().flatten().collect();
     println!("seed {seed}: {what}\n  replay: tallyrun-lab sim --seeds {seed}{flags} --verbose");
