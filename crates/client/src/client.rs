@@ -12,7 +12,9 @@ use std::{
 use tallyrun_protocol::{Committee, Entry, Envelope, Height, Malformed, SecretKey, Timestamp};
 use tokio::sync::Semaphore;
 
-use crate::{Observer, Verifier, link::Link, pace::Pace, roster::Roster, window::Window};
+use crate::{
+    Connector, Observer, Verifier, link::Link, pace::Pace, roster::Roster, window::Window,
+};
 
 const MAX_INQUIRIES: usize = 64;
 
@@ -32,6 +34,8 @@ pub struct Config {
     pub authorities: Option<PathBuf>,
     /// An admitted key, for validators that answer reads from parties only.
     pub reader: Option<SecretKey>,
+    /// In place of plain TCP to the URL's host, as through a proxy. TLS goes on top of it.
+    pub connector: Option<Connector>,
     pub observer: Option<Observer>,
 }
 
@@ -44,6 +48,7 @@ impl Config {
             patience: None,
             authorities: None,
             reader: None,
+            connector: None,
             observer: None,
         }
     }

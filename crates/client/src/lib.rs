@@ -33,6 +33,7 @@ mod window;
 
 pub use client::{Client, Config, ConfigError, now};
 pub use exchange::{Answer, Failure, Observation, Observer, Question};
+pub use link::{Connector, Socket};
 pub use read::{Follower, ReadError};
 pub use submit::Verdict;
 pub use tallyrun_protocol as protocol;

@@ -1,9 +1,9 @@
 //! One HTTP/2 connection to one validator, dialled on demand and watched while it is in use.
 
-use std::{error::Error, path::Path, pin::pin, sync::Arc, time::Duration};
+use std::{error::Error, io, path::Path, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use h2::{Ping, PingPong, client::SendRequest};
 use http::{Method, Request, StatusCode, Uri, header};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
@@ -35,10 +35,19 @@ const WINDOW_BYTES: u32 = 16 << 20;
 
 pub(crate) type AnyError = Box<dyn Error + Send + Sync>;
 
+/// Opens a connection to the validator with this place among the URLs.
+pub type Connector =
+    Arc<dyn Fn(usize) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> + Send + Sync>;
+
+pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+
 pub(crate) struct Link {
     base: String,
     host: String,
     port: u16,
+    connector: Option<Connector>,
     tls: Option<TlsConnector>,
     passes: Option<Arc<Passes>>,
     validator: usize,
@@ -66,7 +75,7 @@ impl Link {
         roster: &Arc<Roster>,
     ) -> Result<Vec<Self>, ConfigError> {
         let secure = config.urls.iter().any(|url| url.starts_with("https:"));
-        let tls = secure.then(|| connector(config.authorities.as_deref())).transpose();
+        let tls = secure.then(|| tls_connector(config.authorities.as_deref())).transpose();
         let tls = tls.map_err(|error| ConfigError::Authorities(error.to_string()))?;
         let passes = config.reader.clone().map(|key| Arc::new(Passes::new(network, key)));
         let link = |validator, url: &str| {
@@ -80,6 +89,7 @@ impl Link {
                 base: url.trim_end_matches('/').into(),
                 host: uri.host()?.trim_matches(['[', ']']).into(),
                 port: uri.port_u16().unwrap_or(port),
+                connector: config.connector.clone(),
                 tls,
                 passes: passes.clone(),
                 validator,
@@ -139,17 +149,22 @@ impl Link {
     }
 
     async fn dial(&self) -> Result<Connection, AnyError> {
-        let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect((&*self.host, self.port))).await??;
-        tcp.set_nodelay(true)?;
-        let Some(tls) = &self.tls else { return self.open(tcp).await };
+        let socket = timeout(CONNECT_TIMEOUT, self.connect()).await??;
+        let Some(tls) = &self.tls else { return self.open(socket).await };
         let name = ServerName::try_from(self.host.clone())?;
-        self.open(timeout(TLS_TIMEOUT, tls.connect(name, tcp)).await??).await
+        self.open(timeout(TLS_TIMEOUT, tls.connect(name, socket)).await??).await
     }
 
-    async fn open(
-        &self,
-        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    ) -> Result<Connection, AnyError> {
+    async fn connect(&self) -> io::Result<Box<dyn Socket>> {
+        if let Some(connector) = &self.connector {
+            return connector(self.validator).await;
+        }
+        let tcp = TcpStream::connect((&*self.host, self.port)).await?;
+        tcp.set_nodelay(true)?;
+        Ok(Box::new(tcp))
+    }
+
+    async fn open(&self, socket: impl Socket + 'static) -> Result<Connection, AnyError> {
         let (sender, mut driver) = h2::client::Builder::new()
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
@@ -192,7 +207,7 @@ async fn watch(mut pings: PingPong, users: Arc<()>, roster: Arc<Roster>, validat
     }
 }
 
-fn connector(authorities: Option<&Path>) -> Result<TlsConnector, AnyError> {
+fn tls_connector(authorities: Option<&Path>) -> Result<TlsConnector, AnyError> {
     let certificates = match authorities {
         Some(path) => CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?,
         None => rustls_native_certs::load_native_certs().certs,

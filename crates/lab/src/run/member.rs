@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use super::{
     arrivals::Arrivals,
     context::Run,
+    distance,
     histogram::Histogram,
     model,
     plan::Plan,
@@ -74,8 +75,10 @@ impl Member {
     pub fn new(id: PartyId, run: Arc<Run>) -> Result<Arc<Self>> {
         let heard = Arc::new(Mutex::new(HashMap::new()));
         let (notes, plan) = (heard.clone(), run.plan.clone());
+        let home = id.0 as usize % run.urls.len();
         let config = Config {
-            home: id.0 as usize % run.urls.len(),
+            home,
+            connector: distance::connector(plan.scenario.network.delays, home, &run.urls),
             patience: plan.scenario.load.patience.map(Duration::from_secs_f64),
             observer: Some(Arc::new(move |observation| note(&notes, &plan, observation))),
             ..Config::new(&run.urls)

@@ -9,6 +9,7 @@ mod chart;
 mod check;
 mod clock;
 mod context;
+mod distance;
 mod expect;
 mod faults;
 mod findings;
