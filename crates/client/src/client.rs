@@ -9,6 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use rand::seq::IteratorRandom;
 use tallyrun_protocol::{Committee, Entry, Envelope, Height, Malformed, SecretKey, Timestamp};
 use tokio::sync::Semaphore;
 
@@ -17,6 +18,8 @@ use crate::{
 };
 
 const MAX_INQUIRIES: usize = 64;
+/// Of so many validators, several are near if the network spans a few regions.
+const SURVEYED: usize = 32;
 
 #[derive(Clone)]
 pub struct Config {
@@ -80,10 +83,11 @@ pub(crate) struct Shared {
     pub patience: Option<Duration>,
     lifetime: Duration,
     min_height: AtomicU64,
+    submissions: AtomicU64,
 }
 
 impl Client {
-    /// Connects to a validator only once it has something to ask it.
+    /// Connects to nobody yet.
     pub fn new(verifier: Arc<Verifier>, config: Config) -> Result<Self, ConfigError> {
         if config.home >= config.urls.len() {
             return Err(ConfigError::Home);
@@ -95,13 +99,14 @@ impl Client {
             links: Link::to_all(&config, verifier.committee().network(), &roster)?,
             verifier,
             roster,
-            pace: Pace::new(),
+            pace: Pace::new(config.urls.len()),
             window: Window::new(),
             inquiries: Semaphore::new(MAX_INQUIRIES),
             observer: config.observer,
             patience: config.patience,
             lifetime: config.lifetime.min(longest),
             min_height: AtomicU64::new(0),
+            submissions: AtomicU64::new(0),
         })))
     }
 
@@ -124,6 +129,19 @@ impl Client {
     /// Carries a verified height over from another client or an earlier run.
     pub fn raise_min_height(&self, height: Height) {
         self.0.min_height.fetch_max(height.0, Ordering::AcqRel);
+    }
+
+    /// Finds out which validators are near, once the client turns out to have more than one
+    /// envelope to send. When the home fails there is no time for that.
+    pub(crate) fn survey(&self) {
+        if self.0.submissions.fetch_add(1, Ordering::Relaxed) == 1 {
+            for validator in (0..self.0.links.len()).sample(&mut rand::rng(), SURVEYED) {
+                let shared = self.0.clone();
+                tokio::spawn(async move {
+                    shared.links[validator].connect().await.ok();
+                });
+            }
+        }
     }
 }
 

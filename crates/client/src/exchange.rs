@@ -216,7 +216,7 @@ impl Exchange<'_> {
                 shared.roster.rest(validator, Duration::from_millis(*pause));
             }
             Some(Failure::Unreachable(_) | Failure::Garbled(_)) => {
-                shared.roster.blame(validator, Fault::Unreachable);
+                shared.roster.blame(validator, Fault::Silent);
             }
             Some(Failure::Forged(_)) => shared.roster.blame(validator, Fault::Forgery),
             Some(Failure::Refused(_)) | None => {}

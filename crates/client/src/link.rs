@@ -149,13 +149,21 @@ impl Link {
     }
 
     async fn dial(&self) -> Result<Connection, AnyError> {
-        let socket = timeout(CONNECT_TIMEOUT, self.connect()).await??;
+        let socket = self.connect().await?;
         let Some(tls) = &self.tls else { return self.open(socket).await };
         let name = ServerName::try_from(self.host.clone())?;
         self.open(timeout(TLS_TIMEOUT, tls.connect(name, socket)).await??).await
     }
 
-    async fn connect(&self) -> io::Result<Box<dyn Socket>> {
+    /// Also tells the roster how far away the validator is.
+    pub async fn connect(&self) -> io::Result<Box<dyn Socket>> {
+        let began = Instant::now();
+        let socket = timeout(CONNECT_TIMEOUT, self.socket()).await??;
+        self.roster.measure(self.validator, began.elapsed());
+        Ok(socket)
+    }
+
+    async fn socket(&self) -> io::Result<Box<dyn Socket>> {
         if let Some(connector) = &self.connector {
             return connector(self.validator).await;
         }
@@ -196,7 +204,7 @@ async fn watch(mut pings: PingPong, users: Arc<()>, roster: Arc<Roster>, validat
                 if silence >= HOPELESS {
                     return;
                 } else if silence >= round_trip + SILENCE {
-                    roster.blame(validator, Fault::Unreachable);
+                    roster.blame(validator, Fault::Silent);
                 }
             }
             round_trip = last_used.elapsed().min(SILENCE);

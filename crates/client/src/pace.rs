@@ -1,24 +1,32 @@
 //! When an answer is overdue, and how long to wait before trying again.
 //!
 //! A second copy of an envelope costs every validator as much as the first. So a validator is given
-//! up on only when it is slower than usual *and* the chain has moved on without the envelope.
+//! up on only when the chain has moved on without the envelope, by the word of another, a *witness*.
 
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::future::select_all;
 use parking_lot::Mutex;
-use tallyrun_protocol::Timestamp;
+use tallyrun_protocol::{Height, Timestamp, api::Status};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Client, latest::Latest};
+use crate::{Client, latest::Latest, roster::Fault};
 
-const MARGIN: Duration = Duration::from_millis(300);
-const LEAST_PATIENCE: Duration = Duration::from_millis(750);
+/// What a network that spans the globe takes.
+const FIRST_LAG: Duration = Duration::from_millis(300);
 /// Or a validator could teach its members to wait for ever, by slowing down a little at a time.
-const MOST_PATIENCE: Duration = Duration::from_secs(5);
-/// How often to ask whether the chain is moving, however many envelopes want to know.
+const MOST_LAG: Duration = Duration::from_secs(3);
+/// How much more than the usual lag an honest validator may need.
+const SLACK: Duration = Duration::from_millis(550);
+/// How long a suspect on trial has the envelope to itself.
+pub(crate) const HEAD_START: Duration = Duration::from_millis(500);
+/// A block within this much of the usual lag is too early for the copy sent after the head start.
+const TRIAL_SLACK: Duration = Duration::from_millis(350);
+/// How often to ask a witness, however many envelopes want to know.
 const WITNESS_PERIOD: Duration = Duration::from_millis(200);
-const WITNESS_TIMEOUT: Duration = Duration::from_millis(600);
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest wait for a validator to catch up with a witness.
+const MOST_GRACE: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Stage {
@@ -26,64 +34,103 @@ pub(crate) enum Stage {
     Certified,
 }
 
+impl Stage {
+    /// How long after a block is made to begin asking whether it has reached this stage. It is
+    /// early enough to have a connection by the time that it has.
+    fn soonest(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Committed => 450,
+            Self::Certified => 750,
+        })
+    }
+
+    /// A validator gives a receipt once it has executed the block.
+    fn height(self, status: &Status) -> Height {
+        match self {
+            Self::Committed => status.executed,
+            Self::Certified => status.certified,
+        }
+    }
+}
+
 pub(crate) struct Pace {
-    /// How long each stage takes when all goes well.
-    usual: Mutex<[Duration; 2]>,
-    /// The time of the last committed block by one validator's word, and when it was given.
-    witnessed: Latest<(Timestamp, Instant)>,
+    /// The usual *lag*: from sending an envelope to the certified time of the block that orders it.
+    lag: Mutex<Duration>,
+    /// Each validator's last word on the chain, and when it was asked for.
+    witnessed: Vec<Latest<(Option<Status>, Instant)>>,
 }
 
 impl Pace {
-    /// Starts from what a network that spans the globe takes.
-    pub fn new() -> Self {
-        let usual = Mutex::new([1_000, 1_200].map(Duration::from_millis));
-        Self { usual, witnessed: Latest::new() }
+    pub fn new(validators: usize) -> Self {
+        let witnessed = (0..validators).map(|_| Latest::new()).collect();
+        Self { lag: Mutex::new(FIRST_LAG), witnessed }
     }
 
-    /// Believes a quick answer sooner than a slow one, which a validator can fake.
-    pub fn learn(&self, stage: Stage, took: Duration) {
-        let usual = &mut self.usual.lock()[stage as usize];
-        let weight = if took < *usual { 16 } else { 256 };
-        *usual = (*usual * (weight - 1) + took.min(MOST_PATIENCE)) / weight;
+    /// Believes a short lag sooner than a long one, which a validator can bring about.
+    pub fn learn(&self, lag: Duration) {
+        let usual = &mut *self.lag.lock();
+        let weight = if lag < *usual { 16 } else { 32 };
+        let lag = lag.min(*usual + TRIAL_SLACK).min(MOST_LAG);
+        *usual = (*usual * (weight - 1) + lag) / weight;
+    }
+
+    pub fn passes_trial(&self, lag: Duration) -> bool {
+        lag <= *self.lag.lock() + TRIAL_SLACK
     }
 }
 
 impl Client {
-    /// Completes when an envelope given to `validator` at `sent` should have reached `stage`.
-    /// `round` counts the validators that have already been given up on.
-    pub(crate) async fn overdue(&self, validator: usize, sent: Instant, stage: Stage, round: u32) {
-        let usual = *self.0.pace.usual.lock();
-        let patience =
-            (usual[stage as usize] * 3 / 2 + MARGIN).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-        let patience = patience * (1 << (round / 2).min(3));
+    /// Completes when an envelope given to `validator` at `sent` should have reached `stage`, with
+    /// what to hold against it. `round` counts the times that the envelope has been moved already.
+    pub(crate) async fn overdue(
+        &self,
+        validator: usize,
+        sent: Instant,
+        stage: Stage,
+        round: u32,
+    ) -> Fault {
+        let allowed = (*self.0.pace.lag.lock() + SLACK) * (1 << (round / 2).min(3));
+        let patience = allowed + stage.soonest();
         sleep_until(sent + patience).await;
 
-        // A block made this long after the sending had every chance to order the envelope.
-        let due = usual[Stage::Committed as usize];
-        let due =
-            crate::now().0.saturating_sub(sent.elapsed().saturating_sub(due).as_millis() as u64);
-        let moved_on = async {
-            if self.chain_time(validator).await.0 < due {
-                while self.chain_time(validator).await.0 < due {
-                    sleep(WITNESS_PERIOD).await;
-                }
-                // The block that ends a stall reaches some validators before others.
-                sleep(2 * MARGIN).await;
-            }
-        };
-        // The witnesses and this machine's clock may both be wrong, so they only buy time.
-        timeout(2 * patience, Box::pin(moved_on)).await.ok();
+        let (doubted, due) = (Instant::now(), time_of(sent) + allowed.as_millis() as u64);
+        let standbys = self.0.roster.standbys(validator);
+        if standbys.is_empty() {
+            return std::future::pending().await;
+        }
+        let witnesses = standbys.into_iter().map(|it| Box::pin(self.moves_on(it, due, stage)));
+        // The witnesses and this machine's clock may all be wrong, so they only buy time.
+        if timeout(3 * patience, select_all(witnesses)).await.is_err() {
+            return Fault::Silent;
+        }
+        // The longer the chain has stalled, the further apart validators come out of it.
+        sleep((doubted.elapsed() / 3).min(MOST_GRACE)).await;
+        Fault::Overdue
     }
 
-    async fn chain_time(&self, accused: usize) -> Timestamp {
-        let ask = || async {
-            let witness = self.0.roster.draw(|validator| validator != accused)?;
-            self.status(witness, WITNESS_TIMEOUT).await.ok()
-        };
-        let fetch =
-            || ask().map(|status| (status.map_or(Timestamp(0), |it| it.time), Instant::now()));
-        self.0.pace.witnessed.get(|(_, at)| at.elapsed() < WITNESS_PERIOD, fetch).await.0
+    /// Completes when the witness says that a block made at `due` or later has reached `stage`.
+    async fn moves_on(&self, witness: usize, due: Timestamp, stage: Stage) {
+        let mut late_block = None;
+        loop {
+            let is_fresh = |(_, asked): &(_, Instant)| asked.elapsed() < WITNESS_PERIOD;
+            let ask = || async {
+                let asked = Instant::now();
+                (self.status(witness, WITNESS_TIMEOUT).await.ok(), asked)
+            };
+            let (status, asked) = self.0.pace.witnessed[witness].get(is_fresh, ask).await;
+            if let Some(status) = status.filter(|status| status.time >= due)
+                && stage.height(&status) >= *late_block.get_or_insert(status.committed)
+            {
+                return;
+            }
+            sleep_until(asked + WITNESS_PERIOD).await;
+        }
     }
+}
+
+/// What this machine's clock said at that moment.
+pub(crate) fn time_of(moment: Instant) -> Timestamp {
+    Timestamp(crate::now().0.saturating_sub(moment.elapsed().as_millis() as u64))
 }
 
 /// The pause after this many failures: none after the first, as another validator may well do

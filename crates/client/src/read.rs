@@ -123,17 +123,25 @@ impl Client {
         // Those that have failed this read go last, or the home would be asked for ever.
         let mut tried = Vec::new();
         let mut next_question = Instant::now();
+        let put = |validator| {
+            let (asked, answer) = (Instant::now(), ask(validator));
+            async move { (validator, asked, answer.await) }
+        };
+        if let Some((suspect, _)) = roster.trial(Fault::Silent) {
+            questions.push(put(suspect));
+            open.push(suspect);
+        }
         loop {
             if Instant::now() >= next_question {
                 let free = |validator| !open.contains(&validator) && !refusers.contains(&validator);
                 let fresh = |validator| free(validator) && !tried.contains(&validator);
                 let chosen = if anywhere { roster.draw(fresh) } else { roster.choose(fresh) };
-                let asked = Instant::now();
-                next_question = asked + PATIENCE / 8;
-                if let Some(validator) = chosen.or_else(|| roster.draw(free)) {
-                    let answer = ask(validator);
-                    questions.push(async move { (validator, asked, answer.await) });
-                    next_question = asked + PATIENCE;
+                next_question = Instant::now() + PATIENCE / 8;
+                if let Some(validator) =
+                    chosen.or_else(|| roster.choose(free).inspect(|_| tried.clear()))
+                {
+                    questions.push(put(validator));
+                    next_question = Instant::now() + PATIENCE;
                     open.push(validator);
                 }
             }
@@ -146,9 +154,9 @@ impl Client {
                 Ok(answer) => {
                     // Those asked earlier have been overtaken.
                     for &slow in open.iter().take_while(|&&earlier| earlier != validator) {
-                        roster.suspect(slow, Fault::Overdue);
+                        roster.suspect(slow, Fault::Silent);
                     }
-                    roster.credit(validator, asked);
+                    roster.answered(validator, asked);
                     return Ok(answer);
                 }
                 Err(Failure::Refused(problem)) if problem.retry_after_ms.is_none() => {

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, Fuse},
+    future::BoxFuture,
     stream::{self, FuturesUnordered},
 };
 use rand::seq::SliceRandom;
@@ -20,9 +20,11 @@ use tallyrun_protocol::{
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
-    Client, Failure, Question, now,
-    pace::{Stage, backoff},
-    roster::Fault,
+    Client, Failure, Question,
+    client::Shared,
+    now,
+    pace::{HEAD_START, Stage, backoff, time_of},
+    roster::{Fault, STANDBYS},
 };
 
 /// The least time between two questions to one validator that bring no news.
@@ -67,6 +69,7 @@ impl Client {
             sleep(Duration::from_millis(expiry.since(now()))).await;
             Box::pin(self.inquire(envelope.id(), Some(expiry))).await
         };
+        self.survey();
         let mut delivery = Delivery::new(self, envelope);
         tokio::select! {
             biased;
@@ -126,19 +129,24 @@ impl Client {
 struct Attempt {
     validator: usize,
     sent: Instant,
-    receipt: Option<(Receipt, Instant)>,
+    receipt: Option<Receipt>,
 }
 
-/// One validator at a time is the *lead*. When it fails or is overdue another takes over, but an
-/// overdue one may still answer first.
+/// Rings when it is time for a new lead, with what is held against the one before.
+type Alarm<'a> = BoxFuture<'a, Option<Fault>>;
+
+/// One validator at a time is the *lead*. When it fails or is overdue another takes over, but any
+/// that has the envelope may answer first.
 struct Delivery<'a> {
     client: &'a Client,
     envelope: &'a Envelope,
     began: Instant,
     lead: Option<usize>,
+    /// The suspect that had the envelope first, for as long as that may count as a trial.
+    on_trial: Option<usize>,
     /// Those with a question open.
     asked: Vec<usize>,
-    /// Those whose attempt has ended.
+    /// Those whose attempt has ended, since it last ran out of others.
     tried: BTreeSet<usize>,
     overdue: u32,
     failures: u32,
@@ -155,6 +163,7 @@ impl<'a> Delivery<'a> {
             envelope,
             began: Instant::now(),
             lead: None,
+            on_trial: None,
             asked: Vec::new(),
             tried: BTreeSet::new(),
             overdue: 0,
@@ -166,32 +175,39 @@ impl<'a> Delivery<'a> {
     }
 
     async fn run(&mut self, mut on_receipt: impl FnMut(usize, Receipt)) -> Verdict {
-        let window = &self.client.0.window;
+        let Shared { window, roster, .. } = &*self.client.0;
         let _slot = window.enter().await;
+        let set_out = Instant::now();
         let mut questions = FuturesUnordered::new();
-        // Rings when the lead is to be given up on or, if there is none, when to choose one.
-        let mut alarm: Fuse<BoxFuture<()>> = async {}.boxed().fuse();
+        let mut alarm: Alarm = async { None }.boxed();
+        if !self.has_expired()
+            && let Some((suspect, fault)) = roster.trial(Fault::Forgery)
+        {
+            let attempt = self.begin(suspect);
+            questions.push(self.ask(attempt, set_out));
+            // To answer at all clears a silent one. Any other must show that its lane is ordered.
+            if fault > Fault::Silent {
+                (self.lead, self.on_trial) = (Some(suspect), Some(suspect));
+                alarm = sleep(HEAD_START).map(|()| None).boxed();
+            }
+        }
         loop {
             let (mut attempt, answer) = tokio::select! {
                 biased;
                 Some(answered) = questions.next() => answered,
-                () = &mut alarm => {
+                fault = &mut alarm => {
                     if self.is_out_of_patience() {
                         return self.inconclusive();
                     }
-                    if self.lead.is_some() {
-                        self.overdue += 1;
-                        window.narrow();
-                        // One in three may be just as bad, and there is no time to find out.
-                        questions.extend(self.choose_lead().map(|it| self.ask(it, it.sent)));
-                    }
-                    alarm = match self.choose_lead() {
-                        Some(attempt) => {
-                            questions.push(self.ask(attempt, attempt.sent));
-                            self.alarm(attempt).fuse()
-                        }
-                        None if self.has_expired() => pending().boxed().fuse(),
-                        None => self.pause().fuse(),
+                    let lead = self.choose();
+                    self.lead = lead.map(|it| it.validator);
+                    let spares = fault.map_or(0, |fault| self.give_up(fault));
+                    let spares = Vec::from_iter((0..spares).map_while(|_| self.choose()));
+                    questions.extend(lead.into_iter().chain(spares).map(|it| self.ask(it, it.sent)));
+                    alarm = match lead {
+                        Some(attempt) => self.alarm(attempt),
+                        None if self.has_expired() => pending().boxed(),
+                        None => self.pause(),
                     };
                     continue;
                 }
@@ -199,20 +215,19 @@ impl<'a> Delivery<'a> {
             let (validator, leading) = (attempt.validator, self.lead == Some(attempt.validator));
             match answer {
                 Ok(Fate::Certified(result)) => {
-                    let receipt = receipt_of(&result);
                     if attempt.receipt.is_none() {
-                        on_receipt(validator, receipt);
+                        on_receipt(validator, receipt_of(&result));
                     }
-                    self.learn_from(attempt, receipt);
+                    self.learn_from(attempt, &result, set_out);
                     return Verdict::Certified(result);
                 }
                 Ok(Fate::Committed(receipt)) if attempt.receipt.is_none() => {
                     on_receipt(validator, receipt);
                     self.taken = true;
-                    attempt.receipt = Some((receipt, Instant::now()));
+                    attempt.receipt = Some(receipt);
                     questions.push(self.ask(attempt, Instant::now()));
                     if leading {
-                        alarm = self.alarm(attempt).fuse();
+                        alarm = self.alarm(attempt);
                     }
                 }
                 Ok(Fate::Pending | Fate::Committed(_)) if leading => {
@@ -226,24 +241,37 @@ impl<'a> Delivery<'a> {
                     }
                     if leading {
                         self.lead = None;
-                        alarm = self.pause().fuse();
+                        alarm = self.pause();
                     }
                 }
             }
         }
     }
 
-    fn choose_lead(&mut self) -> Option<Attempt> {
+    fn choose(&mut self) -> Option<Attempt> {
         let roster = &self.client.0.roster;
         let free = |validator| {
             !self.asked.contains(&validator) && !self.refusals.get(&validator).is_some_and(is_firm)
         };
         // Those that have failed this envelope go last, or the home would be asked for ever.
-        let fresh = |validator| free(validator) && !self.tried.contains(&validator);
-        let best = || roster.choose(fresh).or_else(|| roster.draw(free));
-        self.lead = if self.has_expired() { None } else { best() };
-        self.asked.extend(self.lead);
-        self.lead.map(|validator| Attempt { validator, sent: Instant::now(), receipt: None })
+        let fresh = roster.choose(|it| free(it) && !self.tried.contains(&it));
+        let best = fresh.or_else(|| roster.choose(free).inspect(|_| self.tried.clear()));
+        best.filter(|_| !self.has_expired()).map(|validator| self.begin(validator))
+    }
+
+    fn begin(&mut self, validator: usize) -> Attempt {
+        self.asked.push(validator);
+        Attempt { validator, sent: Instant::now(), receipt: None }
+    }
+
+    /// How many spare copies go with the one for the new lead. That one may be just as bad, and
+    /// there is no time to find out: a silent one shows in a moment, but a liar takes as long again.
+    fn give_up(&mut self, fault: Fault) -> usize {
+        let window = &self.client.0.window;
+        self.overdue += 1;
+        window.narrow();
+        let wanted = if fault == Fault::Silent { 1 } else { STANDBYS - 1 };
+        window.spares(wanted.min(self.max_faulty()))
     }
 
     fn ask(
@@ -263,23 +291,25 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    fn alarm(&self, Attempt { validator, sent, receipt }: Attempt) -> BoxFuture<'a, ()> {
+    fn alarm(&self, Attempt { validator, sent, receipt }: Attempt) -> Alarm<'a> {
         let (client, round) = (self.client, self.overdue);
         let stage = if receipt.is_some() { Stage::Certified } else { Stage::Committed };
-        let blamed = client.0.roster.blamed(validator);
+        // One that all the standbys have does not depend on its lead.
+        let (blamed, depends) = (client.0.roster.blamed(validator), self.asked.len() < STANDBYS);
         Box::pin(async move {
             tokio::select! {
-                () = blamed => {}
-                () = client.overdue(validator, sent, stage, round) => {
-                    client.0.roster.blame(validator, Fault::Overdue);
+                fault = blamed, if depends => Some(fault),
+                fault = client.overdue(validator, sent, stage, round) => {
+                    client.0.roster.blame(validator, fault);
+                    Some(fault)
                 }
             }
         })
     }
 
-    fn pause(&mut self) -> BoxFuture<'a, ()> {
+    fn pause(&mut self) -> Alarm<'a> {
         self.failures += 1;
-        Box::pin(wait_until(Instant::now() + backoff(self.failures)))
+        wait_until(Instant::now() + backoff(self.failures)).map(|()| None).boxed()
     }
 
     fn end_attempt(&mut self, Attempt { validator, sent, .. }: Attempt, failure: Option<Failure>) {
@@ -290,8 +320,9 @@ impl<'a> Delivery<'a> {
             None => true,
         };
         if self.lead == Some(validator) && wasted_time && !self.has_expired() {
-            self.client.0.roster.suspect(validator, Fault::Overdue);
+            self.client.0.roster.suspect(validator, Fault::Silent);
         }
+        self.on_trial.take_if(|suspect| *suspect == validator);
         self.asked.retain(|&asked| asked != validator);
         self.tried.insert(validator);
         if let Some(Failure::Refused(problem)) = &failure {
@@ -302,21 +333,20 @@ impl<'a> Delivery<'a> {
         self.last_failure = failure.or(self.last_failure.take());
     }
 
-    fn learn_from(&self, attempt: Attempt, proven: Receipt) {
-        let shared = &self.client.0;
-        match attempt.receipt {
-            Some((receipt, _)) if receipt != proven => {
-                return shared.roster.blame(attempt.validator, Fault::Forgery);
-            }
-            Some((_, at)) => {
-                shared.pace.learn(Stage::Committed, at - attempt.sent);
-                shared.pace.learn(Stage::Certified, attempt.sent.elapsed());
-            }
-            None => {}
+    fn learn_from(&self, attempt: Attempt, result: &CertifiedResult, set_out: Instant) {
+        let Shared { roster, pace, window, .. } = &*self.client.0;
+        if attempt.receipt.is_some_and(|receipt| receipt != receipt_of(result)) {
+            return roster.blame(attempt.validator, Fault::Forgery);
         }
-        shared.roster.credit(attempt.validator, attempt.sent);
+        roster.answered(attempt.validator, attempt.sent);
+        let lag = Duration::from_millis(result.proof.checkpoint().time.since(time_of(set_out)));
+        match self.on_trial {
+            Some(suspect) if pace.passes_trial(lag) => roster.passed(suspect, set_out),
+            Some(suspect) => roster.suspect(suspect, Fault::Overdue),
+            None => pace.learn(lag),
+        }
         if self.overdue == 0 {
-            shared.window.widen();
+            window.widen();
         }
     }
 

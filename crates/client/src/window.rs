@@ -2,6 +2,7 @@
 //!
 //! An overloaded network looks like so many failed validators, and moving every envelope to the
 //! next one makes it worse. So, as in TCP, trouble halves the window and each success widens it.
+//! Successes also earn the spare copies that let an envelope go to several validators at once.
 
 use std::time::Duration;
 
@@ -17,6 +18,9 @@ const FIRST: usize = 16_384;
 const WIDEST: usize = 1 << 20;
 /// One failure troubles many envelopes, and must count once.
 const EPISODE: Duration = Duration::from_secs(1);
+/// Enough for a member that gathers its transactions to leave several liars in a row.
+const MOST_SPARES: usize = 1_024;
+const SUCCESSES_PER_SPARE: usize = 4;
 
 pub(crate) struct Window {
     free: Semaphore,
@@ -28,6 +32,8 @@ struct State {
     /// How many more slots are taken than the window is wide.
     excess: usize,
     narrowed: Option<Instant>,
+    /// Those that have not been spent on spare copies.
+    successes: usize,
 }
 
 pub(crate) struct Slot<'a> {
@@ -37,7 +43,8 @@ pub(crate) struct Slot<'a> {
 
 impl Window {
     pub fn new() -> Self {
-        let state = State { width: FIRST, excess: 0, narrowed: None };
+        let successes = MOST_SPARES * SUCCESSES_PER_SPARE;
+        let state = State { width: FIRST, excess: 0, narrowed: None, successes };
         Self { free: Semaphore::new(FIRST), state: Mutex::new(state) }
     }
 
@@ -47,6 +54,7 @@ impl Window {
 
     pub fn widen(&self) {
         let mut state = self.state.lock();
+        state.successes = (state.successes + 1).min(MOST_SPARES * SUCCESSES_PER_SPARE);
         if state.width < WIDEST {
             state.width += 1;
             match state.excess.checked_sub(1) {
@@ -54,6 +62,14 @@ impl Window {
                 None => self.free.add_permits(1),
             }
         }
+    }
+
+    /// How many of the spare copies that are `wanted` may be sent.
+    pub fn spares(&self, wanted: usize) -> usize {
+        let mut state = self.state.lock();
+        let granted = wanted.min(state.successes / SUCCESSES_PER_SPARE);
+        state.successes -= granted * SUCCESSES_PER_SPARE;
+        granted
     }
 
     pub fn narrow(&self) {
@@ -102,5 +118,14 @@ mod tests {
         window.widen();
         drop(slots);
         assert_eq!(fill(&window).len(), FIRST / 2 + 1);
+    }
+
+    #[test]
+    fn spare_copies_run_out_and_have_to_be_earned() {
+        let window = Window::new();
+        window.widen();
+        assert_eq!((window.spares(usize::MAX), window.spares(1)), (MOST_SPARES, 0));
+        (0..SUCCESSES_PER_SPARE).for_each(|_| window.widen());
+        assert_eq!(window.spares(2), 1);
     }
 }

@@ -2,9 +2,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use rustls::pki_types::PrivatePkcs8KeyDer;
-use tallyrun_client::{Client, Verdict};
+use tallyrun_client::{Client, Socket, Verdict};
 use tallyrun_protocol::{AccountId, api::Code};
-use tokio::net::TcpStream;
+use tokio::{net::TcpStream, sync::Semaphore, time::sleep};
 
 use crate::stage::{AMPLE, Act, Stage, envelope, listen};
 
@@ -49,19 +49,64 @@ async fn the_last_honest_validator_is_found() {
     settle(&stage.client()).await;
 }
 
+/// Sends an envelope at a time until validator 0 has had `count` in all.
+async fn settle_until_home_has_had(stage: &Stage, client: &Client, count: usize) {
+    while stage.submissions_to(0) < count {
+        settle(client).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// How many of ten envelopes go to this validator.
+async fn share_of(stage: &Stage, client: &Client, validator: usize) -> usize {
+    let before = stage.submissions_to(validator);
+    join_all((0..10).map(|_| settle(client))).await;
+    stage.submissions_to(validator) - before
+}
+
 #[tokio::test]
-async fn the_client_returns_home() {
+async fn the_client_returns_home_but_not_after_one_success() {
     let stage = Stage::with_home(Act::Censor).await;
     let client = stage.client();
     settle(&client).await;
     stage.script.lock().acts[0] = Act::Honest;
-    while stage.submissions_to(0) == 1 {
-        settle(&client).await;
-        tokio::time::sleep(Duration::from_millis(100)).await;
+    settle_until_home_has_had(&stage, &client, 2).await;
+    assert!(share_of(&stage, &client, 0).await <= 1);
+    while share_of(&stage, &client, 0).await < 10 {
+        sleep(Duration::from_millis(250)).await;
     }
-    let before = stage.submissions_to(0);
-    join_all((0..10).map(|_| settle(&client))).await;
-    assert_eq!(stage.submissions_to(0), before + 10);
+}
+
+#[tokio::test]
+async fn a_validator_is_not_cleared_by_reads_or_by_reporting_the_work_of_others() {
+    let stage = Stage::with_home(Act::FreeRide).await;
+    let client = stage.client();
+    for trials in 0..2 {
+        settle_until_home_has_had(&stage, &client, 1 + trials).await;
+        client.account(AccountId(1), AMPLE).await.unwrap();
+        assert_eq!(share_of(&stage, &client, 0).await, 0);
+    }
+}
+
+#[tokio::test]
+async fn the_nearest_validator_takes_over() {
+    let mut stage = Stage::with_home(Act::Honest).await;
+    let (urls, dialled) = (stage.config.urls.clone(), Arc::new(Semaphore::new(0)));
+    let dials = dialled.clone();
+    stage.config.connector = Some(Arc::new(move |validator| {
+        let (address, dials) = (urls[validator].replace("http://", ""), dials.clone());
+        Box::pin(async move {
+            sleep(Duration::from_millis([0, 700, 0, 700][validator])).await;
+            let socket: Box<dyn Socket> = Box::new(TcpStream::connect(address).await?);
+            dials.add_permits(usize::from(validator != 0));
+            Ok(socket)
+        })
+    }));
+    let client = stage.client();
+    share_of(&stage, &client, 0).await;
+    let _surveyed = dialled.acquire_many(3).await;
+    stage.script.lock().acts[0] = Act::Refuse(Code::DiskFull, Some(20_000));
+    assert_eq!(share_of(&stage, &client, 2).await, 10);
 }
 
 #[tokio::test]
@@ -77,6 +122,15 @@ async fn the_members_of_a_failed_validator_spread_out() {
 async fn a_stalled_chain_is_not_sent_more_copies() {
     let stage = Stage::new([Act::Censor; 4]).await;
     stage.script.lock().stalled_ms = 60_000;
+    let client = stage.client();
+    client.submit(&envelope(&client), Duration::from_secs(3)).await;
+    assert_eq!(stage.script.lock().submitted.len(), 1);
+}
+
+#[tokio::test]
+async fn a_chain_that_is_slow_to_execute_is_not_sent_more_copies() {
+    let stage = Stage::new([Act::Censor; 4]).await;
+    stage.script.lock().unexecuted = 1;
     let client = stage.client();
     client.submit(&envelope(&client), Duration::from_secs(3)).await;
     assert_eq!(stage.script.lock().submitted.len(), 1);

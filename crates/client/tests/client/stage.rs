@@ -19,7 +19,7 @@ use tallyrun_protocol::{
     api::{Code, Fate, Health, Problem, Receipt, Status},
     codec, development,
 };
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::sleep};
 
 use crate::chain::Chain;
 
@@ -32,6 +32,8 @@ pub enum Act {
     Refuse(Code, Option<u64>),
     /// Takes envelopes, and never gets them ordered.
     Censor,
+    /// The same, but reports on them when another validator has, and is the first to do so.
+    FreeRide,
     /// Answers in place of the true result, which it does commit.
     ForgeFate(fn(&Chain, CertifiedResult, &Envelope) -> Fate),
     ForgeAccount(fn(&Chain, &mut CertifiedAccount)),
@@ -45,6 +47,8 @@ pub struct Script {
     pub submitted: Vec<(usize, Bytes)>,
     /// How far the last block's time trails the clock.
     pub stalled_ms: u64,
+    /// How many blocks are committed on top of the chain.
+    pub unexecuted: u64,
 }
 
 pub struct Stage {
@@ -61,7 +65,13 @@ type Params = Query<HashMap<String, String>>;
 impl Stage {
     pub async fn new(acts: [Act; 4]) -> Self {
         let genesis = development::genesis(4, 100, Timestamp(0));
-        let script = Script { chain: Chain::new(&genesis), acts, submitted: vec![], stalled_ms: 0 };
+        let script = Script {
+            chain: Chain::new(&genesis),
+            acts,
+            submitted: vec![],
+            stalled_ms: 0,
+            unexecuted: 0,
+        };
         let script = Arc::new(Mutex::new(script));
         let mut urls = Vec::new();
         for me in 0..acts.len() {
@@ -138,7 +148,7 @@ async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
         let Script { chain, acts, submitted, .. } = &mut *script.lock();
         submitted.push((me, bytes));
         match acts[me] {
-            Act::Censor => None,
+            Act::Censor | Act::FreeRide => None,
             Act::Refuse(code, retry_after_ms) => Some(refuse(code, retry_after_ms)),
             Act::ForgeFate(forge) => {
                 let truth = chain.commit(&envelope);
@@ -150,9 +160,21 @@ async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
             }
         }
     };
-    match answer {
-        Some(answer) => answer,
-        None => pending().await,
+    let acts = script.lock().acts;
+    match (answer, acts[me]) {
+        (None, Act::FreeRide) => loop {
+            if let Some(result) = script.lock().chain.result(envelope.id()) {
+                return reply(&Fate::Certified(result.into()));
+            }
+            sleep(Duration::from_millis(5)).await;
+        },
+        (None, _) => pending().await,
+        (Some(answer), _) => {
+            if acts.iter().any(|act| matches!(act, Act::FreeRide)) {
+                sleep(Duration::from_millis(100)).await;
+            }
+            answer
+        }
     }
 }
 
@@ -202,7 +224,7 @@ async fn status(State((script, me)): Actor) -> Response {
         leaders: Vec::new(),
         timeouts: 0,
         proposed: height,
-        committed: height,
+        committed: height + script.unexecuted,
         executed: height,
         certified: height,
         oldest: Height(1),
