@@ -14,8 +14,9 @@ use crate::{Client, latest::Latest, roster::Fault};
 
 /// What a network that spans the globe takes.
 const FIRST_LAG: Duration = Duration::from_millis(300);
-/// Or a validator could teach its members to wait for ever, by slowing down a little at a time.
-const MOST_LAG: Duration = Duration::from_secs(3);
+/// These two limit how long a validator can teach its members to wait, by being slow.
+const GROWTH_PER_SECOND: Duration = Duration::from_millis(100);
+const MOST_LAG: Duration = Duration::from_secs(2);
 /// How much more than the usual lag an honest validator may need.
 const SLACK: Duration = Duration::from_millis(550);
 /// How long a suspect on trial has the envelope to itself.
@@ -25,8 +26,10 @@ const TRIAL_SLACK: Duration = Duration::from_millis(350);
 /// How often to ask a witness, however many envelopes want to know.
 const WITNESS_PERIOD: Duration = Duration::from_millis(200);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Evidence that takes longer to come shows that the chain has stalled.
+const PROMPT_EVIDENCE: Duration = Duration::from_millis(700);
 /// The longest wait for a validator to catch up with a witness.
-const MOST_GRACE: Duration = Duration::from_millis(600);
+const MOST_GRACE: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Stage {
@@ -54,28 +57,37 @@ impl Stage {
 }
 
 pub(crate) struct Pace {
-    /// The usual *lag*: from sending an envelope to the certified time of the block that orders it.
-    lag: Mutex<Duration>,
+    lag: Mutex<Lag>,
     /// Each validator's last word on the chain, and when it was asked for.
     witnessed: Vec<Latest<(Option<Status>, Instant)>>,
+}
+
+/// From sending an envelope to the certified time of the block that orders it.
+struct Lag {
+    usual: Duration,
+    /// The most that it may grow to, and when that was set.
+    ceiling: (Duration, Instant),
 }
 
 impl Pace {
     pub fn new(validators: usize) -> Self {
         let witnessed = (0..validators).map(|_| Latest::new()).collect();
-        Self { lag: Mutex::new(FIRST_LAG), witnessed }
+        Self {
+            lag: Mutex::new(Lag { usual: FIRST_LAG, ceiling: (FIRST_LAG, Instant::now()) }),
+            witnessed,
+        }
     }
 
-    /// Believes a short lag sooner than a long one, which a validator can bring about.
     pub fn learn(&self, lag: Duration) {
-        let usual = &mut *self.lag.lock();
-        let weight = if lag < *usual { 16 } else { 32 };
-        let lag = lag.min(*usual + TRIAL_SLACK).min(MOST_LAG);
-        *usual = (*usual * (weight - 1) + lag) / weight;
+        let Lag { usual, ceiling: (most, set) } = &mut *self.lag.lock();
+        if set.elapsed() >= Duration::from_secs(1) {
+            (*most, *set) = ((*usual + GROWTH_PER_SECOND).min(MOST_LAG), Instant::now());
+        }
+        *usual = ((*usual * 15 + lag) / 16).min(*most);
     }
 
     pub fn passes_trial(&self, lag: Duration) -> bool {
-        lag <= *self.lag.lock() + TRIAL_SLACK
+        lag <= self.lag.lock().usual + TRIAL_SLACK
     }
 }
 
@@ -89,7 +101,7 @@ impl Client {
         stage: Stage,
         round: u32,
     ) -> Fault {
-        let allowed = (*self.0.pace.lag.lock() + SLACK) * (1 << (round / 2).min(3));
+        let allowed = (self.0.pace.lag.lock().usual + SLACK) * (1 << (round / 2).min(3));
         let patience = allowed + stage.soonest();
         sleep_until(sent + patience).await;
 
@@ -104,7 +116,7 @@ impl Client {
             return Fault::Silent;
         }
         // The longer the chain has stalled, the further apart validators come out of it.
-        sleep((doubted.elapsed() / 3).min(MOST_GRACE)).await;
+        sleep(doubted.elapsed().saturating_sub(PROMPT_EVIDENCE).min(MOST_GRACE)).await;
         Fault::Overdue
     }
 
