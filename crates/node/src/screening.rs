@@ -4,7 +4,10 @@
 //! over a proposal's batches together, two message delays before it can commit, and they make one
 //! group. This is only a head start: execution screens whatever is not ready, with the same result.
 
-use std::{collections::BTreeMap, num::NonZeroUsize};
+use std::{
+    collections::{BTreeMap, HashMap},
+    num::NonZeroUsize,
+};
 
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
@@ -166,7 +169,24 @@ impl Screening {
         parsed
     }
 
+    /// A member that leaves a validator gives each envelope to several others at once. Copies that
+    /// are the same to the last byte share one check.
     fn check(&self, envelopes: &[&Envelope]) -> Vec<bool> {
+        let mut distinct = Vec::with_capacity(envelopes.len());
+        let mut first_by_id = HashMap::with_capacity(envelopes.len());
+        let places = Vec::from_iter(envelopes.iter().map(|&envelope| {
+            let first = *first_by_id.entry(envelope.id()).or_insert(distinct.len());
+            if distinct.get(first).is_some_and(|it: &&Envelope| it.bytes() == envelope.bytes()) {
+                return first;
+            }
+            distinct.push(envelope);
+            distinct.len() - 1
+        }));
+        let verdicts = self.check_each(&distinct);
+        places.into_iter().map(|place| verdicts[place]).collect()
+    }
+
+    fn check_each(&self, envelopes: &[&Envelope]) -> Vec<bool> {
         let check = |share: &[&Envelope]| ed25519::check_envelopes(share, rand::random());
         match &self.helpers {
             Some(helpers) if envelopes.len() >= 2 * SHARE.start() => {
@@ -243,6 +263,16 @@ mod tests {
                 .collect(),
             signature: Signature([0; 64]),
         })
+    }
+
+    #[test]
+    fn a_copy_shares_a_verdict_only_if_its_signatures_are_the_same() {
+        let genesis = development::genesis(1, 1, Timestamp(0));
+        let screening = Screening::new(&genesis, NonZeroUsize::MIN).unwrap();
+        let good = envelope(0);
+        let bad = Envelope::new(good.content().clone(), vec![Signature([1; 64])]).unwrap();
+        assert_eq!(screening.check(&[&good, &bad, &good, &bad]), [true, false, true, false]);
+        assert_eq!(screening.check(&[&bad, &good, &bad, &good]), [false, true, false, true]);
     }
 
     #[test]
