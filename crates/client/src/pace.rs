@@ -93,7 +93,7 @@ impl Pace {
 
 impl Client {
     /// Completes when an envelope given to `validator` at `sent` should have reached `stage`, with
-    /// what to hold against it. `round` counts the times that the envelope has been moved already.
+    /// what to hold against it. Each `round` of moves that did not help doubles the wait.
     pub(crate) async fn overdue(
         &self,
         validator: usize,
@@ -101,7 +101,7 @@ impl Client {
         stage: Stage,
         round: u32,
     ) -> Fault {
-        let allowed = (self.0.pace.lag.lock().usual + SLACK) * (1 << (round / 2).min(3));
+        let allowed = (self.0.pace.lag.lock().usual + SLACK) * (1 << round.min(3));
         let patience = allowed + stage.soonest();
         sleep_until(sent + patience).await;
 

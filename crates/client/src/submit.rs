@@ -31,6 +31,9 @@ use crate::{
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 /// A refusal that takes longer is as bad as no answer.
 const PROMPT_REFUSAL: Duration = Duration::from_millis(600);
+/// An envelope that so many validators have does not depend on its lead. If it is late, the network
+/// is likelier to be slow than they all are to lie.
+const MANY: usize = 4;
 /// How long one validator may hold up an inquiry.
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -292,10 +295,10 @@ impl<'a> Delivery<'a> {
     }
 
     fn alarm(&self, Attempt { validator, sent, receipt }: Attempt) -> Alarm<'a> {
-        let (client, round) = (self.client, self.overdue);
+        let (client, depends) = (self.client, self.asked.len() < MANY);
+        let round = (self.overdue + u32::from(!depends)) / 2;
         let stage = if receipt.is_some() { Stage::Certified } else { Stage::Committed };
-        // One that all the standbys have does not depend on its lead.
-        let (blamed, depends) = (client.0.roster.blamed(validator), self.asked.len() < STANDBYS);
+        let blamed = client.0.roster.blamed(validator);
         Box::pin(async move {
             tokio::select! {
                 fault = blamed, if depends => Some(fault),

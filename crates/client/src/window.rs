@@ -19,8 +19,8 @@ const WIDEST: usize = 1 << 20;
 /// One failure troubles many envelopes, and must count once.
 const EPISODE: Duration = Duration::from_secs(1);
 /// Enough for a member that gathers its transactions to leave several liars in a row.
-const MOST_SPARES: usize = 1_024;
-const SUCCESSES_PER_SPARE: usize = 4;
+const MOST_SPARES: usize = 512;
+const SUCCESSES_PER_SPARE: usize = 8;
 
 pub(crate) struct Window {
     free: Semaphore,
@@ -64,10 +64,11 @@ impl Window {
         }
     }
 
-    /// How many of the spare copies that are `wanted` may be sent.
+    /// How many of the spare copies that are `wanted` may be sent: the fewer are left, the fewer.
     pub fn spares(&self, wanted: usize) -> usize {
         let mut state = self.state.lock();
-        let granted = wanted.min(state.successes / SUCCESSES_PER_SPARE);
+        let left = state.successes / SUCCESSES_PER_SPARE;
+        let granted = (wanted * left).div_ceil(MOST_SPARES).min(left);
         state.successes -= granted * SUCCESSES_PER_SPARE;
         granted
     }
@@ -124,7 +125,7 @@ mod tests {
     fn spare_copies_run_out_and_have_to_be_earned() {
         let window = Window::new();
         window.widen();
-        assert_eq!((window.spares(usize::MAX), window.spares(1)), (MOST_SPARES, 0));
+        assert_eq!((window.spares(MOST_SPARES + 1), window.spares(1)), (MOST_SPARES, 0));
         (0..SUCCESSES_PER_SPARE).for_each(|_| window.widen());
         assert_eq!(window.spares(2), 1);
     }
