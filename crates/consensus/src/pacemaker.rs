@@ -65,6 +65,10 @@ impl Pacemaker {
         };
     }
 
+    pub fn round_ms(&self) -> u64 {
+        self.round_ms
+    }
+
     pub fn saw_proposal(&mut self) {
         self.proposals_came = true;
     }

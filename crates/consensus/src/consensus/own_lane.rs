@@ -16,6 +16,8 @@ pub struct LaneClock {
     seal_ms: u64,
     /// When and in which view we last sent a batch.
     sent: (u64, View),
+    /// When we last sent one to everybody at once.
+    broadcast_ms: u64,
     /// When we may next look for gaps in the others' lanes.
     gaps_ms: u64,
     /// When and in which view we last sent marks.
@@ -62,10 +64,13 @@ impl Consensus {
     }
 
     /// Only the coming leaders are in a hurry: the others need a batch by the time they vote on it.
+    /// So it may wait to ride with our next vote, but not for most of a round.
     pub(super) fn send_batch(&mut self, batch: Batch) {
         self.lane_clock.sent = (self.now.ms, self.rules.view());
         let message = Message::Batch(batch);
-        if self.config.tips == Tips::Acknowledged {
+        let quiet_ms = self.now.ms - self.pacemaker.spoke_ms.max(self.lane_clock.broadcast_ms);
+        if self.config.tips == Tips::Acknowledged || quiet_ms >= self.pacemaker.round_ms() / 2 {
+            self.lane_clock.broadcast_ms = self.now.ms;
             return self.outbox.broadcast(Urgency::Prompt, message);
         }
         let (leaders, rest): (Vec<_>, Vec<_>) =

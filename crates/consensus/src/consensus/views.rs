@@ -102,10 +102,10 @@ impl Consensus {
             && self.peers.active(since_ms).count() >= self.committee.quorum()
     }
 
+    /// A liar is not waited for. But a good block gets our vote, as others may not know of the lie.
     fn is_leader_shunned(&self) -> bool {
-        self.leaders
-            .first()
-            .is_some_and(|&leader| self.peers[leader].as_signer.is_held(self.now.ms))
+        let is_shunned = |&leader| self.peers[leader].as_signer.is_held(self.now.ms);
+        self.pacemaker.voted_ms.is_none() && self.leaders.first().is_some_and(is_shunned)
     }
 
     /// Whether the leader has let a round trip pass without sending the batches that it ordered.
