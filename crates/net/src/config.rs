@@ -36,7 +36,7 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { lazy_ms: 80, read_interval_ms: None, peer_mib_per_second: None }
+        Self { lazy_ms: 120, read_interval_ms: None, peer_mib_per_second: None }
     }
 }
 

@@ -4,8 +4,12 @@ use tallyrun_protocol::{Urgency, ValidatorId};
 
 use super::Consensus;
 use crate::{
-    Certificates, Message, Record, Timeout, chain::Payload, pacemaker::Pacemaker, schedule,
-    startup::Startup, verifier::Lie,
+    Certificates, Message, Record, Timeout,
+    chain::{Node, Payload},
+    pacemaker::Pacemaker,
+    schedule,
+    startup::Startup,
+    verifier::Lie,
 };
 
 /// A missed turn weighs twice as much as a late one.
@@ -78,7 +82,7 @@ impl Consensus {
             || self.timeouts.count(view) > self.committee.max_faulty()
             || self.is_leader_silent()
             || self.is_leader_shunned()
-            || self.is_data_refused()
+            || self.is_payload_lost()
             || self.is_vote_lost();
         if hopeless || self.is_due(self.pacemaker.deadline_ms()) {
             self.pacemaker.timed_out = Some(view);
@@ -108,14 +112,17 @@ impl Consensus {
         self.pacemaker.voted_ms.is_none() && self.leaders.first().is_some_and(is_shunned)
     }
 
-    /// Whether the leader has let a round trip pass without sending the batches that it ordered.
-    fn is_data_refused(&self) -> bool {
+    /// Whether the leader's batches are false, or have not come a round trip after we asked for them.
+    fn is_payload_lost(&self) -> bool {
         let turn = self.leaders.first().map(|&leader| (self.rules.view(), leader));
         let candidate = turn.and_then(|turn| self.candidates.get(&turn));
         let node = candidate.and_then(|candidate| self.chain.get(candidate.block.id()));
-        self.pacemaker.proposal_ms.is_some()
-            && node
-                .is_some_and(|node| matches!(&node.payload, Payload::Partial(it) if it.asked > 1))
+        let is_lost = |node: &Node| match &node.payload {
+            Payload::Partial(assembly) => assembly.asked > 1,
+            Payload::Invalid => true,
+            Payload::Unsought | Payload::Whole(_) => false,
+        };
+        self.pacemaker.proposal_ms.is_some() && node.is_some_and(is_lost)
     }
 
     /// Whether too many have voted for another block, timed out without voting, or gone, for the

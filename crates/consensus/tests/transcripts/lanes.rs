@@ -103,7 +103,7 @@ fn a_leader_cannot_write_in_anothers_lane() {
     let forged = Batch::new(BatchBody { lane: victim, ..(*own).clone() });
     s.propose(&s.block_ordering(&s.tip, 10, from_ref(&forged)));
     s.hear(leader.0, Message::Batches(vec![forged]));
-    assert_eq!(s.transcript(), NOTHING);
+    assert_eq!(s.transcript(), ["timeout 10 qc 9"]);
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_cut_must_extend_its_parents_and_not_a_fork_of_it() {
     s.propose(&b10);
     s.propose(&s.block_ordering(&b10, 11, &[on_fork]));
     s.certify(&b10);
-    assert_eq!(s.transcript(), ["vote 10", "commit 9"]);
+    assert_eq!(s.transcript(), ["vote 10", "commit 9", "timeout 11 qc 10"]);
 }
 
 #[test]

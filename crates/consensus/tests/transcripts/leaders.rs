@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tallyrun_consensus::{
-    genesis_block,
+    Marks, Message, genesis_block,
     schedule::{self, Opinion},
 };
 use tallyrun_protocol::{
@@ -122,6 +122,23 @@ fn a_silent_leader_is_skipped_at_once_while_a_quorum_is_active() {
         s.hear(from, s.vote(from, &b10));
     }
     assert_eq!(s.transcript(), ["commit 9", "timeout 11 qc 10"]);
+}
+
+#[test]
+fn a_shunned_leader_is_not_waited_for_but_a_good_block_of_its_gets_our_vote() {
+    for (proposes, expected) in [(false, "timeout 11 qc 10"), (true, "vote 11")] {
+        let mut s = Stage::new();
+        let b10 = s.block(&s.tip, 10);
+        let b11 = s.block(&b10, 11);
+        s.propose(&b10);
+        s.hear(b11.author.0, Message::Marks(Marks::default()));
+        assert_eq!(s.shunned(), [b11.author.0]);
+        if proposes {
+            s.propose(&b11);
+        }
+        s.certify(&b10);
+        assert_eq!(s.transcript(), ["vote 10", "commit 9", expected]);
+    }
 }
 
 #[test]

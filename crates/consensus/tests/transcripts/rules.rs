@@ -56,7 +56,7 @@ fn rule_2_there_is_one_vote_in_a_view() {
     s.propose(&b10);
     assert_eq!(s.transcript(), ["vote 10"]);
     s.propose(&sibling(&b10));
-    assert_eq!(s.transcript(), [format!("accuse {}", b10.author), "timeout 10 qc 9".into()]);
+    assert_eq!(s.transcript(), [format!("accuse {}", b10.author)]);
 }
 
 #[test]

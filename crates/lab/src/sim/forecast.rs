@@ -5,7 +5,7 @@ use std::{cmp::Reverse, fmt, num::NonZero, str::FromStr, sync::Mutex, thread};
 use clap::ValueEnum;
 use rand::{SeedableRng, seq::SliceRandom};
 use tallyrun_consensus::{Config, Tips};
-use tallyrun_net::{DelayProfile, Delays};
+use tallyrun_net::{DelayProfile, Delays, Tuning};
 use tallyrun_protocol::{Parameters, ValidatorId};
 
 use super::{
@@ -46,7 +46,7 @@ pub struct Args {
     #[arg(long)]
     lazy_endorsements: bool,
     /// How long a lazy message may wait for another write to the same peer.
-    #[arg(long, default_value_t = 80)]
+    #[arg(long, default_value_t = Tuning::default().lazy_ms.into())]
     lazy_ms: u64,
     /// [default: one for each core]
     #[arg(long)]
