@@ -18,6 +18,8 @@ const BLOCK_SOURCES: usize = 2;
 const RECENT_BLOCKS: u64 = 4;
 /// How long a vote shows what its sender holds. After that it may have lost its disk.
 const HOLDS_MS: u64 = 2_000;
+/// A probe ends that sooner, but only this often, or a liar would send one before each request.
+const RESTART_EVERY_MS: u64 = 10_000;
 
 impl Consensus {
     pub(super) fn lacks_high_block(&self) -> bool {
@@ -96,6 +98,13 @@ impl Consensus {
     pub(super) fn note_holder(&mut self, voter: ValidatorId, block: Digest) {
         if self.chain.get(block).is_some() {
             self.peers[voter].holds = Some((self.chain.root().clone(), self.now.ms));
+        }
+    }
+
+    pub(super) fn note_restart(&mut self, starter: ValidatorId) {
+        let peer = &mut self.peers[starter];
+        if self.now.ms >= peer.restart_ms {
+            (peer.holds, peer.restart_ms) = (None, self.now.ms + RESTART_EVERY_MS);
         }
     }
 

@@ -90,3 +90,13 @@ fn a_voter_that_then_loses_its_disk_is_given_everything() {
     s.hear(ASKER, s.timeout(ASKER, 12, &past.0));
     assert_eq!(everything(&mut s, &past), [12, 1]);
 }
+
+#[test]
+fn a_restart_is_believed_at_once_but_not_again_and_again() {
+    let (mut s, past) = past();
+    for expected in [[12, 1], [2, 0]] {
+        s.hear(ASKER, s.vote(ASKER, &s.tip));
+        s.hear(ASKER, Message::Probe { nonce: 1 });
+        assert_eq!(everything(&mut s, &past), expected);
+    }
+}
