@@ -103,7 +103,7 @@ impl Consensus {
 
     pub(super) fn note_restart(&mut self, starter: ValidatorId) {
         let peer = &mut self.peers[starter];
-        if self.now.ms >= peer.restart_ms {
+        if peer.holds.is_some() && self.now.ms >= peer.restart_ms {
             (peer.holds, peer.restart_ms) = (None, self.now.ms + RESTART_EVERY_MS);
         }
     }
