@@ -1,8 +1,8 @@
-# Where the healthy p99 comes from, and what did not shorten it
+# Where the healthy p99 comes from, and what shortens it
 
 With 100 validators on `continents`, the worst validator's p99 is about 1,255 ms in message delays
 alone. We looked for a small change that would cut it, with execution after the commit and the safety
-rules as they are. **We found none, and changed nothing.**
+rules as they are. At first we found none. [A second look](#a-second-look) took 60 ms off.
 
 All figures are from `tallyrun-lab forecast --cases healthy --seed S`, in ms, for seeds 0 / 1 / 2. They
 were taken at 4f496e7 and 6efd0c9, whose healthy figures are identical. Names in capitals are variables
@@ -70,7 +70,41 @@ helps only central leaders, whose blocks are not in the tail.
 **Who leads** is the one thing that moves it. These rows are upper bounds, since the schedule is simply
 told the regions. Leaving out a fifth of the validators gains under 40 ms. To gain 95 it must leave out
 40, which is more than the bench holds, and 33 liars in the central regions would then have 55% of the
-turns by being fast. We would not pay that, so we did not build a way to measure speed on the chain.
+turns by being fast. We would not pay that.
+
+## A second look
+
+A forecast takes a minute, so we wrote the delays alone into 70 lines (`experiments/latency/model.py`),
+which tries a design in a tenth of a second. It runs some 50 ms below the simulator.
+
+| Design | p99 | Blocks/s | |
+|---|---|---|---|
+| Everybody leads alike | 1,193 | 5.5 | |
+| Proposals 60 ms before the own vote | 1,184 | 5.9 | More blocks, and no shorter wait |
+| A separate vote to commit | 1,178 | 5.5 | Half as many signatures again |
+| Leaders in the best tour of the regions | 1,145 | 5.4 | The chain would have to know the map |
+| **Without the farthest 20 as leaders** | **1,163** | **5.8** | [Built](leaders.md) |
+| Without the farthest 33 | 1,132 | 6.0 | Liars could lead half the views |
+| Commit at once on all 100 votes | 1,071 | 5.5 | See below |
+
+The fast path gains most, and nothing as soon as one validator of a hundred is down, which is the usual
+state of such a network. It would also put last votes into timeouts, and uncertified parents into rule 2.
+Executing before the commit would hide the round of endorsements, but only committed blocks are executed.
+
+**Lazy batches held up votes.** At half delays the simulator made 10.2 blocks a second, and 11.0 with
+`--lazy-ms 0`. A batch that rides with its author's vote makes everybody wait for that vote, so a round
+lasts as long as the slowest author and not the quorum. The 80 ms had been chosen at full delays.
+
+| With a fifth excused, seed 0 | Half: p99 | Blocks/s | Writes | Full: p99 | Writes |
+|---|---|---|---|---|---|
+| `lazy_ms` 80 | 654 | 10.2 | 2,404 | 1,206 | 1,817 |
+| 50 | 633 | 10.8 | 3,027 | 1,187 | 2,213 |
+| 0 | 629 | 11.0 | 4,220 | 1,187 | 3,137 |
+| 120, and at once to those not in our last QC (`far-peers.patch`) | 644 | 10.6 | 2,883 | 1,204 | 2,101 |
+| **120, and at once to all after half a round of silence** | **635** | **10.9** | **3,108** | **1,190** | **1,786** |
+
+We had expected the far peers to be the ones who wait, and that variant to win. The last row follows the
+length of a round, so it spends writes only on a network that is fast enough to gain from them.
 
 ## Lane forkers
 
