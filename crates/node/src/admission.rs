@@ -8,9 +8,7 @@ use tallyrun_protocol::{
     api::{Code, Problem},
 };
 
-use crate::{
-    certification::Progress, config, problem::retry, strain::Strain, tickets::PendingWork,
-};
+use crate::{certification::Progress, config, problem::retry, strain::Strain};
 
 /// A validator that lacks the data of more decided blocks than this is catching up.
 const MAX_UNFETCHED_BLOCKS: u64 = 16;
@@ -120,23 +118,24 @@ impl Pulse {
 
     /// Lag shows a second after the work was taken, too late to stop a flood. So under strain each
     /// validator keeps to its part of what can be executed in time, and a party to half of what
-    /// the others leave of that.
+    /// the others leave of that. All is counted in transactions.
     pub fn bears(
         &self,
         limits: &config::Admission,
         validators: usize,
-        pending: PendingWork,
-        work: u64,
+        pending: u64,
+        party_pending: u64,
+        offered: u64,
     ) -> Result<(), Problem> {
         let capacity = self.strain.capacity(limits.max_lag_ms, Instant::now());
         let Some(part) = capacity.map(|capacity| capacity / validators as u64) else {
             return Ok(());
         };
-        let room = part.saturating_sub(pending.total);
+        let room = part.saturating_sub(pending);
         // An envelope that is larger than the whole part must have its turn too.
-        if pending.total == 0 || pending.party + work <= room {
+        if pending == 0 || party_pending + offered <= room {
             Ok(())
-        } else if work > room {
+        } else if offered > room {
             Err(retry(
                 Code::Backlog,
                 "execution lags, and this validator has its part pending",
@@ -206,10 +205,10 @@ mod tests {
     #[test]
     fn under_strain_a_validator_keeps_to_its_part_and_a_party_to_half_of_that() {
         let mut pulse = committing();
-        let bears = |pulse: &Pulse, total, party, work| {
-            pulse.bears(&limits(), 4, PendingWork { total, party }, work).map_err(|it| it.code)
+        let bears = |pulse: &Pulse, pending, party_pending, offered| {
+            pulse.bears(&limits(), 4, pending, party_pending, offered).map_err(|it| it.code)
         };
-        pulse.strain.executed(200, Duration::from_secs(1));
+        pulse.strain.executed(200, 200, Duration::from_secs(1));
         assert_eq!(bears(&pulse, 500, 500, 10), Ok(()));
 
         pulse.lag_work = 100;

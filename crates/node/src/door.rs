@@ -17,7 +17,7 @@ use crate::{
     problem::{refuse, retry},
     rate::Rate,
     shared::Shared,
-    tickets::{Pending, Ticket},
+    tickets::{Load, Pending, Ticket},
 };
 
 const MAX_WAITING: usize = 4_096;
@@ -87,7 +87,7 @@ impl Door {
 
 async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
     let (mut group, mut admitted_work) = (Vec::new(), 0);
-    let limits = &shared.config.admission;
+    let (limits, validators) = (&shared.config.admission, shared.committee.size());
     let per_second = shared.config.api.limits.party_transactions_per_second;
     let mut rates = HashMap::<PublicKey, Rate>::new();
     while waiting.recv_many(&mut group, MAX_GROUP).await > 0 {
@@ -104,15 +104,17 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
                 address.charge_forgery();
             }
             let work = BatchBody::envelope_work(envelope.bytes());
-            let held = shared.tickets.pending_work(&party);
+            let transactions = envelope.content().entries.len() as u64;
+            let (held, total) = shared.tickets.pending(&party);
             let rate = rates.entry(party).or_insert_with(|| Rate::new(per_second, now));
             let outcome = match well_signed {
                 true => (rate.check(now, "transactions from this party"))
-                    .and(pulse.fits(limits, admitted_work, held.party, work))
-                    .and(pulse.bears(limits, shared.committee.size(), held, work)),
+                    .and(pulse.fits(limits, admitted_work, held.work, work))
+                    .and(pulse.bears(limits, validators, total, held.transactions, transactions)),
                 false => Err(refuse(Code::BadSignature, "a signature does not verify")),
             };
-            let pending = Pending { party, work, expiry: envelope.content().expiry };
+            let load = Load { work, transactions };
+            let pending = Pending { party, load, expiry: envelope.content().expiry };
             if outcome.is_ok() && ticket.admit(pending) {
                 // Only here: neither a forgery nor a repeat uses up the party's rate.
                 rate.charge(envelope.content().entries.len(), now);

@@ -149,7 +149,7 @@ impl Execution {
             hook(&committed.block, &mut envelopes);
         }
         let executed = self.state.execute(&committed.block, &envelopes, &self.executor);
-        self.shared.pulse.lock().strain.executed(work, started.elapsed());
+        self.shared.pulse.lock().strain.executed(work, executed.transactions, started.elapsed());
         self.shared.latest.record(&executed, &envelopes);
         let Executed { checkpoint, results, tree, transactions, .. } = executed;
         self.shared.tell_ordering(Input::Executed(checkpoint));

@@ -23,9 +23,9 @@ pub struct Tickets(Arc<Mutex<Table>>);
 #[derive(Default)]
 struct Table {
     entries: HashMap<Digest, Entry>,
-    /// The work of each party's pending envelopes.
-    pending_work: HashMap<PublicKey, u64>,
-    total_work: u64,
+    /// Of each party's pending envelopes.
+    loads: HashMap<PublicKey, Load>,
+    pending_transactions: u64,
     next_sweep: Timestamp,
 }
 
@@ -40,15 +40,14 @@ struct Entry {
 #[derive(Clone, Copy)]
 pub struct Pending {
     pub party: PublicKey,
-    pub work: u64,
+    pub load: Load,
     pub expiry: Timestamp,
 }
 
-/// The work of the pending envelopes, and of one party's among them.
-#[derive(Clone, Copy)]
-pub struct PendingWork {
-    pub total: u64,
-    pub party: u64,
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub work: u64,
+    pub transactions: u64,
 }
 
 /// An interest in one envelope.
@@ -66,21 +65,22 @@ impl Tickets {
         Ticket { tickets: self.clone(), id, place: entry.place.clone() }
     }
 
-    pub fn pending_work(&self, party: &PublicKey) -> PendingWork {
+    /// What the party has pending, and how many transactions all parties have.
+    pub fn pending(&self, party: &PublicKey) -> (Load, u64) {
         let table = self.0.lock();
-        let party = table.pending_work.get(party).copied().unwrap_or(0);
-        PendingWork { total: table.total_work, party }
+        (table.loads.get(party).copied().unwrap_or_default(), table.pending_transactions)
     }
 
     /// Tells those who wait for the block's envelopes, and forgets the envelopes that it outlived.
     pub fn resolve(&self, block: &Arc<ExecutedBlock>) {
         let mut table = self.0.lock();
-        let Table { entries, pending_work, total_work, next_sweep } = &mut *table;
-        let mut release = |Pending { party, work, .. }| {
-            *total_work -= work;
-            if let hash_map::Entry::Occupied(mut held) = pending_work.entry(party) {
-                *held.get_mut() -= work;
-                if *held.get() == 0 {
+        let Table { entries, loads, pending_transactions, next_sweep } = &mut *table;
+        let mut release = |Pending { party, load, .. }| {
+            *pending_transactions -= load.transactions;
+            if let hash_map::Entry::Occupied(mut held) = loads.entry(party) {
+                held.get_mut().work -= load.work;
+                held.get_mut().transactions -= load.transactions;
+                if held.get().work == 0 {
                     held.remove();
                 }
             }
@@ -129,8 +129,10 @@ impl Ticket {
             return false;
         }
         entry.pending = Some(pending);
-        *table.pending_work.entry(pending.party).or_default() += pending.work;
-        table.total_work += pending.work;
+        table.pending_transactions += pending.load.transactions;
+        let held = table.loads.entry(pending.party).or_default();
+        held.work += pending.load.work;
+        held.transactions += pending.load.transactions;
         true
     }
 }
