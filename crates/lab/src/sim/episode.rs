@@ -37,7 +37,7 @@ pub struct Options {
     /// Judge only what is committed, not whether each signature keeps to the rules.
     #[arg(long)]
     pub no_audit: bool,
-    /// Begin with a validator that misses hundreds of blocks, and crashes while it catches up.
+    /// After healing, one validator misses hundreds of blocks and crashes while it catches up.
     #[arg(long)]
     pub absence: bool,
     /// Print every fault, event and action.
@@ -57,18 +57,21 @@ pub struct Summary {
 
 pub fn run(seed: u64, options: Options) -> Checked<Summary> {
     let mut world = draw_world(Dice::seed_from_u64(seed), options);
-    let absent = if options.absence { absence::play(&mut world) } else { Ok(()) };
-    absent.and_then(|()| play(&mut world)).map_err(|Violation { promise, detail }| Violation {
+    play(&mut world, options).map_err(|Violation { promise, detail }| Violation {
         promise,
         detail: format!("{detail} (at {} ms; {})", world.now, world.cast),
     })
 }
 
-fn play(world: &mut World) -> Checked<Summary> {
+fn play(world: &mut World, options: Options) -> Checked<Summary> {
     let faults = torment(world)?;
     check_bounds(world)?;
     heal(world);
     let recovery_ms = demand_progress(world)?;
+    if options.absence {
+        absence::play(world)?;
+        demand_progress(world)?;
+    }
     demand_settlement(world)?;
     check_bounds(world)?;
     Ok(Summary {
@@ -152,7 +155,7 @@ fn torment(world: &mut World) -> Checked<u64> {
         (0..dice.random_range(1..8)).map(|_| dice.random_range(0..Fault::KINDS)).collect();
     kinds.push(Fault::MEND);
     let longest_gap = 100 + up_to_one_of(dice, &[300, 1_500, 4_000]);
-    let end = world.now + dice.random_range(2_000..15_000);
+    let end = dice.random_range(2_000..15_000);
     let mut inflicted = 0;
     // Twins that start out together are soon caught and shunned.
     if world.machines.len() > world.cast.committee.size() && world.dice.random() {
