@@ -50,3 +50,38 @@ and 3.4.
 
 A review showed that liars who keep blocks full could then hold everybody in `backlog`. So what counts
 is the work waiting in all lanes but the f fullest, which they cannot inflate: 3.2 MB on that seed.
+
+## When execution really cannot keep up
+
+`burst` never made anybody refuse, because the validators were simply fast enough. `overload` holds them
+to 20,000 tx/s and offers 40,000: first from all members, then three quarters of it from one. It failed
+at once, in three ways.
+
+1. **Refusals came too late, and ended in a flood.** Lag shows a second after the work was taken. When a
+   backlog ended, all that members had kept back came in within that second, and began the next.
+2. **A backlog refuses everybody,** and a party's share shrank only with the bound in bytes, which was
+   never near. A refused member also goes to the next validator, and gets a share there too.
+3. **Clients sent overdue envelopes again,** which kept the overload alive long after its cause. That
+   ended when they began to ask a witness what it has executed.
+
+Now a validator measures how fast it executes. Once 250 ms of work are waiting, and for 5 s after, its
+lane takes only one n-th of what can be executed in `max_lag_ms`, and a party half of what the others
+leave. That is a window, so it needs no news from anybody. It is off otherwise, because one n-th is
+little for a busy member of a large network.
+
+`tallyrun-lab run scenarios/overload.toml --seed 1`, on eight cores of a crowded machine:
+
+| | Certified, tx/s | Most lag, blocks | Small members' p99 beside the giant | p99 from 10 s after each phase |
+|---|---|---|---|---|
+| As it was | 8,429 | 61 | over 1% refused | over 1% refused |
+| A limit for each party alone | 8,805 | 29 | the same | the same |
+| A limit for the lane too, in bytes | 11,828 | 15 | the same | the same |
+| And the client that asks a witness | 13,966 | 14 | the same | 1,296; 1,384 |
+| **Counted in transactions** | 14,389 | 8 | 2,336 | 1,296; 1,288 |
+
+Bytes were the wrong guess. The giant's large envelopes have a fraction of the bytes for each transaction,
+so it filled the executor while the small members filled the window. The lab's slowdown is by
+transactions too, which favours this choice; where signatures are the limit, it has not been tried.
+
+When all overload together, the member that fared worst got 29% to 48% of its transactions through
+(seeds 1 and 2, and seed 3 with four validators), where a quarter is its ordinary rate.

@@ -1,0 +1,73 @@
+# Coming back sooner
+
+All runs are `tallyrun-lab run scenarios/NAME.toml --seed 1`, held to four cores with `taskset` unless
+they have 100 validators. Those cores were shared with other heavy work (load average 40 to 140 on 32),
+so single figures are rough. Times are `recovery_ms`.
+
+## A full disk: 5.5 s, always
+
+So steady a figure is a timer. The refusal `disk_full` told clients to retry after 5 s, and they obey.
+With four validators every member had soon been sent away by all four, in step, and nobody knocked when
+the room came back. Among a hundred there was presumably always one left to try. A refusal costs next
+to nothing and the disk is measured every 250 ms, so that is now the time to stay away.
+
+`disk-full --validators 4`: 5,543 before, 1,009 after.
+
+## A restart: signatures, and then round trips
+
+| After all restart | Before | Replay unchecked | And early admission |
+|---|---|---|---|
+| `restart-all`, 16 validators, first; second | 3,502; 5,107 | 3,797; 3,396 and 3,888; 3,025 | 2,548; 3,272 and 2,397; 3,475 |
+| `old-disk`, 16 | 6,584 | | 3,260 and 2,902 |
+| `empty-disk`, 16 | 3,211 | | 4,829, 2,928 and 2,800 |
+| `restart-all --validators 100 --seconds 25` | | 2,961; 3,427 | 2,567; 2,684 |
+
+The later runs also had other changes to consensus and the client. In `old-disk` and `empty-disk` the last
+validator to answer took 11 to 12 s before, and 8 to 10 s after.
+
+**On a small machine replay is what counts.** `perf` gave half of the four cores to the execution threads,
+and curve arithmetic led their profile. The stored results of a block name the envelopes that passed, so
+replay now takes those. It does so only up to a certificate that agrees with the stored checkpoints.
+Trusting all stored results would be simpler, but a validator that had once misjudged a signature would
+then repeat its mistake faithfully instead of finding it. What remains is a few µs a transaction,
+spread over hashing, decoding and page faults.
+
+More frequent snapshots were the other way. They were not built: with 100,000 accounts a snapshot is
+mostly the seen ids, which do not shrink with the period, and validators that share a disk have little
+room for more writes.
+
+**At 100 validators it is not replay.** That was the wrong guess: with a few seconds of history and no
+signatures, recovery took as long as ever. The logs show 1.3 to 1.7 s until validators vote, for the
+handshakes, the probe and two views timed out. Then a block had to commit before anybody took an
+envelope, and then that envelope needed its own 0.9 s. The last two now overlap. A validator that has
+heard from a quorum, and executed all that it knows to be committed, puts envelopes into its lane.
+
+It still says nothing until it has caught up (P6), and it may not refuse what it has taken (P5). So it
+holds such a request, beyond `timeout_ms` if it must, until the envelope expires. Answering `pending`
+would have been tidier, and would have weakened P6.
+
+One run is missing from the table. By mistake it ran at the lowest priority, and its validators and
+members had about one core between them, half of what the load needs. It recovered in 5.5 and 6.7 s and
+never worked off the backlog, so the checker reported accepted envelopes without a proof (P5).
+
+## Ports
+
+The lab's ports lie below Linux's usual range for outgoing connections, but a machine may be set to
+another. Avoiding the range fails where it covers nearly everything. Instead such a port is bound, with
+`SO_REUSEADDR` and without listening, for as long as the lab lives. In a namespace with ten ports to
+hand out and five of them held so, connections got the other five and then none, and listeners still
+got all that were held. The clash itself did not recur in three short runs of the old lab.
+
+## Crashes during a long catch-up
+
+`sim --absence` keeps one validator away for up to 600 blocks, and crashes it up to seven times on its
+way back. With the fix of 884d9c0 undone it fails 36 of 100 seeds, and the ordinary simulator none.
+
+At first the absence came before the other faults, and ten of 482 seeds failed. In each, a disk was lost
+just before healing, and its lane was expected to commit within 5 s although it had hundreds of blocks
+to fetch, at about 90 a second. Nothing promises that. The absence now follows the healing, and the 5 s
+are demanded both before it and after.
+
+Of seeds 0 to 1,999, **1280 and 1487 do not catch up within the 20 s allowed**. Both have a censor. In
+1280 it leaves its victims' batches out of its answers, is asked again in every round, and slows the
+catch-up to 30 blocks a second.
