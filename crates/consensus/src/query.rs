@@ -7,7 +7,8 @@ use crate::{Archive, BatchRange, Message};
 /// A reply to a validator that is far behind stops at the first commit past this many blocks.
 const BLOCKS_WANTED: usize = 128;
 pub const BLOCKS_MAX: usize = 384;
-const MESSAGE_WORK: u64 = 256 << 10;
+/// Batches are sent in messages of at least this much work, but for the last.
+pub const MESSAGE_WORK: u64 = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Query {

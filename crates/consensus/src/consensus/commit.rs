@@ -7,6 +7,7 @@ use crate::{
     Message, Record,
     assembly::{Assembly, Progress},
     chain::{Node, Payload},
+    query::MESSAGE_WORK,
     verifier::Lie,
 };
 
@@ -37,11 +38,12 @@ impl Consensus {
         }
         let patience_ms = self.pacemaker.patience_ms();
         for assembly in self.chain.assemblies() {
-            for batch in batches {
-                if assembly.offer(batch, from, &self.lanes) {
-                    assembly.ask_ms = self.now.ms + patience_ms;
-                    self.peers[from].unanswered = 0;
-                }
+            let taken = batches.iter().filter(|batch| assembly.offer(batch, from, &self.lanes));
+            let work: u64 = taken.map(|batch| batch.work()).sum();
+            // Only a full message promises more. A liar would dribble, to be waited for and asked again.
+            if work >= MESSAGE_WORK || work > 0 && assembly.missing().next().is_none() {
+                assembly.ask_ms = self.now.ms + patience_ms;
+                self.peers[from].unanswered = 0;
             }
         }
         Ok(())

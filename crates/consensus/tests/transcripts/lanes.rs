@@ -80,6 +80,19 @@ fn a_leader_that_does_not_send_what_it_ordered_is_given_one_round_trip() {
 }
 
 #[test]
+fn a_leader_that_dribbles_its_batches_gains_no_time() {
+    let mut s = Stage::new();
+    let first = s.batch(2, Tip::START, "first");
+    let second = s.batch(2, first.tip(), "second");
+    let b10 = s.block_ordering(&s.tip, 10, &[first, second.clone()]);
+    s.propose(&b10);
+    s.wait(500);
+    s.hear(b10.author.0, Message::Batches(vec![second]));
+    s.wait(100);
+    assert_eq!(s.transcript(), ["timeout 10 qc 9"]);
+}
+
+#[test]
 fn a_gap_or_a_fork_is_reported_to_the_leaders_before_it_holds_up_a_vote() {
     let accuses_after = |parent: fn(&Batch) -> Tip| {
         let mut s = Stage::new();
