@@ -20,7 +20,8 @@ const UNMEASURED: Duration = Duration::from_millis(250);
 /// members spread out.
 const SPREAD: Duration = Duration::from_millis(20);
 const TRIAL_PERIOD: Duration = Duration::from_secs(2);
-/// A liar may well behave for a moment, so it has to pass this many trials in a row.
+/// A liar may well behave for a moment, so it has to pass this many trials in a row, and twice as
+/// many each time that it fails again.
 const PASSES: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -154,7 +155,7 @@ impl Roster {
         if asked >= standing.last_strike {
             standing.suspicion.take_if(|suspicion| {
                 suspicion.passes += 1;
-                suspicion.passes == PASSES
+                suspicion.passes >= PASSES << (standing.strikes - 1).min(3)
             });
         }
     }
@@ -186,7 +187,12 @@ impl Roster {
         };
         standing.last_strike = now;
         standing.rests_until = standing.rests_until.max(now + REDIAL_PAUSE);
-        let next_trial = now + fault.penalty(standing.strikes - 1);
+        let mut penalty = fault.penalty(standing.strikes - 1);
+        // There is little to gain by going back to a standby that may be a liar.
+        if validator != self.home && fault > Fault::Silent {
+            penalty += MEMORY;
+        }
+        let next_trial = now + penalty;
         let (fault, next_trial) = match standing.suspicion {
             Some(earlier) => (earlier.fault.max(fault), earlier.next_trial.max(next_trial)),
             None => (fault, next_trial),

@@ -151,7 +151,8 @@ struct Delivery<'a> {
     asked: Vec<usize>,
     /// Those whose attempt has ended, since it last ran out of others.
     tried: BTreeSet<usize>,
-    overdue: u32,
+    /// When each lead that was given up on was replaced.
+    moves: Vec<Instant>,
     failures: u32,
     refusals: BTreeMap<usize, Problem>,
     /// Whether any validator took the envelope, or may have.
@@ -169,7 +170,7 @@ impl<'a> Delivery<'a> {
             on_trial: None,
             asked: Vec::new(),
             tried: BTreeSet::new(),
-            overdue: 0,
+            moves: Vec::new(),
             failures: 0,
             refusals: BTreeMap::new(),
             taken: false,
@@ -271,7 +272,7 @@ impl<'a> Delivery<'a> {
     /// there is no time to find out: a silent one shows in a moment, but a liar takes as long again.
     fn give_up(&mut self, fault: Fault) -> usize {
         let window = &self.client.0.window;
-        self.overdue += 1;
+        self.moves.push(Instant::now());
         window.narrow();
         let wanted = if fault == Fault::Silent { 1 } else { STANDBYS - 1 };
         window.spares(wanted.min(self.max_faulty()))
@@ -296,7 +297,7 @@ impl<'a> Delivery<'a> {
 
     fn alarm(&self, Attempt { validator, sent, receipt }: Attempt) -> Alarm<'a> {
         let (client, depends) = (self.client, self.asked.len() < MANY);
-        let round = (self.overdue + u32::from(!depends)) / 2;
+        let round = (self.moves.len() as u32 + u32::from(!depends)) / 2;
         let stage = if receipt.is_some() { Stage::Certified } else { Stage::Committed };
         let blamed = client.0.roster.blamed(validator);
         Box::pin(async move {
@@ -342,13 +343,16 @@ impl<'a> Delivery<'a> {
             return roster.blame(attempt.validator, Fault::Forgery);
         }
         roster.answered(attempt.validator, attempt.sent);
-        let lag = Duration::from_millis(result.proof.checkpoint().time.since(time_of(set_out)));
+        let ordered = result.proof.checkpoint().time;
+        let lag = |sent| Duration::from_millis(ordered.since(time_of(sent)));
+        // The time lost to a liar says nothing about the network.
+        let moved = self.moves.iter().rfind(|&&at| time_of(at) < ordered);
         match self.on_trial {
-            Some(suspect) if pace.passes_trial(lag) => roster.passed(suspect, set_out),
+            Some(suspect) if pace.passes_trial(lag(set_out)) => roster.passed(suspect, set_out),
             Some(suspect) => roster.suspect(suspect, Fault::Overdue),
-            None => pace.learn(lag),
+            None => pace.learn(lag(*moved.unwrap_or(&set_out))),
         }
-        if self.overdue == 0 {
+        if self.moves.is_empty() {
             window.widen();
         }
     }
