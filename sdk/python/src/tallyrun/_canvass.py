@@ -98,6 +98,9 @@ class Canvass(Generic[T]):
         return None
 
     def _demote_overtaken(self, winner: Link) -> None:
+        # One that wins only after another was asked may just be reporting that one's work.
+        if winner is not list(self._open.values())[-1]:
+            winner.suspect(_SUSPECT_SLOW_S)
         for link in self._asked:
             if link is winner:
                 return
