@@ -1,7 +1,7 @@
 //! When an answer is overdue, and how long to wait before trying again.
 //!
-//! A second copy of an envelope costs every validator as much as the first. So a validator is given
-//! up on only when the chain has moved on without the envelope, by the word of another, a *witness*.
+//! A second copy of an envelope costs every validator nearly as much as the first. So a validator is
+//! given up on only when the chain has moved on without the envelope, by the word of a *witness*.
 
 use std::time::Duration;
 
@@ -28,7 +28,6 @@ const WITNESS_PERIOD: Duration = Duration::from_millis(200);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Evidence that takes longer to come shows that the chain has stalled.
 const PROMPT_EVIDENCE: Duration = Duration::from_millis(700);
-/// The longest wait for a validator to catch up with a witness.
 const MOST_GRACE: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
@@ -45,6 +44,16 @@ impl Stage {
             Self::Committed => 450,
             Self::Certified => 750,
         })
+    }
+
+    /// How long the accused has to catch up with a witness that took this long to see the block.
+    fn grace(self, waited: Duration) -> Duration {
+        match self {
+            // The longer the chain has stalled, the further apart validators come out of it.
+            Self::Committed => waited.saturating_sub(PROMPT_EVIDENCE).min(MOST_GRACE),
+            // If the receipt was late, that block may be the envelope's own.
+            Self::Certified => MOST_GRACE,
+        }
     }
 
     /// A validator gives a receipt once it has executed the block.
@@ -115,8 +124,7 @@ impl Client {
         if timeout(3 * patience, select_all(witnesses)).await.is_err() {
             return Fault::Silent;
         }
-        // The longer the chain has stalled, the further apart validators come out of it.
-        sleep(doubted.elapsed().saturating_sub(PROMPT_EVIDENCE).min(MOST_GRACE)).await;
+        sleep(stage.grace(doubted.elapsed())).await;
         Fault::Overdue
     }
 
