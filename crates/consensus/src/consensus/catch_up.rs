@@ -16,10 +16,6 @@ const BLOCKS_AHEAD: u64 = 128;
 const BLOCK_SOURCES: usize = 2;
 /// A peer that wants nothing older than this many blocks is about to vote, not catching up.
 const RECENT_BLOCKS: u64 = 4;
-/// How long a vote shows what its sender holds. After that it may have lost its disk.
-const HOLDS_MS: u64 = 2_000;
-/// A probe ends that sooner, but only this often, or a liar would send one before each request.
-const RESTART_EVERY_MS: u64 = 10_000;
 
 impl Consensus {
     pub(super) fn lacks_high_block(&self) -> bool {
@@ -101,16 +97,10 @@ impl Consensus {
         }
     }
 
-    pub(super) fn note_restart(&mut self, starter: ValidatorId) {
-        let peer = &mut self.peers[starter];
-        if peer.holds.is_some() && self.now.ms >= peer.restart_ms {
-            (peer.holds, peer.restart_ms) = (None, self.now.ms + RESTART_EVERY_MS);
-        }
-    }
-
+    /// Once its votes stop it may have lost its disk. A probe shows nothing, as a liar can send one.
     fn held_by(&self, peer: ValidatorId) -> Option<&Block> {
         let (block, shown_ms) = self.peers[peer].holds.as_ref()?;
-        (self.now.ms < shown_ms + HOLDS_MS).then_some(block)
+        (*shown_ms >= self.active_since_ms()).then_some(block)
     }
 
     pub(super) fn on_fetch_blocks(

@@ -181,7 +181,6 @@ impl Consensus {
     }
 
     pub(super) fn on_probe(&mut self, from: ValidatorId, nonce: u64) -> Result<(), Lie> {
-        self.note_restart(from);
         if self.startup.may_answer_probes() {
             let certificates = self.rules.certificates().clone();
             self.outbox.send([from], Urgency::Urgent, Message::ProbeReply { nonce, certificates });

@@ -84,19 +84,16 @@ fn being_shunned_earns_a_voter_no_history() {
 }
 
 #[test]
-fn a_voter_that_then_loses_its_disk_is_given_everything() {
+fn pretending_to_start_earns_a_voter_no_history() {
     let (mut s, past) = past();
-    s.wait(2_000);
-    s.hear(ASKER, s.timeout(ASKER, 12, &past.0));
-    assert_eq!(everything(&mut s, &past), [12, 1]);
+    s.hear(ASKER, Message::Probe { nonce: 1 });
+    assert_eq!(everything(&mut s, &past), [2, 0]);
 }
 
 #[test]
-fn a_restart_is_believed_at_once_but_not_again_and_again() {
+fn a_voter_that_then_loses_its_disk_is_given_everything() {
     let (mut s, past) = past();
-    for expected in [[12, 1], [2, 0]] {
-        s.hear(ASKER, s.vote(ASKER, &s.tip));
-        s.hear(ASKER, Message::Probe { nonce: 1 });
-        assert_eq!(everything(&mut s, &past), expected);
-    }
+    s.wait(1_100);
+    s.hear(ASKER, s.timeout(ASKER, 12, &past.0));
+    assert_eq!(everything(&mut s, &past), [12, 1]);
 }
