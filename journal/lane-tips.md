@@ -32,9 +32,9 @@ once instead of riding with a vote, and marks go out every 40 ms. With a third d
 quorum is then every survivor: the late p99 is 390 to 660 ms higher, and over 2 s in one seed.
 
 Acknowledged tips win against withholders, who then have almost no effect. So optimistic leaders fall
-back on them while f+1 voters say that they had to fetch. That recovers most of the difference, not
-all: a few views are slow each time that the accusations lapse, and in one seed the p99 was 3.1 s. A
-network that expects such attacks should set `tips = "acknowledged"`.
+back on them when voters say that they had to fetch. In this table that took f+1 voters, and a few views
+were slow each time that the accusations lapsed. [Since then](withholding.md#a-fourth-mistake-f1-accusers)
+the fallback does as well as acknowledged tips.
 
 ## On real machines
 

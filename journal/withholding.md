@@ -2,8 +2,7 @@
 
 [Optimistic tips](lane-tips.md) rest on noticing when authors withhold, and members rest on
 [leaving](client-failover.md) a validator that sits on their envelopes. Both passed short simulations
-and failed longer or real runs. The aim is a worst member's p99 under 4 s with a third lying. **On real
-machines four kinds of liar, and a mix of all, still miss it.**
+and failed longer or real runs. The aim is a worst member's p99 under 4 s with a third lying.
 
 ## Three mistakes
 
@@ -42,19 +41,50 @@ At 100 validators on 50 machines, three such networks at once, one run each:
 | one memory | 8,640 | 8,896 | 12,544 | 5,952 |
 | all of the above | 7,040 | 7,168 | 7,360 | 5,024 |
 
-## What is left
-
-Against withholders the chain is well: no timeout, and a longest gap of 0.5 s. We take the tail to be
-the liars' own members moving away, which across a real network also pays for asking a witness and for
-new connections, at up to 400 ms a round trip. Keeping connections to a few standby validators open is
-the next thing to try.
-
-Against bad signers and flooders the chain itself runs at 2.8 and 2.2 blocks a second at this size,
-and we have not found out why. Honest validators spend 0.2 of a core answering the flooders' queries.
-
 ## What the one memory cost
 
 It counted each block that had to wait. When 33 of 100 real validators died with batches half sent, four
 or five blocks waited, and leaders stayed cautious for 14 s: a p99 of 2,144 from 10 s after the crash.
 It now counts once a second at most. That gave 1,880, and `forecast --cases withholder --seconds 24`
 still gives 1,692 and 3,005 for seeds 0 and 1. The real runs against liars above are from before it.
+
+## A fourth mistake: f+1 accusers
+
+Bad signers still slowed the chain, with hardly a timeout, and we suspected the CPU: the search for bad
+signatures, or long lanes that never commit. Both cost something, and neither was the cause. The simulator,
+whose CPUs are free, showed 3.6 blocks a second too.
+
+We had asked for f+1 accusers so that liars alone could not force caution. But bad signers are shunned, so
+a QC needs every one of the 67 honest votes. One voter that must fetch holds up the view, and it took 34
+to make leaders careful. The right question is the reverse: **is there a quorum that does not complain?**
+Liars alone still cannot force caution, unless an honest validator is down too.
+
+The other half was that a voter complained only after it had been hurt, and under caution nobody is, so
+the complaints lapsed. A gap or a fork in a lane now counts as well. It shows before any block names the
+lane, and goes on showing under caution.
+
+`tallyrun-lab forecast --cases KIND`, p99 in ms at the worst honest validator, and blocks a second:
+
+| | withholder | lane-forker | bad-signer | flooder | mixed |
+|---|---|---|---|---|---|
+| before, seed 0 | 1,717; 5.0 | 2,580; 4.6 | 2,537; 3.6 | | 3,079; 4.2 |
+| **now**, seed 0 | 1,443; 5.7 | 1,473; 5.4 | 1,976; 4.1 | 1,518; 5.2 | 2,320; 5.1 |
+| seed 1 | 1,441; 5.6 | 1,580; 5.2 | 1,933; 4.4 | 1,529; 5.2 | 2,309; 4.4 |
+| waiting only for accusers, seed 0 | 2,236; 5.1 | 1,678; 5.1 | 1,976; 4.1 | 1,576; 5.2 | 2,180; 4.8 |
+| seed 1 | 1,341; 5.7 | 2,094; 4.8 | 1,933; 4.4 | 1,480; 5.2 | 2,598; 4.4 |
+
+"Now" includes the [new schedule](leaders.md). The last rows ([`experiments/caution`](../experiments/caution))
+count whoever does not complain as holding everything. That is less code and has a better median, but
+liars can then hurt each voter for the first time, and the tail is what counts. Sending batches to all at
+once under caution gained nothing (1,799 against 1,794) for 46% more writes.
+
+Three smaller things came out of reading slow seeds:
+
+- A leader that sits on the batches of its own block cost two round trips. Voters now give up after one.
+- Any useful batch bought its sender another round trip of patience, so a liar could dribble. A censor that
+  half answered slowed a catch-up to 30 blocks a second. Only a full or a final message counts now.
+- A validator timed out on every leader that it shunned. When each shuns a different few, that only loses
+  votes. Voting for a good block took flooders from 1,846 and 1,954 to 1,592 and 1,621 (30 s).
+
+What the liars' own members pay is in [the client's journal](client-failover.md), and the runs on real
+processes are in [Testing](../docs/testing.md#real-processes).
