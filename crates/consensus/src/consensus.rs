@@ -223,7 +223,7 @@ impl Consensus {
     fn receive(&mut self, from: ValidatorId, message: Message) {
         let shunned = self.peers[from].as_signer.is_held(self.now.ms);
         if let Message::Vote(vote) = &message {
-            self.note_holder(from, vote.block);
+            self.note_holder(from, vote);
         }
         let outcome = match message {
             // These cost no pairing, and a liar's lane may be ordered by those who do not know it.

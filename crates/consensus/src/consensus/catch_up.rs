@@ -4,7 +4,7 @@ use tallyrun_protocol::{Block, Digest, Height, Qc, Urgency, ValidatorId};
 
 use super::Consensus;
 use crate::{
-    Action, BatchRange, Message, Query, Record,
+    Action, BatchRange, Message, Query, Record, Vote,
     chain::Node,
     query::Subject,
     verifier::{Lie, Verified},
@@ -90,9 +90,10 @@ impl Consensus {
         Ok(())
     }
 
-    /// A voter holds the block's ancestors and their batches, and is not sent them again.
-    pub(super) fn note_holder(&mut self, voter: ValidatorId, block: Digest) {
-        if self.chain.get(block).is_some() {
+    /// A voter holds the block's ancestors and their batches, and is not sent them again. A block that
+    /// we lack has our root among them too, if it comes after the view that committed the root.
+    pub(super) fn note_holder(&mut self, voter: ValidatorId, vote: &Vote) {
+        if self.chain.get(vote.block).is_some() || vote.view > self.chain.root().view + 1 {
             self.peers[voter].holds = Some((self.chain.root().clone(), self.now.ms));
         }
     }

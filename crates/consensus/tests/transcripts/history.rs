@@ -5,7 +5,7 @@ use std::slice::from_ref;
 use tallyrun_consensus::{Action, Archive, BatchRange, Message};
 use tallyrun_protocol::{Batch, Block, Height, Qc, Tip, ValidatorId};
 
-use crate::stage::Stage;
+use crate::stage::{Stage, sibling};
 
 const ASKER: u16 = 1;
 
@@ -88,6 +88,17 @@ fn pretending_to_start_earns_a_voter_no_history() {
     let (mut s, past) = past();
     s.hear(ASKER, Message::Probe { nonce: 1 });
     assert_eq!(everything(&mut s, &past), [2, 0]);
+}
+
+#[test]
+fn a_vote_for_an_unknown_block_counts_only_if_that_must_extend_what_is_committed() {
+    for (view, expected) in [(11, [12, 1]), (13, [2, 0])] {
+        let (mut s, past) = past();
+        s.wait(1_100);
+        let unknown = sibling(&s.block(&past.0, view));
+        s.hear(ASKER, s.vote(ASKER, &unknown));
+        assert_eq!(everything(&mut s, &past), expected);
+    }
 }
 
 #[test]
