@@ -3,12 +3,15 @@
 //! A second copy of an envelope costs every validator nearly as much as the first. So a validator is
 //! given up on only when the chain has moved on without the envelope, by the word of a *witness*.
 
-use std::time::Duration;
+use std::{future::pending, time::Duration};
 
-use futures::future::select_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyrun_protocol::{Height, Timestamp, api::Status};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
 use crate::{Client, latest::Latest, roster::Fault};
 
@@ -26,6 +29,8 @@ const TRIAL_SLACK: Duration = Duration::from_millis(350);
 /// How often to ask a witness, however many envelopes want to know.
 const WITNESS_PERIOD: Duration = Duration::from_millis(200);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many envelopes listen to witnesses at once. The oldest do, and their verdict moves the rest.
+const LISTENERS: usize = 128;
 /// Evidence that takes longer to come shows that the chain has stalled.
 const PROMPT_EVIDENCE: Duration = Duration::from_millis(700);
 const MOST_GRACE: Duration = Duration::from_millis(400);
@@ -69,6 +74,7 @@ pub(crate) struct Pace {
     lag: Mutex<Lag>,
     /// Each validator's last word on the chain, and when it was asked for.
     witnessed: Vec<Latest<(Option<Status>, Instant)>>,
+    listeners: Semaphore,
 }
 
 /// From sending an envelope to the certified time of the block that orders it.
@@ -84,6 +90,7 @@ impl Pace {
         Self {
             lag: Mutex::new(Lag { usual: FIRST_LAG, ceiling: (FIRST_LAG, Instant::now()) }),
             witnessed,
+            listeners: Semaphore::new(LISTENERS),
         }
     }
 
@@ -115,13 +122,19 @@ impl Client {
         sleep_until(sent + patience).await;
 
         let (doubted, due) = (Instant::now(), time_of(sent) + allowed.as_millis() as u64);
-        let standbys = self.0.roster.standbys(validator);
-        if standbys.is_empty() {
-            return std::future::pending().await;
-        }
-        let witnesses = standbys.into_iter().map(|it| Box::pin(self.moves_on(it, due, stage)));
+        let evidence = async {
+            // With nobody else to ask, only time can tell.
+            if self.0.links.len() == 1 {
+                pending::<()>().await;
+            }
+            let _turn = self.0.pace.listeners.acquire().await;
+            let witnesses = self.0.roster.standbys(validator).into_iter();
+            FuturesUnordered::from_iter(witnesses.map(|it| self.moves_on(it, due, stage)))
+                .next()
+                .await
+        };
         // The witnesses and this machine's clock may all be wrong, so they only buy time.
-        if timeout(3 * patience, select_all(witnesses)).await.is_err() {
+        if timeout(3 * patience, Box::pin(evidence)).await.is_err() {
             return Fault::Silent;
         }
         sleep(stage.grace(doubted.elapsed())).await;
