@@ -1,7 +1,7 @@
 //! One established connection: a non-blocking socket, its TLS session and its decoder.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::time::Instant;
+use std::io::{self, BufRead, ErrorKind, Write};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::net::TcpStream;
@@ -9,6 +9,7 @@ use tallyrun_protocol::ValidatorId;
 use tokio::sync::oneshot;
 use tokio_rustls::TlsStream;
 
+use crate::socket;
 use crate::wire::Decoder;
 
 /// What one read took from the socket.
@@ -19,6 +20,8 @@ pub(crate) struct Intake {
     pub pieces: usize,
     /// Whether the socket may hold more.
     pub more: bool,
+    /// How long the bytes had been in the socket, at least.
+    pub waited: Duration,
 }
 
 pub(crate) struct Connection {
@@ -75,9 +78,11 @@ impl Connection {
     ) -> io::Result<Intake> {
         // The handshake may have read past its own end.
         let mut pieces = self.decode(max_frame_bytes, frames)?;
-        let bytes = match self.socket.read(scratch) {
-            Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer")),
-            Ok(bytes) => bytes,
+        let (bytes, waited) = match socket::receive(&self.socket, scratch) {
+            Ok((0, _)) => {
+                return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer"));
+            }
+            Ok(received) => received,
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Intake::default()),
             Err(error) => return Err(error),
         };
@@ -90,7 +95,7 @@ impl Connection {
             pieces += self.decode(max_frame_bytes, frames)?;
         }
         // A short read emptied the socket, which saves the call that would only say so.
-        Ok(Intake { bytes, pieces, more: bytes == scratch.len() || self.hung_up })
+        Ok(Intake { bytes, pieces, more: bytes == scratch.len() || self.hung_up, waited })
     }
 
     fn decode(&mut self, max_frame_bytes: usize, frames: &mut Vec<Bytes>) -> io::Result<usize> {

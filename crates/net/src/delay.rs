@@ -120,10 +120,14 @@ impl DelayLine {
         Self { delays, me, frames: BTreeMap::new(), pushed: 0, latest: vec![now; validators] }
     }
 
-    pub fn push(&mut self, from: ValidatorId, frame: Bytes, now: Instant) {
+    pub fn holds_back(&self) -> bool {
+        self.delays.profile != DelayProfile::None
+    }
+
+    pub fn push(&mut self, from: ValidatorId, frame: Bytes, received: Instant) {
         let jitter = self.delays.max_jitter().mul_f64(rand::rng().random());
         let latest = &mut self.latest[from.index()];
-        *latest = (now + self.delays.one_way(from, self.me) + jitter).max(*latest);
+        *latest = (received + self.delays.one_way(from, self.me) + jitter).max(*latest);
         self.frames.insert((*latest, self.pushed), (from, frame));
         self.pushed += 1;
     }

@@ -22,6 +22,7 @@ use crate::config::Config;
 use crate::connection::Connection;
 use crate::delay::DelayLine;
 use crate::exchange::Shared;
+use crate::socket;
 use crate::wire::HEARTBEAT;
 
 /// A link on which nothing was written for this long gets a heartbeat.
@@ -187,6 +188,11 @@ impl Hub {
             tracing::warn!(peer = id.0, %error, "cannot watch a new connection");
             return;
         }
+        if self.delay_line.holds_back()
+            && let Err(error) = socket::stamp_arrivals(&connection.socket)
+        {
+            tracing::debug!(%error, "injected delays will count from when a frame is read");
+        }
         let link = &mut self.links[id.index()];
         link.connection = Some(connection);
         if !std::mem::replace(&mut link.unread, true) {
@@ -255,8 +261,12 @@ impl Hub {
             return Ok(true);
         }
         let intake = connection.read(&mut self.ciphertext, self.max_frame_bytes, &mut self.frames);
+        // A real network's delay would have run while the bytes waited for our tick, and after it
+        // they wait for a tick again. Counting from now would charge them both.
+        let waited = intake.as_ref().map_or(Duration::ZERO, |intake| intake.waited);
+        let received = Instant::now().checked_sub(waited).unwrap_or(now);
         for frame in self.frames.drain(..) {
-            self.delay_line.push(id, frame, now);
+            self.delay_line.push(id, frame, received);
         }
         let intake = intake?;
         if intake.bytes > 0 {

@@ -1,8 +1,12 @@
 //! Opening TCP sockets, with the options that keep a vote's way short.
 
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::{Duration, SystemTime};
 
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::time::TimeValLike;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -26,11 +30,7 @@ pub(crate) async fn connect(source: IpAddr, target: SocketAddr) -> io::Result<Tc
         // Leave the choice of port until the target is known, or 300 validators on one address
         // would need more ports than there are.
         #[cfg(target_os = "linux")]
-        nix::sys::socket::setsockopt(
-            &socket,
-            nix::sys::socket::sockopt::IpBindAddressNoPort,
-            &true,
-        )?;
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
         socket.bind(&SocketAddr::new(source, 0).into())?;
     }
     let stream = TcpSocket::from_std_stream(socket.into()).connect(target).await?;
@@ -39,6 +39,27 @@ pub(crate) async fn connect(source: IpAddr, target: SocketAddr) -> io::Result<Tc
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
     Ok(stream)
+}
+
+/// Has the kernel note when bytes arrive, for [`receive`] to report.
+pub(crate) fn stamp_arrivals(socket: &impl AsFd) -> io::Result<()> {
+    Ok(setsockopt(socket, sockopt::ReceiveTimestamp, &true)?)
+}
+
+/// Reads once. Returns how many bytes, and how long the last of them had waited, or zero if the
+/// kernel does not say.
+pub(crate) fn receive(socket: &impl AsRawFd, into: &mut [u8]) -> io::Result<(usize, Duration)> {
+    #[repr(align(8))]
+    struct Control([u8; 32]);
+    let (mut slices, mut control) = ([IoSliceMut::new(into)], Control([0; 32]));
+    let received =
+        recvmsg::<()>(socket.as_raw_fd(), &mut slices, Some(&mut control.0), MsgFlags::empty())?;
+    let waited = received.cmsgs()?.find_map(|message| {
+        let ControlMessageOwned::ScmTimestamp(stamp) = message else { return None };
+        let stamp = Duration::from_micros(stamp.num_microseconds().try_into().ok()?);
+        (SystemTime::UNIX_EPOCH + stamp).elapsed().ok()
+    });
+    Ok((received.bytes, waited.unwrap_or_default()))
 }
 
 /// An accepted socket inherits these options from its listener.
