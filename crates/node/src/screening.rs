@@ -15,7 +15,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tallyrun_protocol::{Batch, CommittedBlock, Envelope, Genesis, ed25519};
 
 /// The fewest envelopes that are worth another thread, and the most that are checked as one.
-const SHARE: std::ops::RangeInclusive<usize> = 64..=1024;
+const SHARE: std::ops::RangeInclusive<usize> = 64..=2048;
 
 pub struct Screening {
     table: Mutex<Table>,
