@@ -81,3 +81,31 @@ fn open(address: SocketAddr) -> io::Result<Socket> {
     }
     Ok(socket)
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn a_read_tells_how_long_its_bytes_waited_and_never_more() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (receiver, _) = listener.accept().unwrap();
+        stamp_arrivals(&receiver).unwrap();
+        let pause = Duration::from_millis(5);
+        // The kernel starts stamping a moment after it is asked to.
+        assert!((0..2_000).any(|_| {
+            let sent = Instant::now();
+            sender.write_all(b"x").unwrap();
+            std::thread::sleep(pause);
+            let (bytes, waited) = receive(&receiver, &mut [0; 8]).unwrap();
+            // A stamp is rounded down to a microsecond.
+            assert!(bytes == 1 && waited <= sent.elapsed() + Duration::from_micros(1));
+            waited >= pause
+        }));
+    }
+}
