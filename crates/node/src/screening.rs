@@ -1,8 +1,8 @@
 //! Parses the envelopes of batches and checks their signatures, between arrival and commit.
 //!
 //! A large group of signatures costs a fraction as much for each as single checks do. Consensus hands
-//! over a proposal's batches together, two message delays before it can commit, and they make one
-//! group. This is only a head start: execution screens whatever is not ready, with the same result.
+//! over a proposal's batches together, two message delays before it can commit, so two blocks can make
+//! one group. This is only a head start: execution screens whatever is not ready, with the same result.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -27,8 +27,12 @@ pub struct Screening {
 
 struct Table {
     lanes: Vec<Lane>,
-    /// Whether any batch may be waiting.
+    /// Whether a group may be waiting to be checked.
     waiting: bool,
+    /// How many envelopes were offered since the last flush.
+    offered: usize,
+    /// Whether a small group is waiting for the next one.
+    held_over: bool,
     closed: bool,
 }
 
@@ -52,8 +56,11 @@ impl Screening {
         let helpers = (threads.get() > 1)
             .then(|| pool.thread_name(|number| format!("signatures-{number}")).build());
         let lanes = genesis.validators.iter().map(|_| Lane::default()).collect();
+        // Validators that share a machine should not all check in the same views.
+        let held_over = rand::random();
+        let table = Table { lanes, offered: 0, held_over, waiting: false, closed: false };
         Ok(Self {
-            table: Mutex::new(Table { lanes, waiting: false, closed: false }),
+            table: Mutex::new(table),
             arrived: Condvar::new(),
             checked: Condvar::new(),
             helpers: helpers.transpose()?,
@@ -73,12 +80,20 @@ impl Screening {
         let waits = admitted.is_none();
         lane.slots.insert(sequence, (batch.clone(), admitted.map_or(Stage::Waiting, Stage::Done)));
         lane.work += work;
-        table.waiting |= waits;
+        table.offered += if waits { batch.envelopes.len() } else { 0 };
     }
 
-    /// Sets the batches offered so far on their way, as one group.
+    /// Sets the batches offered so far on their way, as one group. A small one waits, once, for the
+    /// next.
     pub fn flush(&self) {
-        if self.table.lock().waiting {
+        let mut table = self.table.lock();
+        let offered = std::mem::take(&mut table.offered);
+        if offered == 0 {
+            return;
+        }
+        table.held_over = !table.held_over && offered < *SHARE.end();
+        if !table.held_over {
+            table.waiting = true;
             self.arrived.notify_one();
         }
     }
@@ -263,6 +278,21 @@ mod tests {
                 .collect(),
             signature: Signature([0; 64]),
         })
+    }
+
+    #[test]
+    fn small_groups_go_in_twos_and_a_full_one_at_once() {
+        let genesis = development::genesis(5, 1, Timestamp(0));
+        let screening = Screening::new(&genesis, NonZeroUsize::MIN).unwrap();
+        screening.table.lock().held_over = false;
+        let full = *SHARE.end();
+        for (lane, (envelopes, batches)) in (0..).zip([(1, 0), (1, 2), (full, 1), (1, 0), (1, 2)]) {
+            screening.offer(&batch(lane, &vec![envelope(0); envelopes]), None);
+            screening.flush();
+            screening.flush();
+            let waiting = screening.table.lock().waiting;
+            assert_eq!(if waiting { screening.next_group().unwrap().len() } else { 0 }, batches);
+        }
     }
 
     #[test]
