@@ -37,6 +37,12 @@ when no vote comes along; `lazy_ms` sets it.
 write for free, and a development network would look cheaper than a real one. Held at the receiver,
 they are written exactly as in production. Reading on a tick only ever makes them later.
 
+**Count a delay from the kernel's stamp.** At first it counted from the read. A frame then waited for two
+ticks, one to be read and one to be let go, where a real network has one. Now `SO_TIMESTAMP` says when
+it came, and it is still never early. **This corrects the imitation, and makes no real network
+faster.** With half delays it gave [0.2 to 0.4 more blocks a second](cpu-slack.md). The table above is
+from before.
+
 **One connection a pair, with fragments.** A connection for each urgency would keep a lost bulk packet
 from holding up a vote, but it would triple the handshakes and heartbeats, and a batch could not share
 a vote's write. This was reasoned, not built. QUIC was not tried again, as the trial program found it

@@ -32,7 +32,7 @@ eight signatures at once, and detects the processor at run time. At 400 signatur
 
 - **Without IFMA it is about 20% slower** than zebra on large groups, and 50% on small ones. Choosing
   a library by processor would win that back, but would put two independent implementations of a
-  consensus rule into one network. I kept one.
+  consensus rule into one network. I kept one, [at first](#a-second-batched-check-for-avx2).
 - **Its authors call it alpha.** The version is pinned exactly, and the tests compare it with an
   independent verifier. Run them on any upgrade.
 - **It frames every message.** What is signed is therefore `0x08`, `tallyrun`, and the digest. That is
@@ -65,6 +65,26 @@ everybody's group once, and after that only its own.
 
 Sealing an envelope of ten transactions takes 9.4 us for each signer, so a load generator needs under
 a tenth of a core to sign 40,000 tx/s.
+
+## A second batched check, for AVX2
+
+That choice did not hold: without IFMA a hundred validators no longer fitted one machine
+([cpu-slack.md](cpu-slack.md)). Where there is AVX2 and no IFMA, a batch is now checked by the same
+equation on `curve25519-dalek`, in 20 lines. It was already built as a dependency, in a version that
+`ed25519-zebra` does not allow. Signing and single checks stay with the first library.
+
+The command above, on an idle EPYC machine, before and after:
+
+| Signatures | All good | One bad envelope | 1 in 10 bad | All bad |
+|---|---|---|---|---|
+| 32 | 30.5, **16.5** | 81, **68** | 81, **68** | 82, **68** |
+| 400 | 16.0, **11.9** | 55, **34** | 169, **75** | 139, **104** |
+| 1,000 | 13.2, **10.1** | 42, **30** | 113, **87** | 126, **97** |
+| 4,000 | 11.3, **8.8** | 35, **23** | 141, **80** | 191, **110** |
+
+I had hoped for more from adding up each key's terms and from 128-bit coefficients, but the first library
+did both already. Using dalek everywhere would be simpler, and would triple the cost with IFMA. The price
+of two is that they must never disagree, so every test below gives its cases to both, on any processor.
 
 ## How it is tested
 

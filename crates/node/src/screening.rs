@@ -1,8 +1,9 @@
 //! Parses the envelopes of batches and checks their signatures, between arrival and commit.
 //!
 //! A large group of signatures costs a fraction as much for each as single checks do. Consensus hands
-//! over a proposal's batches together, two message delays before it can commit, so two blocks can make
-//! one group. This is only a head start: execution screens whatever is not ready, with the same result.
+//! over a proposal's batches together, two message delays before it can commit, so two blocks can
+//! make one group. This is only a head start: execution screens whatever is not ready, with the same
+//! result.
 
 use std::{
     collections::{BTreeMap, HashMap},

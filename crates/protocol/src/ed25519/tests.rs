@@ -1,4 +1,4 @@
-//! The library against an independent reference, single and batched.
+//! The library's checks, and our batched one for AVX2, against ZIP-215 as it is written.
 //!
 //! The library frames every message, so only a few published vectors can be given to it as they
 //! are. The reference takes them all, and then judges the same defects on messages of ours.
