@@ -22,6 +22,14 @@ fn a_validator_that_keeps_crashing_during_a_long_catch_up_gets_there() {
 }
 
 #[test]
+fn faults_on_a_long_chain_break_no_promise() {
+    let options = Options { validators: Some(4), early_absence: true, ..Options::default() };
+    for seed in 0..10 {
+        run(seed, options).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
 fn a_seed_replays_to_the_same_digest_and_another_does_not() {
     let digest = |seed| run(seed, Options::default()).unwrap().digest;
     let digests: Vec<_> = (40..46).map(digest).collect();

@@ -40,6 +40,9 @@ pub struct Options {
     /// After healing, one validator misses hundreds of blocks and crashes while it catches up.
     #[arg(long)]
     pub absence: bool,
+    /// The same before the other faults, which then fall on a long chain.
+    #[arg(long)]
+    pub early_absence: bool,
     /// Print every fault, event and action.
     #[arg(long)]
     pub verbose: bool,
@@ -64,13 +67,17 @@ pub fn run(seed: u64, options: Options) -> Checked<Summary> {
 }
 
 fn play(world: &mut World, options: Options) -> Checked<Summary> {
+    if options.early_absence {
+        absence::play(world)?;
+    }
     let faults = torment(world)?;
     check_bounds(world)?;
     heal(world);
-    let recovery_ms = demand_progress(world)?;
+    let lost_disk_ms = if options.early_absence { absence::CATCH_UP_MS } else { RECOVERY_MS };
+    let recovery_ms = demand_progress(world, lost_disk_ms)?;
     if options.absence {
         absence::play(world)?;
-        demand_progress(world)?;
+        demand_progress(world, RECOVERY_MS)?;
     }
     demand_settlement(world)?;
     check_bounds(world)?;
@@ -155,7 +162,7 @@ fn torment(world: &mut World) -> Checked<u64> {
         (0..dice.random_range(1..8)).map(|_| dice.random_range(0..Fault::KINDS)).collect();
     kinds.push(Fault::MEND);
     let longest_gap = 100 + up_to_one_of(dice, &[300, 1_500, 4_000]);
-    let end = dice.random_range(2_000..15_000);
+    let end = world.now + dice.random_range(2_000..15_000);
     let mut inflicted = 0;
     // Twins that start out together are soon caught and shunned.
     if world.machines.len() > world.cast.committee.size() && world.dice.random() {
@@ -198,18 +205,27 @@ fn heal(world: &mut World) {
     }
 }
 
-fn demand_progress(world: &mut World) -> Checked<u64> {
+/// One that has lost its disk must fetch the chain first, and its lane has `lost_disk_ms`.
+fn demand_progress(world: &mut World, lost_disk_ms: u64) -> Checked<u64> {
     let healed = world.now;
-    let mut probes: Vec<_> = world.honest().map(|machine| (machine.life.machine, None)).collect();
-    world.run_until(RECOVERY_MS, |world| {
-        probes.retain_mut(|(machine, probe)| {
-            *probe = probe.or_else(|| world.submit(*machine, 8));
-            probe.is_none_or(|probe| world.chain.submissions[probe].height.is_none())
-        });
-        probes.is_empty()
-    })?;
-    let late: Vec<_> = probes.iter().map(|&(lane, _)| lane).collect();
-    require!(late.is_empty(), Progress, "lanes {late:?} commit nothing within 5 s of healing");
+    let limit_ms = |machine: &Machine| if machine.stale { lost_disk_ms } else { RECOVERY_MS };
+    let mut probes = Vec::from_iter(world.honest().map(|it| (it.life.machine, limit_ms(it), None)));
+    while let Some(limit_ms) = probes.iter().map(|&(_, limit_ms, _)| limit_ms).min() {
+        world.run_until(healed + limit_ms - world.now, |world| {
+            probes.retain_mut(|(machine, _, probe)| {
+                *probe = probe.or_else(|| world.submit(*machine, 8));
+                probe.is_none_or(|probe| world.chain.submissions[probe].height.is_none())
+            });
+            probes.is_empty()
+        })?;
+        let late = probes.iter().filter(|&&(_, allowed_ms, _)| allowed_ms == limit_ms);
+        let (late, s) = (Vec::from_iter(late.map(|&(lane, ..)| lane)), limit_ms / 1_000);
+        require!(
+            late.is_empty(),
+            Progress,
+            "lanes {late:?} commit nothing within {s} s of healing"
+        );
+    }
     Ok(world.now - healed)
 }
 

@@ -104,12 +104,13 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn report_failure(seed: u64, options: Options, what: &str) {
-    let Options { validators, twins, no_audit, absence, verbose: _ } = options;
+    let Options { validators, twins, no_audit, absence, early_absence, verbose: _ } = options;
     let flags = [
         validators.map(|validators| format!(" --validators {validators}")),
         twins.map(|twins| format!(" --twins {twins}")),
         no_audit.then(|| " --no-audit".into()),
         absence.then(|| " --absence".into()),
+        early_absence.then(|| " --early-absence".into()),
     ];
     let flags: String = flags.into_iter().flatten().collect();
     println!("seed {seed}: {what}\n  replay: tallyrun-lab sim --seeds {seed}{flags} --verbose");
