@@ -8,7 +8,7 @@ use tallyrun_protocol::{
     Digest, Envelope, ExpiryStatement, Timestamp,
     api::{Fate, Problem, Wait},
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
     extract::{Path, Query, Submitted, TimeoutMs},
@@ -90,10 +90,8 @@ impl<'a> Inquiry<'a> {
             && self.admit_early(door, &envelope, address.clone()).await
         {
             // It is taken, so it may not be refused; and nothing may be said yet.
-            let caught_up =
-                self.shared.certification.wait_for(|it| it.executed >= height || it.diverged);
-            let lifetime_ms = envelope.content().expiry.since(clock::wall());
-            timeout(Duration::from_millis(lifetime_ms), caught_up).await.ok();
+            self.shared.certification.wait_for(|it| it.executed >= height || it.diverged).await;
+            return self.follow(self.look_up().await?).await;
         }
         let search = self.look_up().await?;
         if let Search::NotFound = search {

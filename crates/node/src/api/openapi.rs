@@ -190,7 +190,12 @@ fn wait() -> Value {
 fn timeout() -> Value {
     let mut schema = integer(64);
     schema["default"] = 10_000.into();
-    query("timeout_ms", schema, "How long the validator may wait; never more than a minute.")
+    query(
+        "timeout_ms",
+        schema,
+        "How long the validator may wait, up to a minute. One that takes an envelope just after \
+         it has started waits until it has caught up, however long that is.",
+    )
 }
 
 fn height() -> Value {

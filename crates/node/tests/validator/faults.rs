@@ -1,14 +1,24 @@
 //! Restarts, lost disks and a corrupted state.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
-use tallyrun_node::{BeforeBlock, Hook, Hooks, audit};
+use tallyrun_consensus::{Message, Now};
+use tallyrun_node::{BeforeBlock, Hook, Hooks, Interceptor, Outgoing, audit};
 use tallyrun_protocol::{
-    AssetId, Block, CertifiedAccount, Content, Envelope, Height,
+    AssetId, Block, CertifiedAccount, Content, Envelope, Height, ValidatorId,
     api::{Code, Fate},
     development,
 };
+use tokio::time::timeout;
 
 use crate::network::{Network, OPENING_CASH, PATIENCE, PAYER, eventually};
 
@@ -111,6 +121,46 @@ async fn a_restart_executes_only_what_the_certified_results_name() {
     network.start_the_rest().await;
     let payer = network.client(0).account(PAYER, PATIENCE).await.unwrap().state.account.unwrap();
     assert_eq!(payer.balance(AssetId::CASH), OPENING_CASH - 25);
+}
+
+#[tokio::test]
+async fn an_envelope_taken_before_the_first_commit_is_not_refused_when_it_expires() {
+    let mut network = Network::running(4).await;
+    network.settle(0, &network.payment(25, 100_000)).await;
+    (0..4).for_each(|validator| network.stop(validator));
+    network.config(0).admission.max_commit_gap_ms = PATIENCE.as_millis() as u64;
+    let lost = Arc::new(AtomicBool::new(true));
+    for validator in 0..4 {
+        let messages: Hook<dyn Interceptor> = Some(Box::new(VotesLost(lost.clone())));
+        network.start(validator, Hooks { messages, ..Hooks::default() });
+    }
+
+    // It is refused at once until a quorum has answered, and after that it is held.
+    let answer = eventually(async || {
+        let envelope = network.payment(1, 1_000);
+        let mut answer = pin!(network.submit(0, "certified", envelope.bytes()));
+        timeout(Duration::from_secs(2), &mut answer).await.err()?;
+        lost.store(false, Relaxed);
+        Some(answer.await)
+    });
+    let answer = answer.await;
+    assert!(matches!(answer, Ok(Fate::Certified(_) | Fate::Expired(_))), "{answer:?}");
+}
+
+/// Sends no votes while it is set.
+struct VotesLost(Arc<AtomicBool>);
+
+impl Interceptor for VotesLost {
+    fn received(&mut self, _: Now, _: ValidatorId, _: &Message) {}
+
+    fn send(&mut self, _: Now, mut outgoing: Vec<Outgoing>) -> Vec<Outgoing> {
+        outgoing.retain(|it| !(self.0.load(Relaxed) && matches!(it.message, Message::Vote(_))));
+        outgoing
+    }
+
+    fn deadline(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Notes how many envelopes each height is given to execute.
