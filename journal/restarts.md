@@ -43,8 +43,9 @@ envelope, and then that envelope needed its own 0.9 s. The last two now overlap.
 heard from a quorum, and executed all that it knows to be committed, puts envelopes into its lane.
 
 It still says nothing until it has caught up (P6), and it may not refuse what it has taken (P5). So it
-holds such a request, beyond `timeout_ms` if it must, until the envelope expires. Answering `pending`
-would have been tidier, and would have weakened P6.
+holds such a request, beyond `timeout_ms` if it must. Answering `pending` would have been tidier, and
+would have weakened P6. Giving up when the envelope expired was wrong: that refused an envelope which a
+block might already hold.
 
 One run is missing from the table. By mistake it ran at the lowest priority, and its validators and
 members had about one core between them, half of what the load needs. It recovered in 5.5 and 6.7 s and
@@ -66,8 +67,10 @@ way back. With the fix of 884d9c0 undone it fails 36 of 100 seeds, and the ordin
 At first the absence came before the other faults, and ten of 482 seeds failed. In each, a disk was lost
 just before healing, and its lane was expected to commit within 5 s although it had hundreds of blocks
 to fetch, at about 90 a second. Nothing promises that. The absence now follows the healing, and the 5 s
-are demanded both before it and after.
+are demanded both before it and after. That left no fault to fall on a long chain, so `--early-absence`
+keeps the first order. Only the lane of a validator that has not yet recovered from a lost disk gets 20 s
+there, and every other the 5 s. Seeds 0 to 481 pass, the slowest in 11.5 s.
 
-Of seeds 0 to 1,999, **1280 and 1487 do not catch up within the 20 s allowed**. Both have a censor. In
+Of seeds 0 to 1,999, **1280 and 1487 did not catch up within the 20 s allowed**. Both have a censor. In
 1280 it leaves its victims' batches out of its answers, is asked again in every round, and slows the
-catch-up to 30 blocks a second.
+catch-up to 30 blocks a second. Both pass now that only a full answer earns a source another turn.
