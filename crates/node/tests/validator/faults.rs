@@ -125,21 +125,31 @@ async fn a_restart_executes_only_what_the_certified_results_name() {
 
 #[tokio::test]
 async fn an_envelope_taken_before_the_first_commit_is_not_refused_when_it_expires() {
-    let mut network = Network::running(4).await;
-    network.settle(0, &network.payment(25, 100_000)).await;
-    (0..4).for_each(|validator| network.stop(validator));
+    let mut network = Network::lay_out(4);
     network.config(0).admission.max_commit_gap_ms = PATIENCE.as_millis() as u64;
-    let lost = Arc::new(AtomicBool::new(true));
-    for validator in 0..4 {
-        let messages: Hook<dyn Interceptor> = Some(Box::new(VotesLost(lost.clone())));
-        network.start(validator, Hooks { messages, ..Hooks::default() });
-    }
+    let lost = Arc::new(AtomicBool::new(false));
+    // A bare quorum, so that nobody turns up later with the proof of another commit.
+    let start = |network: &mut Network| {
+        for validator in 0..3 {
+            let messages: Hook<dyn Interceptor> = Some(Box::new(VotesLost(lost.clone())));
+            network.start(validator, Hooks { messages, ..Hooks::default() });
+        }
+    };
+    start(&mut network);
+    let timeouts = network.until(0, |status| status.committed > Height(0)).await.timeouts;
+    // Timing out stores the highest QC, whose block has not committed.
+    lost.store(true, Relaxed);
+    network.until(0, |status| status.timeouts > timeouts + 2).await;
+    (0..3).for_each(|validator| network.stop(validator));
+    start(&mut network);
 
     // It is refused at once until a quorum has answered, and after that it is held.
     let answer = eventually(async || {
         let envelope = network.payment(1, 1_000);
         let mut answer = pin!(network.submit(0, "certified", envelope.bytes()));
         timeout(Duration::from_secs(2), &mut answer).await.err()?;
+        let read = network.get::<CertifiedAccount>(0, "/v1/accounts/100").await;
+        assert_eq!(read.err(), Some(Code::CatchingUp));
         lost.store(false, Relaxed);
         Some(answer.await)
     });
