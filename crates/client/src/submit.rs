@@ -230,7 +230,8 @@ impl<'a> Delivery<'a> {
                     self.taken = true;
                     attempt.receipt = Some(receipt);
                     questions.push(self.ask(attempt, Instant::now()));
-                    if leading {
+                    // A suspect's receipt is only its word, and does not prolong its head start.
+                    if leading && self.on_trial != Some(validator) {
                         alarm = self.alarm(attempt);
                     }
                 }
@@ -326,7 +327,8 @@ impl<'a> Delivery<'a> {
         if self.lead == Some(validator) && wasted_time && !self.has_expired() {
             self.client.0.roster.suspect(validator, Fault::Silent);
         }
-        self.on_trial.take_if(|suspect| *suspect == validator);
+        // If the head start is cut short, an early block may be the copy's doing.
+        self.on_trial.take_if(|suspect| *suspect == validator && self.lead == Some(validator));
         self.asked.retain(|&asked| asked != validator);
         self.tried.insert(validator);
         if let Some(Failure::Refused(problem)) = &failure {

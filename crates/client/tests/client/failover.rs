@@ -65,15 +65,29 @@ async fn share_of(stage: &Stage, client: &Client, validator: usize) -> usize {
 }
 
 #[tokio::test]
-async fn the_client_returns_home_but_not_after_one_success() {
+async fn the_client_returns_home_after_four_trials() {
     let stage = Stage::with_home(Act::Censor).await;
     let client = stage.client();
     settle(&client).await;
     stage.script.lock().acts[0] = Act::Honest;
-    settle_until_home_has_had(&stage, &client, 2).await;
-    assert!(share_of(&stage, &client, 0).await <= 1);
-    while share_of(&stage, &client, 0).await < 10 {
-        sleep(Duration::from_millis(250)).await;
+    settle_until_home_has_had(&stage, &client, 1 + 3).await;
+    assert!(share_of(&stage, &client, 0).await <= 1, "at most the last trial");
+    settle_until_home_has_had(&stage, &client, 1 + 4).await;
+    assert_eq!(share_of(&stage, &client, 0).await, 10);
+}
+
+#[tokio::test]
+async fn a_false_receipt_does_not_hold_back_the_copy_of_a_trial() {
+    let stage = Stage::with_home(Act::Censor).await;
+    let client = stage.client();
+    settle(&client).await;
+    stage.script.lock().acts[0] = Act::FalseReceipt;
+    // No witness will speak, and without one nobody is given up on within 5 s.
+    stage.script.lock().stalled_ms = 60_000;
+    while stage.submissions_to(0) == 1 {
+        let verdict = client.submit(&envelope(&client), Duration::from_secs(5)).await;
+        assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
+        sleep(Duration::from_millis(100)).await;
     }
 }
 

@@ -34,6 +34,8 @@ pub enum Act {
     Censor,
     /// The same, but reports on them when another validator has, and is the first to do so.
     FreeRide,
+    /// Gives a receipt at once, and never gets the envelope ordered.
+    FalseReceipt,
     /// Answers in place of the true result, which it does commit.
     ForgeFate(fn(&Chain, CertifiedResult, &Envelope) -> Fate),
     ForgeAccount(fn(&Chain, &mut CertifiedAccount)),
@@ -149,6 +151,9 @@ async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
         submitted.push((me, bytes));
         match acts[me] {
             Act::Censor | Act::FreeRide => None,
+            Act::FalseReceipt => {
+                Some(reply(&Fate::Committed(Receipt { height: Height(1), first_index: 0 })))
+            }
             Act::Refuse(code, retry_after_ms) => Some(refuse(code, retry_after_ms)),
             Act::ForgeFate(forge) => {
                 let truth = chain.commit(&envelope);
@@ -185,6 +190,7 @@ async fn fate(State((script, me)): Actor, Path(id): Path<Digest>, query: Params)
         (Act::ForgeFate(_), _, Some(expiry)) => expired(chain, me as u16, id, expiry),
         (_, Some(result), _) => Fate::Certified(Box::new(result)),
         (Act::Censor, ..) => Fate::Unknown,
+        (Act::FalseReceipt, ..) => Fate::Pending,
         (_, None, Some(expiry)) if expiry < now() => expired(chain, me as u16, id, expiry),
         _ => Fate::Unknown,
     })
