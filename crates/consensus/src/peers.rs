@@ -53,6 +53,8 @@ pub struct Peer {
     pub marks: Marks,
     /// A committed block that it has shown to hold with all before it, and when it did.
     pub holds: Option<(Block, u64)>,
+    /// The last of its batches whose signature we have found good.
+    pub vouched: Option<Digest>,
     /// When we may next ask it for a gap in its lane.
     pub ask_gap_ms: u64,
     /// How often we have asked it for history since it last gave us any.

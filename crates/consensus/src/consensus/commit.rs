@@ -26,6 +26,7 @@ impl Consensus {
             self.peers.withholding.add_incident(self.now.ms);
         }
         self.lanes.receive_latest(batch);
+        self.prepare_to_order(batch);
         for assembly in self.chain.assemblies() {
             assembly.offer(batch, from, &self.lanes);
         }

@@ -133,8 +133,19 @@ impl Consensus {
         let mut runs: Vec<_> = parent.lane_order().map(orderable).collect();
         self.lanes.share(&mut runs, room);
         // Whoever fetches a run from us will check this signature, which we had no need to.
-        runs.retain(|run| run.last().is_some_and(|tip| tip.is_authentic(&self.committee)));
+        let is_authentic = |tip: &Batch| {
+            self.peers[tip.lane].vouched == Some(tip.id()) || tip.is_authentic(&self.committee)
+        };
+        runs.retain(|run| run.last().is_some_and(is_authentic));
         runs
+    }
+
+    /// In the view before we propose, signatures are checked as they come, and not while all wait.
+    pub(super) fn prepare_to_order(&mut self, batch: &Batch) {
+        let proposes_next = self.voted.as_ref().is_some_and(|it| it.schedule.next[1] == self.me);
+        if proposes_next && batch.is_authentic(&self.committee) {
+            self.peers[batch.lane].vouched = Some(batch.id());
+        }
     }
 
     /// An honest author's batch reaches the voters before our block does. Once a QC would need the
