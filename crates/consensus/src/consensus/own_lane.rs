@@ -69,7 +69,7 @@ impl Consensus {
         self.lane_clock.sent = (self.now.ms, self.rules.view());
         let message = Message::Batch(batch);
         let quiet_ms = self.now.ms - self.pacemaker.spoke_ms.max(self.lane_clock.broadcast_ms);
-        if self.config.tips == Tips::Acknowledged || quiet_ms >= self.pacemaker.round_ms() / 2 {
+        if self.config.tips == Tips::Acknowledged || quiet_ms >= self.pacemaker.round_ms() / 3 {
             self.lane_clock.broadcast_ms = self.now.ms;
             return self.outbox.broadcast(Urgency::Prompt, message);
         }
