@@ -106,6 +106,24 @@ lasts as long as the slowest author and not the quorum. The 80 ms had been chose
 We had expected the far peers to be the ones who wait, and that variant to win. The last row follows the
 length of a round, so it spends writes only on a network that is fast enough to gain from them.
 
+**Real processes gain less.** With 100 of them on 32 cores we logged, for every vote, what it had waited
+for. Means in ms, from one run of 15 s each at `--rate 10000 --delays continents-half`:
+
+| Batches go to all after | For the proposal | For batches | From the QC until the vote leaves | Blocks/s | p99 |
+|---|---|---|---|---|---|
+| half a round | 4.3 | 7.2 | 10.9 | 8.9 | 768 |
+| **a third** | 7.6 | 1.4 | 8.6 | 9.5 | 728 |
+| no wait | 4.2 | 0.0 | 10.3 | 9.7 | 712 |
+
+A pairing, a signature and a sync take about 4 ms. The rest of the third column is waiting for a core, as
+a whole region verifies, executes and writes at the same instant. For the same reason nothing that costs
+CPU pays at 40,000 tx/s and full delays there: the three rows gave 1,304, 1,312 and 1,328, and
+`batch_period_ms = 25` gave 1,336, although it saves 18 ms in the lane. So the period stays at 50.
+
+The log also showed two plain wastes. A leader checked a hundred tips' signatures while everybody waited,
+and now does that in the view before. And in about half the runs a leader that was still starting got
+blamed for its turn, after which three turns in four went to the first authors, far ones included.
+
 ## Lane forkers
 
 At 4f496e7, 33 lane forkers gave a p99 of 3,771 / 2,717 / 2,918 (`--cases lane-forker`). A voter kept its

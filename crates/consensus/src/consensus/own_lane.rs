@@ -64,7 +64,7 @@ impl Consensus {
     }
 
     /// Only the coming leaders are in a hurry: the others need a batch by the time they vote on it.
-    /// So it may wait to ride with our next vote, but not for most of a round.
+    /// So it may wait to ride with our next vote, but not for much of a round.
     pub(super) fn send_batch(&mut self, batch: Batch) {
         self.lane_clock.sent = (self.now.ms, self.rules.view());
         let message = Message::Batch(batch);

@@ -24,9 +24,10 @@ impl Consensus {
             if !by_qc {
                 self.timeouts_seen += 1;
             }
+            // Until we have voted, the leader may as well be starting too.
             if let Some(&leader) = self.leaders.first()
                 && view == left + 1
-                && self.may_take_part(left)
+                && self.voted.is_some()
             {
                 self.judge_turn(leader, by_qc);
             }
