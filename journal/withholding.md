@@ -78,6 +78,12 @@ count whoever does not complain as holding everything. That is less code and has
 liars can then hurt each voter for the first time, and the tail is what counts. Sending batches to all at
 once under caution gained nothing (1,799 against 1,794) for 46% more writes.
 
+Caution for all lanes costs honest members 250 ms, so we tried once more to hold a gap against its own
+lane alone (`by-lane.patch`). Bad signers fell to 1,729 and 1,392, and flooders to 1,248, but withholders
+rose to 2,267 and 2,123: the leader that they favour sees no gap. We kept the part that has no such price.
+A shunned author's lane is always ordered by the marks, and its gaps slow nobody else. On 100 real
+validators with 33 bad signers the median went from 1,680 to 1,336.
+
 Three smaller things came out of reading slow seeds:
 
 - A leader that sits on the batches of its own block cost two round trips. Voters now give up after one.

@@ -221,7 +221,7 @@ impl Consensus {
     }
 
     fn receive(&mut self, from: ValidatorId, message: Message) {
-        let shunned = self.peers[from].as_signer.is_held(self.now.ms);
+        let shunned = self.is_shunned(from);
         if let Message::Vote(vote) = &message {
             self.note_holder(from, vote);
         }
@@ -274,6 +274,10 @@ impl Consensus {
         self.outbox.broadcast(Urgency::Urgent, message.clone());
         self.pacemaker.spoke_ms = self.now.ms;
         self.receive(self.me, message);
+    }
+
+    fn is_shunned(&self, validator: ValidatorId) -> bool {
+        self.peers[validator].as_signer.is_held(self.now.ms)
     }
 
     fn shun(&mut self, liar: ValidatorId) {

@@ -22,7 +22,8 @@ impl Consensus {
         if batch.lane != from {
             return Err(Lie);
         }
-        if self.lanes.is_out_of_line(batch) {
+        // A known liar's lane is not trusted anyway, and is no reason to slow the others.
+        if self.lanes.is_out_of_line(batch) && !self.is_shunned(from) {
             self.peers.withholding.add_incident(self.now.ms);
         }
         self.lanes.receive_latest(batch);

@@ -125,7 +125,7 @@ impl Consensus {
         let cautious = self.config.tips == Tips::Acknowledged || self.is_data_withheld();
         let orderable = |lane: ValidatorId| {
             let mut run = self.lanes.extension(lane, parent.cut[lane.index()]);
-            if cautious {
+            if cautious || self.is_shunned(lane) {
                 run.truncate(self.peers.acknowledged(lane, &run, self.committee.quorum()));
             }
             run

@@ -109,8 +109,8 @@ impl Consensus {
 
     /// A liar is not waited for. But a good block gets our vote, as others may not know of the lie.
     fn is_leader_shunned(&self) -> bool {
-        let is_shunned = |&leader| self.peers[leader].as_signer.is_held(self.now.ms);
-        self.pacemaker.voted_ms.is_none() && self.leaders.first().is_some_and(is_shunned)
+        self.pacemaker.voted_ms.is_none()
+            && self.leaders.first().is_some_and(|&leader| self.is_shunned(leader))
     }
 
     /// Whether the leader's batches are false, or have not come a round trip after we asked for them.
