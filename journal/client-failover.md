@@ -13,7 +13,7 @@ client that moves quickly therefore multiplies the load exactly when there is no
   for a block.
 - The client learns the usual **lag** from sending an envelope to the certified time of its block. A
   responsive validator is **overdue** once a **witness** has executed a block that was made 550 ms later
-  than that. The five nearest validators are asked together, from shortly before it can be so, and one
+  than that. The six nearest validators are asked together, from shortly before it can be so, and one
   yes is enough. A false yes costs copies, never a wrong answer.
 - One verdict moves every envelope that waits on that validator to those five, whose connections are
   open by then. Later envelopes go to the nearest validator that is not under suspicion.
@@ -71,9 +71,14 @@ What went wrong on the way:
 - **Five copies are a storm when the chain itself is erratic.** With a stock of 1,024, a run in which
   honest lanes waited up to 11 s had 225% of extra submissions. The stock is half that now, and is given
   out more thinly as it runs low. Validators also check identical copies in one group only once.
+- **A stock that thins out fails the third move.** Two later runs against 33 bad signers gave 6,048 and
+  6,432. We counted instead of tracing: a move takes some 70 envelopes, one member in nine has two liars
+  nearest, and its third move had one spare left. That makes a member pay twice for one envelope in most
+  runs. Copies that are ordered promptly are now refunded, which an overloaded network never does, and the
+  stock thins only when half is gone. The next run gave 3,824.
 
-Why five: with 32 liars among the other 99, four are all liars for one member in a hundred, which is
-in more than one run in four, and five for one in 350.
+Why six: with 32 liars among the other 99, five are all liars for one member in 350, which is in one
+run in ten, and six for one in 1,200.
 
 Not built: hedging a new standby until it has a record. While others have the envelope too it can earn
 none, and judging each envelope by its block's time would condemn honest standbys whenever a view times

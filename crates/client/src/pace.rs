@@ -102,7 +102,7 @@ impl Pace {
         *usual = ((*usual * 15 + lag) / 16).min(*most);
     }
 
-    pub fn passes_trial(&self, lag: Duration) -> bool {
+    pub fn is_prompt(&self, lag: Duration) -> bool {
         lag <= self.lag.lock().usual + TRIAL_SLACK
     }
 }

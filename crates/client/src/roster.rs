@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::{sync::watch, time::Instant};
 
-/// With a third lying, so many are all liars for one member in three hundred.
-pub(crate) const STANDBYS: usize = 5;
+/// With a third lying, so many are all liars for one member in a thousand.
+pub(crate) const STANDBYS: usize = 6;
 pub(crate) const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 /// A liar could otherwise name any time, and an honest validator rarely knows further ahead.
 const LONGEST_REST: Duration = Duration::from_secs(30);

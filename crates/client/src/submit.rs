@@ -153,6 +153,8 @@ struct Delivery<'a> {
     tried: BTreeSet<usize>,
     /// When each lead that was given up on was replaced.
     moves: Vec<Instant>,
+    /// The spare copies that went with the last move.
+    spares: usize,
     failures: u32,
     refusals: BTreeMap<usize, Problem>,
     /// Whether any validator took the envelope, or may have.
@@ -171,6 +173,7 @@ impl<'a> Delivery<'a> {
             asked: Vec::new(),
             tried: BTreeSet::new(),
             moves: Vec::new(),
+            spares: 0,
             failures: 0,
             refusals: BTreeMap::new(),
             taken: false,
@@ -276,7 +279,8 @@ impl<'a> Delivery<'a> {
         self.moves.push(Instant::now());
         window.narrow();
         let wanted = if fault == Fault::Silent { 1 } else { STANDBYS - 1 };
-        window.spares(wanted.min(self.max_faulty()))
+        self.spares = window.spares(wanted.min(self.max_faulty()));
+        self.spares
     }
 
     fn ask(
@@ -350,12 +354,14 @@ impl<'a> Delivery<'a> {
         // The time lost to a liar says nothing about the network.
         let moved = self.moves.iter().rfind(|&&at| time_of(at) < ordered);
         match self.on_trial {
-            Some(suspect) if pace.passes_trial(lag(set_out)) => roster.passed(suspect, set_out),
+            Some(suspect) if pace.is_prompt(lag(set_out)) => roster.passed(suspect, set_out),
             Some(suspect) => roster.suspect(suspect, Fault::Overdue),
             None => pace.learn(lag(*moved.unwrap_or(&set_out))),
         }
-        if self.moves.is_empty() {
-            window.widen();
+        match moved {
+            None if self.moves.is_empty() => window.widen(),
+            Some(&at) if pace.is_prompt(lag(at)) => window.refund(self.spares),
+            _ => {}
         }
     }
 

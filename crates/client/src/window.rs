@@ -18,7 +18,7 @@ const FIRST: usize = 16_384;
 const WIDEST: usize = 1 << 20;
 /// One failure troubles many envelopes, and must count once.
 const EPISODE: Duration = Duration::from_secs(1);
-/// Enough for a member that gathers its transactions to leave several liars in a row.
+/// Enough for a member that gathers its transactions to leave one liar, and be refunded.
 const MOST_SPARES: usize = 512;
 const SUCCESSES_PER_SPARE: usize = 8;
 
@@ -41,6 +41,12 @@ pub(crate) struct Slot<'a> {
     permit: Option<SemaphorePermit<'a>>,
 }
 
+impl State {
+    fn earn(&mut self, successes: usize) {
+        self.successes = (self.successes + successes).min(MOST_SPARES * SUCCESSES_PER_SPARE);
+    }
+}
+
 impl Window {
     pub fn new() -> Self {
         let successes = MOST_SPARES * SUCCESSES_PER_SPARE;
@@ -54,7 +60,7 @@ impl Window {
 
     pub fn widen(&self) {
         let mut state = self.state.lock();
-        state.successes = (state.successes + 1).min(MOST_SPARES * SUCCESSES_PER_SPARE);
+        state.earn(1);
         if state.width < WIDEST {
             state.width += 1;
             match state.excess.checked_sub(1) {
@@ -64,13 +70,18 @@ impl Window {
         }
     }
 
-    /// How many of the spare copies that are `wanted` may be sent: the fewer are left, the fewer.
+    /// How many of the spare copies that are `wanted` may be sent: fewer once half are gone.
     pub fn spares(&self, wanted: usize) -> usize {
         let mut state = self.state.lock();
         let left = state.successes / SUCCESSES_PER_SPARE;
-        let granted = (wanted * left).div_ceil(MOST_SPARES).min(left);
+        let granted = (wanted * left).div_ceil(MOST_SPARES / 2).min(left).min(wanted);
         state.successes -= granted * SUCCESSES_PER_SPARE;
         granted
+    }
+
+    /// Copies that were ordered promptly were needed, and were no burden.
+    pub fn refund(&self, spares: usize) {
+        self.state.lock().earn(spares * SUCCESSES_PER_SPARE);
     }
 
     pub fn narrow(&self) {
@@ -128,5 +139,7 @@ mod tests {
         assert_eq!((window.spares(MOST_SPARES + 1), window.spares(1)), (MOST_SPARES, 0));
         (0..SUCCESSES_PER_SPARE).for_each(|_| window.widen());
         assert_eq!(window.spares(2), 1);
+        window.refund(MOST_SPARES / 2);
+        assert_eq!(window.spares(5), 5);
     }
 }
