@@ -15,7 +15,7 @@ client that moves quickly therefore multiplies the load exactly when there is no
   responsive validator is **overdue** once a **witness** has executed a block that was made 550 ms later
   than that. The six nearest validators are asked together, from shortly before it can be so, and one
   yes is enough. A false yes costs copies, never a wrong answer.
-- One verdict moves every envelope that waits on that validator to those five, whose connections are
+- One verdict moves every envelope that waits on that validator to those six, whose connections are
   open by then. Later envelopes go to the nearest validator that is not under suspicion.
 - A suspect home gets a **trial** every 2 s. If it was only silent, another validator gets the envelope
   at the same time, and one answer clears it. If it was overdue, the copy leaves 500 ms later, and it takes
