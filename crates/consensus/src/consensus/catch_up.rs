@@ -64,8 +64,7 @@ impl Consensus {
         let Some(mut parent) = self.chain.get(first.parent).map(|node| node.block.clone()) else {
             return Ok(());
         };
-        let decided = self.chain.decided().height;
-        if decided > root + BLOCKS_AHEAD {
+        if self.chain.decided().height > root + BLOCKS_AHEAD {
             return Ok(());
         }
         let ours = self.rules.certificates().qc.clone().filter(|qc| qc.block == last.id());
@@ -84,9 +83,7 @@ impl Consensus {
         self.peers[from].unanswered = 0;
         self.observe_qc(&qc);
         self.chain_grew();
-        if self.chain.decided().height > decided {
-            self.fetch_blocks_ms = 0;
-        }
+        self.fetch_blocks_ms = 0;
         Ok(())
     }
 

@@ -15,7 +15,8 @@ use crate::{
 const FETCH_WINDOW: u64 = 32;
 /// A batch from its author may come a little after the proposal that orders it.
 const FETCH_GRACE_MS: u64 = 100;
-const CLEAR_LANES_EVERY: u64 = 64;
+/// In blocks. An author that lost its disk may wait this long behind its own dead fork.
+const CLEAR_LANES_EVERY: u64 = 16;
 
 impl Consensus {
     pub(super) fn on_batch(&mut self, from: ValidatorId, batch: &Batch) -> Result<(), Lie> {

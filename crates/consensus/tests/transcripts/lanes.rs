@@ -171,3 +171,13 @@ fn catching_up_goes_on_after_a_restart_that_kept_the_fetched_blocks_but_not_thei
     s.hear(1, Message::Blocks { qc: Some(s.qc(&b9)), blocks: vec![b8, b9] });
     assert_eq!(s.transcript(), ["commit 8"]);
 }
+
+#[test]
+fn an_answer_that_helps_but_falls_short_is_followed_by_the_next_question_at_once() {
+    let mut s = Stage::new();
+    let b11 = s.block(&s.tip, 11);
+    s.show(1, s.certificates(&s.block(&b11, 13), None));
+    s.actions.clear();
+    s.hear(1, Message::Blocks { qc: Some(s.qc(&b11)), blocks: vec![b11] });
+    assert!(s.sent().any(|(_, message)| matches!(message, Message::FetchBlocks { .. })));
+}
