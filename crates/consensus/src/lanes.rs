@@ -66,6 +66,11 @@ impl Lanes {
         }
     }
 
+    /// Whether its author has sent anything since the lane was last cleared.
+    pub fn is_live(&self, lane: ValidatorId) -> bool {
+        self.lanes[lane.index()].latest.is_some()
+    }
+
     /// Whether its author has skipped or forked something on the way to this batch.
     pub fn is_out_of_line(&self, batch: &Batch) -> bool {
         let latest = self.lanes[batch.lane.index()].latest;

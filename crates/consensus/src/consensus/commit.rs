@@ -15,8 +15,10 @@ use crate::{
 const FETCH_WINDOW: u64 = 32;
 /// A batch from its author may come a little after the proposal that orders it.
 const FETCH_GRACE_MS: u64 = 100;
-/// In blocks. An author that lost its disk may wait this long behind its own dead fork.
-const CLEAR_LANES_EVERY: u64 = 16;
+/// In blocks.
+const CLEAR_LANES_EVERY: u64 = 64;
+/// An author that lost its disk may wait this long behind its own dead fork.
+const CLEAR_LIVE_LANES_EVERY: u64 = 16;
 
 impl Consensus {
     pub(super) fn on_batch(&mut self, from: ValidatorId, batch: &Batch) -> Result<(), Lie> {
@@ -173,14 +175,17 @@ impl Consensus {
         self.author.commit(root.cut[self.me.index()]);
         self.candidates.retain(|&(view, _), _| view > root.view);
         self.pacemaker.saw_commit();
-        if root.height.0.is_multiple_of(CLEAR_LANES_EVERY) {
-            self.clear_clogged_lanes();
-        }
+        self.clear_clogged_lanes();
     }
 
     /// We must stay able to supply our own batches, and those of any block that we voted for.
     fn clear_clogged_lanes(&mut self) {
         for lane in self.committee.validators() {
+            let every =
+                if self.lanes.is_live(lane) { CLEAR_LIVE_LANES_EVERY } else { CLEAR_LANES_EVERY };
+            if !self.chain.root().height.0.is_multiple_of(every) {
+                continue;
+            }
             let ordered = self.chain.nodes().map(|node| node.block.cut[lane.index()]);
             let own = self.author.sealed().filter(|batch| batch.lane == lane).map(Batch::tip);
             let tips = self.lanes.clear_if_clogged(lane, ordered.chain(own));

@@ -35,8 +35,10 @@ impl Consensus {
             self.timeouts.forget_below(view);
         }
         self.find_leaders();
-        // We will wait for the leader to show this QC, which liars may have let only us form.
-        if view > left && self.is_early_block_in_doubt() {
+        // Liars may have let only us form this QC, or shown it to us alone.
+        let second_hand = self.pacemaker.entered_by_qc
+            && self.votes.count(self.rules.high_qc()) < self.committee.quorum();
+        if view > left && (second_hand || self.is_early_block_in_doubt()) {
             let certificates = Message::Certificates(self.rules.certificates().clone());
             self.outbox.send(self.leaders.first().copied(), Urgency::Urgent, certificates);
         }

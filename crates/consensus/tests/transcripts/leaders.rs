@@ -142,6 +142,16 @@ fn a_shunned_leader_is_not_waited_for_but_a_good_block_of_its_gets_our_vote() {
 }
 
 #[test]
+fn a_qc_that_we_could_not_form_is_passed_on_to_the_leader() {
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    s.propose(&b10);
+    s.show(b10.author.0, s.certificates(&b10, None));
+    let passed_on = Message::Certificates(s.certificates(&b10, None));
+    assert!(s.sent().any(|sent| sent == (&b10.schedule.next[..1], &passed_on)));
+}
+
+#[test]
 fn a_view_is_given_up_once_its_votes_cannot_make_a_quorum() {
     let mut s = Stage::new();
     let b10 = s.block(&s.tip, 10);
