@@ -14,7 +14,7 @@ const PEERS_CPU_SHARE: f64 = 0.75;
 const MAX_WAIT: Duration = Duration::from_millis(500);
 /// The links have read and decrypted a frame before it is timed here.
 const READING_PER_BYTE: Duration = Duration::from_nanos(1);
-/// More than it takes to file a signature.
+/// More than it takes to file a signature or a block.
 const FILING: Duration = Duration::from_micros(50);
 
 pub struct Attention(Budget);
@@ -45,20 +45,24 @@ impl Attention {
 
 /// The most handling that a message's sender answers for. The signature that completes a quorum
 /// sets off the check of all of them, and the search for bad ones, which is nobody's fault but the
-/// liars'. They cannot repeat it, since the core shuns them.
+/// liars'. They cannot repeat it, since the core shuns them. Fetched blocks cost pairings only if
+/// they are certified and new to us, or else get their sender shunned.
 pub fn liability(message: &PeerMessage) -> Duration {
     match message {
         PeerMessage::Consensus(
             Message::Vote(_) | Message::Timeout(_) | Message::Endorsement(_),
         ) => FILING,
+        PeerMessage::Consensus(Message::Blocks { blocks, .. }) => {
+            FILING * (1 + blocks.len() as u32)
+        }
         _ => Duration::MAX,
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyrun_consensus::Vote;
-    use tallyrun_protocol::{Digest, View, bls};
+    use tallyrun_consensus::{Vote, genesis_block};
+    use tallyrun_protocol::{Committee, Digest, Timestamp, View, bls, development};
 
     use super::*;
 
@@ -83,6 +87,18 @@ mod tests {
             assert_eq!(attention.charge(PEER, 200, handling, now).is_none(), heard);
             assert_eq!(attention.hears(PEER, now), heard);
         }
+    }
+
+    #[test]
+    fn the_sender_of_fetched_blocks_does_not_pay_for_their_certificates() {
+        let (now, pairings) = (Instant::now(), Duration::from_millis(200));
+        let genesis = development::genesis(4, 0, Timestamp(0));
+        let block = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
+        let reply = Message::Blocks { blocks: vec![block; 128], qc: None };
+        let mut attention = crowded(now);
+        let handling = pairings.min(liability(&PeerMessage::Consensus(reply)));
+        attention.charge(PEER, 128 * 5_000, handling, now);
+        assert!(attention.hears(PEER, now));
     }
 
     #[test]
