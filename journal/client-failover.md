@@ -20,6 +20,8 @@ client that moves quickly therefore multiplies the load exactly when there is no
 - A suspect home gets a **trial** every 2 s. If it was only silent, another validator gets the envelope
   at the same time, and one answer clears it. If it was overdue, the copy leaves 500 ms later, and it takes
   four blocks in a row that are too early to be the copy's doing; eight the next time.
+- A validator that holds envelopes for 300 ms beyond the round trip and then resets or refuses is overdue
+  too, the third time with under 10 s between. A review found that it stayed merely silent for ever.
 - A **window** bounds the envelopes on their way. Trouble halves it, down to 512; a success adds one.
   Copies beyond the first come out of a stock of 512, to which eight successes add one.
 
@@ -145,6 +147,9 @@ pause above, the two sent 2,175 to 3,943 and 2,120 to 3,512 extra copies.
 A liar's members cannot get to 2 s this way. The verdict has to wait as long as an honest validator may
 take, about 1.8 s while leaders are cautious, and the result takes another 1.3 s or more. Only copies sent
 before there is any evidence would do, and they would multiply everybody's load.
+
+One lying witness among the standbys can make a member leave an honest but slow home. The stock of
+spares bounds the extra copies that this costs, except that those which are ordered promptly are refunded.
 
 A validator that slows down a little at a time can teach its members a lag of 2 s, and so to wait about
 3.5 s before they move. One that answers connections quickly from a near address attracts members.

@@ -23,6 +23,11 @@ const TRIAL_PERIOD: Duration = Duration::from_secs(2);
 /// A liar may well behave for a moment, so it has to pass this many trials in a row, and twice as
 /// many each time that it fails again.
 const PASSES: u32 = 4;
+/// To fail an envelope this much later than a round trip is to stall it.
+const STALL: Duration = Duration::from_millis(300);
+/// A restart stalls envelopes once. So many stalls, each soon after the last, are a habit.
+const HABIT: u32 = 3;
+const STALL_MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fault {
@@ -61,6 +66,8 @@ struct Standing {
     suspicion: Option<Suspicion>,
     strikes: u32,
     last_strike: Instant,
+    stalls: u32,
+    last_stall: Instant,
 }
 
 /// Nothing depends on a suspect while there is anybody else.
@@ -84,6 +91,8 @@ impl Roster {
             suspicion: None,
             strikes: 0,
             last_strike: now,
+            stalls: 0,
+            last_stall: now,
         };
         Self {
             home,
@@ -135,6 +144,10 @@ impl Roster {
         Some((validator, suspicion.fault))
     }
 
+    pub fn trusts(&self, validator: usize) -> bool {
+        self.standings.lock()[validator].suspicion.is_none()
+    }
+
     pub fn measure(&self, validator: usize, round_trip: Duration) {
         let known = &mut self.standings.lock()[validator].round_trip;
         *known = Some(known.map_or(round_trip, |known| known.min(round_trip)));
@@ -168,6 +181,14 @@ impl Roster {
         }
         let standing = &mut self.standings.lock()[validator];
         standing.rests_until = standing.rests_until.max(Instant::now() + pause.min(LONGEST_REST));
+    }
+
+    /// The validator has failed an envelope that it was trusted with at `sent`. One that keeps doing
+    /// so slowly is as bad as one that sits on them, and must not be cleared by a mere answer.
+    pub fn failed(&self, validator: usize, sent: Instant) {
+        if self.standings.lock()[validator].stalls_habitually(sent, Instant::now()) {
+            self.blame(validator, Fault::Overdue);
+        }
     }
 
     /// Suspects the validator, and calls away the envelopes that are waiting on it.
@@ -223,9 +244,43 @@ impl Standing {
     fn is_fit(&self, now: Instant) -> bool {
         self.suspicion.is_none() && self.rests_until <= now
     }
+
+    /// Counts a failure if it was slow. Envelopes that were waiting together count once.
+    fn stalls_habitually(&mut self, sent: Instant, now: Instant) -> bool {
+        if sent < self.last_stall || now - sent <= self.round_trip.unwrap_or(UNMEASURED) + STALL {
+            return false;
+        }
+        self.stalls = if now - self.last_stall < STALL_MEMORY { self.stalls + 1 } else { 1 };
+        self.last_stall = now;
+        self.stalls >= HABIT
+    }
 }
 
 fn awake(standings: &[Standing]) -> impl Iterator<Item = usize> + Clone {
     let now = Instant::now();
     (0..standings.len()).filter(move |&it| standings[it].rests_until <= now)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The round in which it becomes a habit that five envelopes fail together after `held_ms`.
+    fn habit_from(held_ms: u64, period: Duration) -> Option<u32> {
+        let roster = Roster::new(1, 0);
+        roster.measure(0, Duration::from_millis(20));
+        let (standing, start) = (&mut roster.standings.lock()[0], Instant::now());
+        (1..10).find(|&round| {
+            let sent = start + period * round;
+            (0..5).any(|_| standing.stalls_habitually(sent, sent + Duration::from_millis(held_ms)))
+        })
+    }
+
+    #[test]
+    fn failures_are_a_habit_only_if_they_are_slow_and_frequent() {
+        let soon = Duration::from_secs(6);
+        assert_eq!(habit_from(1_200, soon), Some(3));
+        assert_eq!(habit_from(1_200, STALL_MEMORY), None);
+        assert_eq!(habit_from(300, soon), None);
+    }
 }

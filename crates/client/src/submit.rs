@@ -132,6 +132,8 @@ impl Client {
 struct Attempt {
     validator: usize,
     sent: Instant,
+    /// Whether the validator was under no suspicion then.
+    trusted: bool,
     receipt: Option<Receipt>,
 }
 
@@ -269,7 +271,8 @@ impl<'a> Delivery<'a> {
 
     fn begin(&mut self, validator: usize) -> Attempt {
         self.asked.push(validator);
-        Attempt { validator, sent: Instant::now(), receipt: None }
+        let trusted = self.client.0.roster.trusts(validator);
+        Attempt { validator, sent: Instant::now(), trusted, receipt: None }
     }
 
     /// How many spare copies go with the one for the new lead. That one may be just as bad, and
@@ -300,7 +303,7 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    fn alarm(&self, Attempt { validator, sent, receipt }: Attempt) -> Alarm<'a> {
+    fn alarm(&self, Attempt { validator, sent, receipt, .. }: Attempt) -> Alarm<'a> {
         let (client, depends) = (self.client, self.asked.len() < MANY);
         let round = (self.moves.len() as u32 + u32::from(!depends)) / 2;
         let stage = if receipt.is_some() { Stage::Certified } else { Stage::Committed };
@@ -321,15 +324,22 @@ impl<'a> Delivery<'a> {
         wait_until(Instant::now() + backoff(self.failures)).map(|()| None).boxed()
     }
 
-    fn end_attempt(&mut self, Attempt { validator, sent, .. }: Attempt, failure: Option<Failure>) {
+    fn end_attempt(&mut self, attempt: Attempt, failure: Option<Failure>) {
+        let Attempt { validator, sent, trusted, .. } = attempt;
         // Other failures have been held against the validator already.
         let wasted_time = match failure {
             Some(Failure::Refused(_)) => sent.elapsed() > PROMPT_REFUSAL,
             Some(_) => false,
             None => true,
         };
-        if self.lead == Some(validator) && wasted_time && !self.has_expired() {
-            self.client.0.roster.suspect(validator, Fault::Silent);
+        if self.lead == Some(validator) && !self.has_expired() {
+            let roster = &self.client.0.roster;
+            if wasted_time {
+                roster.suspect(validator, Fault::Silent);
+            }
+            if trusted {
+                roster.failed(validator, sent);
+            }
         }
         // If the head start is cut short, an early block may be the copy's doing.
         self.on_trial.take_if(|suspect| *suspect == validator && self.lead == Some(validator));

@@ -103,6 +103,14 @@ async fn a_validator_is_not_cleared_by_reads_or_by_reporting_the_work_of_others(
 }
 
 #[tokio::test]
+async fn a_home_that_keeps_refusing_slowly_is_left() {
+    let stage = Stage::with_home(Act::RefuseSlowly).await;
+    let client = stage.client();
+    settle_until_home_has_had(&stage, &client, 3).await;
+    assert!(share_of(&stage, &client, 0).await <= 1, "at most a trial");
+}
+
+#[tokio::test]
 async fn the_nearest_validator_takes_over() {
     let mut stage = Stage::with_home(Act::Honest).await;
     let (urls, dialled) = (stage.config.urls.clone(), Arc::new(Semaphore::new(0)));

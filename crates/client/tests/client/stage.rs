@@ -30,6 +30,8 @@ pub const AMPLE: Duration = Duration::from_secs(60);
 pub enum Act {
     Honest,
     Refuse(Code, Option<u64>),
+    /// Holds an envelope for a while, and then asks for it to be sent again.
+    RefuseSlowly,
     /// Takes envelopes, and never gets them ordered.
     Censor,
     /// The same, but reports on them when another validator has, and is the first to do so.
@@ -150,7 +152,7 @@ async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
         let Script { chain, acts, submitted, .. } = &mut *script.lock();
         submitted.push((me, bytes));
         match acts[me] {
-            Act::Censor | Act::FreeRide => None,
+            Act::Censor | Act::FreeRide | Act::RefuseSlowly => None,
             Act::FalseReceipt => {
                 Some(reply(&Fate::Committed(Receipt { height: Height(1), first_index: 0 })))
             }
@@ -173,6 +175,10 @@ async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
             }
             sleep(Duration::from_millis(5)).await;
         },
+        (None, Act::RefuseSlowly) => {
+            sleep(Duration::from_millis(560)).await;
+            refuse(Code::Backlog, Some(0))
+        }
         (None, _) => pending().await,
         (Some(answer), _) => {
             if acts.iter().any(|act| matches!(act, Act::FreeRide)) {
