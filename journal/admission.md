@@ -85,3 +85,17 @@ transactions too, which favours this choice; where signatures are the limit, it 
 
 When all overload together, the member that fared worst got 29% to 48% of its transactions through
 (seeds 1 and 2, and seed 3 with four validators), where a quarter is its ordinary rate.
+
+## A lump is not an overload
+
+A review found two faults in that rule, by reading. One failed view makes several blocks commit at once,
+which can be 250 ms of work on a healthy network, and a busy member was then refused for 5 s.
+
+The first cure was to wait: strain began only when a queue that was 750 ms old still grew. That is too
+late. On `overload`, seed 1, the lag reached 13 blocks, and over 1% of what the small members sent beside
+the giant was refused. The blocks' times tell the two apart at once: a lump spans the stall that caused it.
+So strain begins only with a queue that takes longer to execute than it took to come in. Once it has
+begun, any queue still prolongs it. The same seed then lagged by 9 blocks, with a p99 of 2,992 for them.
+
+And the pace counted the time spent on envelopes that the filter drops, so liars could lower it with junk.
+A block's time now counts only by the share of its bytes that was kept. Junk meets the two bounds on lag.

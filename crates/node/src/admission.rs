@@ -29,6 +29,8 @@ pub struct Pulse {
     pub lag_work: u64,
     /// How long the oldest of that work has waited.
     pub lag_ms: u64,
+    /// How long that work took to come in, by the blocks' times.
+    pub lag_span_ms: u64,
     pub backlogged: bool,
     pub strain: Strain,
     /// All the work that has gone from the door into the lane.
@@ -67,7 +69,7 @@ impl Pulse {
         let share = if self.backlogged { 2 } else { 1 };
         self.backlogged = self.worst_lag() > limits.max_lag_work / share
             || self.lag_ms > limits.max_lag_ms / share;
-        self.strain.judge(self.lag_work, limits.max_lag_ms, Instant::now());
+        self.strain.judge(self.lag_work, self.lag_span_ms, limits.max_lag_ms, Instant::now());
     }
 
     /// Refuses whenever new work would only wait. Clients stay away for as long as they are told,
@@ -208,7 +210,7 @@ mod tests {
         let bears = |pulse: &Pulse, pending, party_pending, offered| {
             pulse.bears(&limits(), 4, pending, party_pending, offered).map_err(|it| it.code)
         };
-        pulse.strain.executed(200, 200, Duration::from_secs(1));
+        pulse.strain.executed(200, 1.0, 200, Duration::from_secs(1));
         assert_eq!(bears(&pulse, 500, 500, 10), Ok(()));
 
         pulse.lag_work = 100;

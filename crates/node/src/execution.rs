@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tallyrun_executor::Executor;
-use tallyrun_protocol::{Block, CommittedBlock, EnvelopeResult, Height};
+use tallyrun_protocol::{BatchBody, Block, CommittedBlock, Envelope, EnvelopeResult, Height};
 use tallyrun_state::{Executed, State};
 use tallyrun_store::{self as store, Results};
 
@@ -149,7 +149,8 @@ impl Execution {
             hook(&committed.block, &mut envelopes);
         }
         let executed = self.state.execute(&committed.block, &envelopes, &self.executor);
-        self.shared.pulse.lock().strain.executed(work, executed.transactions, started.elapsed());
+        let (took, kept) = (started.elapsed(), kept_share(committed, &envelopes, &executed));
+        self.shared.pulse.lock().strain.executed(work, kept, executed.transactions, took);
         self.shared.latest.record(&executed, &envelopes);
         let Executed { checkpoint, results, tree, transactions, .. } = executed;
         self.shared.tell_ordering(Input::Executed(checkpoint));
@@ -229,4 +230,12 @@ fn begin_at(shared: &Shared, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
     shared.certification.executed(block.clone());
     let who = (shared.me, shared.committee.size());
     (block, Schedule::new(&shared.config.history, who, &checkpoint, Instant::now()))
+}
+
+/// How much of what was ordered has passed the filter, by size.
+fn kept_share(committed: &CommittedBlock, envelopes: &[Envelope], executed: &Executed) -> f64 {
+    let ordered = committed.batches.iter().flat_map(|batch| &batch.envelopes);
+    let ordered: u64 = ordered.map(BatchBody::envelope_work).sum();
+    let kept = executed.kept.iter().map(|&at| BatchBody::envelope_work(envelopes[at].bytes()));
+    kept.sum::<u64>() as f64 / ordered.max(1) as f64
 }

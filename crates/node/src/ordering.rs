@@ -53,6 +53,7 @@ pub struct Ordering {
     held_back: bool,
     last_commit: Option<Instant>,
     committed_time: Timestamp,
+    executed_time: Timestamp,
     lag: Lag,
     submitted_work: u64,
 }
@@ -82,6 +83,7 @@ impl Ordering {
             helpers,
             interceptor,
             own_lane: OwnLane::new(shared.metrics.stages.clone()),
+            executed_time: Timestamp::default(),
             attention: Attention::new(shared.committee.size(), Instant::now()),
             started: Instant::now(),
             last_sync: SyncId::default(),
@@ -156,6 +158,7 @@ impl Ordering {
             }
             Input::Executed(checkpoint) => {
                 self.lag.executed(checkpoint.work);
+                self.executed_time = checkpoint.time;
                 if !self.shared.certification.progress().diverged {
                     self.core.handle(now, Event::Executed(checkpoint));
                 }
@@ -296,6 +299,7 @@ impl Ordering {
         pulse.last_commit = self.last_commit;
         pulse.time = self.committed_time;
         (pulse.lag_work, pulse.lag_ms) = (self.lag.work(), self.lag.ms(self.now().ms));
+        pulse.lag_span_ms = self.committed_time.0.saturating_sub(self.executed_time.0);
         pulse.submitted_work = self.submitted_work;
         pulse.judge_backlog(&self.shared.config.admission);
     }
