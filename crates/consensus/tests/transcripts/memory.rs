@@ -108,3 +108,12 @@ fn batches_of_blocks_that_failed_do_not_pile_up_on_the_disk() {
     s.wait(s.status().timeout_ms);
     assert!(s.disk.batches.len() <= 3, "{} batches", s.disk.batches.len());
 }
+
+#[test]
+fn a_batch_that_no_block_orders_never_reaches_the_disk() {
+    let mut s = Stage::new();
+    s.hear(3, Message::Batch(s.batch(3, Tip::START, "junk")));
+    // Its timeout syncs the log.
+    s.wait(s.status().timeout_ms);
+    assert_eq!(s.disk.batches, []);
+}
