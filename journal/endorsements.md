@@ -45,3 +45,16 @@ back before our short `--linger` ended, so their members' answers went unchecked
 | riding | 1,456 | 2,192 | 0.072 |
 
 Riding cost 80 ms, more than in the simulator, as we expected. After the kill, one run tells nothing.
+
+## With a crash, three times each
+
+`crash-third --validators 100 --rate 10000` at f0e36fb, in turns on one 32-core EPYC, every answer checked.
+"Healthy" is the median of each second's p99 before the crash.
+
+| | Healthy | From 10 s after 33 are killed | The whole run | Ordering, cores |
+|---|---|---|---|---|
+| as shipped | 1,272; 1,256; 1,232 | 1,616; 1,648; 1,632 | 2,832; 3,408; 3,104 | 0.064 |
+| `--set consensus.lazy_endorsements=true` | 1,312; 1,248; 1,244 | 1,824; 2,048; 1,680 | 3,264; 2,944; 3,152 | 0.061 |
+
+The host was busy during the first two runs of the last row. Riding saves 0.003 of a core and gains
+no time, so endorsements still go at once.

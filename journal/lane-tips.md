@@ -49,3 +49,16 @@ back before our short `--linger` ended, so their members' answers went unchecked
 
 Healthy, the simulator was right. After the kill, 14 s are too few to tell them apart: an optimistic
 network [is cautious for a while](withholding.md) too.
+
+## With a crash, three times each
+
+`crash-third --validators 100 --rate 10000` at f0e36fb, in turns on one 32-core EPYC, every answer checked.
+"Healthy" is the median of each second's p99 before the crash.
+
+| | Healthy | From 10 s after 33 are killed | The whole run | Ordering, cores |
+|---|---|---|---|---|
+| as shipped | 1,272; 1,256; 1,232 | 1,616; 1,648; 1,632 | 2,832; 3,408; 3,104 | 0.064 |
+| `--set 'consensus.tips="acknowledged"'` | 1,460; 1,564; 1,492 | 1,984; 1,976; 2,000 | 2,592; 2,656; 2,736 | 0.080 |
+
+Acknowledged tips get through the crash itself sooner, since they never order a batch that was half sent,
+and are 240 to 350 ms slower at all other times.
