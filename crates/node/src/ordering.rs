@@ -30,6 +30,8 @@ use crate::{
 
 /// The longest sleep, whatever the core's deadline.
 const MAX_SLEEP_MS: u64 = 1_000;
+/// Longer than any vote, timeout or endorsement.
+const SHORT_FRAME_BYTES: usize = 512;
 
 /// The ends of the queues to the threads that work for this one.
 pub struct Helpers {
@@ -178,9 +180,12 @@ impl Ordering {
             }
             let before = cpu.unwrap_or_else(clock::thread_cpu);
             let message = PeerMessage::parse(&frame);
+            // Decoding is always the sender's doing, but only in a long frame worth timing apart.
+            let parsed = if frame.len() > SHORT_FRAME_BYTES { clock::thread_cpu() } else { before };
             let liability = message.as_ref().map_or(Duration::MAX, attention::liability);
             self.take_message(now, from, message);
-            let handling = liability.min(*cpu.insert(clock::thread_cpu()) - before);
+            let handling =
+                parsed - before + liability.min(*cpu.insert(clock::thread_cpu()) - parsed);
             if let Some(until) = self.attention.charge(from, frame.len(), handling, at) {
                 links.pause(from, until);
             }
