@@ -14,7 +14,7 @@ const BENCHED_AT: u8 = 5;
 const BARRED_AT: u8 = 9;
 const EXCUSED_AT: u8 = 5;
 const MAX_COUNT: u8 = 12;
-/// Of this many validators one may be excused. Were they all honest, liars would lead 42% of views.
+/// Of this many validators one may be excused. Were they all honest, liars would lead 41% of views.
 const EXCUSED_ONE_IN: usize = 5;
 /// After this many views without a block, validators may disagree on the history, so it is ignored.
 const HISTORY_LASTS_VIEWS: u64 = 12;
@@ -137,8 +137,11 @@ pub fn after(committee: &Committee, parent: &Block, view: View, opinion: &Opinio
     recent.drain(..recent.len().saturating_sub(committee.max_faulty()));
     // Taking these from the parent gives the next views the same leaders whether or not this block
     // is certified. But a commit takes two blocks in a row, so whoever ends a stall goes on once.
-    let next = if view == parent.view + 1 { leader(view + 1) } else { author };
-    Schedule { next: [next, leader(view + 2)], recent, doubt, lateness }
+    let next = match view == parent.view + 1 {
+        true => [leader(view + 1), leader(view + 2)],
+        false => [author, leader(view + 1)],
+    };
+    Schedule { next, recent, doubt, lateness }
 }
 
 /// Whether the block's schedule follows from its parent's and some lawful opinion.

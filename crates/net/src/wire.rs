@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tallyrun_protocol::Urgency;
 
 /// Peers that speak another version are refused in the handshake.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
 pub(crate) const FRAGMENT_BYTES: usize = 16 << 10;
