@@ -172,7 +172,7 @@ impl Consensus {
         self.seal_batches();
         self.lead_this_view();
         self.vote();
-        self.lead_next_view();
+        self.lead_early();
         self.time_out();
         self.resend();
         self.resend_batch();
@@ -316,6 +316,16 @@ impl Consensus {
     /// Whoever has not been heard since then is silent.
     fn active_since_ms(&self) -> u64 {
         self.now.ms.saturating_sub(self.pacemaker.silence_ms())
+    }
+
+    /// How many more are active than a QC needs.
+    fn spare_voters(&self) -> usize {
+        self.peers.active(self.active_since_ms()).count().saturating_sub(self.committee.quorum())
+    }
+
+    /// Once f are silent, they are all the faulty ones that we must bear.
+    fn may_active_be_faulty(&self) -> bool {
+        self.spare_voters() > 0
     }
 
     fn is_due(&mut self, at_ms: u64) -> bool {

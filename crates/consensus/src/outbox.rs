@@ -66,6 +66,10 @@ impl Outbox {
         self.hold(sign(statement));
     }
 
+    pub fn holds_vote(&self) -> bool {
+        self.held.iter().any(|(_, message)| matches!(message, Message::Vote(_)))
+    }
+
     pub fn release(&mut self, synced: SyncId) -> Option<Message> {
         self.held.pop_front_if(|(id, _)| *id <= synced).map(|(_, message)| message)
     }

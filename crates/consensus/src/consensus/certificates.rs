@@ -122,8 +122,9 @@ impl Consensus {
         if checkpoint.height + RECENT_HEIGHTS > self.certifier.height() {
             let signature = self.verifier.sign(checkpoint.statement());
             let message = Message::Endorsement(Endorsement { checkpoint, signature });
-            let urgency =
-                if self.config.lazy_endorsements { Urgency::Lazy } else { Urgency::Urgent };
+            // A vote that waits only for the disk will take it along, which saves a write to each peer.
+            let lazy = self.config.lazy_endorsements || self.outbox.holds_vote();
+            let urgency = if lazy { Urgency::Lazy } else { Urgency::Urgent };
             self.outbox.broadcast(urgency, message.clone());
             self.receive(self.me, message);
         }

@@ -1,6 +1,6 @@
 //! Our turn as leader: when to propose, and which cut.
 
-use tallyrun_protocol::{Batch, Block, BlockBody, Statement, Urgency, ValidatorId, View};
+use tallyrun_protocol::{Batch, Block, BlockBody, Signers, Statement, Urgency, ValidatorId, View};
 
 use super::{Consensus, proposals::Candidate};
 use crate::{
@@ -35,15 +35,30 @@ impl Consensus {
         }
     }
 
-    /// Having voted, we propose at once, so that the block travels while the votes do.
-    pub(super) fn lead_next_view(&mut self) {
-        let view = self.rules.view() + 1;
-        if let Some(parent) = self.voted.clone().filter(|voted| voted.view + 1 == view)
-            && parent.schedule.next[0] == self.me
-            && !self.candidates.contains_key(&(view, self.me))
-        {
-            self.propose(&parent, view, Certificates::default());
+    /// A block should travel while the votes on its parent do. So we propose once we have voted for
+    /// the parent, or are about to.
+    pub(super) fn lead_early(&mut self) {
+        let Some(voted) = self.voted.clone().filter(|it| it.view == self.rules.view()) else {
+            return;
+        };
+        for parent in self.imminent_child(&voted).into_iter().chain([voted]) {
+            let view = parent.view + 1;
+            if parent.schedule.next[0] == self.me && !self.candidates.contains_key(&(view, self.me))
+            {
+                self.propose(&parent, view, Certificates::default());
+            }
         }
+    }
+
+    /// The block that gets our next vote, once the QC that it waits for is near. Others form that QC
+    /// sooner than we do only as far as they can spare votes, so that is the measure of near.
+    fn imminent_child(&self, voted: &Block) -> Option<Block> {
+        let child = &self.candidates.get(&(voted.view + 1, voted.schedule.next[0]))?.block;
+        let missing = self.committee.quorum().saturating_sub(self.votes.count(voted.view));
+        let imminent = child.parent == voted.id()
+            && self.chain.is_whole(child.id())
+            && missing < self.spare_voters() * 3 / 4;
+        imminent.then(|| child.clone())
     }
 
     /// Our block goes again to those who are there but have not answered it.
@@ -66,12 +81,10 @@ impl Consensus {
         let Some(seen_ms) = self.chain.get(parent.id()).map(|node| node.seen_ms) else {
             return false;
         };
-        // We may have voted for this parent, proposed on it at once, and lost both with our disk.
-        let may_repeat = Some(parent.view) == self.startup.forgotten() && parent.view + 1 == view;
         // The parent's time on its way counts too, as far as its author's clock is right.
         let left_ms = (parent.time + BUSY_INTERVAL_MS).since(self.now.wall);
         let ready_ms = (seen_ms + BUSY_INTERVAL_MS).min(self.now.ms.saturating_add(left_ms));
-        if may_repeat || !self.is_due(ready_ms) {
+        if self.may_have_proposed(parent, view) || !self.is_due(ready_ms) {
             return false;
         }
         let known = self.certifier.highest().into_iter().chain(&parent.certificate);
@@ -110,6 +123,15 @@ impl Consensus {
         true
     }
 
+    /// Rule 6: our last forgotten vote may have led to an early block in either of the next two views.
+    fn may_have_proposed(&self, parent: &Block, view: View) -> bool {
+        let Some(forgotten) = self.startup.forgotten() else { return true };
+        let grandparent = self.chain.get(parent.parent).map(|node| node.block.view);
+        let follows_forgotten =
+            parent.view == forgotten + 1 && grandparent.is_none_or(|view| view == forgotten);
+        parent.view + 1 == view && (parent.view == forgotten || follows_forgotten)
+    }
+
     fn opinion(&self, parent: &Block) -> Opinion {
         let (most, since_ms) = (self.committee.max_faulty(), self.active_since_ms());
         let qc = self.rules.certificates().qc.as_ref();
@@ -122,10 +144,10 @@ impl Consensus {
 
     /// The batches by which to extend the parent's cut: a run for each lane that has any.
     fn choose_runs(&self, parent: &Block, room: u64) -> Vec<Vec<Batch>> {
-        let cautious = self.config.tips == Tips::Acknowledged || self.is_data_withheld();
+        let distrusted = self.distrusted();
         let orderable = |lane: ValidatorId| {
             let mut run = self.lanes.extension(lane, parent.cut[lane.index()]);
-            if cautious || self.is_shunned(lane) {
+            if distrusted.contains(lane) {
                 run.truncate(self.peers.acknowledged(lane, &run, self.committee.quorum()));
             }
             run
@@ -148,10 +170,21 @@ impl Consensus {
         }
     }
 
+    /// The lanes of which we order only what a quorum has marked as held.
+    ///
     /// An honest author's batch reaches the voters before our block does. Once a QC would need the
-    /// vote of one who says otherwise, no lane is trusted: f withholders could take turns.
-    fn is_data_withheld(&self) -> bool {
-        self.peers.content(self.active_since_ms(), self.now.ms) < self.committee.quorum()
+    /// vote of one who says otherwise, every author that could be a liar is distrusted, since f
+    /// withholders could take turns.
+    fn distrusted(&self) -> Signers {
+        let since_ms = self.active_since_ms();
+        let withheld = self.peers.content(since_ms, self.now.ms) < self.committee.quorum();
+        let anybody = self.may_active_be_faulty();
+        let is_distrusted = |&lane: &ValidatorId| {
+            self.config.tips == Tips::Acknowledged
+                || self.is_shunned(lane)
+                || withheld && (anybody || !self.peers.is_active(lane, since_ms))
+        };
+        self.committee.validators().filter(is_distrusted).collect()
     }
 
     pub(super) fn on_marks(&mut self, from: ValidatorId, marks: Marks) -> Result<(), Lie> {

@@ -116,7 +116,8 @@ impl Consensus {
     pub(super) fn send_marks(&mut self) {
         let (view, (marked_ms, marked_view)) = (self.rules.view(), self.lane_clock.marked);
         let withheld = self.peers.withholding.is_held(self.now.ms);
-        let needed = self.config.tips == Tips::Acknowledged || withheld;
+        let needed =
+            self.config.tips == Tips::Acknowledged || withheld && self.may_active_be_faulty();
         if view > marked_view || needed && self.is_due(marked_ms + MARKS_PERIOD_MS) {
             self.lane_clock.marked = (self.now.ms, view);
             let ordered = self.committee.validators().zip(&self.head().cut);
