@@ -56,6 +56,17 @@ fn the_first_leader_to_answer_after_a_stall_makes_both_blocks_of_a_commit() {
 }
 
 #[test]
+fn the_leader_that_caused_a_stall_is_not_among_those_who_follow_it() {
+    for stall in 1..50 {
+        let mut views = 0..;
+        let leaders =
+            play(network(4), stall + 5, |_, _| (views.next()? != stall).then(Opinion::default));
+        let (absent, later) = leaders[stall as usize..].split_first().unwrap();
+        assert!(!later.contains(absent), "{leaders:?}");
+    }
+}
+
+#[test]
 fn a_third_of_mute_leaders_is_found_out_without_stalling_the_chain() {
     let is_mute = |validator: &ValidatorId| validator.0 % 3 == 1;
     let mut found = BTreeSet::new();

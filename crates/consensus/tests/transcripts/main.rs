@@ -1,4 +1,4 @@
-//! One validator on a stage, with the test playing the other three. Signatures are real.
+//! One validator on a stage, with the test playing the others. Signatures are real.
 
 mod history;
 mod lanes;
@@ -7,3 +7,4 @@ mod memory;
 mod rules;
 mod shipped;
 mod stage;
+mod turn;

@@ -1,9 +1,9 @@
 //! The numbered rules of `docs/protocol.md`.
 
-use tallyrun_consensus::{Certificates, Event, Message, Recovered};
-use tallyrun_protocol::{Height, Tip, View};
+use tallyrun_consensus::{Action, Certificates, Event, Message, Recovered};
+use tallyrun_protocol::{Height, Tip, Urgency, View};
 
-use crate::stage::{NOTHING, Stage, altered, sibling};
+use crate::stage::{NOTHING, Stage, altered, checkpoint, sibling};
 
 #[test]
 fn rule_1_a_view_is_entered_on_a_qc_or_a_tc_and_never_left_for_a_lower_one() {
@@ -262,6 +262,25 @@ fn a_block_from_the_future_waits_until_it_is_within_the_skew() {
     assert_eq!(s.transcript(), NOTHING);
     s.wait(1);
     assert_eq!(s.transcript(), ["vote 10"]);
+}
+
+#[test]
+fn an_endorsement_waits_only_for_a_vote_that_is_about_to_leave() {
+    let mut s = Stage::new();
+    let urgency = |s: &mut Stage| {
+        s.handle(Event::Executed(checkpoint(&s.tip)));
+        s.actions.iter().rev().find_map(|action| match action {
+            Action::Send { urgency, message: Message::Endorsement(_), .. } => Some(*urgency),
+            _ => None,
+        })
+    };
+    s.slow_disk = true;
+    s.handle(Event::Submit("a batch waits for the disk too".into()));
+    assert_eq!(urgency(&mut s), Some(Urgency::Urgent));
+    s.propose(&s.block(&s.tip, 10));
+    assert_eq!(urgency(&mut s), Some(Urgency::Lazy));
+    s.finish_syncs();
+    assert_eq!(urgency(&mut s), Some(Urgency::Urgent));
 }
 
 #[test]

@@ -4,11 +4,11 @@ use tallyrun_consensus::{
     Action, Archive, Certificates, Config, Event, Message, Record, Tc, Tips, Vote,
 };
 use tallyrun_protocol::{
-    Aggregate, Batch, Block, BlockBody, Checkpoint, Digest, Height, Qc, StateCertificate,
-    Statement, Tip, Urgency, ValidatorId, View,
+    Aggregate, Batch, Block, BlockBody, Digest, Height, Qc, StateCertificate, Statement, Tip,
+    Urgency, ValidatorId, View,
 };
 
-use crate::stage::{NOTHING, OTHERS, Stage, altered};
+use crate::stage::{NOTHING, OTHERS, Stage, altered, checkpoint};
 
 /// HotShot#3686, babylon-node#110.
 #[test]
@@ -93,16 +93,7 @@ fn a_qc_or_a_state_certificate_must_be_signed_by_all_whom_it_names() {
     assert_eq!((s.view(), s.shunned()), (10, vec![1]));
 
     let mut s = Stage::new();
-    let (height, block, time) = (s.tip.height, s.tip.id(), s.tip.time);
-    let checkpoint = Checkpoint {
-        height,
-        block,
-        time,
-        work: 0,
-        results_root: block,
-        state_root: block,
-        previous: block,
-    };
+    let checkpoint = checkpoint(&s.tip);
     let certificate = StateCertificate { checkpoint, quorum: forge(&s, checkpoint.statement()) };
     s.propose(&altered(&b10, |block| block.certificate = Some(certificate)));
     assert!(!s.actions.iter().any(|action| matches!(action, Action::Certified(_))));

@@ -1,10 +1,11 @@
 //! The validator under test, its disk, and the means to speak for everybody else.
 //!
 //! It is validator 0 of 4. The chain starts with it benched, and every block made here keeps it
-//! so: it is never a leader, and the test decides what is proposed.
+//! so: it is never a leader, and the test decides what is proposed. [`Stage::leading`] is the exception.
 
 use std::{
     collections::BTreeMap,
+    iter::successors,
     mem,
     sync::{
         Arc,
@@ -19,8 +20,8 @@ use tallyrun_consensus::{
     schedule::{self, Opinion},
 };
 use tallyrun_protocol::{
-    Aggregate, Batch, BatchBody, Block, BlockBody, Committee, Digest, Genesis, Height, Qc,
-    Statement, Timestamp, Tip, ValidatorId, View, bls, development,
+    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Genesis, Height,
+    Qc, Statement, Timestamp, Tip, ValidatorId, View, bls, development,
 };
 
 pub const SUBJECT: ValidatorId = ValidatorId(0);
@@ -50,14 +51,37 @@ pub struct Stage {
 impl Stage {
     /// Just started, from a disk on which a block of view 7 is certified and committed.
     pub fn starting() -> Self {
-        let genesis = development::genesis(4, 0, Timestamp(1_000_000));
+        Self::of(4).started()
+    }
+
+    /// In view 10 and free to vote. The tip is the block of view 9.
+    pub fn new() -> Self {
+        Self::starting().joined()
+    }
+
+    /// Like [`Stage::new`], but it is one of `validators`, and leads view 12.
+    pub fn leading(validators: u16) -> Self {
+        let mut stage = Self::of(validators);
+        let unbenched = altered(&stage.tip, |root| root.schedule.doubt[0] = 0);
+        let first_turn = |root: &Block| {
+            let chain = successors(Some(root.clone()), |it| Some(stage.block(it, it.view.0 + 1)));
+            chain.skip(1).take(5).find(|block| block.author == SUBJECT).map(|block| block.view)
+        };
+        // The draw of leaders depends on the height.
+        let mut roots = (7..).map(|height| altered(&unbenched, |it| it.height = Height(height)));
+        stage.tip = roots.find(|root| first_turn(root) == Some(View(12))).unwrap();
+        stage.started().joined()
+    }
+
+    fn of(validators: u16) -> Self {
+        let genesis = development::genesis(validators, 0, Timestamp(1_000_000));
         let committee = Arc::new(Committee::new(&genesis).unwrap());
         let mut root = BlockBody::clone(&genesis_block(&genesis, &committee));
         (root.view, root.height) = (View(7), Height(7));
         (root.schedule.next, root.schedule.doubt[0]) = ([1, 2].map(ValidatorId), 12);
         let (now, pairings) = (Now { ms: 0, wall: genesis.time + 100 }, Arc::default());
         let setup = setup(&genesis, &committee, Config::default(), 0, &pairings);
-        let mut stage = Self {
+        Self {
             core: Consensus::new(setup, Recovered::default(), now),
             tip: Block::new(root),
             genesis,
@@ -72,26 +96,31 @@ impl Stage {
             unsynced: Vec::new(),
             pending_sync: None,
             pairings,
-        };
-        let certificates = stage.certificates(&stage.tip, None);
-        stage.disk.safety = Some(Safety { certificates, closed: View(7) });
-        stage.disk.root = Some(stage.tip.clone());
-        stage.restart();
-        stage
+        }
     }
 
-    /// In view 10 and free to vote. The tip is the block of view 9.
-    pub fn new() -> Self {
-        let mut stage = Self::starting();
-        stage.answer_probes(Certificates::default());
+    fn started(mut self) -> Self {
+        let certificates = self.certificates(&self.tip, None);
+        self.disk.safety = Some(Safety { certificates, closed: View(7) });
+        self.disk.root = Some(self.tip.clone());
+        self.restart();
+        self
+    }
+
+    fn joined(mut self) -> Self {
+        self.answer_probes(Certificates::default());
         for view in [8, 9] {
-            stage.tip = stage.block(&stage.tip, view);
-            stage.propose(&stage.tip.clone());
-            stage.certify(&stage.tip.clone());
+            self.tip = self.block(&self.tip, view);
+            self.propose(&self.tip.clone());
+            self.certify(&self.tip.clone());
         }
-        assert_eq!(stage.transcript(), ["timeout 8 qc 7", "timeout 9 qc 8", "commit 8"]);
-        assert!(stage.status().voting);
-        stage
+        assert_eq!(self.transcript(), ["timeout 8 qc 7", "timeout 9 qc 8", "commit 8"]);
+        assert!(self.status().voting);
+        self
+    }
+
+    fn others(&self) -> Vec<u16> {
+        (1..self.committee.size() as u16).collect()
     }
 
     /// A crash, which loses whatever is not synced, and a start.
@@ -104,7 +133,7 @@ impl Stage {
     }
 
     pub fn answer_probes(&mut self, certificates: Certificates) {
-        for from in [1, 2] {
+        for from in 1..self.committee.quorum() as u16 {
             self.hear(
                 from,
                 Message::ProbeReply { nonce: self.nonce, certificates: certificates.clone() },
@@ -134,6 +163,9 @@ impl Stage {
     /// sent again. Blocks go by view.
     pub fn transcript(&mut self) -> Vec<String> {
         let line = |action| match action {
+            Action::Send { message: Message::Proposal(Proposal { block, .. }), .. } => {
+                Some(format!("propose {}", block.view))
+            }
             Action::Send { message: Message::Vote(vote), .. } => {
                 Some(format!("vote {}", vote.view))
             }
@@ -224,7 +256,7 @@ impl Stage {
 
     /// All the others vote for the block, and the next leader shows the QC.
     pub fn certify(&mut self, block: &Block) {
-        for from in OTHERS {
+        for from in self.others() {
             self.hear(from, self.vote(from, block));
         }
         self.show(block.schedule.next[0].0, self.certificates(block, None));
@@ -286,7 +318,7 @@ impl Stage {
 
     pub fn qc(&self, block: &Block) -> Qc {
         let (view, block) = (block.view, block.id());
-        Qc { view, block, quorum: self.sum(&OTHERS, Statement::Vote { view, block }) }
+        Qc { view, block, quorum: self.sum(&self.others(), Statement::Vote { view, block }) }
     }
 
     /// `claims` are the signers, each with the view of its highest QC.
@@ -303,7 +335,8 @@ impl Stage {
 
     /// The block's QC, and a TC of validators for whom that was the highest.
     pub fn certificates(&self, certified: &Block, timed_out: Option<u64>) -> Certificates {
-        let tc = timed_out.map(|view| self.tc(view, &OTHERS.map(|id| (id, certified.view.0))));
+        let claims = Vec::from_iter(self.others().into_iter().map(|id| (id, certified.view.0)));
+        let tc = timed_out.map(|view| self.tc(view, &claims));
         Certificates { qc: Some(self.qc(certified)), tc }
     }
 
@@ -328,6 +361,20 @@ pub fn altered(block: &Block, change: impl FnOnce(&mut BlockBody)) -> Block {
 /// Another valid block for the same view and parent.
 pub fn sibling(block: &Block) -> Block {
     altered(block, |block| block.time = block.time + 1)
+}
+
+/// What executing the block might have given.
+pub fn checkpoint(block: &Block) -> Checkpoint {
+    let (height, time, work, block) = (block.height, block.time, block.work, block.id());
+    Checkpoint {
+        height,
+        block,
+        time,
+        work,
+        results_root: block,
+        state_root: block,
+        previous: block,
+    }
 }
 
 fn setup<'a>(
