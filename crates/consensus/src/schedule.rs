@@ -136,7 +136,8 @@ pub fn after(committee: &Committee, parent: &Block, view: View, opinion: &Opinio
     }
     recent.drain(..recent.len().saturating_sub(committee.max_faulty()));
     // Taking these from the parent gives the next views the same leaders whether or not this block
-    // is certified. But a commit takes two blocks in a row, so whoever ends a stall goes on once.
+    // is certified. But a commit takes two blocks in a row, so whoever ends a stall goes on once,
+    // and the others wait a view. Skipping one of them could bring the absent leader back.
     let next = match view == parent.view + 1 {
         true => [leader(view + 1), leader(view + 2)],
         false => [author, leader(view + 1)],

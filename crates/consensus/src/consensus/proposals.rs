@@ -11,7 +11,7 @@ use crate::{
 
 /// An honest leader proposes early, and once more if that block's parent fails.
 const BLOCKS_PER_TURN: usize = 2;
-/// An early proposal for the next view can overtake the QC that starts this one.
+/// An early proposal can come before the QC that starts its parent's view.
 const VIEWS_AHEAD: u64 = 2;
 const LATE_TURN: u32 = 1;
 
