@@ -2,7 +2,7 @@
 
 With 100 validators on `continents`, the worst validator's p99 is about 1,255 ms in message delays
 alone. We looked for a small change that would cut it, with execution after the commit and the safety
-rules as they are. At first we found none. [A second look](#a-second-look) took 60 ms off.
+rules as they are. At first we found none. [A second look](#a-second-look) took 60 ms off, and [earlier proposals](block-rate.md) some more.
 
 All figures are from `tallyrun-lab forecast --cases healthy --seed S`, in ms, for seeds 0 / 1 / 2. They
 were taken at 4f496e7 and 6efd0c9, whose healthy figures are identical. Names in capitals are variables
