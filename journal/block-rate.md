@@ -81,7 +81,7 @@ We kept `RIDE`, which is one condition and saves writes exactly when cores are s
 and we left it: a disk that stalls would then stall the links too, and a validator with cores of its own has
 nothing to gain from it.
 
-Our wrong guess was that earlier proposals leave room for lazier batches. `FLUSH=2` saves 0.006 of a core at the
+Our wrong guess was that earlier proposals leave room for lazier batches. `FLUSH=2` saves 0.005 of a core at the
 same block rate, but together with `RIDE` it took the p99 against lane forkers from 1,459-1,884 to 1,601-1,972
 (six seeds), because the endorsement's write had been carrying batches too.
 
