@@ -172,17 +172,15 @@ impl Consensus {
 
     /// The lanes of which we order only what a quorum has marked as held.
     ///
-    /// An honest author's batch reaches the voters before our block does. Once a QC would need the
-    /// vote of one who says otherwise, every author that could be a liar is distrusted, since f
-    /// withholders could take turns.
+    /// An honest author's batch reaches the voters before our block does, unless the author died
+    /// while sending it. Once a QC would need the vote of one who says otherwise, every author that
+    /// could be a liar is distrusted, since f withholders could take turns.
     fn distrusted(&self) -> Signers {
         let since_ms = self.active_since_ms();
         let withheld = self.peers.content(since_ms, self.now.ms) < self.committee.quorum();
-        let anybody = self.may_active_be_faulty();
+        let all = self.config.tips == Tips::Acknowledged || withheld && self.may_active_be_faulty();
         let is_distrusted = |&lane: &ValidatorId| {
-            self.config.tips == Tips::Acknowledged
-                || self.is_shunned(lane)
-                || withheld && (anybody || !self.peers.is_active(lane, since_ms))
+            all || self.is_shunned(lane) || !self.peers.is_active(lane, since_ms)
         };
         self.committee.validators().filter(is_distrusted).collect()
     }

@@ -112,10 +112,15 @@ fn rule_6_after_all_have_restarted_the_first_leader_makes_both_blocks_of_a_commi
 }
 
 #[test]
-fn withholding_is_laid_to_the_silent_alone_once_there_are_f_of_them() {
-    for (silent, held, expected) in
-        [(3, false, [1, 0]), (3, true, [1, 1]), (2, false, [0, 0]), (2, true, [1, 1])]
-    {
+fn silent_lanes_go_by_the_marks_and_so_do_all_on_an_accusation_unless_f_are_silent() {
+    for (silent, withheld, held, expected) in [
+        (1, false, false, [1, 0]),
+        (1, false, true, [1, 1]),
+        (2, true, false, [0, 0]),
+        (2, true, true, [1, 1]),
+        (3, true, false, [1, 0]),
+        (3, true, true, [1, 1]),
+    ] {
         let (mut s, b10, _) = before_turn(silent);
         let mut tips = vec![Tip::START; 10];
         for lane in [1, 9] {
@@ -124,7 +129,7 @@ fn withholding_is_laid_to_the_silent_alone_once_there_are_f_of_them() {
             s.hear(lane, Message::Batch(batch));
         }
         for from in 1..7 {
-            s.hear(from, Message::Marks(Marks { tips: tips.clone(), withheld: true }));
+            s.hear(from, Message::Marks(Marks { tips: tips.clone(), withheld }));
         }
         hear_votes(&mut s, 1..7, &b10);
         let ordered = s.sent().find_map(|(_, message)| match message {
