@@ -21,7 +21,8 @@ for 0.2 s. It gave the same pattern, and a p99 of about 2,000 for two seconds. L
 Our second wrong guess was TCP's window, which counts our many small packets. On the longest links it stood at
 20 to 40 with 5 to 17 in flight, and nothing was ever waiting to be sent.
 
-**That part cannot be mended.** A QC needs every one of the 67, so whatever delays one of them delays all.
+**That part cannot be mended.** A QC needs every one of the 67, so whatever delays one of them delays all. But it
+was only the second stall of those seconds, and [we misread the first](#what-started-it).
 
 ## What made it worse
 
@@ -31,7 +32,7 @@ With 67 alive, one accuser is enough, and caution is at its dearest: a batch is 
 spells of several seconds that are slower by just that much.
 
 And it buys nothing. Caution guards against withholders, and when f validators are silent, all that may be faulty
-are accounted for. So then only the silent authors' lanes are distrusted. A withholder that stops voting is among
+are accounted for. So then an accusation touches only the silent authors' lanes. A withholder that stops voting is among
 them, and one that votes again brings back caution for all.
 
 `tallyrun-lab host scenarios/quayline-crash.toml --accounts 1000000 --rate 8000 --seconds 70 --set
@@ -42,6 +43,21 @@ New and old took turns. The new code also [proposes earlier](block-rate.md), but
 |---|---|---|
 | 2851972 | 1,712; 1,824 | 3,088; 2,880 |
 | **9f090c0** | **1,560; 1,688** | **2,496; 2,560** |
+
+## What started it
+
+With that change, one run at full size gave 1,840 and the next 2,024. The second had a single gap of 685 ms between two
+commits, 12.5 s after the crash, and no timeout. The worst run had begun with one of 705 ms, 12.1 s after. Lost
+packets do not keep appointments.
+
+Both are a round, plus the 100 ms of grace, plus a long round trip: everybody was fetching a batch. An author sends a batch
+to the coming leaders at once and to the others later, so one that is killed leaves its last with a few. The
+caution just after the crash kept these out of blocks. Once it had lapsed, the next of those few to lead ordered them.
+That is our reading of the times; we did not trace the batch.
+
+So a silent author's lane now always goes by the marks, which also made the rule shorter. Two runs on the machines that
+gave 1,840 then gave **1,752 and 1,752**, with no gap over 400 ms later than 7 s after the crash. The runs before had such
+a spell more often than not, so two are good evidence and no proof.
 
 ## Left open
 

@@ -136,6 +136,6 @@ fn silent_lanes_go_by_the_marks_and_so_do_all_on_an_accusation_unless_f_are_sile
             Message::Proposal(ours) => Some([1, 9].map(|lane| ours.block.cut[lane].sequence)),
             _ => None,
         });
-        assert_eq!(ordered, Some(expected), "{silent} silent, held: {held}");
+        assert_eq!(ordered, Some(expected), "{silent} silent, withheld: {withheld}, held: {held}");
     }
 }
