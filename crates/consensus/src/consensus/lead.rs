@@ -38,9 +38,9 @@ impl Consensus {
     /// A block should travel while the votes on its parent do. So we propose once we have voted for
     /// the parent, or are about to.
     pub(super) fn lead_early(&mut self) {
-        let Some(voted) = self.voted.clone().filter(|it| it.view == self.rules.view()) else {
-            return;
-        };
+        let leads_soon =
+            |it: &&Block| it.view == self.rules.view() && it.schedule.next.contains(&self.me);
+        let Some(voted) = self.voted.as_ref().filter(leads_soon).cloned() else { return };
         for parent in self.imminent_child(&voted).into_iter().chain([voted]) {
             let view = parent.view + 1;
             if parent.schedule.next[0] == self.me && !self.candidates.contains_key(&(view, self.me))

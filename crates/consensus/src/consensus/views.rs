@@ -184,6 +184,10 @@ impl Consensus {
     }
 
     pub(super) fn on_probe(&mut self, from: ValidatorId, nonce: u64) -> Result<(), Lie> {
+        // When all start together, a far leader's first timeout can come after its turn has begun.
+        if self.voted.is_none() {
+            self.peers[from].heard_ms = self.now.ms;
+        }
         if self.startup.may_answer_probes() {
             let certificates = self.rules.certificates().clone();
             self.outbox.send([from], Urgency::Urgent, Message::ProbeReply { nonce, certificates });

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use tallyrun_consensus::{
-    Marks, Message, genesis_block,
+    Certificates, Marks, Message, genesis_block,
     schedule::{self, Opinion},
 };
 use tallyrun_protocol::{
     Block, BlockBody, Committee, Signers, Timestamp, ValidatorId, View, development,
 };
 
-use crate::stage::{NOTHING, Stage, sibling};
+use crate::stage::{NOTHING, OTHERS, Stage, sibling};
 
 fn network(validators: u16) -> (Committee, Block) {
     let genesis = development::genesis(validators, 0, Timestamp(0));
@@ -133,6 +133,26 @@ fn a_silent_leader_is_skipped_at_once_while_a_quorum_is_active() {
         s.hear(from, s.vote(from, &b10));
     }
     assert_eq!(s.transcript(), ["commit 9", "timeout 11 qc 10"]);
+}
+
+#[test]
+fn a_leader_that_is_starting_with_us_is_not_taken_for_silent() {
+    for (probes, expected) in [(false, &["timeout 10 qc 7"][..]), (true, &NOTHING)] {
+        let mut s = Stage::starting();
+        s.wait(900);
+        s.answer_probes(Certificates::default());
+        let leader = s.block(&s.tip, 10).author.0;
+        if probes {
+            s.hear(leader, Message::Probe { nonce: 1 });
+        }
+        for view in [8, 9] {
+            for from in OTHERS.into_iter().filter(|&from| from != leader) {
+                s.hear(from, s.timeout(from, view, &s.tip));
+            }
+        }
+        assert_eq!(s.view(), 10);
+        assert_eq!(s.transcript()[2..], *expected);
+    }
 }
 
 #[test]

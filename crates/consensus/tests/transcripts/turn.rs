@@ -113,29 +113,35 @@ fn rule_6_after_all_have_restarted_the_first_leader_makes_both_blocks_of_a_commi
 
 #[test]
 fn silent_lanes_go_by_the_marks_and_so_do_all_on_an_accusation_unless_f_are_silent() {
-    for (silent, withheld, held, expected) in [
-        (1, false, false, [1, 0]),
-        (1, false, true, [1, 1]),
-        (2, true, false, [0, 0]),
-        (2, true, true, [1, 1]),
-        (3, true, false, [1, 0]),
-        (3, true, true, [1, 1]),
+    // With the leader, six holders are a quorum.
+    for (silent, withheld, holders, expected) in [
+        (1, false, 5, [1, 0]),
+        (1, false, 6, [1, 1]),
+        (2, true, 5, [0, 0]),
+        (2, true, 6, [1, 1]),
+        (3, true, 5, [1, 0]),
+        (3, true, 6, [1, 1]),
     ] {
         let (mut s, b10, _) = before_turn(silent);
         let mut tips = vec![Tip::START; 10];
         for lane in [1, 9] {
             let batch = s.batch(lane, Tip::START, "an envelope");
-            tips[usize::from(lane)] = if held { batch.tip() } else { Tip::START };
+            tips[usize::from(lane)] = batch.tip();
             s.hear(lane, Message::Batch(batch));
         }
         for from in 1..7 {
-            s.hear(from, Message::Marks(Marks { tips: tips.clone(), withheld }));
+            let tips = if from <= holders { tips.clone() } else { vec![Tip::START; 10] };
+            s.hear(from, Message::Marks(Marks { tips, withheld }));
         }
         hear_votes(&mut s, 1..7, &b10);
         let ordered = s.sent().find_map(|(_, message)| match message {
             Message::Proposal(ours) => Some([1, 9].map(|lane| ours.block.cut[lane].sequence)),
             _ => None,
         });
-        assert_eq!(ordered, Some(expected), "{silent} silent, withheld: {withheld}, held: {held}");
+        assert_eq!(
+            ordered,
+            Some(expected),
+            "{silent} silent, withheld: {withheld}, {holders} hold"
+        );
     }
 }
