@@ -148,7 +148,7 @@ def weakened_copy(copy):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", default="0..10000")
+    parser.add_argument("--seeds", default="0..50000")
     parser.add_argument("--threads", default=str(os.cpu_count()))
     parser.add_argument("--only", default="", help="those whose names match this pattern")
     parser.add_argument("--no-audit", action="store_true", help="demand harm, not just a broken rule")

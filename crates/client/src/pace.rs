@@ -17,6 +17,10 @@ use crate::{Client, latest::Latest, roster::Fault};
 
 /// What a network that spans the globe takes.
 const FIRST_LAG: Duration = Duration::from_millis(300);
+/// From making a block to its certified results usually takes less, even with liars.
+const HEALTHY_FINISH: Duration = Duration::from_millis(900);
+/// So much more than that is not explained by a far standby or a few lost views.
+const OVERLOAD: Duration = Duration::from_millis(200);
 /// These two limit how long a validator can teach its members to wait, by being slow.
 const GROWTH_PER_SECOND: Duration = Duration::from_millis(100);
 const MOST_LAG: Duration = Duration::from_secs(2);
@@ -71,39 +75,71 @@ impl Stage {
 }
 
 pub(crate) struct Pace {
-    lag: Mutex<Lag>,
+    /// From sending an envelope to the certified time of the block that orders it.
+    lag: Mutex<Estimate>,
+    /// From then until the result is here.
+    finish: Mutex<Estimate>,
     /// Each validator's last word on the chain, and when it was asked for.
     witnessed: Vec<Latest<(Option<Status>, Instant)>>,
     listeners: Semaphore,
 }
 
-/// From sending an envelope to the certified time of the block that orders it.
-struct Lag {
+/// An average that falls quickly and rises slowly.
+struct Estimate {
     usual: Duration,
     /// The most that it may grow to, and when that was set.
     ceiling: (Duration, Instant),
 }
 
+impl Estimate {
+    fn new(usual: Duration) -> Self {
+        Self { usual, ceiling: (usual, Instant::now()) }
+    }
+
+    fn learn(&mut self, sample: Duration) {
+        let Self { usual, ceiling: (most, set) } = self;
+        if set.elapsed() >= Duration::from_secs(1) {
+            (*most, *set) = ((*usual + GROWTH_PER_SECOND).min(MOST_LAG), Instant::now());
+        }
+        *usual = ((*usual * 15 + sample) / 16).min(*most);
+    }
+}
+
 impl Pace {
     pub fn new(validators: usize) -> Self {
-        let witnessed = (0..validators).map(|_| Latest::new()).collect();
         Self {
-            lag: Mutex::new(Lag { usual: FIRST_LAG, ceiling: (FIRST_LAG, Instant::now()) }),
-            witnessed,
+            lag: Mutex::new(Estimate::new(FIRST_LAG)),
+            finish: Mutex::new(Estimate::new(HEALTHY_FINISH)),
+            witnessed: (0..validators).map(|_| Latest::new()).collect(),
             listeners: Semaphore::new(LISTENERS),
         }
     }
 
-    pub fn learn(&self, lag: Duration) {
-        let Lag { usual, ceiling: (most, set) } = &mut *self.lag.lock();
-        if set.elapsed() >= Duration::from_secs(1) {
-            (*most, *set) = ((*usual + GROWTH_PER_SECOND).min(MOST_LAG), Instant::now());
-        }
-        *usual = ((*usual * 15 + lag) / 16).min(*most);
+    /// An envelope's result has come, `wait` after it was sent. Its block was made after `lag`.
+    pub fn learn(&self, lag: Duration, wait: Duration) {
+        self.lag.lock().learn(lag);
+        self.finish.lock().learn(wait.saturating_sub(lag));
     }
 
     pub fn is_prompt(&self, lag: Duration) -> bool {
         lag <= self.lag.lock().usual + TRIAL_SLACK
+    }
+
+    /// Whether an overdue validator is likelier to be slow than to lie.
+    pub fn is_overloaded(&self) -> bool {
+        self.strain() > OVERLOAD
+    }
+
+    /// The longest lag that an honest validator may seem to have. Under strain it may execute a
+    /// block long after the quickest witness does.
+    fn allowed(&self) -> Duration {
+        let strain = self.strain();
+        (self.lag.lock().usual + 2 * strain).min(MOST_LAG) + SLACK
+    }
+
+    /// Liars mostly delay an envelope before it is in a block. Overload delays it afterwards too.
+    fn strain(&self) -> Duration {
+        self.finish.lock().usual.saturating_sub(HEALTHY_FINISH)
     }
 }
 
@@ -117,7 +153,7 @@ impl Client {
         stage: Stage,
         round: u32,
     ) -> Fault {
-        let allowed = (self.0.pace.lag.lock().usual + SLACK) * (1 << round.min(3));
+        let allowed = self.0.pace.allowed() * (1 << round.min(3));
         let patience = allowed + stage.soonest();
         sleep_until(sent + patience).await;
 
@@ -172,4 +208,31 @@ pub(crate) fn backoff(failures: u32) -> Duration {
     let Some(doublings) = failures.checked_sub(2) else { return Duration::ZERO };
     let ms = 20 << doublings.min(5);
     Duration::from_millis(rand::random_range(ms / 2..ms * 3 / 2))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Forty results a second, each ordered in the usual time.
+    async fn hear_results(pace: &Pace, seconds: u32, finish_ms: u64) {
+        for _ in 0..40 * seconds {
+            tokio::time::advance(Duration::from_millis(25)).await;
+            pace.learn(FIRST_LAG, FIRST_LAG + Duration::from_millis(finish_ms));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_network_that_is_slow_to_finish_blocks_gets_more_time_for_as_long_as_it_is() {
+        let (pace, healthy) = (Pace::new(4), FIRST_LAG + SLACK);
+        hear_results(&pace, 5, 750).await;
+        hear_results(&pace, 1, 2_000).await;
+        assert!(pace.allowed() <= healthy + GROWTH_PER_SECOND && !pace.is_overloaded());
+
+        hear_results(&pace, 30, 9_000).await;
+        assert_eq!((pace.allowed(), pace.is_overloaded()), (MOST_LAG + SLACK, true));
+
+        hear_results(&pace, 1, 750).await;
+        assert_eq!((pace.allowed(), pace.is_overloaded()), (healthy, false));
+    }
 }

@@ -278,10 +278,14 @@ impl<'a> Delivery<'a> {
     /// How many spare copies go with the one for the new lead. That one may be just as bad, and
     /// there is no time to find out: a silent one shows in a moment, but a liar takes as long again.
     fn give_up(&mut self, fault: Fault) -> usize {
-        let window = &self.client.0.window;
+        let Shared { window, pace, .. } = &*self.client.0;
         self.moves.push(Instant::now());
         window.narrow();
-        let wanted = if fault == Fault::Silent { 1 } else { STANDBYS - 1 };
+        let wanted = match fault {
+            Fault::Silent => 1,
+            Fault::Overdue if pace.is_overloaded() => 0,
+            Fault::Overdue | Fault::Forgery => STANDBYS - 1,
+        };
         self.spares = window.spares(wanted.min(self.max_faulty()));
         self.spares
     }
@@ -363,10 +367,11 @@ impl<'a> Delivery<'a> {
         let lag = |sent| Duration::from_millis(ordered.since(time_of(sent)));
         // The time lost to a liar says nothing about the network.
         let moved = self.moves.iter().rfind(|&&at| time_of(at) < ordered);
+        let sent = *moved.unwrap_or(&set_out);
         match self.on_trial {
             Some(suspect) if pace.is_prompt(lag(set_out)) => roster.passed(suspect, set_out),
             Some(suspect) => roster.suspect(suspect, Fault::Overdue),
-            None => pace.learn(lag(*moved.unwrap_or(&set_out))),
+            None => pace.learn(lag(sent), sent.elapsed()),
         }
         match moved {
             None if self.moves.is_empty() => window.widen(),
