@@ -125,7 +125,7 @@ impl Pace {
         lag <= self.lag.lock().usual + TRIAL_SLACK
     }
 
-    /// Whether an overdue validator is likelier to be slow than to lie.
+    /// A validator that holds results back can make it seem so.
     pub fn is_overloaded(&self) -> bool {
         self.strain() > OVERLOAD
     }

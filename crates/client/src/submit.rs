@@ -278,14 +278,10 @@ impl<'a> Delivery<'a> {
     /// How many spare copies go with the one for the new lead. That one may be just as bad, and
     /// there is no time to find out: a silent one shows in a moment, but a liar takes as long again.
     fn give_up(&mut self, fault: Fault) -> usize {
-        let Shared { window, pace, .. } = &*self.client.0;
+        let window = &self.client.0.window;
         self.moves.push(Instant::now());
         window.narrow();
-        let wanted = match fault {
-            Fault::Silent => 1,
-            Fault::Overdue if pace.is_overloaded() => 0,
-            Fault::Overdue | Fault::Forgery => STANDBYS - 1,
-        };
+        let wanted = if fault == Fault::Silent { 1 } else { STANDBYS - 1 };
         self.spares = window.spares(wanted.min(self.max_faulty()));
         self.spares
     }
@@ -311,12 +307,17 @@ impl<'a> Delivery<'a> {
         let (client, depends) = (self.client, self.asked.len() < MANY);
         let round = (self.moves.len() as u32 + u32::from(!depends)) / 2;
         let stage = if receipt.is_some() { Stage::Certified } else { Stage::Committed };
-        let blamed = client.0.roster.blamed(validator);
+        let Shared { roster, pace, .. } = &*client.0;
+        let blamed = roster.blamed(validator);
         Box::pin(async move {
             tokio::select! {
                 fault = blamed, if depends => Some(fault),
                 fault = client.overdue(validator, sent, stage, round) => {
-                    client.0.roster.blame(validator, fault);
+                    // If it is only slow, copies of all that it has would slow everybody further.
+                    match pace.is_overloaded() {
+                        true => roster.suspect(validator, fault),
+                        false => roster.blame(validator, fault),
+                    }
                     Some(fault)
                 }
             }

@@ -4,7 +4,11 @@ use futures::future::join_all;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use tallyrun_client::{Client, Socket, Verdict};
 use tallyrun_protocol::{AccountId, api::Code};
-use tokio::{net::TcpStream, sync::Semaphore, time::sleep};
+use tokio::{
+    net::TcpStream,
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 
 use crate::stage::{AMPLE, Act, Stage, envelope, listen};
 
@@ -156,6 +160,36 @@ async fn a_chain_that_is_slow_to_execute_is_not_sent_more_copies() {
     let client = stage.client();
     client.submit(&envelope(&client), Duration::from_secs(3)).await;
     assert_eq!(stage.script.lock().submitted.len(), 1);
+}
+
+#[tokio::test]
+async fn under_overload_each_envelope_waits_longer_and_moves_only_when_it_is_overdue_itself() {
+    let stage = Stage::new([Act::Honest; 4]).await;
+    stage.script.lock().fate_ms = 1_400;
+    let client = stage.client();
+    for _ in 0..4 {
+        join_all((0..20).map(|_| settle(&client))).await;
+    }
+
+    stage.script.lock().acts = [Act::Censor; 4];
+    let time_until_copied = async |after_ms| {
+        sleep(Duration::from_millis(after_ms)).await;
+        let (envelope, sent) = (envelope(&client), Instant::now());
+        let copies = || {
+            stage.script.lock().submitted.iter().filter(|(_, it)| it == envelope.bytes()).count()
+        };
+        let copied = async {
+            while copies() < 2 {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            verdict = client.submit(&envelope, AMPLE) => panic!("{verdict:?}"),
+            () = copied => sent.elapsed(),
+        }
+    };
+    let (first, second) = tokio::join!(time_until_copied(0), time_until_copied(1_000));
+    assert!(first.min(second) > Duration::from_millis(1_400), "{first:?}, {second:?}");
 }
 
 #[tokio::test]

@@ -53,6 +53,8 @@ pub struct Script {
     pub stalled_ms: u64,
     /// How many blocks are committed on top of the chain.
     pub unexecuted: u64,
+    /// How long a question about an envelope's fate is held.
+    pub fate_ms: u64,
 }
 
 pub struct Stage {
@@ -75,6 +77,7 @@ impl Stage {
             submitted: vec![],
             stalled_ms: 0,
             unexecuted: 0,
+            fate_ms: 0,
         };
         let script = Arc::new(Mutex::new(script));
         let mut urls = Vec::new();
@@ -190,6 +193,8 @@ async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
 }
 
 async fn fate(State((script, me)): Actor, Path(id): Path<Digest>, query: Params) -> Response {
+    let held = Duration::from_millis(script.lock().fate_ms);
+    sleep(held).await;
     let Script { chain, acts, .. } = &*script.lock();
     let expiry = query.get("expiry").map(|expiry| expiry.parse::<Timestamp>().unwrap());
     reply(&match (acts[me], chain.result(id), expiry) {

@@ -136,6 +136,20 @@ fn a_silent_leader_is_skipped_at_once_while_a_quorum_is_active() {
 }
 
 #[test]
+fn a_leader_that_is_starting_while_we_vote_is_skipped() {
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    let leader = b10.schedule.next[0].0;
+    s.propose(&b10);
+    s.wait(900);
+    s.hear(leader, Message::Probe { nonce: 1 });
+    for from in OTHERS.into_iter().filter(|&from| from != leader) {
+        s.hear(from, s.vote(from, &b10));
+    }
+    assert_eq!(s.transcript(), ["vote 10", "commit 9", "timeout 11 qc 10"]);
+}
+
+#[test]
 fn a_leader_that_is_starting_with_us_is_not_taken_for_silent() {
     for (probes, expected) in [(false, &["timeout 10 qc 7"][..]), (true, &NOTHING)] {
         let mut s = Stage::starting();
