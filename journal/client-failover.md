@@ -24,6 +24,7 @@ client that moves quickly therefore multiplies the load exactly when there is no
   too, the third time with under 10 s between. A review found that it stayed merely silent for ever.
 - A **window** bounds the envelopes on their way. Trouble halves it, down to 512; a success adds one.
   Copies beyond the first come out of a stock of 512, to which eight successes add one.
+- While results come slowly [it waits longer](client-overload.md), and a verdict moves only its own envelope.
 
 ## Leaving a liar
 

@@ -4,7 +4,8 @@
 
 On 32 EPYC cores, 100 validators at 40,000 tx/s took 0.28 of a core each, and passed or collapsed by
 luck ([baseline.md](baseline.md)). The aim was 0.21. **We got to 0.25.** That passes with room on a
-quiet host, and still fails on one that holds our cores back.
+quiet host, and still fails on one that holds our cores back. Much of how badly it failed
+turned out to be [the clients' doing](client-overload.md).
 
     lab="target/release/tallyrun-lab run scenarios/quayline-local.toml --seconds 20 --out DIR"
     $lab                                            # full

@@ -74,3 +74,19 @@ there, and every other the 5 s. Seeds 0 to 481 pass, the slowest in 11.5 s.
 Of seeds 0 to 1,999, **1280 and 1487 did not catch up within the 20 s allowed**. Both have a censor. In
 1280 it leaves its victims' batches out of its answers, is asked again in every round, and slows the
 catch-up to 30 blocks a second. Both pass now that only a full answer earns a source another turn.
+
+## A view lost at the start
+
+`silent-leader --validators 16` counted two lost views in one run of nine, where one is allowed. The fault was not the
+cause: 9 of 80 runs of `regional --validators 16 --accounts 100000 --rate 5000 --seconds 3` lost a view too. We had guessed
+at a late joiner, and at the first timer. Logging why each validator timed out showed neither.
+
+In all nine it was the first view that anybody could vote in, and its leader was in the farthest region. Links to it come
+up last, and it signs nothing until a quorum has answered its probe. So the nearer validators had a quorum that was
+active and a leader that was silent, and skipped it at once, while its block was on the way.
+
+Its probe had reached them a round trip earlier. Until a validator has first voted, it now takes a probe for a sign of life.
+Waiting for every leader until then would also have done, but would cost half a second for each dead one after a joint restart.
+
+Then 1 of 120 runs lost a view, and that one was a late joiner: its turn came while rule 6 kept it from proposing. That is
+the price of the rule, so `silent-leader` can still miss in this way.

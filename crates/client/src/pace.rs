@@ -33,7 +33,8 @@ const TRIAL_SLACK: Duration = Duration::from_millis(350);
 /// How often to ask a witness, however many envelopes want to know.
 const WITNESS_PERIOD: Duration = Duration::from_millis(200);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many envelopes listen to witnesses at once. The oldest do, and their verdict moves the rest.
+/// How many envelopes listen to witnesses at once. The oldest do, and their verdict moves the rest
+/// unless the network is overloaded.
 const LISTENERS: usize = 128;
 /// Evidence that takes longer to come shows that the chain has stalled.
 const PROMPT_EVIDENCE: Duration = Duration::from_millis(700);
