@@ -85,4 +85,5 @@ Our wrong guess was that earlier proposals leave room for lazier batches. `FLUSH
 same block rate, but together with `RIDE` it took the p99 against lane forkers from 1,459-1,884 to 1,601-1,972
 (six seeds), because the endorsement's write had been carrying batches too.
 
-[Performance](../docs/performance.md) has the runs of a minute. They lie on both sides of 10.
+[Performance](../docs/performance.md) has the runs of a minute. They lie on both sides of 10. The disk is not what is left:
+with the data in memory (`--out` on tmpfs) three runs gave 10.3, 10.3 and 10.0, against 10.1, 10.0 and 10.2.

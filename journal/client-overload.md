@@ -69,7 +69,7 @@ The host's load explains more than the commit does, and the ranges overlap. In t
 the old client had 1,992, 2,080 and 3,200, and the new ones 1,680 to 1,904.
 
 Six more runs of d223a53, with timeouts logged, gave 4,480 (64), 2,160 (13), 1,840 (2), 1,992 (2), 1,976 (5) and 2,032 (9).
-The views that were lost there were those of leaders who had not been heard for half a second, and one
+The views that were lost there were those of leaders who were silent or half a second late, and one
 [at the start](restarts.md#a-view-lost-at-the-start).
 
 ## What it costs

@@ -66,3 +66,15 @@ win only where validators are so short of CPU that the simulator's premise fails
 The first run's p99 is spoiled: some machines were still busy with the run before and started late. The
 two-minute run of [the shipped code](../docs/performance.md) gave 1,440. The medians and the CPU bear out
 the simulator.
+
+## Real processes, with a crash
+
+`crash-third --validators 300 --rate 2000 --seconds 45` at 4f496e7, in turns on one 32-core Xeon, with every answer checked.
+That machine is full, which is the case in which collecting could win. "Healthy" is the median of each second's p99 before the crash.
+
+| Votes | Healthy | From 10 s after 99 are killed | Longest gap | Ordering, cores |
+|---|---|---|---|---|
+| broadcast | 1,952; 2,008; 1,800 | 1,840; 1,912; 2,336 | 2,678; 2,182; 2,591 | 0.050 |
+| collected | 2,032; 2,080; 2,016 | 2,256; 2,864; 2,192 | 1,596; 4,551; 2,261 | 0.044 |
+
+The lack of CPU takes most of broadcast's lead while all are up, but collecting does not win even here.
