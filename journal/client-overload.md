@@ -79,3 +79,6 @@ The views that were lost there were those of leaders who were silent or half a s
 - Only 128 envelopes listen to witnesses at once. Under overload, a member with many hundreds a second at a censor may
   find that some wait for the fallback, which is four times as long.
 - A clock that runs ahead, or a network with delays much longer than `continents`, looks like strain.
+- Against the lab's liars we found no cost. Single runs of two kinds had come out 900 ms worse, so we ran those in turns with
+  a59f78f (`liars --validators 100`, seeds 1 to 3). Flooders: 1,912; 2,192; 1,976 before and 2,160; 1,968; 2,256 after.
+  Equivocators: 2,336; 2,400; 2,368 before and 2,128; 2,560; 1,880 after.
