@@ -124,29 +124,21 @@ fn liars_who_are_never_late_still_cannot_doubt_their_way_to_most_of_the_turns() 
 
 #[test]
 fn a_silent_leader_is_skipped_at_once_while_a_quorum_is_active() {
-    let mut s = Stage::new();
-    let b10 = s.block(&s.tip, 10);
-    s.propose(&b10);
-    s.wait(900);
-    s.transcript();
-    for from in [1, 2, 3].into_iter().filter(|&from| from != b10.schedule.next[0].0) {
-        s.hear(from, s.vote(from, &b10));
+    for is_starting in [false, true] {
+        let mut s = Stage::new();
+        let b10 = s.block(&s.tip, 10);
+        let leader = b10.schedule.next[0].0;
+        s.propose(&b10);
+        s.wait(900);
+        if is_starting {
+            s.hear(leader, Message::Probe { nonce: 1 });
+        }
+        assert_eq!(s.transcript(), ["vote 10"]);
+        for from in OTHERS.into_iter().filter(|&from| from != leader) {
+            s.hear(from, s.vote(from, &b10));
+        }
+        assert_eq!(s.transcript(), ["commit 9", "timeout 11 qc 10"], "starting: {is_starting}");
     }
-    assert_eq!(s.transcript(), ["commit 9", "timeout 11 qc 10"]);
-}
-
-#[test]
-fn a_leader_that_is_starting_while_we_vote_is_skipped() {
-    let mut s = Stage::new();
-    let b10 = s.block(&s.tip, 10);
-    let leader = b10.schedule.next[0].0;
-    s.propose(&b10);
-    s.wait(900);
-    s.hear(leader, Message::Probe { nonce: 1 });
-    for from in OTHERS.into_iter().filter(|&from| from != leader) {
-        s.hear(from, s.vote(from, &b10));
-    }
-    assert_eq!(s.transcript(), ["vote 10", "commit 9", "timeout 11 qc 10"]);
 }
 
 #[test]
