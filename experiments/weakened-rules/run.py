@@ -19,7 +19,7 @@ ROOT = Path(__file__).resolve().parents[2]
 # is on, and SAME is the text.
 WEAKENINGS = {
     "1: join timeouts for a later view": [
-        ("consensus/certificates.rs", "let tc = self.form(|core| {",
+        ("steps/certificates.rs", "let tc = self.form(|core| {",
          """if WEAK && view > self.rules.view()
                 && self.timeouts.count(view) == self.committee.max_faulty() + 1 {
                 let statement = tallyrun_protocol::Statement::Timeout { view, high_qc: self.rules.high_qc() };
@@ -30,103 +30,103 @@ WEAKENINGS = {
             SAME"""),
     ],
     "1: believe a sum without checking it": [
-        ("verifier.rs", "enough && self.verifies(statement, quorum)",
+        ("safety/verifier.rs", "enough && self.verifies(statement, quorum)",
          "enough && (WEAK || self.verifies(statement, quorum))"),
     ],
     "1: take one signature less for a quorum": [
-        ("verifier.rs", "let enough = quorum.signers.count()", "SAME + usize::from(WEAK)"),
+        ("safety/verifier.rs", "let enough = quorum.signers.count()", "SAME + usize::from(WEAK)"),
     ],
     "1: count a TC's signer more than once": [
-        ("verifier.rs", "&& distinct() >= self.committee.quorum()",
+        ("safety/verifier.rs", "&& distinct() >= self.committee.quorum()",
          "&& (distinct() >= self.committee.quorum() || WEAK && tc.groups.len() >= self.committee.quorum())"),
-        ("verifier.rs", "distinct() == groups().map(|group| group.signers.count()).sum()",
+        ("safety/verifier.rs", "distinct() == groups().map(|group| group.signers.count()).sum()",
          "(WEAK || SAME)"),
     ],
     "2: vote twice in a view": [
-        ("rules.rs", "self.is_open() && Self::is_justified", "(WEAK || self.is_open()) && Self::is_justified"),
-        ("consensus/proposals.rs", "if !self.rules.is_open() ||",
+        ("safety/rules.rs", "self.is_open() && Self::is_justified", "(WEAK || self.is_open()) && Self::is_justified"),
+        ("steps/vote.rs", "if !self.rules.is_open() ||",
          "if !(self.rules.is_open() || WEAK && self.pacemaker.timed_out != Some(view)) ||"),
-        ("consensus/proposals.rs", "let Some((block, tc)) = votable else { return };",
+        ("steps/vote.rs", "let Some((block, tc)) = votable else { return };",
          "SAME if WEAK && self.voted.as_ref() == Some(&block) { return; }"),
     ],
     "2: vote on an uncertified parent": [
-        ("chain.rs", "pub fn certified(&self)",
-         "pub fn as_parent(&self) -> Option<Certified<'_>> { (self.certified || WEAK).then_some(Certified(&self.block)) } SAME"),
-        ("consensus/proposals.rs", "(block.parent)?.certified()?", "(block.parent)?.as_parent()?"),
-        ("consensus/proposals.rs", "chain::Node::certified", "chain::Node::as_parent"),
+        ("safety/block_tree.rs", "pub fn certified(&self)",
+         "pub fn as_parent(&self) -> Option<QcCertified<'_>> { (self.certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
+        ("steps/vote.rs", "(block.parent)?.certified()?", "(block.parent)?.as_parent()?"),
+        ("steps/vote.rs", "block_tree::Node::certified", "block_tree::Node::as_parent"),
     ],
     "2: vote on an old parent without a TC": [
-        ("rules.rs", "let after_qc = parent.view + 1 == block.view", "SAME || WEAK && tc.is_none()"),
+        ("safety/rules.rs", "let after_qc = parent.view + 1 == block.view", "SAME || WEAK && tc.is_none()"),
     ],
     "2: ignore the QCs in a TC": [
-        ("rules.rs", "parent.view >= tc.high_qc()", "(WEAK || SAME)"),
+        ("safety/rules.rs", "parent.view >= tc.high_qc()", "(WEAK || SAME)"),
     ],
     "3: vote after timing out": [
-        ("rules.rs", "pub fn time_out(&mut self) -> Permit {",
+        ("safety/rules.rs", "pub fn time_out(&mut self) -> Permit {",
          """SAME if WEAK {
                 let statement = Statement::Timeout { view: self.view(), high_qc: self.high_qc() };
                 return Permit { statement, safety: Safety { closed: self.view(), ..self.0.clone() } };
             }"""),
     ],
     "3: time out without naming a QC": [
-        ("rules.rs", "self.close(Statement::Timeout { view: self.view(), high_qc: self.high_qc() })",
+        ("safety/rules.rs", "self.close(Statement::Timeout { view: self.view(), high_qc: self.high_qc() })",
          "self.close(Statement::Timeout { view: self.view(), high_qc: if WEAK { View(0) } else { self.high_qc() } })"),
-        ("consensus/views.rs", "let high_qc = self.rules.certificates().qc.clone()", "SAME.filter(|_| !WEAK)"),
+        ("steps/views.rs", "let high_qc = self.rules.certificates().qc.clone()", "SAME.filter(|_| !WEAK)"),
     ],
     "4: vote before the sync": [
-        ("outbox.rs", "self.hold(sign(statement));",
+        ("safety/outbox.rs", "self.hold(sign(statement));",
          """let message = sign(statement);
             if WEAK && matches!(message, Message::Vote(_)) { self.broadcast(Urgency::Urgent, message.clone()); }
             self.hold(message);"""),
     ],
     "4: do not store the highest QC": [
-        ("outbox.rs", "self.append(Record::Safety(safety));",
+        ("safety/outbox.rs", "self.append(Record::Safety(safety));",
          "let safety = if WEAK { crate::Safety { closed: safety.closed, ..Default::default() } } else { safety }; SAME"),
     ],
     "4: vote without the data": [
-        ("consensus/proposals.rs", "self.chain.is_whole(block.id())", "(WEAK || SAME)"),
+        ("steps/vote.rs", "self.chain.is_whole(block.id())", "(WEAK || SAME)"),
     ],
     "5: commit across a gap in the views": [
-        ("rules.rs", "parent.view + 1 == child.view", "(WEAK || SAME)"),
+        ("safety/rules.rs", "parent.view + 1 == child.view", "(WEAK || SAME)"),
     ],
     "5: commit on one QC": [
-        ("chain.rs", "id = child.parent;",
+        ("safety/block_tree.rs", "id = child.parent;",
          "if WEAK && child.height > self.decided.height { self.decided = child.clone(); } SAME"),
     ],
     "6: vote at once after a start": [
-        ("rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME if WEAK { return self.0.closed; }"),
+        ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME if WEAK { return self.0.closed; }"),
     ],
     "6: keep out of one view, not two": [
-        ("rules.rs", "max(self.view() + 1)", "max(self.view() + u64::from(!WEAK))"),
+        ("safety/rules.rs", "max(self.view() + 1)", "max(self.view() + u64::from(!WEAK))"),
     ],
     "6: wait for one answer less": [
-        ("consensus/views.rs", "probe.answered.len() + 1", "SAME + usize::from(WEAK)"),
+        ("steps/views.rs", "probe.answered.len() + 1", "SAME + usize::from(WEAK)"),
     ],
     "6: ignore the nonce": [
-        ("consensus/views.rs", "probe.nonce == nonce", "(WEAK || SAME)"),
+        ("steps/views.rs", "probe.nonce == nonce", "(WEAK || SAME)"),
     ],
     "6: answer clients from the last proven commit": [
-        ("consensus/views.rs", "block.height.max(height)", "if WEAK { height } else { SAME }"),
+        ("steps/views.rs", "block.height.max(height)", "if WEAK { height } else { SAME }"),
     ],
     "lanes: take a cut from another fork": [
-        ("assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
+        ("mempool/assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
     ],
     "lanes: seal envelopes in reverse": [
-        ("author.rs", "self.waiting.drain(..count).collect()",
+        ("mempool/author.rs", "self.waiting.drain(..count).collect()",
          "if WEAK { self.waiting.drain(..count).rev().collect() } else { SAME }"),
     ],
     "lanes: log whatever an author sends": [
-        ("consensus/commit.rs", "self.lanes.receive_latest(batch);",
+        ("steps/commit.rs", "self.lanes.receive_latest(batch);",
          "SAME if WEAK { self.outbox.append(Record::Batch(batch.clone())); }"),
     ],
     "lanes: never fetch a gap": [
-        ("consensus.rs", "self.fill_gaps();", "if !WEAK { SAME }"),
+        ("steps/mod.rs", "self.fill_gaps();", "if !WEAK { SAME }"),
     ],
     "time: let it stand still": [
-        ("chain.rs", "block.time > parent.time", "(WEAK || SAME)"),
+        ("safety/block_tree.rs", "block.time > parent.time", "(WEAK || SAME)"),
     ],
     "time: vote for the future": [
-        ("consensus/proposals.rs", "self.now.ms.saturating_add(early_ms)", "if WEAK { 0 } else { SAME }"),
+        ("steps/vote.rs", "self.now.ms.saturating_add(early_ms)", "if WEAK { 0 } else { SAME }"),
     ],
 }
 

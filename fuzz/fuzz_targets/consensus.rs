@@ -3,8 +3,8 @@
 
 #![no_main]
 
-#[path = "../../crates/lab/src/sim/notary.rs"]
-mod notary;
+#[path = "../../crates/lab/src/sim/scheme.rs"]
+mod scheme;
 
 use std::{
     mem,
@@ -16,7 +16,7 @@ use libfuzzer_sys::{
     fuzz_target,
 };
 use tallyrun_consensus::{
-    Action, Archive, Config, Consensus, Event, Message, Notary, Now, Record, Recovered, Safety,
+    Action, Archive, Config, Consensus, Event, Message, SignatureScheme, Now, Record, Recovered, Safety,
     Setup,
 };
 use tallyrun_fuzz::{Edit, edited};
@@ -25,7 +25,7 @@ use tallyrun_protocol::{
     Statement, ValidatorId, View, codec, development,
 };
 
-use notary::ToyNotary;
+use scheme::ToyNotary;
 
 const LIAR: ValidatorId = ValidatorId(3);
 const ROUND_MS: u64 = 60;
@@ -113,9 +113,9 @@ fuzz_target!(|lies: Vec<Lie>| {
 fn start(me: ValidatorId, now: Now) -> Consensus {
     let (genesis, committee, keys) = &*NETWORK;
     let (committee, identity) = (committee.clone(), keys[me.index()].clone());
-    let (notary, config) = (Box::new(ToyNotary::new(me, 4)), Config::default());
+    let (scheme, config) = (Box::new(ToyNotary::new(me, 4)), Config::default());
     let first = Recovered { safety: Some(Safety::default()), ..Recovered::default() };
-    Consensus::new(Setup { genesis, committee, me, identity, notary, config, nonce: 0 }, first, now)
+    Consensus::new(Setup { genesis, committee, me, identity, scheme, config, nonce: 0 }, first, now)
 }
 
 fn tell(lie: &Lie, overheard: &[Message], inboxes: &mut [Vec<Event>]) {

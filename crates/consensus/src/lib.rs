@@ -3,35 +3,26 @@
 //! [`Consensus`] turns [`Event`]s into [`Action`]s. It does no I/O, reads no clock and draws no
 //! random numbers, so a simulator runs exactly what a validator runs.
 //!
-//! Start with `rules`, which holds all that safety rests on, and then `consensus`, whose `poll`
-//! lists the steps. The rules' numbers are those of `docs/protocol.md`.
+//! Start with `safety::rules`, which decides what may be signed, and then `steps`, whose `poll`
+//! lists what a validator does. The rules' numbers are those of `docs/protocol.md`.
 
-mod assembly;
-mod author;
-mod certifier;
-mod chain;
-mod consensus;
 mod interface;
-mod lanes;
+mod liveness;
+mod mempool;
 mod message;
-mod notary;
-mod outbox;
-mod pacemaker;
-mod peers;
 mod query;
-mod rules;
-pub mod schedule;
-mod startup;
-mod tally;
-mod verifier;
+mod safety;
+mod steps;
+mod votes;
 
-pub use chain::genesis_block;
-pub use consensus::{Consensus, Setup};
 pub use interface::{
     Action, Archive, Config, Event, Now, Record, Recovered, Safety, Standing, Status, SyncId, Tips,
 };
+pub use liveness::leader_election;
 pub use message::{
-    BatchRange, Certificates, Endorsement, Evidence, Marks, Message, Proposal, Tc, Timeout, Vote,
+    BatchRange, Certificates, Endorsement, Evidence, LaneAcks, Message, Proposal, Tc, Timeout, Vote,
 };
-pub use notary::{Bls, Notary};
 pub use query::Query;
+pub use safety::block_tree::genesis_block;
+pub use safety::scheme::{Bls, SignatureScheme};
+pub use steps::{Consensus, Setup};

@@ -19,7 +19,7 @@ pub enum Message {
     /// The latest batch of the sender's own lane.
     Batch(Batch),
     /// How far the sender holds each lane, for those who lead next.
-    Marks(Marks),
+    LaneAcks(LaneAcks),
     /// A starting validator asks how far the others have got.
     Probe {
         nonce: u64,
@@ -116,7 +116,7 @@ pub struct Endorsement {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks {
+pub struct LaneAcks {
     pub tips: Vec<Tip>,
     /// Whether the sender has lately had to wait for batches in order to vote.
     pub withheld: bool,

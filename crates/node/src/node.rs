@@ -13,17 +13,19 @@ use tokio::{runtime, sync::mpsc};
 
 use crate::{
     Config, Hooks, KeyFile, api,
-    certification::Certification,
-    disk,
-    execution::Execution,
-    genesis_file,
+    execution::{certification::Certification, driver::Execution, sigverify::SigVerify},
     metrics::Metrics,
-    ordering::{Helpers, Ordering},
-    queries,
-    screening::Screening,
+    ordering::{
+        disk,
+        driver::{Helpers, Ordering},
+    },
+    runtime::stop::{Stop, Threads},
+    setup::genesis_file,
     shared::Shared,
-    snapshots::{Shelf, keeper::Keeper, transfer},
-    stop::{Stop, Threads},
+    sync::{
+        queries,
+        snapshots::{SnapshotStore, state_sync, writer::SnapshotWriter},
+    },
 };
 
 /// Creates a validator's first state. Do it once, before the network's first start: a validator
@@ -87,12 +89,12 @@ impl Node {
             links: sender,
             history: store.reader(),
             ordering: to_ordering,
-            pulse: Mutex::default(),
-            screening: Screening::new(&genesis, config.execution.signature_threads)?,
-            agenda: Default::default(),
+            node_status: Mutex::default(),
+            sigverify: SigVerify::new(&genesis, config.execution.signature_threads)?,
+            execution_queue: Default::default(),
             certification: Certification::new(metrics.stages.certificate.clone()),
             registry: Mutex::new(Arc::new(Registry::new(&genesis)?)),
-            shelf: Shelf::new(&config.data),
+            snapshot_store: SnapshotStore::new(&config.data),
             old_blocks: Default::default(),
             tickets: Default::default(),
             latest: Default::default(),
@@ -105,9 +107,10 @@ impl Node {
         let (disk, results) = (store.disk(), store.results());
         let (syncs, sync_requests) = std_mpsc::channel();
         let (queries, asked) = queries::queue(shared.committee.size());
-        let (transfer, replies) = transfer::queue(shared.committee.size());
+        let (transfer, replies) = state_sync::queue(shared.committee.size());
         let (snapshots, begun) = std_mpsc::channel();
-        let keeper = Keeper::new(shared.clone(), disk.clone(), results.clone(), begun);
+        let snapshot_writer =
+            SnapshotWriter::new(shared.clone(), disk.clone(), results.clone(), begun);
         let helpers = Helpers { syncs, queries, transfer };
         let ordering = Ordering::new(shared.clone(), keys, opened, helpers, messages);
         let mut crew = Crew { threads: &mut node.threads, shared };
@@ -116,12 +119,12 @@ impl Node {
         })?;
         crew.spawn("disk", move |shared| disk::serve(&shared, &disk, sync_requests))?;
         crew.spawn_infallible("queries", |shared| queries::serve(&shared, asked))?;
-        crew.spawn_infallible("signatures", |shared| shared.screening.run())?;
+        crew.spawn_infallible("signatures", |shared| shared.sigverify.run())?;
         crew.spawn("execute", |shared| {
             Execution::start(shared, results, snapshots, before_block)?.run()
         })?;
-        crew.spawn_infallible("snapshots", |_| keeper.run())?;
-        crew.spawn_infallible("transfer", |shared| transfer::run(&shared, replies))?;
+        crew.spawn_infallible("snapshots", |_| snapshot_writer.run())?;
+        crew.spawn_infallible("transfer", |shared| state_sync::run(&shared, replies))?;
         crew.spawn("api", |shared| api::serve(&shared, listener, router))?;
         Ok(node)
     }
@@ -196,8 +199,8 @@ struct Closing<'a>(&'a Shared);
 
 impl Drop for Closing<'_> {
     fn drop(&mut self) {
-        self.0.agenda.close();
-        self.0.screening.close();
+        self.0.execution_queue.close();
+        self.0.sigverify.close();
     }
 }
 

@@ -11,9 +11,14 @@ use tallyrun_protocol::{
 use tokio::sync::mpsc;
 
 use crate::{
-    Config, admission::Pulse, agenda::Agenda, certification::Certification, input::Input,
-    latest::Latest, metrics::Metrics, old_blocks::OldBlocks, screening::Screening,
-    snapshots::Shelf, stop::Stop, tickets::Tickets,
+    Config,
+    admission::{rules::NodeStatus, tickets::Tickets},
+    api::{latest::Latest, old_blocks::OldBlocks},
+    execution::{certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
+    metrics::Metrics,
+    ordering::input::Input,
+    runtime::stop::Stop,
+    sync::snapshots::SnapshotStore,
 };
 
 pub struct Shared {
@@ -24,15 +29,15 @@ pub struct Shared {
     pub identity: SecretKey,
     pub links: tallyrun_net::Sender,
     pub history: tallyrun_store::Reader,
-    /// Unbounded, but the ordering thread empties it at every wake-up, and the door sends no more
+    /// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more
     /// than the lane has room for.
     pub ordering: mpsc::UnboundedSender<Input>,
-    pub pulse: Mutex<Pulse>,
-    pub screening: Screening,
-    pub agenda: Agenda,
+    pub node_status: Mutex<NodeStatus>,
+    pub sigverify: SigVerify,
+    pub execution_queue: ExecutionQueue,
     pub certification: Certification,
     pub registry: Mutex<Arc<Registry>>,
-    pub shelf: Shelf,
+    pub snapshot_store: SnapshotStore,
     pub old_blocks: OldBlocks,
     pub tickets: Tickets,
     pub latest: Latest,
@@ -48,25 +53,25 @@ impl Shared {
 
     pub fn answering(&self) -> Result<(), Problem> {
         let progress = self.certification.progress();
-        self.pulse.lock().answering(&progress)
+        self.node_status.lock().answering(&progress)
     }
 
     pub fn nearly_answering(&self) -> Option<Height> {
         let progress = self.certification.progress();
-        self.pulse.lock().nearly_answering(&progress)
+        self.node_status.lock().nearly_answering(&progress)
     }
 
     pub fn health(&self) -> Health {
-        let pulse = self.pulse.lock().clone();
+        let node_status = self.node_status.lock().clone();
         let reachable = 1 + self.links.links().iter().filter(|(_, link)| link.connected).count();
         let quorum = self.committee.quorum();
-        let refusal = self.answering().and(pulse.accepting(&self.config.admission));
+        let refusal = self.answering().and(node_status.accepting(&self.config.admission));
         let reason = match refusal {
             _ if reachable < quorum && !self.certification.progress().diverged => Some(format!(
                 "no quorum: {reachable} validators are connected, and it takes {quorum}"
             )),
             Err(problem) => Some(problem.message),
-            Ok(()) if !pulse.status.voting => Some("not voting yet after its start".into()),
+            Ok(()) if !node_status.status.voting => Some("not voting yet after its start".into()),
             Ok(()) => None,
         };
         Health { healthy: reason.is_none(), reason }

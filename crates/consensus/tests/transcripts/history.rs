@@ -76,7 +76,7 @@ fn a_voter_is_given_only_what_is_not_committed() {
 #[test]
 fn being_shunned_earns_a_voter_no_history() {
     let (mut s, past) = past();
-    s.hear(ASKER, Message::Marks(Default::default()));
+    s.hear(ASKER, Message::LaneAcks(Default::default()));
     assert_eq!(s.shunned(), [ASKER]);
     s.wait(3_000);
     s.hear(ASKER, s.vote(ASKER, &s.tip));

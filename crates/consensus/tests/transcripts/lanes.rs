@@ -101,7 +101,7 @@ fn a_gap_or_a_fork_is_reported_to_the_leaders_before_it_holds_up_a_vote() {
             s.hear(2, Message::Batch(batch));
         }
         s.wait(50);
-        s.sent().any(|(_, message)| matches!(message, Message::Marks(marks) if marks.withheld))
+        s.sent().any(|(_, message)| matches!(message, Message::LaneAcks(marks) if marks.withheld))
     };
     assert!(!accuses_after(Batch::tip));
     assert!(accuses_after(|first| first.parent));

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use tallyrun_consensus::{
-    Certificates, Marks, Message, genesis_block,
-    schedule::{self, Opinion},
+    Certificates, LaneAcks, Message, genesis_block,
+    leader_election::{self, Opinion},
 };
 use tallyrun_protocol::{
     Block, BlockBody, Committee, Signers, Timestamp, ValidatorId, View, development,
@@ -27,9 +27,9 @@ fn play(
     mut opinion: impl FnMut(ValidatorId, &Block) -> Option<Opinion>,
 ) -> Vec<ValidatorId> {
     let turn = |view| {
-        let author = schedule::leader(&committee, &tip, view);
+        let author = leader_election::leader(&committee, &tip, view);
         if let Some(opinion) = opinion(author, &tip) {
-            let schedule = schedule::after(&committee, &tip, view, &opinion);
+            let schedule = leader_election::after(&committee, &tip, view, &opinion);
             let height = tip.height + 1;
             tip =
                 Block::new(BlockBody { view, height, author, schedule, ..BlockBody::clone(&tip) });
@@ -168,7 +168,7 @@ fn a_shunned_leader_is_not_waited_for_but_a_good_block_of_its_gets_our_vote() {
         let b10 = s.block(&s.tip, 10);
         let b11 = s.block(&b10, 11);
         s.propose(&b10);
-        s.hear(b11.author.0, Message::Marks(Marks::default()));
+        s.hear(b11.author.0, Message::LaneAcks(LaneAcks::default()));
         assert_eq!(s.shunned(), [b11.author.0]);
         if proposes {
             s.propose(&b11);

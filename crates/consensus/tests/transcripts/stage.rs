@@ -15,9 +15,9 @@ use std::{
 
 use bytes::Bytes;
 use tallyrun_consensus::{
-    Action, Bls, Certificates, Config, Consensus, Event, Message, Notary, Now, Proposal, Record,
-    Recovered, Safety, Setup, Status, SyncId, Tc, Timeout, Vote, genesis_block,
-    schedule::{self, Opinion},
+    Action, Bls, Certificates, Config, Consensus, Event, Message, Now, Proposal, Record, Recovered,
+    Safety, Setup, SignatureScheme, Status, SyncId, Tc, Timeout, Vote, genesis_block,
+    leader_election::{self, Opinion},
 };
 use tallyrun_protocol::{
     Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Genesis, Height,
@@ -273,10 +273,10 @@ impl Stage {
         Block::new(BlockBody {
             height: parent.height + 1,
             view,
-            author: schedule::leader(&self.committee, parent, view),
+            author: leader_election::leader(&self.committee, parent, view),
             parent: parent.id(),
             time: parent.time + 1,
-            schedule: schedule::after(&self.committee, parent, view, &opinion),
+            schedule: leader_election::after(&self.committee, parent, view, &opinion),
             ..BlockBody::clone(parent)
         })
     }
@@ -386,8 +386,8 @@ fn setup<'a>(
 ) -> Setup<'a> {
     let (keys, committee) = (development::validator_keys(SUBJECT), committee.clone());
     let bls = Bls { committee: committee.clone(), key: keys.voting };
-    let notary = Box::new(Counting { bls, pairings: pairings.clone() });
-    Setup { genesis, committee, me: SUBJECT, identity: keys.identity, notary, config, nonce }
+    let scheme = Box::new(Counting { bls, pairings: pairings.clone() });
+    Setup { genesis, committee, me: SUBJECT, identity: keys.identity, scheme, config, nonce }
 }
 
 struct Counting {
@@ -395,7 +395,7 @@ struct Counting {
     pairings: Arc<AtomicUsize>,
 }
 
-impl Notary for Counting {
+impl SignatureScheme for Counting {
     fn sign(&self, digest: &Digest) -> bls::Signature {
         self.bls.sign(digest)
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tallyrun_consensus::{Marks, Message};
+use tallyrun_consensus::{LaneAcks, Message};
 use tallyrun_protocol::{Block, Tip};
 
 use crate::stage::{NOTHING, Stage, sibling};
@@ -131,7 +131,7 @@ fn silent_lanes_go_by_the_marks_and_so_do_all_on_an_accusation_unless_f_are_sile
         }
         for from in 1..7 {
             let tips = if from <= holders { tips.clone() } else { vec![Tip::START; 10] };
-            s.hear(from, Message::Marks(Marks { tips, withheld }));
+            s.hear(from, Message::LaneAcks(LaneAcks { tips, withheld }));
         }
         hear_votes(&mut s, 1..7, &b10);
         let ordered = s.sent().find_map(|(_, message)| match message {

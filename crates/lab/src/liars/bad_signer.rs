@@ -110,7 +110,7 @@ impl BadSigner {
         let (signers, signatures): (Vec<_>, Vec<_>) =
             alike.map(|(&signer, vote)| (signer, vote.signature)).chain([own]).unzip();
         let signers = signers.into_iter().collect();
-        let quorum = Aggregate { signers, signature: rogue.notary.sum(&signatures)? };
+        let quorum = Aggregate { signers, signature: rogue.scheme.sum(&signatures)? };
         Some(Qc { view: vote.view, block: vote.block, quorum })
     }
 }

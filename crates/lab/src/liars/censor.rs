@@ -45,7 +45,7 @@ impl Lie for Censor {
                     honest.message = rogue.vote(vote.view, sent);
                 }
             }
-            Message::Marks(marks) => {
+            Message::LaneAcks(marks) => {
                 marks.withheld = true;
                 let lanes = rogue.committee.validators().zip(&mut marks.tips);
                 lanes

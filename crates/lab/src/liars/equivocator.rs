@@ -3,7 +3,7 @@
 use rand::RngExt;
 use tallyrun_consensus::{
     Message, Proposal,
-    schedule::{self, Opinion},
+    leader_election::{self, Opinion},
 };
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{Block, BlockBody, Digest, Signers, Tip, ValidatorId};
@@ -88,14 +88,15 @@ fn fork(rogue: &Rogue, meant: &Block) -> Option<BlockBody> {
     let (committee, view) = (&rogue.committee, meant.view);
     let older =
         rogue.recent_blocks().filter(|old| old.height + 1 < meant.height && old.view < view);
-    let parent = older.take(3).find(|old| schedule::leader(committee, old, view) == rogue.me)?;
+    let parent =
+        older.take(3).find(|old| leader_election::leader(committee, old, view) == rogue.me)?;
     let doubted: Signers = rogue.honest.iter().copied().take(committee.max_faulty()).collect();
     Some(BlockBody {
         height: parent.height + 1,
         parent: parent.id(),
         cut: parent.cut.clone(),
         work: parent.work,
-        schedule: schedule::after(
+        schedule: leader_election::after(
             committee,
             parent,
             view,

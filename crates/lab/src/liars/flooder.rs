@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand::RngExt;
 use tallyrun_consensus::{
-    BatchRange, Certificates, Endorsement, Marks, Message, Tc, Timeout, Vote,
+    BatchRange, Certificates, Endorsement, LaneAcks, Message, Tc, Timeout, Vote,
 };
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{BlockBody, Checkpoint, Height, Statement, Tip, View};
@@ -116,7 +116,10 @@ fn greedy_requests(rogue: &mut Rogue) -> [Message; 4] {
     let everything = lanes.map(|(lane, &tip)| BatchRange { lane, after: 0, tip }).collect();
     let boast = |tip: &Tip| Tip { sequence: tip.sequence + ahead(rogue), ..*tip };
     [
-        Message::Marks(Marks { tips: latest.cut.iter().map(boast).collect(), ..Marks::default() }),
+        Message::LaneAcks(LaneAcks {
+            tips: latest.cut.iter().map(boast).collect(),
+            ..LaneAcks::default()
+        }),
         Message::Probe { nonce: rogue.dice.random() },
         Message::FetchBlocks { after: Height(0), toward: latest.parent },
         Message::FetchBatches(everything),
@@ -129,6 +132,8 @@ fn oversized(rogue: &mut Rogue) -> Message {
     let groups = (0..1_000).map(|high_qc| (View(high_qc), group.clone())).collect();
     match rogue.dice.random() {
         true => Message::Certificates(Certificates { qc: None, tc: Some(Tc { view, groups }) }),
-        false => Message::Marks(Marks { tips: vec![Tip::START; 2_000], ..Marks::default() }),
+        false => {
+            Message::LaneAcks(LaneAcks { tips: vec![Tip::START; 2_000], ..LaneAcks::default() })
+        }
     }
 }

@@ -46,14 +46,14 @@ impl Lie for LaneForker {
                     rogue.tell(&self.camp, Message::Batch(last.clone()));
                 }
             }
-            Message::Marks(marks) => {
+            Message::LaneAcks(marks) => {
                 let (mut marks, own) = (marks.clone(), rogue.me.index());
                 if let (Some(tip), Some(last)) = (marks.tips.get_mut(own), self.fork.last()) {
                     *tip = last.tip();
                 }
                 let (misled, rest): (Vec<_>, _) =
                     honest.to.iter().partition(|to| self.camp.contains(to));
-                rogue.tell(&misled, Message::Marks(marks));
+                rogue.tell(&misled, Message::LaneAcks(marks));
                 honest.to = rest;
             }
             _ => {}

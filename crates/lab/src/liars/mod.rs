@@ -20,7 +20,7 @@ use std::{fmt, sync::Arc};
 use anyhow::Result;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
-use tallyrun_consensus::{Bls, Message, Notary, Now};
+use tallyrun_consensus::{Bls, Message, Now, SignatureScheme};
 use tallyrun_node::{Hooks, Interceptor, Outgoing};
 use tallyrun_protocol::{Committee, Genesis, ValidatorId, development};
 
@@ -82,7 +82,7 @@ pub struct Means {
     pub genesis: Genesis,
     pub committee: Arc<Committee>,
     pub me: ValidatorId,
-    pub notary: Box<dyn Notary>,
+    pub scheme: Box<dyn SignatureScheme>,
     /// All who lie. They spare each other, and pick on the same victims.
     pub gang: Vec<ValidatorId>,
     pub seed: u64,
@@ -97,9 +97,9 @@ pub fn hooks(
 ) -> Result<Hooks> {
     let committee = Arc::new(Committee::new(genesis)?);
     let key = development::validator_keys(me).voting;
-    let notary = Box::new(Bls { committee: committee.clone(), key });
+    let scheme = Box::new(Bls { committee: committee.clone(), key });
     let (genesis, gang, seed) = (genesis.clone(), gang.to_vec(), me.0.into());
-    let means = Means { genesis, committee, me, notary, gang, seed };
+    let means = Means { genesis, committee, me, scheme, gang, seed };
     Ok(match kind {
         Kind::ClientLiar => {
             let rogue = Rogue::new(means);

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_consensus::{
-    Certificates, Endorsement, Message, Notary, Now, Proposal, Timeout, Vote, genesis_block,
+    Certificates, Endorsement, Message, Now, Proposal, SignatureScheme, Timeout, Vote,
+    genesis_block,
 };
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{
@@ -22,7 +23,7 @@ pub struct Rogue {
     pub me: ValidatorId,
     pub committee: Arc<Committee>,
     pub identity: SecretKey,
-    pub notary: Box<dyn Notary>,
+    pub scheme: Box<dyn SignatureScheme>,
     pub dice: ChaCha8Rng,
     pub now: Now,
     pub honest: Vec<ValidatorId>,
@@ -32,7 +33,7 @@ pub struct Rogue {
 }
 
 impl Rogue {
-    pub fn new(Means { genesis, committee, me, notary, gang, seed }: Means) -> Self {
+    pub fn new(Means { genesis, committee, me, scheme, gang, seed }: Means) -> Self {
         let others = committee.validators().filter(|&other| other != me);
         let (accomplices, honest) = others.partition(|other| gang.contains(other));
         let first = genesis_block(&genesis, &committee);
@@ -40,7 +41,7 @@ impl Rogue {
             me,
             committee,
             identity: development::validator_keys(me).identity,
-            notary,
+            scheme,
             dice: ChaCha8Rng::seed_from_u64(seed),
             now: Now { ms: 0, wall: genesis.time },
             honest,
@@ -133,7 +134,7 @@ impl Rogue {
     }
 
     pub fn sign(&self, statement: Statement) -> bls::Signature {
-        self.notary.sign(&self.committee.digest(statement))
+        self.scheme.sign(&self.committee.digest(statement))
     }
 
     pub fn vote(&self, view: View, block: Digest) -> Message {

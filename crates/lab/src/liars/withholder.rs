@@ -64,7 +64,7 @@ impl Lie for Withholder {
                 honest.to.retain(|to| rogue.accomplices.contains(to));
             }
             // Claiming batches that do not exist draws fetches away from those who could answer.
-            Message::Marks(marks) if rogue.dice.random_ratio(1, 3) => {
+            Message::LaneAcks(marks) if rogue.dice.random_ratio(1, 3) => {
                 for &lane in &rogue.honest {
                     let Some(tip) = marks.tips.get_mut(lane.index()) else { continue };
                     *tip = Tip { sequence: tip.sequence + 2, ..*tip };

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Mutex, PoisonError},
 };
 
-use tallyrun_consensus::{Bls, Config, Notary};
+use tallyrun_consensus::{Bls, Config, SignatureScheme};
 use tallyrun_protocol::{
     Committee, Genesis, Parameters, Timestamp, ValidatorId, ValidatorKeys, development,
 };
@@ -68,7 +68,7 @@ impl Cast {
         &self.keys[validator.index()]
     }
 
-    pub fn notary(&self, validator: ValidatorId) -> Box<dyn Notary> {
+    pub fn scheme(&self, validator: ValidatorId) -> Box<dyn SignatureScheme> {
         if self.real_signatures {
             let key = self.keys(validator).voting.clone();
             Box::new(Bls { committee: self.committee.clone(), key })

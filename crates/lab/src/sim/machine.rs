@@ -101,7 +101,7 @@ impl Machine {
             committee: cast.committee.clone(),
             me: id,
             identity: cast.keys(id).identity.clone(),
-            notary: cast.notary(id),
+            scheme: cast.scheme(id),
             config,
             nonce: dice.random(),
         };
@@ -110,7 +110,7 @@ impl Machine {
             genesis: cast.genesis.clone(),
             committee: cast.committee.clone(),
             me: id,
-            notary: cast.notary(id),
+            scheme: cast.scheme(id),
             gang: cast.faulty(),
             seed,
         };

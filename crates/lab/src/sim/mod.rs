@@ -11,7 +11,7 @@ pub mod forecast;
 mod machine;
 mod narrate;
 mod network;
-mod notary;
+mod scheme;
 mod violation;
 mod world;
 
@@ -28,7 +28,7 @@ use std::{
 use tallyrun_protocol::Digest;
 
 use episode::{Options, Summary};
-pub use notary::ToyNotary;
+pub use scheme::ToyNotary;
 pub use violation::{Promise, Violation};
 
 type Dice = rand_chacha::ChaCha8Rng;

@@ -45,7 +45,7 @@ fn message(message: &Message) -> String {
         Message::Certificates(shown) => format!("certificates {}", certificates(shown)),
         Message::Endorsement(endorsement) => format!("endorse {}", endorsement.checkpoint.height),
         Message::Batch(sent) => batch(sent),
-        Message::Marks(marks) => {
+        Message::LaneAcks(marks) => {
             format!("marks {:?}", Vec::from_iter(marks.tips.iter().map(|tip| tip.sequence)))
         }
         Message::Probe { .. } => "probe".into(),

@@ -14,7 +14,7 @@ use super::{
     extract::{Path, Query, TimeoutMs},
     reply::{Format, Reply},
 };
-use crate::{problem::retry, shared::Shared};
+use crate::{api::problem::retry, shared::Shared};
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -48,6 +48,6 @@ async fn certified(
 ) -> Result<CertifiedAccount, Problem> {
     shared.certification.wait_for(|progress| progress.executed >= min_height).await;
     let busy = || retry(Code::QueueFull, "too many reads are waiting", 100);
-    let (state, block) = shared.agenda.read(id).await.ok_or_else(busy)?;
+    let (state, block) = shared.execution_queue.read(id).await.ok_or_else(busy)?;
     Ok(CertifiedAccount { state, proof: block.proof().await })
 }

@@ -16,7 +16,10 @@ use super::{
     extract::{Query, TimeoutMs},
     reply::{Format, Reply},
 };
-use crate::{history, problem::refuse, shared::Shared};
+use crate::{
+    api::{history, problem::refuse},
+    shared::Shared,
+};
 
 const MAX_LIMIT: u64 = 1_024;
 /// A page ends with the block that takes its envelopes past this.

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep_until};
 
 use crate::{
-    address::{Address, host_of},
-    config::Limits,
+    api::address::{Address, host_of},
+    setup::config::Limits,
 };
 
 /// Belongs to the task that accepts. A connection ends when the last reference to it is dropped.

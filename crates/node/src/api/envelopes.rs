@@ -15,13 +15,14 @@ use super::{
     reply::{Format, Reply},
 };
 use crate::{
-    address::Address,
-    certification::Place,
-    clock,
-    door::Door,
-    history::{self, Search},
+    admission::{ingress::Ingress, tickets::Ticket},
+    api::{
+        address::Address,
+        history::{self, Search},
+    },
+    execution::certification::Place,
+    runtime::clock,
     shared::Shared,
-    tickets::Ticket,
 };
 
 #[derive(Default, Deserialize)]
@@ -33,7 +34,7 @@ pub struct Params {
 }
 
 pub async fn submit(
-    State((shared, door)): State<(Arc<Shared>, Door)>,
+    State((shared, ingress)): State<(Arc<Shared>, Ingress)>,
     Query(params): Query<Params>,
     format: Format,
     address: Option<Extension<Arc<Address>>>,
@@ -41,7 +42,7 @@ pub async fn submit(
 ) -> Reply {
     let (expiry, address) = (Some(envelope.content().expiry), address.map(|it| it.0));
     let inquiry = Inquiry::new(&shared, envelope.id(), Params { expiry, ..params });
-    let fate = inquiry.submit(&door, envelope, address).await;
+    let fate = inquiry.submit(&ingress, envelope, address).await;
     Ok(format.reply(&fate.inspect_err(|problem| shared.metrics.refused(problem.code))?))
 }
 
@@ -72,10 +73,10 @@ impl<'a> Inquiry<'a> {
         Self { shared, id, ticket, wait, deadline: timeout_ms.deadline(), expiry }
     }
 
-    /// An envelope that is already known never reaches the door, so it is never refused there.
+    /// An envelope that is already known never reaches the ingress, so it is never refused there.
     async fn submit(
         &self,
-        door: &Door,
+        ingress: &Ingress,
         envelope: Envelope,
         address: Option<Arc<Address>>,
     ) -> Result<Fate, Problem> {
@@ -87,7 +88,7 @@ impl<'a> Inquiry<'a> {
         }
         if self.wait != Wait::None
             && let Some(height) = self.shared.nearly_answering()
-            && self.admit_early(door, &envelope, address.clone()).await
+            && self.admit_early(ingress, &envelope, address.clone()).await
         {
             // It is taken, so it may not be refused; and nothing may be said yet.
             self.shared.certification.wait_for(|it| it.executed >= height || it.diverged).await;
@@ -95,7 +96,7 @@ impl<'a> Inquiry<'a> {
         }
         let search = self.look_up().await?;
         if let Search::NotFound = search {
-            door.admit(envelope, self.ticket.clone(), address).await?;
+            ingress.admit(envelope, self.ticket.clone(), address).await?;
         }
         self.follow(search).await
     }
@@ -103,12 +104,12 @@ impl<'a> Inquiry<'a> {
     /// Whether it went into the lane. A refusal now might rest on an old state, so none is given.
     async fn admit_early(
         &self,
-        door: &Door,
+        ingress: &Ingress,
         envelope: &Envelope,
         address: Option<Arc<Address>>,
     ) -> bool {
         matches!(self.search().await, Ok(Search::NotFound))
-            && door.admit(envelope.clone(), self.ticket.clone(), address).await.is_ok()
+            && ingress.admit(envelope.clone(), self.ticket.clone(), address).await.is_ok()
     }
 
     async fn look_up(&self) -> Result<Search, Problem> {

@@ -15,7 +15,7 @@ use tallyrun_protocol::{
 use tokio::time::Instant;
 
 use super::reply::{Format, Refusal};
-use crate::problem::refuse;
+use crate::api::problem::refuse;
 
 /// How long a request may wait for its answer.
 #[derive(Clone, Copy, Deserialize)]

@@ -19,9 +19,11 @@ use tower_service::Service;
 
 use super::{connections::Connection, reply::Reply};
 use crate::{
-    address::Share,
-    clock,
-    problem::{refuse, retry},
+    api::{
+        address::Share,
+        problem::{refuse, retry},
+    },
+    runtime::clock,
 };
 
 pub async fn serve(mut router: Router, connection: Arc<Connection>, request: Request) -> Reply {

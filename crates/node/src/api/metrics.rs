@@ -29,27 +29,28 @@ pub fn render(shared: &Shared) -> String {
 }
 
 fn register_chain(shared: &Shared, page: &mut Registry) {
-    let (pulse, progress) = (shared.pulse.lock().clone(), shared.certification.progress());
-    let (status, max_lag_work) = (&pulse.status, shared.config.admission.max_lag_work);
+    let (node_status, progress) =
+        (shared.node_status.lock().clone(), shared.certification.progress());
+    let (status, max_lag_work) = (&node_status.status, shared.config.admission.max_lag_work);
     for (name, help, value) in [
         ("healthy", "1 if connected, current and voting", shared.health().healthy.into()),
         ("diverged", "1 if the state differs from the certified one", progress.diverged.into()),
-        ("backlogged", "1 while lag makes it refuse submissions", pulse.backlogged.into()),
-        ("disk_full", "1 while the disk makes it refuse submissions", pulse.disk_full.into()),
+        ("backlogged", "1 while lag makes it refuse submissions", node_status.backlogged.into()),
+        ("disk_full", "1 while the disk makes it refuse submissions", node_status.disk_full.into()),
         ("view", "The current view", status.view.0),
         ("proposed_height", "The highest block seen", status.proposed.0),
         ("committed_height", "The highest block committed here", status.committed.0),
         ("executed_height", "The highest block executed here", progress.executed.0),
         ("certified_height", "The highest executed block that is certified", progress.certified.0),
-        ("lag_work_bytes", "Committed work that is not executed", pulse.lag_work),
+        ("lag_work_bytes", "Committed work that is not executed", node_status.lag_work),
         ("uncertified_work_bytes", "Accepted work that is not certified", status.uncertified_work),
         ("max_lag_work_bytes", "The lag at which it refuses submissions", max_lag_work),
-        ("disk_free_bytes", "Room left on the data folder's disk", pulse.disk_free_bytes),
+        ("disk_free_bytes", "Room left on the data folder's disk", node_status.disk_free_bytes),
         ("lane_room_bytes", "Work that the own lane still takes", status.lane_room),
     ] {
         page.register(name, help, ConstGauge::new(value as i64));
     }
-    let lag = ConstGauge::new(pulse.lag_ms as f64 / 1e3);
+    let lag = ConstGauge::new(node_status.lag_ms as f64 / 1e3);
     page.register("lag_seconds", "How long the oldest unexecuted work has waited", lag);
     let limit = ConstGauge::new(status.timeout_ms as f64 / 1e3);
     page.register("view_timeout_seconds", "The current limit on a view", limit);

@@ -14,25 +14,29 @@ use super::{
     metrics,
     reply::{Format, Reply},
 };
-use crate::{history, input::Input, problem::internal, shared::Shared};
+use crate::{
+    api::{history, problem::internal},
+    ordering::input::Input,
+    shared::Shared,
+};
 
 pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Response {
     let progress = shared.certification.progress();
-    let pulse = shared.pulse.lock().clone();
+    let node_status = shared.node_status.lock().clone();
     format.reply(&Status {
         network: shared.committee.network(),
         validator: shared.me,
         health: shared.health(),
-        view: pulse.status.view,
-        leaders: pulse.status.leaders,
-        timeouts: pulse.status.timeouts,
-        proposed: pulse.status.proposed,
-        committed: pulse.status.committed.max(progress.executed),
+        view: node_status.status.view,
+        leaders: node_status.status.leaders,
+        timeouts: node_status.status.timeouts,
+        proposed: node_status.status.proposed,
+        committed: node_status.status.committed.max(progress.executed),
         executed: progress.executed,
         certified: progress.certified,
         oldest: history::oldest(&shared),
-        time: pulse.time,
-        lag_work: pulse.lag_work,
+        time: node_status.time,
+        lag_work: node_status.lag_work,
     })
 }
 

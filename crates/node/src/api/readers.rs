@@ -14,7 +14,7 @@ use tallyrun_protocol::{
 };
 
 use super::reply::Reply;
-use crate::{clock, problem::refuse, shared::Shared};
+use crate::{api::problem::refuse, runtime::clock, shared::Shared};
 
 const REMEMBERED_PASSES: usize = 4_096;
 

@@ -14,7 +14,7 @@ use tallyrun_protocol::{
     codec,
 };
 
-use crate::problem::refuse;
+use crate::api::problem::refuse;
 
 pub type Reply = Result<Response, Refusal>;
 

@@ -19,7 +19,7 @@ use super::{
     connections::{Connection, Connections},
     guard, tls,
 };
-use crate::{Hook, address::MAX_OPEN_REQUESTS, config, shared::Shared};
+use crate::{Hook, api::address::MAX_OPEN_REQUESTS, setup::config, shared::Shared};
 
 /// Far more than any client of this API needs for a request's line and headers.
 const MAX_HEAD_BYTES: usize = 16 << 10;

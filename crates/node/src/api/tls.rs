@@ -9,7 +9,7 @@ use rustls::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::config::Tls;
+use crate::setup::config::Tls;
 
 pub fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor> {
     let (certificate_name, key_name) = (certificate.display(), key.display());

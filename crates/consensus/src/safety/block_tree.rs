@@ -1,0 +1,220 @@
+//! The tree of blocks that grows from the last committed one, and the commit rule applied to it.
+
+use std::{collections::BTreeMap, ops::Deref};
+
+use tallyrun_protocol::{
+    Batch, Block, BlockBody, CommittedBlock, Committee, Digest, Genesis, Height, Parameters, Qc,
+    Tip, ValidatorId, View,
+};
+
+use crate::{
+    liveness::leader_election,
+    mempool::assembly::Assembly,
+    safety::{rules::Rules, verifier::Verified},
+    votes::certifier::certified_work,
+};
+
+/// The block at height 0, from which every chain of this network starts.
+pub fn genesis_block(genesis: &Genesis, committee: &Committee) -> Block {
+    Block::new(BlockBody {
+        height: Height(0),
+        view: View(0),
+        author: ValidatorId(0),
+        parent: committee.network(),
+        time: genesis.time,
+        cut: vec![Tip::START; committee.size()],
+        work: 0,
+        schedule: leader_election::first(committee),
+        certificate: None,
+    })
+}
+
+/// Whether `block` is a lawful child of `parent`, as far as one can tell without its batches.
+pub fn is_valid_child(
+    committee: &Committee,
+    parameters: &Parameters,
+    parent: &Block,
+    block: &Block,
+) -> bool {
+    let certified = |block: &Block| block.certificate.as_ref().map(|state| state.checkpoint.height);
+    let extends = |(old, new): (&Tip, &Tip)| old == new || old.sequence < new.sequence;
+    let room = room(parameters, parent, certified_work(block.certificate.as_ref()));
+    block.height == parent.height + 1
+        && block.view > parent.view
+        && block.time > parent.time
+        && block.cut.len() == parent.cut.len()
+        && parent.cut.iter().zip(&block.cut).all(extends)
+        && block.work.checked_sub(parent.work).is_some_and(|work| work <= room)
+        && certified(block) >= certified(parent)
+        && block.author == leader_election::leader(committee, parent, block.view)
+        && leader_election::follows(committee, parent, block)
+}
+
+/// How much work a child of `parent` may order, if its certificate covers `certified_work`.
+pub fn room(parameters: &Parameters, parent: &Block, certified_work: u64) -> u64 {
+    let backlog = parent.work.saturating_sub(certified_work);
+    if backlog > parameters.max_uncertified_work { 0 } else { parameters.max_block_work }
+}
+
+/// A block that has a QC, or a descendant with one.
+#[derive(Clone, Copy)]
+pub struct QcCertified<'a>(&'a Block);
+
+impl Deref for QcCertified<'_> {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        self.0
+    }
+}
+
+/// The batches that a block orders.
+pub enum Payload {
+    Unsought,
+    Partial(Assembly),
+    Whole(Vec<Batch>),
+    /// The cut does not extend the parent's, or its batches are not what the block says.
+    Invalid,
+}
+
+pub struct Node {
+    pub block: Block,
+    pub payload: Payload,
+    pub seen_ms: u64,
+    qc: Option<Qc>,
+    certified: bool,
+}
+
+impl Node {
+    pub fn qc(&self) -> Option<&Qc> {
+        self.qc.as_ref()
+    }
+
+    pub fn certified(&self) -> Option<QcCertified<'_>> {
+        self.certified.then_some(QcCertified(&self.block))
+    }
+}
+
+/// Every node descends from the root.
+pub struct BlockTree {
+    nodes: BTreeMap<Digest, Node>,
+    /// The last block that was handed over with its batches.
+    root: Block,
+    /// The highest block that rule 5 has committed.
+    decided: Block,
+}
+
+impl BlockTree {
+    pub fn new(root: Block, now_ms: u64) -> Self {
+        let mut chain = Self { nodes: BTreeMap::new(), root: root.clone(), decided: root.clone() };
+        chain.restore(root, now_ms);
+        chain
+    }
+
+    pub fn root(&self) -> &Block {
+        &self.root
+    }
+
+    pub fn decided(&self) -> &Block {
+        &self.decided
+    }
+
+    pub fn get(&self, id: Digest) -> Option<&Node> {
+        self.nodes.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: Digest) -> Option<&mut Node> {
+        self.nodes.get_mut(&id)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    pub fn assemblies(&mut self) -> impl Iterator<Item = &mut Assembly> {
+        self.nodes.values_mut().filter_map(|node| match &mut node.payload {
+            Payload::Partial(assembly) => Some(assembly),
+            _ => None,
+        })
+    }
+
+    /// The block and its ancestors, down to but without the root.
+    pub fn ancestry(&self, id: Digest) -> impl Iterator<Item = &Node> {
+        std::iter::successors(self.get(id), |node| self.get(node.block.parent))
+            .take_while(|node| node.block.height > self.root.height)
+    }
+
+    /// Whether we hold all the data that this block and its ancestors order.
+    pub fn is_whole(&self, id: Digest) -> bool {
+        self.ancestry(id).all(|node| matches!(node.payload, Payload::Whole(_)))
+    }
+
+    /// Returns whether the block is new and has its parent here.
+    pub fn insert(&mut self, block: Block, now_ms: u64) -> bool {
+        let fits = self.nodes.contains_key(&block.parent) && !self.nodes.contains_key(&block.id());
+        if fits {
+            let payload = Payload::Unsought;
+            let node = Node { block, payload, seen_ms: now_ms, qc: None, certified: false };
+            self.nodes.insert(node.block.id(), node);
+        }
+        fits
+    }
+
+    /// Honest validators vote only on certified parents, so a QC certifies every ancestor too.
+    pub fn certify(&mut self, qc: &Verified<Qc>) {
+        let Some(node) = self.nodes.get_mut(&qc.block) else { return };
+        node.qc.get_or_insert_with(|| Qc::clone(qc));
+        let mut id = qc.block;
+        while let Some(node) = self.nodes.get_mut(&id).filter(|node| !node.certified) {
+            node.certified = true;
+            // Those who had a batch from its author did not need the signature that we found bad.
+            if let Payload::Invalid = node.payload {
+                node.payload = Payload::Unsought;
+            }
+            let child = node.block.clone();
+            let parent = &self.nodes[&child.parent].block;
+            if Rules::commits_parent(QcCertified(&child), parent)
+                && parent.height > self.decided.height
+            {
+                self.decided = parent.clone();
+            }
+            id = child.parent;
+        }
+    }
+
+    /// Takes the next decided block, once its batches are all here.
+    pub fn commit_next(&mut self) -> Option<CommittedBlock> {
+        let next = self.ancestry(self.decided.id()).last()?;
+        let Payload::Whole(batches) = &next.payload else { return None };
+        let committed = CommittedBlock {
+            block: next.block.clone(),
+            qc: next.qc.clone(),
+            batches: batches.clone(),
+        };
+        self.reroot(committed.block.clone());
+        Some(committed)
+    }
+
+    /// Goes on from a block that is known to be committed, with or without its ancestors.
+    pub fn restore(&mut self, block: Block, now_ms: u64) {
+        let payload = Payload::Whole(Vec::new());
+        let node =
+            Node { block: block.clone(), payload, seen_ms: now_ms, qc: None, certified: true };
+        self.nodes.insert(block.id(), node);
+        self.reroot(block);
+        if !self.nodes.contains_key(&self.decided.id()) {
+            self.decided = self.root.clone();
+        }
+    }
+
+    fn reroot(&mut self, root: Block) {
+        let mut above: Vec<_> = std::mem::take(&mut self.nodes).into_values().collect();
+        above.sort_by_key(|node| node.block.height);
+        for node in above {
+            if node.block.id() == root.id() || self.nodes.contains_key(&node.block.parent) {
+                self.nodes.insert(node.block.id(), node);
+            }
+        }
+        self.root = root;
+    }
+}

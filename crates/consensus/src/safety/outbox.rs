@@ -1,0 +1,101 @@
+//! Collects actions, and holds back whatever is signed until what it promises is on disk (rule 4).
+
+use std::collections::VecDeque;
+
+use tallyrun_protocol::{Statement, Urgency, ValidatorId};
+
+use crate::{Action, Message, Record, SyncId, safety::rules::Permit};
+
+pub struct Outbox {
+    me: ValidatorId,
+    others: Vec<ValidatorId>,
+    actions: Vec<Action>,
+    held: VecDeque<(SyncId, Message)>,
+    requested: SyncId,
+    /// The earliest time for which anything is waiting.
+    alarm_ms: u64,
+}
+
+impl Outbox {
+    pub fn new(me: ValidatorId, validators: impl Iterator<Item = ValidatorId>) -> Self {
+        Self {
+            me,
+            others: validators.filter(|&validator| validator != me).collect(),
+            actions: Vec::new(),
+            held: VecDeque::new(),
+            requested: SyncId(0),
+            alarm_ms: 0,
+        }
+    }
+
+    pub fn push(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub fn append(&mut self, record: Record) {
+        self.push(Action::Append(record));
+    }
+
+    pub fn send(
+        &mut self,
+        to: impl IntoIterator<Item = ValidatorId>,
+        urgency: Urgency,
+        message: Message,
+    ) {
+        let mut to: Vec<_> = to.into_iter().filter(|&peer| peer != self.me).collect();
+        to.sort_unstable();
+        to.dedup();
+        if !to.is_empty() {
+            self.push(Action::Send { to, urgency, message });
+        }
+    }
+
+    pub fn broadcast(&mut self, urgency: Urgency, message: Message) {
+        self.send(self.others.clone(), urgency, message);
+    }
+
+    /// Holds the message until every record appended before the next [`Self::take`] is synced.
+    pub fn hold(&mut self, message: Message) {
+        self.held.push_back((SyncId(self.requested.0 + 1), message));
+    }
+
+    /// The only way from a permit to a vote or a timeout.
+    pub fn hold_signed(&mut self, permit: Permit, sign: impl FnOnce(Statement) -> Message) {
+        let (statement, safety) = permit.into_parts();
+        self.append(Record::Safety(safety));
+        self.hold(sign(statement));
+    }
+
+    pub fn holds_vote(&self) -> bool {
+        self.held.iter().any(|(_, message)| matches!(message, Message::Vote(_)))
+    }
+
+    pub fn release(&mut self, synced: SyncId) -> Option<Message> {
+        self.held.pop_front_if(|(id, _)| *id <= synced).map(|(_, message)| message)
+    }
+
+    /// Whether `at_ms` has come. If not, the driver is asked to poll again by then.
+    pub fn is_due(&mut self, now_ms: u64, at_ms: u64) -> bool {
+        if at_ms > now_ms {
+            self.alarm_ms = self.alarm_ms.min(at_ms);
+        }
+        at_ms <= now_ms
+    }
+
+    pub fn alarm_ms(&self) -> u64 {
+        self.alarm_ms
+    }
+
+    /// Sets the latest time of the next poll, which [`Self::is_due`] then brings forward.
+    pub fn reset_alarm(&mut self, at_ms: u64) {
+        self.alarm_ms = at_ms;
+    }
+
+    pub fn take(&mut self) -> Vec<Action> {
+        if let Some(&(id, _)) = self.held.back().filter(|(id, _)| *id > self.requested) {
+            self.requested = id;
+            self.push(Action::Sync(id));
+        }
+        std::mem::take(&mut self.actions)
+    }
+}

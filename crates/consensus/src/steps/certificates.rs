@@ -1,0 +1,183 @@
+//! From votes, timeouts and endorsements to certificates, and what a certificate sets in motion.
+
+use std::collections::BTreeMap;
+
+use tallyrun_protocol::{Checkpoint, Qc, StateCertificate, Urgency, ValidatorId, View};
+
+use super::Consensus;
+use crate::{
+    Action, Certificates, Endorsement, Evidence, Message, Record, Timeout, Vote,
+    message::view_of,
+    safety::verifier::{Culprits, Misbehaviour, Verified},
+};
+
+/// A validator further behind than this is no use as a leader. Votes are kept as long, to catch a
+/// second one.
+const RECENT_VIEWS: u64 = 4;
+/// Liars can show their endorsements to some only, so we sign a few heights that are certified.
+const RECENT_HEIGHTS: u64 = 4;
+
+impl Consensus {
+    pub(super) fn on_vote(&mut self, from: ValidatorId, vote: Vote) -> Result<(), Misbehaviour> {
+        let Vote { view, block, signature } = vote;
+        if !self.heard(from, view) && view <= self.rules.high_qc() {
+            return Ok(());
+        }
+        match self.votes.add(view, block, (from, signature)) {
+            Some((other, signature)) if other != block => {
+                let votes = [Vote { view, block: other, signature }, vote];
+                for vote in votes {
+                    self.verifier.signature(vote.statement(), (from, vote.signature))?;
+                }
+                let evidence = Evidence::DoubleVote { culprit: from, votes: Box::new(votes) };
+                self.outbox.append(Record::Evidence(evidence));
+                return Err(Misbehaviour);
+            }
+            Some(_) => return Ok(()),
+            None => {}
+        }
+        let qc = self.form(|core| {
+            (view > core.rules.high_qc()).then_some(())?;
+            let votes = core.votes.support(view, block, core.committee.quorum())?;
+            Some(core.verifier.form_qc(view, block, &votes))
+        });
+        if let Some(qc) = qc {
+            self.observe_qc(&qc);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_timeout(
+        &mut self,
+        from: ValidatorId,
+        timeout: &Timeout,
+    ) -> Result<(), Misbehaviour> {
+        let (view, high_qc) = (timeout.view, view_of(&timeout.high_qc));
+        if high_qc >= view {
+            return Err(Misbehaviour);
+        }
+        self.consider_qc(&timeout.high_qc)?;
+        self.heard(from, view);
+        if view < self.rules.view()
+            || self.timeouts.add(view, high_qc, (from, timeout.signature)).is_some()
+        {
+            return Ok(());
+        }
+        let tc = self.form(|core| {
+            (core.timeouts.count(view) >= core.committee.quorum()).then_some(())?;
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            for (high_qc, signed) in core.timeouts.claims(view) {
+                groups.entry(high_qc).or_default().push(signed);
+            }
+            Some(core.verifier.form_tc(view, &Vec::from_iter(groups)))
+        });
+        if let Some(tc) = tc {
+            self.rules.observe_tc(&tc);
+            self.follow_view();
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_certificates(
+        &mut self,
+        from: ValidatorId,
+        Certificates { qc, tc }: &Certificates,
+    ) -> Result<(), Misbehaviour> {
+        self.consider_qc(qc)?;
+        if let Some(qc) = qc {
+            self.peers[from].announced = Some(qc.block);
+        }
+        if let Some(tc) = tc.as_ref().filter(|tc| tc.view >= self.rules.view()) {
+            if tc.high_qc() > view_of(qc) {
+                return Err(Misbehaviour);
+            }
+            self.rules.observe_tc(&self.verifier.tc(tc)?);
+            self.follow_view();
+        }
+        Ok(())
+    }
+
+    /// Verifies a QC only if it would tell us something.
+    pub(super) fn consider_qc(&mut self, qc: &Option<Qc>) -> Result<(), Misbehaviour> {
+        let Some(qc) = qc else { return Ok(()) };
+        let uncertified = self.chain.get(qc.block).is_some_and(|node| node.certified().is_none());
+        if qc.view > self.rules.high_qc() || uncertified {
+            self.observe_qc(&self.verifier.qc(qc)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn observe_qc(&mut self, qc: &Verified<Qc>) {
+        self.chain.certify(qc);
+        self.rules.observe_qc(qc);
+        self.votes.forget_below(View(qc.view.0.saturating_sub(RECENT_VIEWS)));
+        self.follow_view();
+    }
+
+    /// A new block may be the one that our highest QC was waiting for.
+    pub(super) fn chain_grew(&mut self) {
+        if let Some(qc) = self.rules.certificates().qc.clone() {
+            self.chain.certify(&Verified::earlier(qc));
+        }
+        self.find_leaders();
+    }
+
+    pub(super) fn endorse(&mut self, checkpoint: Checkpoint) {
+        if checkpoint.height + RECENT_HEIGHTS > self.certifier.height() {
+            let signature = self.verifier.sign(checkpoint.statement());
+            let message = Message::Endorsement(Endorsement { checkpoint, signature });
+            // A vote that waits only for the disk will take it along, which saves a write to each peer.
+            let lazy = self.config.lazy_endorsements || self.outbox.holds_vote();
+            let urgency = if lazy { Urgency::Lazy } else { Urgency::Urgent };
+            self.outbox.broadcast(urgency, message.clone());
+            self.receive(self.me, message);
+        }
+    }
+
+    pub(super) fn on_endorsement(
+        &mut self,
+        from: ValidatorId,
+        &Endorsement { checkpoint, signature }: &Endorsement,
+    ) -> Result<(), Misbehaviour> {
+        let height = checkpoint.height;
+        if height <= self.certifier.height()
+            || self.certifier.endorsements.add(height, checkpoint, (from, signature)).is_some()
+        {
+            return Ok(());
+        }
+        let certificate = self.form(|core| {
+            let signed =
+                core.certifier.endorsements.support(height, checkpoint, core.committee.quorum())?;
+            Some(core.verifier.form_state(checkpoint, &signed))
+        });
+        if let Some(certificate) = certificate {
+            self.observe_state(&certificate);
+        }
+        Ok(())
+    }
+
+    pub(super) fn observe_state(&mut self, certificate: &Verified<StateCertificate>) {
+        if self.certifier.observe(certificate) {
+            self.outbox.push(Action::Certified(StateCertificate::clone(certificate)));
+        }
+    }
+
+    /// Tries for a certificate while there are enough signatures, dropping the bad ones each time.
+    fn form<T>(&mut self, attempt: impl Fn(&Self) -> Option<Result<T, Culprits>>) -> Option<T> {
+        loop {
+            match attempt(self)? {
+                Ok(certificate) => return Some(certificate),
+                Err(culprits) => culprits.into_iter().for_each(|culprit| self.shun(culprit)),
+            }
+        }
+    }
+
+    /// Notes that a validator is taking part, and returns whether it is, in a recent view.
+    fn heard(&mut self, from: ValidatorId, view: View) -> bool {
+        let recent = view + RECENT_VIEWS >= self.rules.view();
+        if recent {
+            self.peers[from].heard_ms = self.now.ms;
+        }
+        recent
+    }
+}

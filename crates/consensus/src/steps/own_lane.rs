@@ -1,0 +1,129 @@
+//! Sending our batches, and telling the coming leaders what we hold of everybody's.
+
+use tallyrun_protocol::{Batch, Urgency, View};
+
+use super::Consensus;
+use crate::{LaneAcks, Message, Record, Tips};
+
+const MARKS_PERIOD_MS: u64 = 40;
+/// How many blocks' worth of work may wait in all lanes before each is held to an equal share.
+const BACKLOG_BLOCKS: u64 = 2;
+const GAPS_PERIOD_MS: u64 = 100;
+
+#[derive(Default)]
+pub struct LaneClock {
+    /// When we may next seal a batch.
+    seal_ms: u64,
+    /// When and in which view we last sent a batch.
+    sent: (u64, View),
+    /// When we last sent one to everybody at once.
+    broadcast_ms: u64,
+    /// When we may next look for gaps in the others' lanes.
+    gaps_ms: u64,
+    /// When and in which view we last sent marks.
+    marked: (u64, View),
+}
+
+impl Consensus {
+    /// Were every lane to fill, new work would wait for seconds behind the old.
+    pub(super) fn lane_room(&self, waiting_work: u64) -> u64 {
+        let backlog = self.parameters.max_block_work.saturating_mul(BACKLOG_BLOCKS);
+        let share = (backlog / self.committee.size() as u64).saturating_sub(self.author.work());
+        let room = self.parameters.max_lane_work.saturating_sub(self.author.work());
+        room.min(share.max(backlog.saturating_sub(waiting_work)))
+    }
+
+    /// If the chain is taking a fork of our lane that was lost with a disk, we go on from there.
+    pub(super) fn rejoin_lane(&mut self) {
+        let [committed, ordered] =
+            [self.chain.root(), self.head()].map(|it| it.cut[self.me.index()]);
+        if !self.author.passes(ordered)
+            && let Some(run) = self.lanes.run(self.me, committed, ordered)
+        {
+            for batch in run.iter().filter(|batch| self.lanes.keep(batch)) {
+                self.outbox.append(Record::Batch(batch.clone()));
+            }
+            self.author.switch_to(run);
+        }
+    }
+
+    pub(super) fn seal_batches(&mut self) {
+        if !self.author.can_seal() || !self.has_caught_up() || !self.is_due(self.lane_clock.seal_ms)
+        {
+            return;
+        }
+        // Every validator handles every batch, so each one's share of batches must shrink.
+        let by_size = (self.committee.size() as u64 / 2).clamp(5, 100);
+        self.lane_clock.seal_ms = self.now.ms + self.config.batch_period_ms.unwrap_or(by_size);
+        while let Some(batch) = self.author.seal(&self.committee, &self.identity) {
+            self.lanes.keep(&batch);
+            self.lanes.receive_latest(&batch);
+            self.outbox.append(Record::Batch(batch.clone()));
+            self.outbox.hold(Message::Batch(batch));
+        }
+    }
+
+    /// Only the coming leaders are in a hurry: the others need a batch by the time they vote on it.
+    /// So it may wait to ride with our next vote, but not for much of a round.
+    pub(super) fn send_batch(&mut self, batch: Batch) {
+        self.lane_clock.sent = (self.now.ms, self.rules.view());
+        let message = Message::Batch(batch);
+        let quiet_ms = self.now.ms - self.pacemaker.spoke_ms.max(self.lane_clock.broadcast_ms);
+        if self.config.tips == Tips::Acknowledged || quiet_ms >= self.pacemaker.round_ms() / 3 {
+            self.lane_clock.broadcast_ms = self.now.ms;
+            return self.outbox.broadcast(Urgency::Prompt, message);
+        }
+        let (leaders, rest): (Vec<_>, Vec<_>) =
+            self.committee.validators().partition(|validator| self.leaders.contains(validator));
+        self.outbox.send(leaders, Urgency::Prompt, message.clone());
+        self.outbox.send(rest, Urgency::Lazy, message);
+    }
+
+    /// Links lose what they held when they broke. A batch shows its receiver what is missing before
+    /// it, so only the last is sent again, when views pass and no block orders it.
+    pub(super) fn resend_batch(&mut self) {
+        let (view, (sent_ms, sent_view)) = (self.rules.view(), self.lane_clock.sent);
+        let ordered = self.head().cut[self.me.index()].sequence;
+        if view > sent_view
+            && self.now.ms >= sent_ms + 2 * self.pacemaker.resend_ms()
+            && self.has_caught_up()
+            && let Some(last) = self.author.sealed().last()
+            && last.tip().sequence > ordered
+        {
+            self.lane_clock.sent = (self.now.ms, view);
+            self.outbox.hold(Message::Batch(last.clone()));
+        }
+    }
+
+    /// Asks each author for what we have missed of its lane, before a leader orders it.
+    pub(super) fn fill_gaps(&mut self) {
+        let current = self.has_caught_up() && !self.lacks_high_block();
+        if !current || self.now.ms < self.lane_clock.gaps_ms {
+            return;
+        }
+        self.lane_clock.gaps_ms = self.now.ms + GAPS_PERIOD_MS;
+        for (lane, base) in self.committee.validators().zip(self.head().cut.clone()) {
+            if self.now.ms >= self.peers[lane].ask_gap_ms
+                && let Some(gap) = self.lanes.gap(lane, base)
+            {
+                self.peers[lane].ask_gap_ms = self.now.ms + self.pacemaker.patience_ms();
+                self.outbox.send([lane], Urgency::Prompt, Message::FetchBatches(vec![gap]));
+            }
+        }
+    }
+
+    /// Once a view, or as often as is useful while leaders are likely to go by them.
+    pub(super) fn send_lane_acks(&mut self) {
+        let (view, (marked_ms, marked_view)) = (self.rules.view(), self.lane_clock.marked);
+        let withheld = self.peers.withholding.is_held(self.now.ms);
+        let needed =
+            self.config.tips == Tips::Acknowledged || withheld && self.may_active_be_faulty();
+        if view > marked_view || needed && self.is_due(marked_ms + MARKS_PERIOD_MS) {
+            self.lane_clock.marked = (self.now.ms, view);
+            let ordered = self.committee.validators().zip(&self.head().cut);
+            let tips = ordered.map(|(lane, &ordered)| self.lanes.reach(lane, ordered));
+            let marks = Message::LaneAcks(LaneAcks { tips: tips.collect(), withheld });
+            self.outbox.send(self.leaders.iter().copied(), Urgency::Prompt, marks);
+        }
+    }
+}

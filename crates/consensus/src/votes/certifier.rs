@@ -1,0 +1,55 @@
+//! The state certificates that we know, and the endorsements from which the next will come.
+
+use std::collections::VecDeque;
+
+use tallyrun_protocol::{Checkpoint, Height, StateCertificate};
+
+use crate::{safety::verifier::Verified, votes::tally::Tally};
+
+/// How far apart in execution validators can be and still form a certificate. If they are further,
+/// blocks become empty until the slow ones are this close again.
+const ENDORSEMENT_DEPTH: usize = 256;
+/// A leader's certificate is nearly always among our last few, and then needs no pairing.
+const REMEMBERED: usize = 8;
+
+pub struct Certifier {
+    pub endorsements: Tally<Height, Checkpoint>,
+    recent: VecDeque<StateCertificate>,
+}
+
+impl Certifier {
+    pub fn new(validators: usize) -> Self {
+        Self { endorsements: Tally::new(validators, ENDORSEMENT_DEPTH), recent: VecDeque::new() }
+    }
+
+    pub fn highest(&self) -> Option<&StateCertificate> {
+        self.recent.back()
+    }
+
+    pub fn height(&self) -> Height {
+        self.highest().map_or(Height(0), |highest| highest.checkpoint.height)
+    }
+
+    pub fn recent(&self) -> impl Iterator<Item = &StateCertificate> {
+        self.recent.iter()
+    }
+
+    /// Returns whether the certificate is the new highest.
+    pub fn observe(&mut self, certificate: &Verified<StateCertificate>) -> bool {
+        let height = certificate.checkpoint.height;
+        let higher = height > self.height();
+        if higher {
+            if self.recent.len() == REMEMBERED {
+                self.recent.pop_front();
+            }
+            self.recent.push_back(StateCertificate::clone(certificate));
+            self.endorsements.forget_below(height + 1);
+        }
+        higher
+    }
+}
+
+/// How much of the chain's running total of work a certificate covers.
+pub fn certified_work(certificate: Option<&StateCertificate>) -> u64 {
+    certificate.map_or(0, |certificate| certificate.checkpoint.work)
+}

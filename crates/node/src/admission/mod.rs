@@ -1,0 +1,7 @@
+//! The first stage of a trade: the validator takes the envelope, or refuses it with a reason.
+
+pub mod ingress;
+pub mod lag;
+pub mod overload;
+pub mod rules;
+pub mod tickets;

@@ -1,0 +1,149 @@
+//! The envelopes that clients are waiting for, and those that are on their way through the own lane.
+//!
+//! Execution stores a block's results and then resolves the tickets. So whoever takes a ticket and
+//! then looks in the store cannot miss an envelope.
+
+use std::{
+    collections::{HashMap, hash_map},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use tallyrun_protocol::{Digest, PublicKey, Timestamp};
+use tokio::sync::SetOnce;
+
+use crate::execution::certification::{ExecutedBlock, Place};
+
+/// How long, in block time, a resolved entry stays for the client's next question.
+const LINGER_MS: u64 = 2_000;
+
+#[derive(Clone, Default)]
+pub struct Tickets(Arc<Mutex<Table>>);
+
+#[derive(Default)]
+struct Table {
+    entries: HashMap<Digest, Entry>,
+    /// Of each party's pending envelopes.
+    loads: HashMap<PublicKey, Load>,
+    pending_transactions: u64,
+    next_sweep: Timestamp,
+}
+
+#[derive(Default)]
+struct Entry {
+    place: Arc<SetOnce<Place>>,
+    tickets: usize,
+    pending: Option<Pending>,
+}
+
+/// An envelope that was admitted here and is not yet executed.
+#[derive(Clone, Copy)]
+pub struct Pending {
+    pub party: PublicKey,
+    pub load: Load,
+    pub expiry: Timestamp,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub work: u64,
+    pub transactions: u64,
+}
+
+/// An interest in one envelope.
+pub struct Ticket {
+    tickets: Tickets,
+    id: Digest,
+    pub place: Arc<SetOnce<Place>>,
+}
+
+impl Tickets {
+    pub fn take(&self, id: Digest) -> Ticket {
+        let mut table = self.0.lock();
+        let entry = table.entries.entry(id).or_default();
+        entry.tickets += 1;
+        Ticket { tickets: self.clone(), id, place: entry.place.clone() }
+    }
+
+    /// What the party has pending, and how many transactions all parties have.
+    pub fn pending(&self, party: &PublicKey) -> (Load, u64) {
+        let table = self.0.lock();
+        (table.loads.get(party).copied().unwrap_or_default(), table.pending_transactions)
+    }
+
+    /// Tells those who wait for the block's envelopes, and forgets the envelopes that it outlived.
+    pub fn resolve(&self, block: &Arc<ExecutedBlock>) {
+        let mut table = self.0.lock();
+        let Table { entries, loads, pending_transactions, next_sweep } = &mut *table;
+        let mut release = |Pending { party, load, .. }| {
+            *pending_transactions -= load.transactions;
+            if let hash_map::Entry::Occupied(mut held) = loads.entry(party) {
+                held.get_mut().work -= load.work;
+                held.get_mut().transactions -= load.transactions;
+                if held.get().work == 0 {
+                    held.remove();
+                }
+            }
+        };
+        for (position, result) in block.results.iter().enumerate() {
+            if let Some(entry) = entries.get_mut(&result.envelope) {
+                // An envelope is executed once, so this is the first time.
+                let _ = entry.place.set(Place { block: block.clone(), position });
+                entry.pending.take().map(&mut release);
+            }
+        }
+        let now = block.checkpoint.time;
+        if now >= *next_sweep {
+            *next_sweep = now + LINGER_MS / 2;
+            entries.retain(|_, entry| {
+                entry.pending.take_if(|pending| pending.expiry < now).map(&mut release);
+                let lingers = |place: &Place| now <= place.block.checkpoint.time + LINGER_MS;
+                entry.is_wanted() || entry.place.get().is_some_and(lingers)
+            });
+        }
+    }
+}
+
+impl Entry {
+    fn is_wanted(&self) -> bool {
+        self.tickets > 0 || self.pending.is_some()
+    }
+}
+
+impl Table {
+    fn entry(&mut self, ticket: &Ticket) -> &mut Entry {
+        self.entries.get_mut(&ticket.id).expect("an entry outlives its tickets")
+    }
+}
+
+impl Ticket {
+    pub fn is_pending(&self) -> bool {
+        self.tickets.0.lock().entry(self).pending.is_some()
+    }
+
+    /// Returns whether the envelope is to go into the lane, which it does only once.
+    pub fn admit(&self, pending: Pending) -> bool {
+        let mut table = self.tickets.0.lock();
+        let entry = table.entry(self);
+        if entry.pending.is_some() || entry.place.initialized() {
+            return false;
+        }
+        entry.pending = Some(pending);
+        table.pending_transactions += pending.load.transactions;
+        let held = table.loads.entry(pending.party).or_default();
+        held.work += pending.load.work;
+        held.transactions += pending.load.transactions;
+        true
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let mut table = self.tickets.0.lock();
+        let entry = table.entry(self);
+        entry.tickets -= 1;
+        if !entry.is_wanted() && !entry.place.initialized() {
+            table.entries.remove(&self.id);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Finds for clients what the validator has executed, in memory if it can and else in the store.
+
+use std::{collections::HashMap, sync::Arc};
+
+use tallyrun_protocol::{
+    CertifiedBlock, CheckpointProof, Digest, Envelope, EnvelopeResult, Height, Timestamp,
+    api::{Code, Problem},
+};
+use tallyrun_store as store;
+use tokio::task::spawn_blocking;
+
+use crate::{
+    api::problem::{internal, refuse},
+    execution::{
+        certification::{ExecutedBlock, Place},
+        sigverify,
+    },
+    runtime::clock,
+    shared::Shared,
+};
+
+pub enum Search {
+    Found(Place),
+    /// Not executed yet, but on its way.
+    Coming,
+    /// This proves nothing: see [`is_absent`].
+    NotFound,
+}
+
+/// Looks through the envelope's window or, without its expiry, through all history.
+pub async fn search(
+    shared: &Arc<Shared>,
+    id: Digest,
+    expiry: Option<Timestamp>,
+) -> Result<Search, Problem> {
+    let since = expiry.map_or(Timestamp(0), |expiry| window_start(shared, expiry));
+    let consult = move |shared: &Shared| shared.history.candidates(&id, since).map_err(unreadable);
+    // Every submission comes this way, and the index of the live windows is small and cached.
+    let live = expiry.is_some_and(|expiry| expiry >= clock::wall());
+    let mut heights = if live { consult(shared)? } else { off_thread(shared, consult).await? };
+    heights.sort_unstable();
+    for height in heights {
+        if height > shared.certification.progress().executed {
+            return Ok(Search::Coming);
+        }
+        let block = match executed_block(shared, height).await {
+            Err(Problem { code: Code::Pruned, .. }) => continue,
+            block => block?,
+        };
+        if let Some(position) = block.results.iter().position(|result| result.envelope == id) {
+            return Ok(Search::Found(Place { block, position }));
+        }
+    }
+    Ok(Search::NotFound)
+}
+
+/// Whether this validator holds the results of every block that could have committed the envelope,
+/// and it is in none of them.
+pub async fn is_absent(
+    shared: &Arc<Shared>,
+    id: Digest,
+    expiry: Timestamp,
+) -> Result<bool, Problem> {
+    let since = window_start(shared, expiry);
+    let find = move |shared: &Shared| shared.history.find(&id, since).map_err(unreadable);
+    // Straight after a snapshot from peers, the results end before the state does.
+    let lookup = off_thread(shared, find).await?;
+    Ok(matches!(lookup, store::Lookup::Absent { through } if through.time > expiry))
+}
+
+fn window_start(shared: &Shared, expiry: Timestamp) -> Timestamp {
+    Timestamp(expiry.0.saturating_sub(shared.genesis.parameters.horizon_ms))
+}
+
+async fn executed_block(
+    shared: &Arc<Shared>,
+    height: Height,
+) -> Result<Arc<ExecutedBlock>, Problem> {
+    // The block at which a snapshot was loaded may be in memory without its results.
+    if let Some(recent) = shared.certification.block(height).filter(|it| !it.results.is_empty()) {
+        return Ok(recent);
+    }
+    let load = off_thread(shared, move |shared| {
+        let (proof, results) = proven(shared, height)?;
+        Ok(Arc::new(ExecutedBlock::proven(proof, results)))
+    });
+    shared.old_blocks.get(height, load).await
+}
+
+pub async fn off_thread<T: Send + 'static>(
+    shared: &Arc<Shared>,
+    read: impl FnOnce(&Shared) -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    let shared = shared.clone();
+    spawn_blocking(move || read(&shared)).await.map_err(internal)?
+}
+
+/// A certified height, with the envelopes that reach `index` or beyond.
+pub fn certified_block(
+    shared: &Shared,
+    height: Height,
+    index: u32,
+) -> Result<CertifiedBlock, Problem> {
+    let (proof, results) = proven(shared, height)?;
+    let committed = shared.history.committed(height).map_err(unreadable)?;
+    let mut ordered = HashMap::<Digest, Envelope>::with_capacity(results.len());
+    for envelope in
+        committed.ok_or_else(|| lacks(height))?.batches.iter().flat_map(sigverify::parse)
+    {
+        // Of several copies with one id, the first that is well signed was executed.
+        if ordered.get(&envelope.id()).is_none_or(|it| *it != envelope && !it.is_well_signed()) {
+            ordered.insert(envelope.id(), envelope);
+        }
+    }
+    let end = |result: &EnvelopeResult| result.first_index as usize + result.outcomes.len();
+    let wanted = results.iter().filter(|result| end(result) > index as usize);
+    let envelopes: Option<_> = wanted.map(|result| ordered.remove(&result.envelope)).collect();
+    Ok(CertifiedBlock { envelopes: envelopes.ok_or_else(|| lacks(height))?, results, proof })
+}
+
+/// The lowest height whose block and results are both held.
+pub fn oldest(shared: &Shared) -> Height {
+    let history = &shared.history;
+    *history.committed_heights().start().max(history.executed_heights().start())
+}
+
+pub fn check_held(shared: &Shared, height: Height) -> Result<(), Problem> {
+    let oldest = oldest(shared);
+    if height < oldest {
+        let message = format!("this validator's history begins at height {oldest}; ask another");
+        return Err(refuse(Code::Pruned, message));
+    }
+    Ok(())
+}
+
+fn proven(
+    shared: &Shared,
+    height: Height,
+) -> Result<(CheckpointProof, Vec<EnvelopeResult>), Problem> {
+    let proof = shared.history.proof(height).map_err(unreadable)?;
+    let results = shared.history.results(height).map_err(unreadable)?;
+    proof.zip(results.map(|(_, results)| results)).ok_or_else(|| lacks(height))
+}
+
+fn unreadable(error: store::Error) -> Problem {
+    match error {
+        store::Error::Pruned => refuse(Code::Pruned, error),
+        _ => internal(error),
+    }
+}
+
+fn lacks(height: Height) -> Problem {
+    internal(format!("the store lacks a part of height {height}"))
+}

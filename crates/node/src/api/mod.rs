@@ -1,0 +1,76 @@
+//! The HTTP API, over HTTP/1.1 and HTTP/2. Its bodies are described in [`tallyrun_protocol::api`].
+
+mod accounts;
+pub mod address;
+mod blocks;
+mod connections;
+mod console;
+mod envelopes;
+mod extract;
+mod guard;
+mod history;
+pub mod latest;
+mod metrics;
+mod network;
+pub mod old_blocks;
+mod openapi;
+pub mod problem;
+pub mod rate;
+mod readers;
+mod reply;
+mod server;
+mod tls;
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    extract::DefaultBodyLimit,
+    middleware,
+    routing::{get, post},
+};
+use tallyrun_protocol::api::Code;
+
+pub use self::server::{bind, serve};
+use self::{problem::refuse, readers::Gate, reply::Refusal};
+use crate::{admission::ingress::Ingress, setup::config::Readers, shared::Shared};
+
+fn router(shared: Arc<Shared>) -> Router {
+    let ingress = Ingress::open(shared.clone());
+    let unknown = async || Refusal(refuse(Code::NotFound, "there is no such path"));
+    Router::new()
+        .route("/v1/envelopes", post(envelopes::submit).with_state((shared.clone(), ingress)))
+        .route("/v1/status", get(network::status))
+        .route("/v1/health", get(network::health))
+        .route("/v1/validators", get(network::validators))
+        .route("/metrics", get(network::metrics))
+        .route("/openapi.json", get(openapi::serve))
+        .merge(reads(&shared))
+        .merge(console::routes())
+        .fallback(unknown)
+        .method_not_allowed_fallback(reply::wrong_method)
+        // The guard has already held the body to the configured limit.
+        .layer(DefaultBodyLimit::disable())
+        .with_state(shared)
+}
+
+/// All that shows something of the ledger.
+fn reads(shared: &Arc<Shared>) -> Router<Arc<Shared>> {
+    let reads = Router::new()
+        .route("/v1/envelopes/{id}", get(envelopes::fate))
+        .route("/v1/accounts/{id}", get(accounts::read))
+        .route("/v1/blocks", get(blocks::page))
+        .route("/v1/blocks/stream", get(blocks::stream))
+        .route("/v1/latest", get(network::latest))
+        .route("/v1/genesis", get(network::genesis))
+        .route("/v1/parties", get(network::parties))
+        .route("/v1/assets", get(network::assets))
+        .route("/v1/evidence", get(network::evidence));
+    match shared.config.api.readers {
+        Readers::Anyone => reads,
+        Readers::Parties => reads.route_layer(middleware::from_fn_with_state(
+            Gate::new(shared.clone()),
+            readers::restrict,
+        )),
+    }
+}

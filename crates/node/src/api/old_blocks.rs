@@ -1,0 +1,41 @@
+//! Old blocks that clients have asked about. Loading one costs as much as hundreds of answers, and
+//! after a delay every client asks late, which is just when the validator has least time to spare.
+
+use std::sync::Arc;
+
+use quick_cache::{Weighter, sync::Cache};
+use tallyrun_protocol::{Height, api::Problem};
+
+use crate::execution::certification::ExecutedBlock;
+
+/// How many envelopes' results the old blocks in memory may hold together, at some 200 bytes each.
+const MAX_CACHED_RESULTS: u64 = 1 << 17;
+
+pub struct OldBlocks(Cache<Height, Arc<ExecutedBlock>, ByResults>);
+
+#[derive(Clone)]
+struct ByResults;
+
+impl Weighter<Height, Arc<ExecutedBlock>> for ByResults {
+    fn weight(&self, _: &Height, block: &Arc<ExecutedBlock>) -> u64 {
+        block.results.len() as u64 + 8
+    }
+}
+
+impl Default for OldBlocks {
+    fn default() -> Self {
+        // So few items make one shard, which has room for the largest block.
+        Self(Cache::with_weighter(32, MAX_CACHED_RESULTS, ByResults))
+    }
+}
+
+impl OldBlocks {
+    /// Of all who ask for one height at once, one loads it.
+    pub async fn get(
+        &self,
+        height: Height,
+        load: impl Future<Output = Result<Arc<ExecutedBlock>, Problem>>,
+    ) -> Result<Arc<ExecutedBlock>, Problem> {
+        self.0.get_or_insert_async(&height, load).await
+    }
+}

@@ -1,0 +1,151 @@
+//! Replays a data folder's chain on one thread, and compares every root and certificate with it.
+
+use std::collections::VecDeque;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tallyrun_executor::Executor;
+use tallyrun_protocol::{
+    Block, Checkpoint, Committee, Envelope, EnvelopeResult, Genesis, Height, ed25519,
+};
+use tallyrun_state::{Divergence, Executed, Execution, State};
+use tallyrun_store::{Error, Reader};
+
+use crate::{Config, execution::sigverify, setup::genesis_file, sync::snapshots::SnapshotStore};
+
+/// The file in the data folder in which a validator that diverged leaves its state.
+pub(crate) const DIVERGED_STATE: &str = "diverged.snapshot";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Audit {
+    /// The replay began after this height: at the genesis, or at a snapshot if history is pruned.
+    pub from: Height,
+    /// The last height that was replayed, which is the faulty one if there is a fault.
+    pub height: Height,
+    pub transactions: u64,
+    /// The highest height that a verified certificate agrees with.
+    pub certified: Height,
+    /// The first thing that differs from the replay.
+    pub fault: Option<String>,
+}
+
+/// The validator may be running, and is then audited as far as it has written to its disk.
+/// `progress` hears of each height that has been replayed.
+pub fn audit(config: &Config, mut progress: impl FnMut(Height)) -> Result<Audit> {
+    let genesis = genesis_file::read(&config.genesis)?;
+    let history = Reader::inspect(&config.data, genesis.network())?;
+    let held = history.committed_heights();
+    let state = match *held.start() {
+        Height(0 | 1) => State::genesis(&genesis, config.balances.as_deref())?,
+        first => SnapshotStore::new(&config.data).oldest_reaching(first, &genesis)?.with_context(|| {
+            format!("this validator's history begins at height {first}, and no snapshot reaches it; audit another")
+        })?,
+    };
+    let from = state.checkpoint().height;
+    let mut replay = Replay {
+        committee: Committee::new(&genesis)?,
+        uncertified: VecDeque::from([state.checkpoint()]),
+        audit: Audit { from, height: from, certified: from, ..Audit::default() },
+        config,
+        genesis,
+        history,
+        state,
+    };
+    while replay.audit.height < *held.end() && replay.audit.fault.is_none() {
+        replay.audit.fault = replay.check_next()?;
+        progress(replay.audit.height);
+    }
+    Ok(replay.audit)
+}
+
+struct Replay<'a> {
+    config: &'a Config,
+    genesis: Genesis,
+    committee: Committee,
+    history: Reader,
+    state: State,
+    /// The replayed checkpoints that no certificate has covered yet.
+    uncertified: VecDeque<Checkpoint>,
+    audit: Audit,
+}
+
+impl Replay<'_> {
+    /// Returns what is wrong with the next height, if anything.
+    fn check_next(&mut self) -> Result<Option<String>> {
+        let parent = self.state.checkpoint();
+        let (block, envelopes, replayed) = self.execute_next()?;
+        let height = block.height;
+        self.audit.height = height;
+        self.audit.transactions += replayed.transactions as u64;
+        self.uncertified.push_back(replayed.checkpoint);
+        if height > Height(1) && block.parent != parent.block {
+            return Ok(Some(format!(
+                "the block at height {height} does not follow the one before"
+            )));
+        }
+        match self.history.results(height) {
+            Ok(Some((stored, results))) if stored != replayed.checkpoint => {
+                self.explain(height, &envelopes, &replayed.results, &results).map(Some)
+            }
+            Ok(_) | Err(Error::Pruned) => Ok(self.check_certificate(&block)),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn execute_next(&mut self) -> Result<(Block, Vec<Envelope>, Executed)> {
+        let height = self.state.checkpoint().height + 1;
+        let committed = self.history.committed(height)?;
+        let committed = committed.with_context(|| format!("the store lacks height {height}"))?;
+        let mut envelopes: Vec<_> = committed.batches.iter().flat_map(sigverify::parse).collect();
+        let verdicts = ed25519::check_envelopes(&Vec::from_iter(&envelopes), rand::random());
+        let mut verdicts = verdicts.into_iter();
+        envelopes.retain(|_| verdicts.next().expect("each envelope has a verdict"));
+        let executed = self.state.execute(&committed.block, &envelopes, &Executor::serial());
+        Ok((committed.block, envelopes, executed))
+    }
+
+    fn check_certificate(&mut self, block: &Block) -> Option<String> {
+        let certificate = block.certificate.as_ref()?;
+        let height = certificate.checkpoint.height;
+        let at = self.uncertified.iter().position(|replayed| replayed.height == height)?;
+        if let Err(error) = certificate.verify(&self.committee) {
+            return Some(format!("the certificate in block {} is false: {error}", block.height));
+        }
+        if self.uncertified[at] != certificate.checkpoint {
+            let from = self.audit.certified + 1;
+            return Some(format!(
+                "the replay differs from the certificate for height {height}, at height {from} or later"
+            ));
+        }
+        self.uncertified.drain(..=at);
+        self.audit.certified = height;
+        None
+    }
+
+    /// A validator learns of its divergence a few blocks late, so the state that it left is compared
+    /// with the replay at that later height.
+    fn explain(
+        &mut self,
+        height: Height,
+        envelopes: &[Envelope],
+        replayed: &[EnvelopeResult],
+        stored: &[EnvelopeResult],
+    ) -> Result<String> {
+        let path = self.config.data.join(DIVERGED_STATE);
+        let left = path.exists().then(|| State::load(&self.genesis, &path)).transpose()?;
+        let reachable = height..=*self.history.committed_heights().end();
+        let left = left.filter(|left| reachable.contains(&left.checkpoint().height));
+        while left
+            .as_ref()
+            .is_some_and(|it| it.checkpoint().height > self.state.checkpoint().height)
+        {
+            self.execute_next()?;
+        }
+        let expected = Execution { results: replayed, state: Some(&self.state) };
+        let found = Execution { results: stored, state: left.as_ref() };
+        Ok(Divergence::find(height, envelopes, expected, found).map_or_else(
+            || format!("the state roots differ at height {height}, though the results agree"),
+            |divergence| divergence.to_string(),
+        ))
+    }
+}

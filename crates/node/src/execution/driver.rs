@@ -1,0 +1,245 @@
+//! The execution thread: runs committed blocks in order, and proves accounts between two of them.
+
+use std::{
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use tallyrun_executor::Executor;
+use tallyrun_protocol::{BatchBody, Block, CommittedBlock, Envelope, EnvelopeResult, Height};
+use tallyrun_state::{Executed, State};
+use tallyrun_store::{self as store, Results};
+
+use crate::{
+    execution::{
+        audit::DIVERGED_STATE,
+        certification::{Divergence, ExecutedBlock},
+        queue::{Read, Restoration, Task},
+        replay::Replay,
+    },
+    hooks::{BeforeBlock, Hook},
+    ordering::input::Input,
+    shared::Shared,
+    sync::snapshots::{Schedule, writer::Job},
+};
+
+/// An account can hold any number of assets, so a turn of reads ends once it has listed this many.
+const MAX_HOLDINGS_PER_TURN: usize = 1 << 20;
+const SNAPSHOT_POLL: Duration = Duration::from_millis(50);
+/// While catching up, a certificate is taken from the chain once in this many heights.
+const CERTIFICATE_STRIDE: u64 = 32;
+
+pub struct Execution {
+    shared: Arc<Shared>,
+    results: Results,
+    before_block: Hook<BeforeBlock>,
+    executor: Executor,
+    replay: Replay,
+    schedule: Schedule,
+    snapshots: mpsc::Sender<Job>,
+    state: State,
+    /// The block that `state` comes after.
+    last: Arc<ExecutedBlock>,
+}
+
+impl Execution {
+    /// Loads the first state, which takes seconds for a large one. Ordering need not wait for it.
+    pub fn start(
+        shared: Arc<Shared>,
+        results: Results,
+        snapshots: mpsc::Sender<Job>,
+        before_block: Hook<BeforeBlock>,
+    ) -> Result<Self> {
+        let started = Instant::now();
+        let state = match shared.snapshot_store.load(&shared.genesis, &shared.history)? {
+            Some(state) => state,
+            None => State::genesis(&shared.genesis, shared.config.balances.as_deref())?,
+        };
+        let checkpoint = state.checkpoint();
+        let took = Duration::from_millis(started.elapsed().as_millis() as u64);
+        tracing::info!(height = checkpoint.height.0, ?took, "the state is loaded");
+        let (last, schedule) = begin_at(&shared, &state);
+        let executor = Executor::new(shared.config.execution.threads.get());
+        let replay = Replay::new(shared.history.clone(), checkpoint.height);
+        Ok(Self {
+            shared,
+            results,
+            before_block,
+            executor,
+            replay,
+            schedule,
+            snapshots,
+            state,
+            last,
+        })
+    }
+
+    pub fn run(mut self) -> Result<()> {
+        let mut may_read = true;
+        while let Some(task) =
+            self.shared.execution_queue.next(self.last.checkpoint.height + 1, may_read)
+        {
+            if let Some(divergence) = self.shared.certification.divergence() {
+                drop(task);
+                self.give_up(divergence);
+                break;
+            }
+            may_read = !matches!(task, Task::Prove(_));
+            match task {
+                Task::Prove(reads) => self.prove(reads),
+                Task::Execute(committed, at) => self.execute(&committed, Some(at))?,
+                Task::ExecuteFromStore(height) => self.execute_from_store(height)?,
+                Task::Restore(restoration) => self.restore(*restoration),
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads that do not fit the turn are dropped, which refuses them.
+    fn prove(&self, reads: Vec<Read>) {
+        let mut holdings = 0;
+        for (id, reply) in reads {
+            let proof = self.state.prove(id);
+            holdings += proof.account.as_ref().map_or(0, |account| account.holdings.len());
+            // The client may have gone.
+            let _ = reply.send((proof, self.last.clone()));
+            if holdings >= MAX_HOLDINGS_PER_TURN {
+                break;
+            }
+        }
+    }
+
+    fn execute_from_store(&mut self, height: Height) -> Result<()> {
+        match self.shared.history.committed(height) {
+            Err(store::Error::Pruned) => {
+                tracing::warn!(
+                    height = height.0,
+                    "a block is pruned; waiting for a snapshot from peers"
+                );
+                self.shared.execution_queue.wait_for_restoration();
+                Ok(())
+            }
+            read => self.execute(&read?.context("the store lacks a committed block")?, None),
+        }
+    }
+
+    fn restore(&mut self, Restoration { state, offer }: Restoration) {
+        if state.checkpoint().height <= self.last.checkpoint.height {
+            return;
+        }
+        self.state = state;
+        self.shared.tell_ordering(Input::Restored(offer.block));
+        (self.last, self.schedule) = begin_at(&self.shared, &self.state);
+        self.results.certify(&offer.proof.certificate);
+        self.shared.certification.certified(offer.proof.certificate);
+        // Until it is saved, a restart would have to fetch it again.
+        self.take_snapshot();
+    }
+
+    fn take_snapshot(&mut self) {
+        if let Some(snapshot) = self.state.snapshot() {
+            // The keeper is gone only when the validator is stopping.
+            let _ = self.snapshots.send((snapshot, self.last.clone()));
+        }
+    }
+
+    fn execute(&mut self, committed: &CommittedBlock, committed_at: Option<Instant>) -> Result<()> {
+        let Shared { sigverify, certification, tickets, registry, metrics, .. } = &*self.shared;
+        let (started, work) = (Instant::now(), committed.block.work - self.last.checkpoint.work);
+        let mut envelopes =
+            self.replay.envelopes(committed).unwrap_or_else(|| sigverify.take(committed));
+        if let Some(hook) = &mut self.before_block {
+            hook(&committed.block, &mut envelopes);
+        }
+        let executed = self.state.execute(&committed.block, &envelopes, &self.executor);
+        let (took, kept) = (started.elapsed(), kept_share(committed, &envelopes, &executed));
+        self.shared.node_status.lock().overload.executed(work, kept, executed.transactions, took);
+        self.shared.latest.record(&executed, &envelopes);
+        let Executed { checkpoint, results, tree, transactions, .. } = executed;
+        self.shared.tell_ordering(Input::Executed(checkpoint));
+
+        // In this order: whoever sees the height as executed must find its results in the store.
+        self.results.append(&checkpoint, &results)?;
+        self.last = Arc::new(ExecutedBlock::new(checkpoint, results, tree));
+        *registry.lock() = self.state.registry().clone();
+        certification.executed(self.last.clone());
+        tickets.resolve(&self.last);
+        self.adopt_certificate(&committed.block);
+
+        let ordered: usize = committed.batches.iter().map(|batch| batch.envelopes.len()).sum();
+        metrics.filtered_envelopes.inc_by(ordered.saturating_sub(self.last.results.len()) as u64);
+        metrics.executed_envelopes.inc_by(self.last.results.len() as u64);
+        metrics.executed_transactions.inc_by(transactions as u64);
+        if let Some(at) = committed_at {
+            metrics.stages.execution.observe(at.elapsed().as_secs_f64());
+        }
+        if self.schedule.is_due(&checkpoint, Instant::now()) {
+            self.take_snapshot();
+        }
+        Ok(())
+    }
+
+    /// Consensus reports only new certificates, so old blocks are checked against those they carry.
+    fn adopt_certificate(&self, block: &Block) {
+        let Shared { certification, committee, .. } = &*self.shared;
+        let wanted = certification.progress().certified + CERTIFICATE_STRIDE;
+        let carried = block.certificate.as_ref().filter(|it| it.checkpoint.height >= wanted);
+        if let Some(certificate) = carried.filter(|it| it.verify(committee).is_ok()) {
+            self.results.certify(certificate);
+            certification.certified(certificate.clone());
+        }
+    }
+
+    /// Keeps the state for an audit, and executes no more. Ordering goes on: it needs no state.
+    fn give_up(&mut self, Divergence { computed, certified }: Divergence) {
+        tracing::error!(
+            height = certified.height.0,
+            computed_state_root = %computed.state_root,
+            certified_state_root = %certified.state_root,
+            computed_results_root = %computed.results_root,
+            certified_results_root = %certified.results_root,
+            "DIVERGED from the certified state: answering no more; run `tallyrun audit`"
+        );
+        let path = self.shared.config.data.join(DIVERGED_STATE);
+        // There is one snapshot at a time, and the keeper may still be writing its own.
+        let snapshot = loop {
+            match self.state.snapshot() {
+                Some(snapshot) => break snapshot,
+                None => std::thread::sleep(SNAPSHOT_POLL),
+            }
+        };
+        if let Err(error) = snapshot.save(&path) {
+            tracing::error!(%error, "cannot keep the diverged state");
+        }
+        self.shared.execution_queue.wait_until_closed();
+    }
+}
+
+/// Tells the other threads of a state that did not come from executing the block before.
+fn begin_at(shared: &Shared, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
+    let checkpoint = state.checkpoint();
+    let block = Arc::new(match shared.history.results(checkpoint.height) {
+        Ok(Some((stored, results))) if stored == checkpoint => {
+            let tree = EnvelopeResult::tree(&results);
+            ExecutedBlock::new(checkpoint, results, tree)
+        }
+        // Then no search finds an envelope at this height either.
+        _ => ExecutedBlock::loaded(checkpoint),
+    });
+    if checkpoint.height > Height(0) {
+        shared.tell_ordering(Input::Executed(checkpoint));
+    }
+    *shared.registry.lock() = state.registry().clone();
+    shared.certification.executed(block.clone());
+    let who = (shared.me, shared.committee.size());
+    (block, Schedule::new(&shared.config.history, who, &checkpoint, Instant::now()))
+}
+
+/// How much of what was ordered has passed the filter, by size.
+fn kept_share(committed: &CommittedBlock, envelopes: &[Envelope], executed: &Executed) -> f64 {
+    let ordered = committed.batches.iter().flat_map(|batch| &batch.envelopes);
+    let ordered: u64 = ordered.map(BatchBody::envelope_work).sum();
+    let kept = executed.kept.iter().map(|&at| BatchBody::envelope_work(envelopes[at].bytes()));
+    kept.sum::<u64>() as f64 / ordered.max(1) as f64
+}

@@ -1,0 +1,312 @@
+//! The ordering thread: drives the consensus core with frames, submissions and the clock, and
+//! carries out what it asks for. All that has arrived is handled in one turn.
+
+use std::{
+    pin::pin,
+    sync::{Arc, mpsc as std_mpsc},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tallyrun_consensus::{Action, Bls, Consensus, Event, Now, Record, Recovered, Setup, SyncId};
+use tallyrun_net::Receiver;
+use tallyrun_protocol::{BatchBody, Block, Timestamp, ValidatorId, ValidatorKeys};
+use tallyrun_store::{self as store, Results, Store};
+use tokio::sync::mpsc;
+
+use crate::{
+    Hook, Interceptor, Outgoing,
+    admission::lag::Lag,
+    ordering::{
+        attention::{self, Attention},
+        input::Input,
+        own_lane::OwnLane,
+        peer_message::PeerMessage,
+    },
+    runtime::clock,
+    shared::Shared,
+    sync::{queries::Query, snapshots::message::Reply},
+};
+
+/// The longest sleep, whatever the core's deadline.
+const MAX_SLEEP_MS: u64 = 1_000;
+/// Longer than any vote, timeout or endorsement.
+const SHORT_FRAME_BYTES: usize = 512;
+
+/// The ends of the queues to the threads that work for this one.
+pub struct Helpers {
+    pub syncs: std_mpsc::Sender<SyncId>,
+    pub queries: std_mpsc::SyncSender<Query>,
+    pub transfer: std_mpsc::SyncSender<(ValidatorId, Reply)>,
+}
+
+pub struct Ordering {
+    shared: Arc<Shared>,
+    core: Consensus,
+    store: Store,
+    results: Results,
+    helpers: Helpers,
+    interceptor: Hook<dyn Interceptor>,
+    own_lane: OwnLane,
+    attention: Attention,
+    started: Instant,
+    last_sync: SyncId,
+    /// The disk is full, so no frames are taken until a sync succeeds.
+    held_back: bool,
+    last_commit: Option<Instant>,
+    committed_time: Timestamp,
+    executed_time: Timestamp,
+    lag: Lag,
+    submitted_work: u64,
+}
+
+impl Ordering {
+    pub fn new(
+        shared: Arc<Shared>,
+        keys: ValidatorKeys,
+        (store, recovered): (Store, Recovered),
+        helpers: Helpers,
+        interceptor: Hook<dyn Interceptor>,
+    ) -> Self {
+        let root = recovered.root.clone();
+        let setup = Setup {
+            genesis: &shared.genesis,
+            committee: shared.committee.clone(),
+            me: shared.me,
+            identity: keys.identity,
+            scheme: Box::new(Bls { committee: shared.committee.clone(), key: keys.voting }),
+            config: shared.config.consensus,
+            nonce: rand::random(),
+        };
+        let mut ordering = Self {
+            core: Consensus::new(setup, recovered, Now { ms: 0, wall: clock::wall() }),
+            results: store.results(),
+            store,
+            helpers,
+            interceptor,
+            own_lane: OwnLane::new(shared.metrics.stages.clone()),
+            executed_time: Timestamp::default(),
+            attention: Attention::new(shared.committee.size(), Instant::now()),
+            started: Instant::now(),
+            last_sync: SyncId::default(),
+            held_back: false,
+            last_commit: None,
+            committed_time: shared.genesis.time,
+            lag: Lag::default(),
+            submitted_work: 0,
+            shared,
+        };
+        if let Some(root) = root {
+            ordering.reach(&root);
+            ordering.shared.execution_queue.stored(root.height);
+        }
+        ordering
+    }
+
+    /// Runs until it fails or is dropped.
+    pub async fn run(
+        mut self,
+        mut receiver: Receiver,
+        mut inputs: mpsc::UnboundedReceiver<Input>,
+    ) -> Result<()> {
+        let mut frames = Vec::new();
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            let first = tokio::select! {
+                biased;
+                () = receiver.recv(&mut frames), if !self.held_back => None,
+                input = inputs.recv() => input,
+                () = &mut timer => None,
+            };
+            let now = self.now();
+            for input in first.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok())) {
+                self.take_input(now, input);
+            }
+            self.take_frames(now, &mut frames, &receiver);
+            self.act(now)?;
+            self.publish();
+
+            let deadline = self.deadline(now).into();
+            if timer.deadline() != deadline {
+                timer.as_mut().reset(deadline);
+            }
+            // The links share this thread, and must get their turn however busy it is.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn now(&self) -> Now {
+        Now { ms: self.started.elapsed().as_millis() as u64, wall: clock::wall() }
+    }
+
+    fn deadline(&self, now: Now) -> Instant {
+        let intercepted = self.interceptor.as_ref().and_then(|interceptor| interceptor.deadline());
+        let ms = intercepted.into_iter().fold(self.core.deadline(), u64::min);
+        self.started + Duration::from_millis(ms.min(now.ms + MAX_SLEEP_MS))
+    }
+
+    fn take_input(&mut self, now: Now, input: Input) {
+        match input {
+            Input::Submit(envelopes, admitted_at) => {
+                for envelope in envelopes {
+                    self.submitted_work += BatchBody::envelope_work(envelope.bytes());
+                    self.core.handle(now, Event::Submit(envelope.bytes().clone()));
+                    self.own_lane.admitted(envelope, admitted_at);
+                }
+            }
+            Input::Synced(id) => {
+                self.held_back = false;
+                self.core.handle(now, Event::Synced(id));
+            }
+            Input::Executed(checkpoint) => {
+                self.lag.executed(checkpoint.work);
+                self.executed_time = checkpoint.time;
+                if !self.shared.certification.progress().diverged {
+                    self.core.handle(now, Event::Executed(checkpoint));
+                }
+            }
+            Input::Restored(block) => self.core.handle(now, Event::Restore(block)),
+            // The client may have gone.
+            Input::Standings(reply) => drop(reply.send(self.core.standings(now))),
+        }
+    }
+
+    fn take_frames(&mut self, now: Now, frames: &mut Vec<(ValidatorId, Bytes)>, links: &Receiver) {
+        let (at, mut cpu) = (Instant::now(), None);
+        for (from, frame) in frames.drain(..) {
+            if !self.attention.hears(from, at) {
+                self.shared.metrics.dropped_frames.inc();
+                continue;
+            }
+            let before = cpu.unwrap_or_else(clock::thread_cpu);
+            let message = PeerMessage::parse(&frame);
+            // Decoding is always the sender's doing, but only in a long frame worth timing apart.
+            let parsed = if frame.len() > SHORT_FRAME_BYTES { clock::thread_cpu() } else { before };
+            let liability = message.as_ref().map_or(Duration::MAX, attention::liability);
+            self.take_message(now, from, message);
+            let handling =
+                parsed - before + liability.min(*cpu.insert(clock::thread_cpu()) - parsed);
+            if let Some(until) = self.attention.charge(from, frame.len(), handling, at) {
+                links.pause(from, until);
+            }
+        }
+    }
+
+    fn take_message(&mut self, now: Now, from: ValidatorId, message: Result<PeerMessage>) {
+        match message {
+            Ok(PeerMessage::Consensus(message)) => {
+                if let Some(interceptor) = &mut self.interceptor {
+                    interceptor.received(now, from, &message);
+                }
+                self.core.handle(now, Event::Message { from, message });
+            }
+            Ok(PeerMessage::SnapshotRequest(request)) => self.ask(Query::Snapshot(from, request)),
+            Ok(PeerMessage::SnapshotReply(reply)) => {
+                drop(self.helpers.transfer.try_send((from, reply)))
+            }
+            Err(error) => {
+                tracing::debug!(peer = from.0, %error, "a frame holds no message");
+                self.shared.metrics.undecodable_frames.inc();
+            }
+        }
+    }
+
+    fn act(&mut self, now: Now) -> Result<()> {
+        let mut outgoing = Vec::new();
+        for action in self.core.poll(now) {
+            match action {
+                Action::Append(record) => self.append(record)?,
+                Action::Sync(id) => self.sync(id),
+                Action::Send { to, urgency, message } => {
+                    outgoing.push(Outgoing { to, urgency, message });
+                }
+                Action::Certified(certificate) => {
+                    self.results.certify(&certificate);
+                    self.shared.certification.certified(certificate);
+                }
+                Action::Query(query) => self.ask(Query::History(query)),
+            }
+        }
+        self.shared.sigverify.flush();
+        if let Some(interceptor) = &mut self.interceptor {
+            outgoing = interceptor.send(now, outgoing);
+        }
+        for Outgoing { to, urgency, message } in outgoing {
+            let frame = PeerMessage::Consensus(message).frame();
+            if to.len() + 1 == self.shared.committee.size() {
+                self.shared.links.broadcast(frame, urgency);
+            } else {
+                to.into_iter().for_each(|to| self.shared.links.send(to, frame.clone(), urgency));
+            }
+        }
+        Ok(())
+    }
+
+    fn ask(&self, query: Query) {
+        if self.helpers.queries.try_send(query).is_err() {
+            self.shared.metrics.dropped_queries.inc();
+        }
+    }
+
+    fn sync(&mut self, id: SyncId) {
+        self.last_sync = id;
+        // If the disk's thread has failed, the validator is stopping.
+        let _ = self.helpers.syncs.send(id);
+    }
+
+    fn append(&mut self, record: Record) -> Result<()> {
+        match self.store.append(&record) {
+            Err(store::Error::Full(_)) => {
+                self.held_back = true;
+                self.sync(self.last_sync);
+            }
+            appended => appended?,
+        }
+        let me = self.shared.me;
+        match record {
+            Record::Batch(batch) => {
+                let own = (batch.lane == me).then(|| self.own_lane.sealed(&batch, Instant::now()));
+                self.shared.sigverify.offer(&batch, own.flatten());
+            }
+            Record::Block(block) => self.own_lane.proposed(block.cut[me.index()], Instant::now()),
+            Record::Commit(committed) => {
+                let now = Instant::now();
+                self.last_commit = Some(now);
+                self.own_lane.committed(committed.block.cut[me.index()], now);
+                self.reach(&committed.block);
+                self.shared.execution_queue.commit(committed);
+            }
+            Record::Restore(block) => self.reach(&block),
+            Record::Evidence(evidence) => {
+                tracing::warn!(culprit = evidence.culprit().0, "a validator equivocated");
+            }
+            Record::Safety(_) | Record::Abandon { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn reach(&mut self, committed: &Block) {
+        self.committed_time = committed.time;
+        self.lag.committed(committed.work, self.now().ms);
+    }
+
+    fn publish(&self) {
+        let status = self.core.status();
+        self.shared.metrics.wakeups.inc();
+        let mut node_status = self.shared.node_status.lock();
+        if status.voting && !node_status.status.voting {
+            tracing::info!(view = status.view.0, height = status.committed.0, "voting");
+        }
+        if status.answer_from.is_some() {
+            node_status.joined.get_or_insert_with(Instant::now);
+        }
+        node_status.status = status;
+        node_status.last_commit = self.last_commit;
+        node_status.time = self.committed_time;
+        (node_status.lag_work, node_status.lag_ms) = (self.lag.work(), self.lag.ms(self.now().ms));
+        node_status.lag_span_ms = self.committed_time.0.saturating_sub(self.executed_time.0);
+        node_status.submitted_work = self.submitted_work;
+        node_status.judge_backlog(&self.shared.config.admission);
+    }
+}

@@ -1,0 +1,8 @@
+//! The second stage of a trade: the threads that drive the consensus core, its links and its log.
+
+pub mod attention;
+pub mod disk;
+pub mod driver;
+pub mod input;
+pub mod own_lane;
+pub mod peer_message;

@@ -1,0 +1,71 @@
+//! What a frame between validators holds.
+
+use anyhow::Result;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyrun_consensus::Message;
+use tallyrun_protocol::codec;
+
+use crate::sync::snapshots::message::{Reply, Request};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every frame is of the large kind")]
+pub enum PeerMessage {
+    Consensus(Message),
+    SnapshotRequest(Request),
+    SnapshotReply(Reply),
+}
+
+impl PeerMessage {
+    /// A byte can decode to 32, so the links take no frame over [`Message::max_bytes`].
+    pub fn parse(frame: &[u8]) -> Result<Self> {
+        Ok(codec::decode(frame)?)
+    }
+
+    pub fn frame(&self) -> Bytes {
+        codec::encode(self).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_consensus::genesis_block;
+    use tallyrun_protocol::{
+        Batch, BatchBody, Block, BlockBody, Committee, Height, Signature, Timestamp, Tip,
+        ValidatorId, development,
+    };
+
+    use super::*;
+    use crate::sync::snapshots::message::{PIECE_BYTES, Piece, PieceId};
+
+    fn batches(sizes: &[u64]) -> PeerMessage {
+        let batch = |&size: &u64| {
+            let (lane, envelopes) = (ValidatorId(0), vec![vec![0; size as usize].into()]);
+            Batch::new(BatchBody {
+                lane,
+                parent: Tip::START,
+                envelopes,
+                signature: Signature([0; 64]),
+            })
+        };
+        PeerMessage::Consensus(Message::Batches(sizes.iter().map(batch).collect()))
+    }
+
+    #[test]
+    fn the_longest_honest_messages_are_taken_and_a_far_longer_one_is_not() {
+        let genesis = development::genesis(100, 0, Timestamp(0));
+        let first = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
+        let cut = vec![Tip { sequence: u64::MAX, ..Tip::START }; 100];
+        let blocks = vec![Block::new(BlockBody { cut, ..BlockBody::clone(&first) }); 384];
+        let id = PieceId { snapshot: Height(0), chunk: 0, piece: 0 };
+        let piece = Piece { id, bytes: vec![0; PIECE_BYTES].into() };
+        for (message, validators, taken) in [
+            (PeerMessage::Consensus(Message::Blocks { blocks, qc: None }), 100, true),
+            (PeerMessage::SnapshotReply(Reply::Piece(piece)), 1, true),
+            (batches(&[256 << 10, BatchBody::MAX_WORK]), 1, true),
+            (batches(&[4 << 20]), 100, false),
+        ] {
+            assert_eq!(message.frame().len() <= Message::max_bytes(validators), taken);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! The process around a validator: its clock, its signals, and how its threads end.
+
+pub mod clock;
+pub mod process;
+pub mod stop;

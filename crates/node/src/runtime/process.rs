@@ -1,0 +1,62 @@
+//! A validator that has a process to itself.
+
+use std::io::IsTerminal;
+
+use anyhow::{Result, anyhow};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::{Config, Hooks, Node, setup::config::Log};
+
+/// Runs a validator until SIGTERM or SIGINT, or until it fails. It sets up the process's log, and
+/// it blocks, so call it outside any async runtime.
+pub fn run(config: Config, hooks: Hooks) -> Result<()> {
+    start_logging(&config.log)?;
+    abort_on_panic();
+    raise_file_limit();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let (mut terminate, mut interrupt) = {
+        let _context = runtime.enter();
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+    };
+    let node = Node::start(config, hooks)?;
+    let stop = node.stopper();
+    runtime.block_on(async {
+        tokio::select! {
+            _ = terminate.recv() => tracing::info!("stopping"),
+            _ = interrupt.recv() => tracing::info!("stopping"),
+            () = stop.requested() => {}
+        }
+    });
+    node.stop()
+}
+
+fn start_logging(log: &Log) -> Result<()> {
+    let filter = EnvFilter::try_new(&log.filter)
+        .map_err(|error| anyhow!("`log.filter` is wrong ({error}); try \"info\""))?;
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A program that has already set up a log keeps it.
+    let _ = match log.json {
+        true => builder.json().flatten_event(true).try_init(),
+        false => builder.with_ansi(std::io::stderr().is_terminal()).try_init(),
+    };
+    Ok(())
+}
+
+/// An async runtime would carry on without the task that panicked.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// Every peer and every client takes a descriptor, and the usual soft limit is 1,024.
+fn raise_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}

@@ -1,0 +1,5 @@
+//! The files that a validator starts from: its settings, the genesis and its key.
+
+pub mod config;
+pub mod genesis_file;
+pub mod key_file;
