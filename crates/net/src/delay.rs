@@ -124,6 +124,11 @@ impl DelayLine {
         self.delays.profile != DelayProfile::None
     }
 
+    /// What the injected delays add to a round trip, on average.
+    pub fn round_trip(&self, peer: ValidatorId) -> Duration {
+        2 * self.delays.one_way(peer, self.me) + self.delays.max_jitter()
+    }
+
     pub fn push(&mut self, from: ValidatorId, frame: Bytes, received: Instant) {
         let jitter = self.delays.max_jitter().mul_f64(rand::rng().random());
         let latest = &mut self.latest[from.index()];

@@ -193,6 +193,7 @@ impl Hub {
         {
             tracing::debug!(%error, "injected delays will count from when a frame is read");
         }
+        let round_trip = socket::round_trip(&connection.socket) + self.delay_line.round_trip(id);
         let link = &mut self.links[id.index()];
         link.connection = Some(connection);
         if !std::mem::replace(&mut link.unread, true) {
@@ -202,6 +203,7 @@ impl Hub {
         let peer = exchange.peer(id);
         peer.outbox.drop_stale(Instant::now());
         peer.status.connected = true;
+        peer.status.round_trip = Some(round_trip);
         peer.status.connections += 1;
         exchange.mark_due(id);
         drop(exchange);
@@ -297,6 +299,9 @@ impl Hub {
         self.next_inspection = now + INSPECTION_PERIOD;
         for id in (0..self.links.len() as u16).map(ValidatorId) {
             let Some(connection) = &self.links[id.index()].connection else { continue };
+            let real = socket::round_trip(&connection.socket);
+            self.shared.exchange.lock().peer(id).status.round_trip =
+                Some(real + self.delay_line.round_trip(id));
             if now >= connection.last_read + SILENCE {
                 self.close(id, &io::Error::new(ErrorKind::TimedOut, "the peer fell silent"));
             } else if now >= connection.last_write + IDLE {

@@ -62,6 +62,27 @@ pub(crate) fn receive(socket: &impl AsRawFd, into: &mut [u8]) -> io::Result<(usi
     Ok((received.bytes, waited.unwrap_or_default()))
 }
 
+/// The kernel's smoothed round trip, or zero where it does not say.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library that we use reads TCP_INFO")]
+pub(crate) fn round_trip(socket: &impl AsRawFd) -> Duration {
+    use nix::libc;
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` is plain numbers, and the kernel writes at most `length` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let into = (&raw mut info).cast();
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, into, &mut length);
+        info
+    };
+    Duration::from_micros(info.tcpi_rtt.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn round_trip(_: &impl AsRawFd) -> Duration {
+    Duration::ZERO
+}
+
 /// An accepted socket inherits these options from its listener.
 fn open(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;

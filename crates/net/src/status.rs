@@ -1,12 +1,15 @@
 //! The state of the link to one peer, and its counters since the start.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinkStatus {
     pub connected: bool,
     /// When bytes last came from the peer.
     pub last_heard: Option<Instant>,
+    /// The smoothed round trip, injected delay included. It is `None` until the first connection,
+    /// and keeps its last value while the link is down.
+    pub round_trip: Option<Duration>,
     /// Connections established. More than one means that the link was lost.
     pub connections: u64,
     pub frames_sent: u64,
