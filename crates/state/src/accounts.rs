@@ -10,15 +10,23 @@ use tallyrun_protocol::{Account, AccountId, AccountProof, Digest, PartyId, State
 use crate::hashing;
 use crate::memory::{Arena, prefetch};
 use crate::segment::{self, Segment};
-use crate::shard::{Place, SHARDS, Shard};
+use crate::shard::{Overwritten, Place, SHARDS, Shard};
 
 pub(crate) struct Accounts {
     count: u64,
+    /// The count when the last block ended.
+    count_before: u64,
     shards: [Shard; SHARDS],
     /// The tree over the segments' roots, as of the last rehash.
     top: merkle::Tree,
     registry: Arc<Registry>,
     arena: Arena,
+}
+
+/// What one block overwrote.
+pub(crate) struct Undo {
+    count: u64,
+    shards: [Vec<Overwritten>; SHARDS],
 }
 
 /// How many segments hold this many accounts.
@@ -43,7 +51,7 @@ impl Accounts {
         for (index, segment) in segments.into_iter().enumerate() {
             shards[index % SHARDS].segments.push(segment);
         }
-        Self { count, shards, top, registry: Arc::new(registry), arena }
+        Self { count, count_before: count, shards, top, registry: Arc::new(registry), arena }
     }
 
     pub fn shared_registry(&self) -> &Arc<Registry> {
@@ -75,6 +83,34 @@ impl Accounts {
         if !team.map(changed, |shard| shard.rehash(self.count)).is_empty() {
             self.top = top_tree(self.segment_roots());
         }
+    }
+
+    /// Returns what has been overwritten since the last call.
+    pub fn end_block(&mut self) -> Undo {
+        Undo {
+            count: std::mem::replace(&mut self.count_before, self.count),
+            shards: self.shards.each_mut().map(Shard::take_overwritten),
+        }
+    }
+
+    /// Takes back the last block, before which the registry was `earlier`.
+    pub fn undo(&mut self, before: Undo, earlier: Arc<Registry>, team: Team<'_>) {
+        let Self { count, count_before, shards, top: _, registry, arena: _ } = self;
+        let opened = before.count..*count;
+        (*count, *count_before, *registry) = (before.count, before.count, earlier);
+        team.map(shards.iter_mut().zip(before.shards), |(shard, log)| shard.undo(log));
+        if !opened.is_empty() {
+            for index in opened.start as usize / segment::ACCOUNTS..segments_for(opened.end) {
+                let kept = (opened.start as usize).saturating_sub(index * segment::ACCOUNTS);
+                self.segment_mut(index).clear_tree_beyond(kept);
+            }
+            // The nodes that the opened accounts shared with older ones are all above the last of those.
+            if let Some(last) = (opened.start as u32).checked_sub(1) {
+                self.shards[Place::of(last).shard].mark_changed(last);
+            }
+        }
+        team.map(&mut self.shards, |shard| shard.rehash(self.count));
+        self.top = top_tree(self.segment_roots());
     }
 
     #[inline]

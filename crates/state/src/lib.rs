@@ -1,7 +1,8 @@
 //! The ledger's state in memory, with the roots that commit to it.
 //!
 //! A [`State`] is always between two blocks. It executes the next one, proves accounts, and lends
-//! itself to a [`Snapshot`] that another thread writes while execution goes on.
+//! itself to a [`Snapshot`] that another thread writes while execution goes on. It can also
+//! execute blocks that have not committed yet, and take them back: see `undo`.
 
 #![deny(clippy::iter_over_hash_type)]
 
@@ -15,7 +16,9 @@ mod seen;
 mod segment;
 mod shard;
 mod snapshot;
+mod undo;
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -42,6 +45,16 @@ pub struct State {
     accounts: Arc<RwLock<Accounts>>,
     registry: Arc<Registry>,
     seen: Seen,
+    /// One record for each of the last blocks that may yet be abandoned, the oldest first.
+    tentative: VecDeque<Undo>,
+}
+
+/// What it takes to return to the state before a block.
+struct Undo {
+    checkpoint: Checkpoint,
+    registry: Arc<Registry>,
+    accounts: accounts::Undo,
+    seen: seen::Undo,
 }
 
 /// What a block came to.
@@ -98,6 +111,7 @@ impl State {
             accounts: Arc::new(RwLock::new(accounts)),
             registry,
             seen,
+            tentative: VecDeque::new(),
         }
     }
 
@@ -109,7 +123,19 @@ impl State {
         envelopes: impl IntoIterator<Item = &'a Envelope>,
         engine: &impl Engine,
     ) -> Executed {
+        assert!(self.tentative.is_empty(), "a committed block has no tentative parent");
+        self.apply(block, envelopes, engine).0
+    }
+
+    fn apply<'a>(
+        &mut self,
+        block: &Block,
+        envelopes: impl IntoIterator<Item = &'a Envelope>,
+        engine: &impl Engine,
+    ) -> (Executed, Undo) {
         assert_eq!(block.height, self.checkpoint.height + 1, "blocks execute in order");
+        let (checkpoint, registry) = (self.checkpoint, self.registry.clone());
+        let seen = self.seen.forget_before(block.time);
         let (kept, envelopes) = self.admit(block.time, envelopes);
         let transactions = envelopes.iter().map(|envelope| envelope.content().entries.len()).sum();
         let team = engine.team(transactions);
@@ -123,6 +149,7 @@ impl State {
             self.summary.registry = self.registry.digest();
         }
         self.summary = summarize(&accounts, self.summary.registry, &self.seen);
+        let undo = Undo { checkpoint, registry, accounts: accounts.end_block(), seen };
         drop(accounts);
 
         let tree = merkle::Tree::with_hasher(leaves, hashing::parents);
@@ -135,7 +162,7 @@ impl State {
             state_root: self.summary.root(),
             previous: self.checkpoint.id(),
         };
-        Executed { checkpoint: self.checkpoint, results, kept, tree, transactions, reruns }
+        (Executed { checkpoint: self.checkpoint, results, kept, tree, transactions, reruns }, undo)
     }
 
     /// The envelopes that may commit at this time, with their positions. They now count as seen.
@@ -154,7 +181,6 @@ impl State {
                 ((position, envelope), envelope.id(), envelope.content().expiry)
             })
             .collect();
-        self.seen.forget_before(time);
         let new = live
             .into_iter()
             .filter_map(|(admitted, id, expiry)| self.seen.insert(id, expiry).then_some(admitted))
@@ -188,6 +214,7 @@ impl State {
 
     /// Begins a snapshot of the current state, unless an earlier one still exists.
     pub fn snapshot(&mut self) -> Option<Snapshot> {
+        assert!(self.tentative.is_empty(), "a snapshot shows committed blocks alone");
         Snapshot::begin(self)
     }
 }

@@ -57,6 +57,16 @@ pub(crate) struct Seen {
     hasher: RandomState,
 }
 
+/// What a block made [`Seen`] forget, and how many lines were left before it added its own.
+///
+/// The block that replaces an undone one may have an earlier time, at which the forgotten envelopes
+/// are live again. They would settle a second time if they were not brought back.
+pub(crate) struct Undo {
+    pages: Vec<(Arc<Page>, Digest)>,
+    index: BTreeMap<u64, HashTable<Pointer>>,
+    logged: usize,
+}
+
 #[derive(Clone, Copy)]
 struct Pointer {
     hash: u32,
@@ -78,7 +88,6 @@ impl Seen {
             }
         }
         seen.forget_before(time);
-        seen.rehash();
         seen
     }
 
@@ -90,16 +99,20 @@ impl Seen {
         self.insert_line(line)
     }
 
-    fn insert_line(&mut self, line: Line) -> bool {
-        let expiry = expiry_in(&line);
-        let logged = self
-            .pages
-            .back()
-            .map_or(0, |last| (self.pages.len() - 1) * PAGE_LEN + last.lines.len());
-        let pointer = Pointer {
+    fn logged(&self) -> usize {
+        self.pages.back().map_or(0, |last| (self.pages.len() - 1) * PAGE_LEN + last.lines.len())
+    }
+
+    fn pointer_to(&self, line: &Line, position: usize) -> Pointer {
+        Pointer {
             hash: self.hasher.hash_one(line) as u32,
-            line: self.first_line.wrapping_add(logged as u32),
-        };
+            line: self.first_line.wrapping_add(position as u32),
+        }
+    }
+
+    fn insert_line(&mut self, line: Line) -> bool {
+        let (expiry, logged) = (expiry_in(&line), self.logged());
+        let pointer = self.pointer_to(&line, logged);
         let is_same = |other: &Pointer| {
             let at = other.line.wrapping_sub(self.first_line) as usize;
             other.hash == pointer.hash
@@ -125,12 +138,35 @@ impl Seen {
         true
     }
 
-    pub fn forget_before(&mut self, time: Timestamp) {
+    /// Begins a block of this time, and returns what takes the whole block back.
+    pub fn forget_before(&mut self, time: Timestamp) -> Undo {
+        self.rehash();
         let expired = self.pages.iter().take_while(|page| page.last_expiry < time).count();
-        self.pages.drain(..expired);
-        self.digests.drain(..expired.min(self.digests.len()));
+        let pages = self.pages.drain(..expired).zip(self.digests.drain(..expired)).collect();
         self.first_line = self.first_line.wrapping_add((expired * PAGE_LEN) as u32);
-        self.index.retain(|&second, _| second >= second_of(time));
+        let live = self.index.split_off(&second_of(time));
+        Undo { pages, index: std::mem::replace(&mut self.index, live), logged: self.logged() }
+    }
+
+    pub fn undo(&mut self, Undo { pages: forgotten, index: mut tables, logged }: Undo) {
+        for position in logged..self.logged() {
+            let line = &self.pages[position / PAGE_LEN].lines[position % PAGE_LEN];
+            let pointer = self.pointer_to(line, position);
+            let table = self.index.get_mut(&second_of(expiry_in(line))).expect("it was inserted");
+            let entry = table.find_entry(pointer.table_hash(), |other| other.line == pointer.line);
+            entry.ok().expect("it was inserted").remove();
+        }
+        let Self { pages, digests, first_line, index, hasher: _ } = self;
+        pages.truncate(logged.div_ceil(PAGE_LEN));
+        digests.truncate(logged / PAGE_LEN);
+        if let Some(last) = pages.get_mut(logged / PAGE_LEN) {
+            *last = Arc::new(Page::from_bytes(last.lines[..logged % PAGE_LEN].as_flattened()));
+        }
+        *first_line = first_line.wrapping_sub((forgotten.len() * PAGE_LEN) as u32);
+        digests.splice(..0, forgotten.iter().map(|&(_, digest)| digest));
+        forgotten.into_iter().rev().for_each(|(page, _)| pages.push_front(page));
+        index.append(&mut tables);
+        self.rehash();
     }
 
     pub fn rehash(&mut self) {

@@ -205,6 +205,15 @@ impl Segment {
         }
     }
 
+    /// Erases the digests that cover none of the first `len` accounts.
+    pub fn clear_tree_beyond(&mut self, len: usize) {
+        for level in 0..=HEIGHT {
+            let width = LEAVES / ARITY.pow(level as u32);
+            let kept = len.div_ceil(ACCOUNTS / width);
+            self.memory[level_start(level)..][32 * kept..32 * width].fill(0);
+        }
+    }
+
     /// The siblings on the way from a leaf to the segment's root.
     pub fn siblings(&self, leaf: usize) -> impl Iterator<Item = [Digest; ARITY - 1]> {
         (0..HEIGHT).map(move |level| {

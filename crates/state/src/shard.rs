@@ -1,5 +1,6 @@
 //! The segments that one thread writes and rehashes at a time: every [`SHARDS`]th.
 
+use tallyrun_executor::Shard as _;
 use tallyrun_ledger::{Balance, Standing};
 use tallyrun_protocol::merkle::ARITY;
 use tallyrun_protocol::record::PER_LEAF;
@@ -27,6 +28,12 @@ impl Place {
     }
 }
 
+/// A value as it was before a change.
+pub(crate) enum Overwritten {
+    Balance(Balance, u64),
+    Standing(u32, Standing),
+}
+
 /// Aligned so that threads on neighbouring shards share no cache line.
 #[derive(Default)]
 #[repr(align(128))]
@@ -36,14 +43,21 @@ pub(crate) struct Shard {
     changed: Vec<u32>,
     /// Those among them whose portfolios must be too.
     changed_portfolios: Vec<u32>,
+    /// All that the current block has overwritten, in order.
+    overwritten: Vec<Overwritten>,
 }
 
 impl Shard {
     #[inline]
-    fn edit(&mut self, account: u32) -> (&mut Segment, u16) {
+    pub fn mark_changed(&mut self, account: u32) {
         if self.changed.last() != Some(&account) {
             self.changed.push(account);
         }
+    }
+
+    #[inline]
+    fn edit(&mut self, account: u32) -> (&mut Segment, u16) {
+        self.mark_changed(account);
         let Place { segment, offset, .. } = Place::of(account);
         let segment = &mut self.segments[segment];
         segment.preserve(offset);
@@ -52,7 +66,25 @@ impl Shard {
 
     pub fn set_standing(&mut self, account: u32, standing: Standing) {
         let (segment, offset) = self.edit(account);
+        let before = segment.standing(offset);
         segment.set_standing(offset, standing);
+        self.overwritten.push(Overwritten::Standing(account, before));
+    }
+
+    pub fn take_overwritten(&mut self) -> Vec<Overwritten> {
+        let next = Vec::with_capacity(self.overwritten.len());
+        std::mem::replace(&mut self.overwritten, next)
+    }
+
+    /// Writes the old values back as any others are written, so a snapshot in progress is kept whole.
+    pub fn undo(&mut self, overwritten: Vec<Overwritten>) {
+        for before in overwritten.into_iter().rev() {
+            match before {
+                Overwritten::Balance(balance, amount) => self.update(balance, |_| amount),
+                Overwritten::Standing(account, standing) => self.set_standing(account, standing),
+            }
+        }
+        self.overwritten.clear();
     }
 
     pub fn has_changed(&self) -> bool {
@@ -107,6 +139,7 @@ impl tallyrun_executor::Shard<Balance> for Shard {
         let before = self.get(balance);
         let after = change(before);
         if after != before {
+            self.overwritten.push(Overwritten::Balance(balance, before));
             let (segment, offset) = self.edit(balance.account());
             if segment.set_balance(offset, balance.asset(), after) {
                 self.changed_portfolios.push(balance.account());

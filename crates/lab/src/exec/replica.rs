@@ -20,6 +20,18 @@ impl Replica {
     }
 
     pub fn execute(&mut self, envelopes: &[Bytes], engine: &impl Engine) -> Executed {
+        let executed = self.attempt(envelopes, BLOCK_INTERVAL_MS, engine);
+        self.state.confirm();
+        executed
+    }
+
+    /// Executes a block that is made `after_ms` after the last, and leaves it tentative.
+    pub fn attempt(
+        &mut self,
+        envelopes: &[Bytes],
+        after_ms: u64,
+        engine: &impl Engine,
+    ) -> Executed {
         let last = self.state.checkpoint();
         let bytes: usize = envelopes.iter().map(Bytes::len).sum();
         let block = Block::new(BlockBody {
@@ -27,7 +39,7 @@ impl Replica {
             view: View(last.height.0 + 1),
             author: ValidatorId(0),
             parent: last.block,
-            time: last.time + BLOCK_INTERVAL_MS,
+            time: last.time + after_ms,
             cut: Vec::new(),
             work: last.work + bytes as u64,
             schedule: Schedule::default(),
@@ -40,7 +52,7 @@ impl Replica {
                 .flat_map(|bytes| Envelope::parse(bytes.clone()))
                 .collect::<Vec<_>>()
         });
-        let executed = self.state.execute(&block, parsed.iter().flatten(), engine);
+        let executed = self.state.execute_tentatively(&block, parsed.iter().flatten(), engine);
         team.map(parsed, drop);
         executed
     }

@@ -2,6 +2,9 @@
 //!
 //! A round draws a workload, a number of accounts and a number of threads from its seed, and each of
 //! its blocks draws a size. Rounds run side by side, so that threads are preempted at odd moments.
+//!
+//! The parallel state also executes blocks that never commit, and undoes them, which the serial one
+//! never does.
 
 use std::{
     num::NonZeroUsize,
@@ -9,20 +12,26 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use clap::ValueEnum;
-use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_executor::{Engine, Executor};
 use tallyrun_protocol::{AccountId, Envelope, Outcome, Timestamp, development};
 use tallyrun_state::{Divergence, Execution};
 
 use super::{
-    replica::Replica,
+    replica::{BLOCK_INTERVAL_MS, Replica},
     workload::{Kind, MIN_ACCOUNTS, Packer, Workload},
 };
 
 const ROUND_TRANSACTIONS: usize = 200_000;
 const ROUND_BLOCKS: usize = 400;
+/// How many blocks of the chain may wait to be confirmed, and how many abandoned ones may follow them.
+const MAX_TENTATIVE: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -43,6 +52,7 @@ struct Tally {
     failed: AtomicU64,
     reruns: AtomicU64,
     blocks: AtomicU64,
+    undone: AtomicU64,
     rounds: AtomicU64,
     differences: AtomicU64,
 }
@@ -68,8 +78,9 @@ pub fn run(options: &Options) -> Result<bool> {
         }
     };
     std::thread::scope(|scope| (0..jobs.get()).for_each(|_| _ = scope.spawn(job)));
-    let Tally { transactions, failed, reruns, blocks, rounds, differences } = &tally;
+    let Tally { transactions, failed, reruns, blocks, undone, rounds, differences } = &tally;
     println!("{transactions:?} transactions in {blocks:?} blocks and {rounds:?} rounds");
+    println!("{undone:?} further blocks were executed, undone and replaced");
     println!(
         "{failed:?} failed, {reruns:?} ran twice, {differences:?} rounds differed from serial"
     );
@@ -96,8 +107,14 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
     for _ in 0..ROUND_BLOCKS {
         let mut block = packer.pack(workload.draw(any_scale(rng, largest)));
         block.extend(previous.choose(rng).cloned());
-        let (expected, found) =
-            (serial.execute(&block, &reference), parallel.execute(&block, &engine));
+        if rng.random_ratio(1, 4) {
+            add(&tally.undone, detour(&mut parallel, [&previous, &block], rng, &engine));
+        }
+        let expected = serial.execute(&block, &reference);
+        let found = parallel.attempt(&block, BLOCK_INTERVAL_MS, &engine);
+        for _ in rng.random_range(0..=MAX_TENTATIVE)..parallel.state.tentative_blocks() {
+            parallel.state.confirm();
+        }
         if (expected.checkpoint, &expected.results) != (found.checkpoint, &found.results) {
             let envelopes: Vec<_> = block.into_iter().flat_map(Envelope::parse).collect();
             let divergence = Divergence::find(
@@ -127,6 +144,24 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
         }
     }
     Ok(())
+}
+
+/// Executes a few blocks of these envelopes, in another order, and undoes them. Their times range
+/// from before the next block's to past every envelope's expiry. Returns how many there were.
+fn detour(
+    replica: &mut Replica,
+    envelopes: [&[Bytes]; 2],
+    rng: &mut ChaCha8Rng,
+    engine: &impl Engine,
+) -> usize {
+    let (blocks, mut envelopes) = (rng.random_range(1..=MAX_TENTATIVE), envelopes.concat());
+    for _ in 0..blocks {
+        let count = rng.random_range(0..=envelopes.len());
+        let (chosen, _) = envelopes.partial_shuffle(rng, count);
+        replica.attempt(chosen, any_scale(rng, 18) as u64, engine);
+    }
+    (0..blocks).for_each(|_| replica.state.undo(engine.team(envelopes.len())));
+    blocks
 }
 
 /// From 1 to 2^`bits`, with every order of magnitude about as likely.

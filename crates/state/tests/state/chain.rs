@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tallyrun_executor::Executor;
+use tallyrun_executor::{Engine, Executor};
 use tallyrun_protocol::development::{self, VENUE};
 use tallyrun_protocol::*;
 use tallyrun_state::{Executed, State};
@@ -101,19 +101,31 @@ impl Chain {
 
     /// Executes a block made one second after the last.
     pub fn execute(&mut self, envelopes: &[Envelope]) -> Executed {
+        self.state.execute(&self.block_after(1_000), envelopes, &self.executor)
+    }
+
+    /// Executes a block that can be undone, made this long after the last.
+    pub fn attempt(&mut self, after_ms: u64, envelopes: &[Envelope]) -> Executed {
+        self.state.execute_tentatively(&self.block_after(after_ms), envelopes, &self.executor)
+    }
+
+    pub fn undo(&mut self) {
+        self.state.undo(self.executor.team(usize::MAX));
+    }
+
+    fn block_after(&self, ms: u64) -> Block {
         let last = self.state.checkpoint();
-        let block = Block::new(BlockBody {
+        Block::new(BlockBody {
             height: last.height + 1,
             view: View(last.height.0 + 1),
             author: ValidatorId(0),
             parent: last.block,
-            time: last.time + 1_000,
+            time: last.time + ms,
             cut: Vec::new(),
             work: 0,
             schedule: Schedule::default(),
             certificate: None,
-        });
-        self.state.execute(&block, envelopes, &self.executor)
+        })
     }
 
     pub fn balance(&self, account: u64, asset: u64) -> u64 {

@@ -7,3 +7,4 @@ mod opening;
 mod proofs;
 mod rules;
 mod snapshots;
+mod undo;

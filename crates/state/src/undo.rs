@@ -1,0 +1,63 @@
+//! Executing a block before it has committed, and taking it back if it never does.
+//!
+//! A *tentative* block is executed in place like any other, and leaves an undo record. The records
+//! form a stack: the oldest is dropped when its block commits, and the newest is applied when its
+//! block is abandoned. Undoing hashes the restored state again, and must arrive at the parent's root.
+//!
+//! Whoever adds a part to the state must decide how it is undone, or [`State::undo`] and
+//! `Accounts::undo` do not compile. A part whose copies share memory, as the registry's do, is simply
+//! kept in the record.
+
+use tallyrun_executor::{Engine, Team};
+use tallyrun_protocol::{Block, Envelope};
+
+use crate::{Executed, State, summarize};
+
+impl State {
+    /// As [`State::execute`], for a block that may yet be abandoned. Its parent may be tentative too.
+    pub fn execute_tentatively<'a>(
+        &mut self,
+        block: &Block,
+        envelopes: impl IntoIterator<Item = &'a Envelope>,
+        engine: &impl Engine,
+    ) -> Executed {
+        let (executed, undo) = self.apply(block, envelopes, engine);
+        self.tentative.push_back(undo);
+        executed
+    }
+
+    /// How many of the last blocks can still be undone.
+    pub fn tentative_blocks(&self) -> usize {
+        self.tentative.len()
+    }
+
+    /// The oldest tentative block has committed, and can no longer be undone.
+    pub fn confirm(&mut self) {
+        self.tentative.pop_front().expect("a block is tentative");
+    }
+
+    /// Takes back the newest tentative block.
+    pub fn undo(&mut self, team: Team<'_>) {
+        let Self {
+            network: _,
+            parameters: _,
+            checkpoint,
+            summary,
+            accounts,
+            registry,
+            seen,
+            tentative,
+        } = self;
+        let before = tentative.pop_back().expect("a block is tentative");
+        let mut accounts = accounts.write();
+        (*checkpoint, *registry) = (before.checkpoint, before.registry);
+        accounts.undo(before.accounts, registry.clone(), team);
+        seen.undo(before.seen);
+        *summary = summarize(&accounts, registry.digest(), seen);
+        assert_eq!(
+            summary.root(),
+            checkpoint.state_root,
+            "undoing a block restores its parent's root"
+        );
+    }
+}
