@@ -6,7 +6,7 @@ use anyhow::Result;
 use tallyrun_client::{Client, Config, Verifier};
 use tallyrun_protocol::{AccountId, CertifiedAccount, Genesis, Height, ValidatorId, api::Status};
 
-use super::{clock::Clock, plan::Plan};
+use super::{clock::Clock, emulator::Addresses, plan::Plan};
 use crate::keyring::Keyring;
 
 const STATUS_WITHIN: Duration = Duration::from_secs(1);
@@ -16,6 +16,8 @@ pub struct Run {
     pub plan: Arc<Plan>,
     pub clock: Clock,
     pub urls: Vec<String>,
+    /// Present if packets go through the emulator. The `urls` go around it.
+    pub emulated: Option<Addresses>,
     pub verifier: Arc<Verifier>,
     pub keyring: Keyring,
     /// For questions to one particular validator.
@@ -24,7 +26,12 @@ pub struct Run {
 
 impl Run {
     /// Its clock starts now.
-    pub fn new(plan: Plan, genesis: &Genesis, urls: Vec<String>) -> Result<Self> {
+    pub fn new(
+        plan: Plan,
+        genesis: &Genesis,
+        urls: Vec<String>,
+        emulated: Option<Addresses>,
+    ) -> Result<Self> {
         let verifier = Verifier::new(genesis)?;
         Ok(Self {
             plan: Arc::new(plan),
@@ -32,6 +39,7 @@ impl Run {
             observer: Client::new(verifier.clone(), Config::new(&urls))?,
             keyring: Keyring::new(genesis.network()),
             urls,
+            emulated,
             verifier,
         })
     }

@@ -1,6 +1,7 @@
-//! Injected delays for members. One is next to its home, and as far from the others as its home is.
+//! A member is next to its home, and as far from the other validators as its home is. Either its
+//! packets go through the emulator, or its bytes are held back here.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use tallyrun_client::{Connector, Socket};
@@ -13,9 +14,32 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
+use super::emulator::{Addresses, Host, Role};
+
 const CHUNK_BYTES: usize = 16 << 10;
 /// How many chunks may be on their way in one direction.
 const CHUNKS: usize = 1_024;
+
+/// The member shares its home's machine, and so its uplink.
+pub fn emulated(addresses: Addresses, home: usize, urls: &[String]) -> Connector {
+    let direct = urls.iter().map(|url| url.trim_start_matches("http://").parse());
+    let direct: Vec<SocketAddr> =
+        direct.collect::<Result<_, _>>().expect("on one machine, hosts are IP addresses");
+    let from = Host { machine: ValidatorId(home as u16), role: Role::Members };
+    Arc::new(move |to| {
+        let (direct, validator) = (direct[to], Host::validator(ValidatorId(to as u16)));
+        let connect = async move {
+            let tcp = if to == home {
+                TcpStream::connect(direct).await?
+            } else {
+                addresses.connect(from, validator, direct.port()).await?
+            };
+            tcp.set_nodelay(true)?;
+            Ok(Box::new(tcp) as Box<dyn Socket>)
+        };
+        connect.boxed()
+    })
+}
 
 /// None if there is nothing to inject.
 pub fn connector(profile: DelayProfile, home: usize, urls: &[String]) -> Option<Connector> {

@@ -51,6 +51,8 @@ pub enum Metric {
     ReadyMs,
     /// From a restart to the first answer; with `during`, only after that fault.
     AnswerAgainMs,
+    /// The least that a rival's TCP flow got of its fair share; with `during`, only in that fault.
+    RivalFairShare,
 }
 
 #[derive(Clone, Debug, Serialize)]

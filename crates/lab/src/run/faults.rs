@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, mem, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
@@ -11,14 +12,16 @@ use tokio::task::{JoinSet, block_in_place};
 
 use super::{
     context::Run,
+    emulator::{Conditions, Emulator},
     fleet::Fleet,
     folder::{copy_folder, remove_folder},
     plan::Episode,
     readers::Readers,
+    rival,
     scenario::{Cut, Effect},
 };
 
-/// For an order or a firewall rule to take hold, on a busy machine.
+/// For an order to take hold, and for what is on its way to arrive, on a busy machine.
 const GRACE_US: u64 = 500_000;
 
 pub struct Faults {
@@ -47,11 +50,22 @@ struct State {
     history: History,
 }
 
+/// What a rival's TCP flow got of an uplink that it shared with a validator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rivalry {
+    pub validator: ValidatorId,
+    pub fault: String,
+    pub mbit_per_second: f64,
+    /// The two programs share the uplink, so the rival's fair share is half of it.
+    pub of_fair_share: f64,
+}
+
 /// It is known only to a machine that runs all the validators.
 #[derive(Default)]
 pub struct History {
     pub outages_us: Vec<Range<u64>>,
     pub healings_us: Vec<u64>,
+    pub rivalries: Vec<Rivalry>,
 }
 
 impl Faults {
@@ -95,14 +109,43 @@ impl Faults {
             for (at_us, nth) in span.clone().step_by(period_us).zip(0..).skip(1) {
                 clock.reach(at_us).await;
                 let side = if nth % 2 == 0 { &episode.victims[..] } else { &[] };
-                block_in_place(|| self.partition(side, cut))?;
+                block_in_place(|| self.partition(side, cut));
             }
+        }
+        if let Effect::SharedUplink(mbit) = episode.fault.effect {
+            self.compete(&episode, mbit).await?;
         }
         if episode.fault.lasts.is_some() {
             clock.reach(span.end).await;
             block_in_place(|| self.end(&episode))?;
         }
         Ok(())
+    }
+
+    async fn compete(&self, episode: &Episode, uplink_mbit: f64) -> Result<()> {
+        let (addresses, span) = (self.emulator().addresses, episode.span_us());
+        let flow = |&victim| rival::compete(addresses, victim, self.run.clock, span.end);
+        let arrived = try_join_all(episode.victims.iter().map(flow)).await?;
+        for (&validator, bytes) in episode.victims.iter().zip(arrived) {
+            let mbit_per_second = 8.0 * bytes as f64 / (span.end - span.start).max(1) as f64;
+            let (fault, of_fair_share) =
+                (episode.fault.name.clone(), mbit_per_second / (uplink_mbit / 2.0));
+            let rivalry = Rivalry { validator, fault, mbit_per_second, of_fair_share };
+            self.state.lock().history.rivalries.push(rivalry);
+        }
+        Ok(())
+    }
+
+    fn emulator(&self) -> &Emulator {
+        self.fleet.emulator.as_ref().expect("a scenario with faults of packets has an emulator")
+    }
+
+    fn change_for_each(
+        &self,
+        victims: &[ValidatorId],
+        change: impl Fn(&mut Conditions, ValidatorId),
+    ) {
+        self.emulator().change(|now| victims.iter().for_each(|&victim| change(now, victim)));
     }
 
     /// The furthest leader comes first, as the nearest may already have proposed.
@@ -151,7 +194,16 @@ impl Faults {
                 let rate = Some(share * self.run.plan.scenario.load.rate as f64);
                 sites().for_each(|site| site.process.lock().order(|orders| orders.max_rate = rate));
             }
-            Effect::Partition(cut) => self.partition(victims, cut)?,
+            Effect::Partition(cut) => self.partition(victims, cut),
+            Effect::LinkOutage => self.change_for_each(victims, |now, victim| {
+                now.outages.push(self.run.plan.link_of(victim));
+            }),
+            Effect::Loss(percent) => self.change_for_each(victims, |now, victim| {
+                now.loss_percent[victim.index()] = percent;
+            }),
+            Effect::SharedUplink(mbit) => self.change_for_each(victims, |now, victim| {
+                now.uplink_mbit[victim.index()] = mbit;
+            }),
         }
         Ok(())
     }
@@ -183,12 +235,23 @@ impl Faults {
             }
             Effect::Partition(cut) => {
                 let healed_us = self.run.clock.now_us();
-                self.partition(&[], cut)?;
+                self.partition(&[], cut);
                 let mut state = self.state.lock();
                 if state.no_quorum_since_us.is_none() {
                     state.history.healings_us.push(healed_us);
                 }
             }
+            Effect::LinkOutage => self.change_for_each(victims, |now, victim| {
+                let link = self.run.plan.link_of(victim);
+                let place = now.outages.iter().position(|down| *down == link);
+                now.outages.swap_remove(place.expect("the outage has begun"));
+            }),
+            Effect::Loss(_) => self.change_for_each(victims, |now, victim| {
+                now.loss_percent[victim.index()] = now.usual.loss_percent;
+            }),
+            Effect::SharedUplink(_) => self.change_for_each(victims, |now, victim| {
+                now.uplink_mbit[victim.index()] = now.usual.uplink_mbit;
+            }),
         }
         Ok(())
     }
@@ -211,7 +274,7 @@ impl Faults {
     }
 
     /// An empty side heals.
-    fn partition(&self, side: &[ValidatorId], cut: Cut) -> Result<()> {
+    fn partition(&self, side: &[ValidatorId], cut: Cut) {
         let side = BTreeSet::from_iter(side.iter().copied());
         let is_lost = |from, to| match (side.contains(&from), side.contains(&to)) {
             (true, false) => true,
@@ -220,9 +283,8 @@ impl Faults {
         };
         // The record of an outage must lie within the real one.
         self.update(|state| state.cut_off.clear());
-        self.fleet.cut(is_lost, cut.firewall)?;
+        self.fleet.cut(is_lost);
         self.update(|state| state.cut_off = side);
-        Ok(())
     }
 
     fn update(&self, change: impl FnOnce(&mut State)) {

@@ -12,7 +12,8 @@ use tallyrun_protocol::{PartyId, ValidatorId, development::MEMBERS};
 
 use super::{
     check::Verdict,
-    faults::Return,
+    emulator::Counts,
+    faults::{Return, Rivalry},
     histogram::Histogram,
     member::Diary,
     plan::Plan,
@@ -28,6 +29,8 @@ pub struct Findings {
     /// As it was run, in TOML.
     pub scenario: String,
     pub seed: u64,
+    /// Whether the load came from a trace.
+    pub trace: bool,
     /// This machine's index, and how many there are.
     pub machine: (usize, usize),
     pub cores: usize,
@@ -47,6 +50,9 @@ pub struct Findings {
     /// Of honest validators.
     pub loads: BTreeMap<ValidatorId, Load>,
     pub lab_cpu_us: u64,
+    /// During the load, if there is an emulator.
+    pub packets: Option<Counts>,
+    pub rivalries: Vec<Rivalry>,
     pub verdict: Verdict,
 }
 
@@ -133,6 +139,7 @@ impl Findings {
     }
 
     fn add(&mut self, machine: Self) {
+        self.trace |= machine.trace;
         self.cores = self.cores.max(machine.cores);
         self.tallies.extend(machine.tallies);
         add_series(&mut self.delivered, &machine.delivered);
@@ -148,6 +155,8 @@ impl Findings {
         self.progress.add(&machine.progress);
         self.loads.extend(machine.loads);
         self.lab_cpu_us += machine.lab_cpu_us;
+        self.packets = self.packets.or(machine.packets);
+        self.rivalries.extend(machine.rivalries);
         self.verdict.violations.extend(machine.verdict.violations);
     }
 }

@@ -4,10 +4,12 @@ use std::{
     env, fs,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
+use tallyrun_net::DelayProfile;
 use tallyrun_node::{
     Config,
     devnet::{self, Seat},
@@ -17,6 +19,7 @@ use tallyrun_protocol::{Genesis, ValidatorId};
 use toml::Table;
 
 use super::{
+    emulator::{Emulator, Host},
     folder::remove_folder,
     plan::Plan,
     process::Process,
@@ -43,13 +46,15 @@ pub struct Ground<'a> {
     pub data: &'a Path,
     pub logs: &'a Path,
     pub sandbox: Option<Sandbox>,
+    pub emulator: Option<Arc<Emulator>>,
 }
 
 pub struct Fleet {
     pub sites: Vec<Site>,
     /// The folders were there already: this machine has been restarted during the run.
     pub resumed: bool,
-    addresses: Vec<Address>,
+    pub emulator: Option<Arc<Emulator>>,
+    validators: usize,
     data: PathBuf,
     sandbox: Option<Sandbox>,
 }
@@ -81,7 +86,8 @@ impl Fleet {
         Ok(Self {
             sites: sites.collect::<Result<_>>()?,
             resumed,
-            addresses: ground.addresses.to_vec(),
+            emulator: ground.emulator.clone(),
+            validators: ground.addresses.len(),
             data: ground.data.into(),
             sandbox: ground.sandbox,
         })
@@ -89,7 +95,7 @@ impl Fleet {
 
     /// Whether the whole network is on this machine.
     pub fn is_whole(&self) -> bool {
-        self.sites.len() == self.addresses.len()
+        self.sites.len() == self.validators
     }
 
     pub fn among<'a>(&'a self, ids: &'a [ValidatorId]) -> impl Iterator<Item = &'a Site> {
@@ -102,22 +108,17 @@ impl Fleet {
     }
 
     /// From now on, what goes from one validator to another is lost if and only if `is_lost`.
-    pub fn cut(
-        &self,
-        is_lost: impl Fn(ValidatorId, ValidatorId) -> bool,
-        firewall: bool,
-    ) -> Result<()> {
-        let all = (0..self.addresses.len() as u16).map(ValidatorId);
-        if let Some(sandbox) = self.sandbox.filter(|_| firewall) {
+    pub fn cut(&self, is_lost: impl Fn(ValidatorId, ValidatorId) -> bool) {
+        let all = (0..self.validators as u16).map(ValidatorId);
+        if let Some(emulator) = &self.emulator {
             let pairs = all.clone().flat_map(|from| all.clone().map(move |to| (from, to)));
-            let lost = pairs.filter(|&(from, to)| is_lost(from, to));
-            return sandbox.drop_packets(lost, |id| self.addresses[id.index()].peer_port);
+            let lost = pairs.filter(|&(from, to)| is_lost(from, to)).collect();
+            return emulator.change(|conditions| conditions.partitioned = lost);
         }
         for site in &self.sites {
             let unreachable = all.clone().filter(|&to| is_lost(site.id, to)).collect();
             site.process.lock().order(|orders| orders.unreachable = unreachable);
         }
-        Ok(())
     }
 
     pub fn set_full(&self, site: &Site, full: bool) -> Result<()> {
@@ -140,15 +141,19 @@ impl Fleet {
 impl Site {
     fn lay_out(plan: &Plan, ground: &Ground, id: ValidatorId, resumed: bool) -> Result<Self> {
         let (network, own) = (&plan.scenario.network, &ground.addresses[id.index()]);
-        let route = ground.sandbox.map(|sandbox| sandbox.route_of(id).to_string());
-        let peer =
-            |peer: &Address| format!("{}:{}", route.as_ref().unwrap_or(&peer.host), peer.peer_port);
+        let emulated = ground.emulator.as_ref().map(|emulator| emulator.addresses);
+        let peer = |(peer, Address { host, peer_port, .. }): (_, &Address)| match emulated {
+            Some(addresses) => format!("{}:{peer_port}", addresses.far(Host::validator(peer))),
+            None => format!("{host}:{peer_port}"),
+        };
+        let listen =
+            emulated.map_or(ground.listen, |addresses| addresses.near(Host::validator(id)));
         let seat = Seat {
             id,
             api: SocketAddr::from((ground.listen, own.api_port)),
-            listen: SocketAddr::from((ground.listen, own.peer_port)),
-            peers: ground.addresses.iter().map(peer).collect(),
-            delays: network.delays,
+            listen: SocketAddr::from((listen, own.peer_port)),
+            peers: plan.validators().zip(ground.addresses).map(peer).collect(),
+            delays: if emulated.is_some() { DelayProfile::None } else { network.delays },
             neighbours: ground.own.len(),
         };
         let (path, config) = seat.furnish(ground.data)?;
@@ -162,7 +167,7 @@ impl Site {
         let fills = plan.episodes.iter().filter(|episode| episode.fault.effect == Effect::FullDisk);
         let own_disk = fills.flat_map(|episode| &episode.victims).any(|&victim| victim == id);
         if own_disk {
-            let remedy = "run it on one Linux machine, as root or under `unshare --map-root-user`";
+            let remedy = "run it on one Linux machine, as root or with user namespaces";
             let sandbox = ground.sandbox.ok_or(anyhow!("a full disk needs mounts: {remedy}"))?;
             fs::create_dir_all(&config.data)?;
             sandbox.mount_disk(&config.data)?;

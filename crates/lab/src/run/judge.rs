@@ -12,8 +12,8 @@ use super::{
 };
 
 /// The run's report, with every expectation judged.
-pub fn report(plan: &Plan, findings: &Findings, trace: bool) -> Report {
-    let figures = Report::new(plan, findings, trace);
+pub fn report(plan: &Plan, findings: &Findings) -> Report {
+    let figures = Report::new(plan, findings);
     let judge = |expectation: &Expectation| expectation.judge(plan, findings, &figures);
     Report { expectations: plan.scenario.expectations.iter().map(judge).collect(), ..figures }
 }
@@ -79,6 +79,11 @@ impl Metric {
                 let returns =
                     report.returns.iter().filter(|one| during.is_none_or(|f| f == one.fault));
                 worst(returns.map(|one| Some(one.answer_ms as f64)))
+            }
+            Self::RivalFairShare => {
+                let rivals =
+                    report.rivalries.iter().filter(|one| during.is_none_or(|f| f == one.fault));
+                rivals.map(|one| one.of_fair_share).reduce(f64::min)
             }
         }
     }

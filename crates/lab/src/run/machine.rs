@@ -18,6 +18,7 @@ use super::{
     check::{Depth, first_commit_us},
     clock::{Clock, timestamp},
     context::Run,
+    emulator::Counts,
     faults::Faults,
     findings::{Findings, Load},
     fleet::{Address, Fleet, Site},
@@ -58,7 +59,8 @@ pub fn play(
     let urls =
         Vec::from_iter(addresses.iter().map(|to| format!("http://{}:{}", to.host, to.api_port)));
     let findings = runtime.block_on(async {
-        let mut run = Run::new(plan, genesis, urls)?;
+        let emulated = fleet.emulator.as_ref().map(|emulator| emulator.addresses);
+        let mut run = Run::new(plan, genesis, urls, emulated)?;
         fleet.sites.iter().try_for_each(|site| site.process.lock().start())?;
         let ready_ms = if fleet.resumed { None } else { ready(&run, fleet, part.start).await? };
         run.clock = part.start.map_or_else(Clock::starting_now, Clock::starting_at);
@@ -109,7 +111,7 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     }
     let reading = tokio::spawn(readers.clone().read_during_load());
     let watching = tokio::spawn(Watch::keep(run.clone(), fleet.clone()));
-    let (history, Supervised { validators_cpu_us, lab_cpu_us, crashes }) =
+    let (history, Supervised { validators_cpu_us, lab_cpu_us, packets, crashes }) =
         tokio::try_join!(faults.clone().inflict_all(), async { Ok(supervise(&run, fleet).await) })?;
     let mut watched = watching.await?;
     reading.await?;
@@ -119,6 +121,7 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     let last_words = join_all(honest.iter().map(|&id| readers.last_word(id, READY_WITHIN))).await;
     let mut findings = Findings::new(&run.plan);
     findings.returns = faults.returns().await;
+    (findings.packets, findings.rivalries) = (packets, history.rivalries);
     let mut record = Record {
         members: members.iter().map(|member| member.id).collect(),
         sent: Vec::new(),
@@ -162,7 +165,9 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
 /// What the processes did during the load.
 struct Supervised {
     validators_cpu_us: Vec<u64>,
+    /// Without the emulator's.
     lab_cpu_us: u64,
+    packets: Option<Counts>,
     /// Of those that stopped by themselves.
     crashes: Vec<String>,
 }
@@ -173,14 +178,17 @@ async fn supervise(run: &Run, fleet: &Fleet) -> Supervised {
         (Vec::from_iter(validators), Usage::of(std::process::id()).unwrap_or_default().cpu_us)
     };
     run.clock.reach(0).await;
+    let take_counts = || fleet.emulator.as_ref().map(|emulator| emulator.take_counts());
+    take_counts();
     let (before, mut crashes) = (cpu_us(), Vec::new());
     for at_us in (0..=run.end_us()).step_by(250_000) {
         run.clock.reach(at_us).await;
         crashes.extend(fleet.sites.iter().filter_map(crash_of));
     }
-    let after = cpu_us();
+    let (after, packets) = (cpu_us(), take_counts());
     let used = after.0.iter().zip(before.0).map(|(after, before)| after.saturating_sub(before));
-    Supervised { validators_cpu_us: used.collect(), lab_cpu_us: after.1 - before.1, crashes }
+    let lab_cpu_us = (after.1 - before.1).saturating_sub(packets.unwrap_or_default().cpu_us);
+    Supervised { validators_cpu_us: used.collect(), lab_cpu_us, packets, crashes }
 }
 
 fn crash_of(site: &Site) -> Option<String> {

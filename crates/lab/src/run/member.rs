@@ -78,7 +78,10 @@ impl Member {
         let home = id.0 as usize % run.urls.len();
         let config = Config {
             home,
-            connector: distance::connector(plan.scenario.network.delays, home, &run.urls),
+            connector: match run.emulated {
+                Some(addresses) => Some(distance::emulated(addresses, home, &run.urls)),
+                None => distance::connector(plan.scenario.network.delays, home, &run.urls),
+            },
             patience: plan.scenario.load.patience.map(Duration::from_secs_f64),
             observer: Some(Arc::new(move |observation| note(&notes, &plan, observation))),
             ..Config::new(&run.urls)

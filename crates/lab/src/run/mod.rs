@@ -10,6 +10,7 @@ mod check;
 mod clock;
 mod context;
 mod distance;
+mod emulator;
 mod expect;
 mod faults;
 mod findings;
@@ -28,6 +29,7 @@ mod readback;
 mod readers;
 mod record;
 mod report;
+mod rival;
 mod sandbox;
 mod scenario;
 mod tally;
@@ -51,8 +53,10 @@ use tallyrun_node::ports;
 use tallyrun_protocol::{PartyId, development};
 
 use self::{
+    arrivals::Arrivals,
     check::Depth,
     clock::timestamp,
+    emulator::{Conditions, Emulator, Packets},
     findings::Findings,
     fleet::{Address, Fleet, Ground},
     machine::Part,
@@ -80,6 +84,9 @@ struct Common {
     /// Also write the chain, as read back from the API, to committed.csv.
     #[arg(long)]
     committed: bool,
+    /// Send this trace instead of the market workload. It sets the length of the run.
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -91,9 +98,6 @@ pub struct RunArgs {
     /// Decides the load, the victims and the liars [default: a fresh one].
     #[arg(long)]
     seed: Option<u64>,
-    /// Send this trace instead of the market workload. It sets the length of the run.
-    #[arg(long, value_name = "FILE")]
-    trace: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -132,20 +136,12 @@ pub struct MergeArgs {
 }
 
 /// Whether every promise held and every expectation was met.
-pub fn run(RunArgs { common, seed, trace }: RunArgs) -> Result<bool> {
+pub fn run(RunArgs { common, seed }: RunArgs) -> Result<bool> {
     let mut scenario = Scenario::read(&common.scenario, &common.overrides)?;
-    let sandbox = sandbox_for(&scenario)?;
+    let sandbox = sandbox_for(&mut scenario)?;
     // Small enough for any reader of JSON to keep exact.
     let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let arrivals = match trace.as_deref().map(trace::read).transpose()? {
-        Some(rows) => {
-            let last = rows.last().context("the trace has no rows; add some")?;
-            ensure!(last.at_us < 86_400_000_000, "the trace lasts over a day; start at_us at 0");
-            scenario.set_length(last.at_us / 1_000_000 + 1);
-            arrivals::of_trace(rows)
-        }
-        None => arrivals::of_market(&scenario.load, scenario.network.accounts, seed)?,
-    };
+    let arrivals = common.arrivals(&mut scenario, seed)?;
     let plan = Plan::new(scenario, seed);
     let (network, now) = (&plan.scenario.network, SystemTime::now());
     let ports = ports::reserve(2 * usize::from(network.validators))?;
@@ -154,6 +150,11 @@ pub fn run(RunArgs { common, seed, trace }: RunArgs) -> Result<bool> {
         api_port: pair[0],
         peer_port: pair[1],
     };
+    let emulator = sandbox.zip(network.packets).map(|(sandbox, packets)| {
+        let machines = network.validators.into();
+        let conditions = Conditions::new(network.delays_and_jitter()?, packets, machines);
+        Emulator::start(sandbox, conditions, seed).map(Arc::new)
+    });
     let ground = Ground {
         genesis: &development::genesis(network.validators, network.accounts, timestamp(now)),
         addresses: &Vec::from_iter(ports.chunks(2).map(address)),
@@ -162,6 +163,7 @@ pub fn run(RunArgs { common, seed, trace }: RunArgs) -> Result<bool> {
         data: &common.data_folder(timestamp(now).0)?,
         logs: &common.out.join("logs"),
         sandbox,
+        emulator: emulator.transpose()?,
     };
     let part = Part {
         members: (0..).map(PartyId).zip(arrivals).collect(),
@@ -171,7 +173,7 @@ pub fn run(RunArgs { common, seed, trace }: RunArgs) -> Result<bool> {
         committed: common.committed_file(),
     };
     let findings = Findings::merge(vec![common.play(&plan, &ground, part)?])?;
-    publish(&judge::report(&plan, &findings, trace.is_some()), &common.out)
+    publish(&judge::report(&plan, &findings), &common.out)
 }
 
 /// Plays one machine's part. Tells whether this machine saw every promise hold.
@@ -194,7 +196,13 @@ pub fn host(args: HostArgs) -> Result<bool> {
         "the hosts file sets the number of validators"
     );
     common.overrides.delays.get_or_insert(DelayProfile::None);
-    let plan = Plan::new(Scenario::read(&common.scenario, &common.overrides)?, seed);
+    let mut scenario = Scenario::read(&common.scenario, &common.overrides)?;
+    ensure!(
+        scenario.network.packets.is_none(),
+        "the emulator works on one machine only; across machines, have the network lose packets"
+    );
+    let arrivals = (0..).map(PartyId).zip(common.arrivals(&mut scenario, seed)?);
+    let plan = Plan::new(scenario, seed);
 
     let (accounts, begins) = (plan.scenario.network.accounts, Duration::from_secs(start));
     // Blocks must be later than the genesis, and validators start some time before the load.
@@ -207,12 +215,11 @@ pub fn host(args: HostArgs) -> Result<bool> {
         data: &common.data_folder(format_args!("{start}-{index}"))?,
         logs: &common.out.join("logs"),
         sandbox: None,
+        emulator: None,
     };
     // Members cannot take up where they left off: their record went with the last process.
     let interrupted = ground.data.exists() && SystemTime::UNIX_EPOCH.elapsed()? > begins;
     let drives = |member: &PartyId| own.members.contains(member) && !interrupted;
-    let arrivals =
-        (0..).map(PartyId).zip(arrivals::of_market(&plan.scenario.load, accounts, seed)?);
     let part = Part {
         members: arrivals.filter(|(member, _)| drives(member)).collect(),
         depth: if own.replays { Depth::Replay } else { Depth::Follow },
@@ -232,10 +239,21 @@ pub fn merge(MergeArgs { findings, out }: MergeArgs) -> Result<bool> {
     let mut machines = Vec::new();
     findings.iter().try_for_each(|path| Findings::read_all(path, &mut machines))?;
     let findings = Findings::merge(machines)?;
-    publish(&judge::report(&findings.plan()?, &findings, false), &out)
+    publish(&judge::report(&findings.plan()?, &findings), &out)
 }
 
 impl Common {
+    /// By member. A trace sets the scenario's length.
+    fn arrivals(&self, scenario: &mut Scenario, seed: u64) -> Result<Vec<Arrivals>> {
+        let Some(rows) = self.trace.as_deref().map(trace::read).transpose()? else {
+            return arrivals::of_market(&scenario.load, scenario.network.accounts, seed);
+        };
+        let last = rows.last().context("the trace has no rows; add some")?;
+        ensure!(last.at_us < 86_400_000_000, "the trace lasts over a day; start at_us at 0");
+        scenario.set_length(last.at_us / 1_000_000 + 1);
+        Ok(arrivals::of_trace(rows))
+    }
+
     fn data_folder(&self, tag: impl std::fmt::Display) -> Result<PathBuf> {
         Ok(path::absolute(self.data.as_ref().unwrap_or(&self.out).join(format!("data-{tag}")))?)
     }
@@ -261,17 +279,25 @@ impl Common {
         } else {
             fleet.remove_data()?;
         }
-        Ok(findings)
+        Ok(Findings { trace: self.trace.is_some(), ..findings })
     }
 }
 
-fn sandbox_for(scenario: &Scenario) -> Result<Option<Sandbox>> {
+/// Enters the sandbox if the scenario needs it. A firewall is the emulator, so a scenario with one
+/// is given an emulator that loses nothing else.
+fn sandbox_for(scenario: &mut Scenario) -> Result<Option<Sandbox>> {
     let has = |test: fn(&Effect) -> bool| scenario.faults.iter().any(|fault| test(&fault.effect));
     let firewall = has(|effect| matches!(effect, Effect::Partition(Cut { firewall: true, .. })));
-    let wanted = firewall || has(|effect| *effect == Effect::FullDisk);
+    let emulated = scenario.network.packets.is_some();
+    let wanted = emulated || firewall || has(|effect| *effect == Effect::FullDisk);
     let sandbox = if wanted { Sandbox::enter()? } else { None };
-    if firewall && sandbox.is_none() {
-        eprintln!("a firewall needs root on Linux, so the validators' own links will drop instead");
+    let may_emulate = sandbox.is_some_and(Sandbox::has_tun);
+    let needs = "needs Linux, access to /dev/net/tun, and either root or user namespaces";
+    ensure!(may_emulate || !emulated, "the emulator of packets {needs}");
+    if firewall && may_emulate {
+        scenario.network.packets.get_or_insert(Packets { loss_percent: 0.0, ..Packets::default() });
+    } else if firewall {
+        eprintln!("a firewall {needs}, so the validators' own links will drop instead");
     }
     Ok(sandbox)
 }

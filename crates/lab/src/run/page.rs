@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 use super::{
     breakdown::Slice,
     chart::{Chart, Escaped, Line},
-    report::{Checked, Figure, Report},
+    report::{Checked, Emulation, Figure, Report},
 };
 
 pub struct Page<'a>(pub &'a Report);
@@ -25,6 +25,13 @@ impl Display for Page<'_> {
              <p>{validators} validators, {accounts} accounts, injected delays: {delays}. \
              {seconds} s on {machines} × {cores} cores, seed {seed}.</p>"
         )?;
+        if let Some(Emulation { settings, counts, .. }) = &self.0.emulator {
+            let (loss, uplink) = (settings.loss_percent, settings.uplink_mbit);
+            write!(
+                f,
+                "<p>Emulated with {loss}% loss and uplinks of {uplink} Mbit/s. {counts}.</p>"
+            )?;
+        }
         self.figures(f)?;
         self.verdicts(f)?;
         self.charts(f)?;

@@ -75,6 +75,13 @@ impl Plan {
         !self.liars.contains_key(&validator)
     }
 
+    /// The link that this victim loses in an outage.
+    pub fn link_of(&self, victim: ValidatorId) -> [ValidatorId; 2] {
+        let count = u64::from(self.scenario.network.validators);
+        let step = 1 + self.seed % (count - 1).max(1);
+        [victim, ValidatorId(((u64::from(victim.0) + step) % count) as u16)]
+    }
+
     /// The episodes after which the network has something to recover from.
     pub fn setbacks(&self) -> impl Iterator<Item = &Episode> {
         self.episodes.iter().filter(|episode| episode.fault.effect != Effect::Backup)

@@ -8,8 +8,9 @@ use tallyrun_protocol::ValidatorId;
 
 use super::{
     breakdown::{self, Slice},
+    emulator::{Counts, Packets},
     expect::Judgement,
-    faults::Return,
+    faults::{Return, Rivalry},
     findings::Findings,
     plan::Plan,
     violation::Violation,
@@ -23,6 +24,10 @@ pub struct Report {
     pub validators: u16,
     pub accounts: u64,
     pub delays: DelayProfile,
+    /// These three are absent unless the packets went through the emulator.
+    pub loss_percent: Option<f64>,
+    pub packets_lost: Option<u64>,
+    pub emulator: Option<Emulation>,
     pub seconds: u64,
     pub seed: u64,
     /// Whether the load came from a trace.
@@ -58,12 +63,25 @@ pub struct Report {
     pub cores_by_use: Vec<Slice>,
     pub liars: BTreeMap<ValidatorId, Kind>,
     pub returns: Vec<Return>,
+    pub rivalries: Vec<Rivalry>,
     pub checked: Checked,
     pub violations: Vec<Violation>,
     pub expectations: Vec<Judgement>,
     /// The faults and the phases.
     pub marks: Vec<Mark>,
     pub timeline: Timeline,
+}
+
+/// During the load.
+#[derive(Debug, Serialize)]
+pub struct Emulation {
+    #[serde(flatten)]
+    pub settings: Packets,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub cores: f64,
+    /// If not, the network was worse than the settings say.
+    pub kept_up: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -108,7 +126,7 @@ pub struct Timeline {
 
 impl Report {
     /// The figures alone, with no expectation judged yet.
-    pub fn new(plan: &Plan, findings: &Findings, trace: bool) -> Self {
+    pub fn new(plan: &Plan, findings: &Findings) -> Self {
         let (scenario, progress) = (&plan.scenario, &findings.progress);
         let seconds = scenario.load.seconds;
         let window = Window { findings, seconds: 0..seconds as usize };
@@ -125,9 +143,15 @@ impl Report {
             validators: scenario.network.validators,
             accounts: scenario.network.accounts,
             delays: scenario.network.delays,
+            loss_percent: scenario.network.packets.map(|settings| settings.loss_percent),
+            packets_lost: findings.packets.map(|counts| counts.lost),
+            emulator: scenario.network.packets.zip(findings.packets).map(|(settings, counts)| {
+                let cores = counts.cpu_us as f64 / 1e6 / seconds as f64;
+                Emulation { settings, counts, cores, kept_up: counts.kept_up() }
+            }),
             seconds,
             seed: plan.seed,
-            trace,
+            trace: findings.trace,
             machines: findings.machine.1,
             cores: findings.cores,
             offered: all.offered,
@@ -168,6 +192,7 @@ impl Report {
             cores_by_use: breakdown::cores_by_use(findings, seconds),
             liars: plan.liars.clone(),
             returns: findings.returns.clone(),
+            rivalries: findings.rivalries.clone(),
             checked: Checked {
                 envelopes: findings.envelopes,
                 reads: findings.reads,
@@ -240,6 +265,12 @@ impl fmt::Display for Report {
             "busiest validator {:.1} us/tx, {:.0} MiB; the lab {:.2} cores",
             self.cpu_us_per_tx, self.peak_rss_mib, self.lab_cores
         )?;
+        if let Some(Emulation { counts, cores, .. }) = &self.emulator {
+            writeln!(f, "the emulator {cores:.2} cores, {counts}")?;
+        }
+        if let Some(least) = self.rivalries.iter().map(|one| one.of_fair_share).reduce(f64::min) {
+            writeln!(f, "the worst served rival flow got {least:.2} of its fair share")?;
+        }
         if !self.recovery_ms.is_empty() {
             let each =
                 self.recovery_ms.iter().map(|ms| figure(ms.unwrap_or(f64::INFINITY)).to_string());

@@ -1,24 +1,23 @@
-//! Faults that only the kernel can make: dropped packets and full disks.
+//! What only the kernel can give: network devices for the emulator, and disks that fill up.
 //!
-//! The lab first moves into network and mount namespaces of its own, so that its firewall rules and
+//! The lab first moves into network and mount namespaces of its own, so that its devices, routes and
 //! mounts touch nothing else on the machine and vanish with it.
 
 use std::{
     env,
     ffi::OsStr,
-    fmt::Write as _,
+    fs::File,
     io::Write as _,
-    net::Ipv4Addr,
     os::unix::process::CommandExt,
     path::Path,
     process::{Command, Stdio},
 };
 
 use anyhow::{Context, Result, ensure};
-use tallyrun_protocol::ValidatorId;
 
 const INSIDE: &str = "TALLYRUN_LAB_SANDBOX";
-const UNSHARE: [&str; 2] = ["--net", "--mount"];
+/// The arguments of `unshare`: for root, and for others where they may have a user namespace.
+const WAYS_IN: [&[&str]; 2] = [&["--net", "--mount"], &["--map-root-user", "--net", "--mount"]];
 /// Room for the writes that land while a disk is being shrunk.
 const SLACK_BYTES: u64 = 64 << 10;
 
@@ -33,50 +32,21 @@ impl Sandbox {
             run("ip", ["link", "set", "lo", "up"], "")?;
             return Ok(Some(Self(())));
         }
-        if run("unshare", UNSHARE.iter().chain(&["true"]), "").is_err() {
-            return Ok(None);
-        }
+        let works = |way: &&[&str]| run("unshare", way.iter().chain(&["true"]), "").is_ok();
+        let Some(way) = WAYS_IN.into_iter().find(works) else { return Ok(None) };
         let mut again = Command::new("unshare");
-        again.args(UNSHARE).arg(env::current_exe()?).args(env::args_os().skip(1));
+        again.args(way).arg(env::current_exe()?).args(env::args_os().skip(1));
         Err(again.env(INSIDE, "1").exec()).context("cannot run unshare")
     }
 
-    /// The loopback address at which `dialler` reaches all its peers. It tells the firewall whose
-    /// connection a packet belongs to.
-    pub fn route_of(self, dialler: ValidatorId) -> Ipv4Addr {
-        let [high, low] = dialler.0.to_be_bytes();
-        Ipv4Addr::new(127, 1 + high, low, 1)
+    /// Some machines keep TUN devices from all but root, and some containers have none.
+    pub fn has_tun(self) -> bool {
+        File::options().read(true).write(true).open("/dev/net/tun").is_ok()
     }
 
-    /// Drops on arrival, so that the sender is told nothing, every packet that goes from one to the
-    /// other of a pair. It replaces the last call's rules.
-    pub fn drop_packets(
-        self,
-        pairs: impl Iterator<Item = (ValidatorId, ValidatorId)>,
-        port_of: impl Fn(ValidatorId) -> u16,
-    ) -> Result<()> {
-        let mut rules = String::from(
-            "flush ruleset
-            table ip lab {
-                set dialled { type ipv4_addr . inet_service; }
-                set accepted { type ipv4_addr . inet_service; }
-                chain input {
-                    type filter hook input priority 0;
-                    ip daddr . tcp dport @dialled drop
-                    ip saddr . tcp sport @accepted drop
-                }
-            }\n",
-        );
-        let (mut dialled, mut accepted) = (String::new(), String::new());
-        for (from, to) in pairs {
-            write!(dialled, "{} . {},", self.route_of(from), port_of(to))?;
-            write!(accepted, "{} . {},", self.route_of(to), port_of(from))?;
-        }
-        if !dialled.is_empty() {
-            writeln!(rules, "add element ip lab dialled {{ {dialled} }}")?;
-            writeln!(rules, "add element ip lab accepted {{ {accepted} }}")?;
-        }
-        run("nft", ["--file", "-"], &rules)
+    /// Gives commands, one on each line, to `ip` or `tc`.
+    pub fn configure(self, program: &str, commands: &str) -> Result<()> {
+        run(program, ["-batch", "-"], commands)
     }
 
     /// Gives a folder a file system of its own, in memory.
@@ -108,6 +78,8 @@ impl Sandbox {
 
 fn run(program: &str, arguments: impl IntoIterator<Item: AsRef<OsStr>>, input: &str) -> Result<()> {
     let mut command = Command::new(program);
+    // An ordinary user's path may lack the administrator's programs.
+    command.env("PATH", env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin");
     command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot run {program}; install it"))?;
     child.stdin.take().expect("it is piped").write_all(input.as_bytes())?;

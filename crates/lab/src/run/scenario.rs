@@ -4,11 +4,12 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use tallyrun_net::DelayProfile;
+use tallyrun_net::{DelayProfile, Delays};
+use tallyrun_node::config::Development;
 use tallyrun_protocol::Genesis;
 use toml::{Table, Value};
 
-use super::expect::Expectation;
+use super::{emulator::Packets, expect::Expectation};
 use crate::liars::Kind;
 
 /// What `--small` changes, before the scenario's own `[small]` table.
@@ -39,6 +40,8 @@ pub struct Network {
     pub accounts: u64,
     #[serde(default)]
     pub delays: DelayProfile,
+    /// If present, the packets themselves go through the emulator, and it applies the delays.
+    pub packets: Option<Packets>,
     /// Laid over every validator's configuration.
     #[serde(default)]
     pub config: Table,
@@ -123,6 +126,12 @@ pub enum Effect {
     Slow(f64),
     /// Cuts the victims off from the rest.
     Partition(Cut),
+    /// Each victim's machine loses its link to one other, in both directions.
+    LinkOutage,
+    /// The paths to and from the victims lose this percentage of their packets.
+    Loss(f64),
+    /// The victims' uplinks carry only so many Mbit/s, and on each a rival's TCP flow competes.
+    SharedUplink(f64),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -132,7 +141,8 @@ pub struct Cut {
     pub one_way: bool,
     /// Heal and cut again, this many seconds each.
     pub flap: Option<f64>,
-    /// Have the kernel drop the packets, if the lab may. Otherwise the validators' own links do.
+    /// Drop the packets in the emulator even without `--loss`, if the lab may have one. Otherwise
+    /// the validators' own links drop their frames.
     pub firewall: bool,
 }
 
@@ -146,6 +156,15 @@ pub struct Overrides {
     /// none, continents or continents-half.
     #[arg(long, value_name = "PROFILE")]
     pub delays: Option<DelayProfile>,
+    /// Send the packets themselves through the emulator, and lose this share of them, even 0.
+    #[arg(long, value_name = "PERCENT")]
+    pub loss: Option<f64>,
+    /// Have the emulator lose packets in bursts of this mean length, instead of one by one.
+    #[arg(long, value_name = "MS")]
+    pub loss_burst: Option<f64>,
+    /// Give each of the emulator's machines this uplink [default: 1000].
+    #[arg(long, value_name = "MBIT/S")]
+    pub uplink: Option<f64>,
     /// Transactions a second.
     #[arg(long)]
     pub rate: Option<u64>,
@@ -193,6 +212,12 @@ impl Scenario {
         network.validators = overrides.validators.unwrap_or(network.validators);
         network.accounts = overrides.accounts.unwrap_or(network.accounts);
         network.delays = overrides.delays.unwrap_or(network.delays);
+        if overrides.loss.or(overrides.loss_burst).or(overrides.uplink).is_some() {
+            let packets = network.packets.get_or_insert_default();
+            packets.loss_percent = overrides.loss.unwrap_or(packets.loss_percent);
+            packets.burst_ms = overrides.loss_burst.unwrap_or(packets.burst_ms);
+            packets.uplink_mbit = overrides.uplink.unwrap_or(packets.uplink_mbit);
+        }
         overrides.set.iter().for_each(|setting| overlay(&mut network.config, setting));
         load.rate = overrides.rate.unwrap_or(load.rate);
         load.one_per_envelope |= overrides.one_per_envelope;
@@ -224,6 +249,13 @@ impl Scenario {
         ensure!((1..=most).contains(&validators), "a network needs 1 to {most} validators");
         ensure!(*rate > 0 && *seconds > 0, "the rate and the seconds must be above zero");
         ensure!(patience.is_none_or(|patience| patience >= 0.0), "patience cannot be negative");
+        if let Some(Packets { loss_percent, burst_ms, uplink_mbit, queue_ms }) =
+            self.network.packets
+        {
+            check_loss(loss_percent)?;
+            check_uplink(uplink_mbit)?;
+            ensure!(burst_ms >= 0.0 && queue_ms >= 0.0, "a burst or a queue cannot be negative");
+        }
         for Phase { name, dominant_share, .. } in phases {
             let share = dominant_share.unwrap_or(0.0);
             ensure!((0.0..=1.0).contains(&share), "phase {name}: a share is between 0 and 1");
@@ -234,6 +266,15 @@ impl Scenario {
             ensure!(inside, "fault {name} must begin and end within the load");
             let ends = lasts.is_some() || matches!(effect, Effect::Kill | Effect::Backup);
             ensure!(ends, "fault {name} must say how long it lasts");
+            match *effect {
+                Effect::Loss(percent) => check_loss(percent)?,
+                Effect::SharedUplink(mbit) => check_uplink(mbit)?,
+                _ => {}
+            }
+            let on_packets =
+                matches!(effect, Effect::LinkOutage | Effect::Loss(_) | Effect::SharedUplink(_));
+            let emulated = self.network.packets.is_some();
+            ensure!(!on_packets || emulated, "fault {name} needs [network.packets] or --loss");
             let backed_up = self.faults[..nth].iter().any(|fault| fault.effect == Effect::Backup);
             ensure!(*effect != Effect::OldDisk || backed_up, "fault {name} needs a backup first");
         }
@@ -243,6 +284,15 @@ impl Scenario {
             ensure!(names.contains(&name), "an expectation names {name}, but no fault or phase is");
         }
         Ok(())
+    }
+}
+
+impl Network {
+    /// With the jitter that the validators' configuration asks for.
+    pub fn delays_and_jitter(&self) -> Result<Delays> {
+        let development = self.config.get("development").cloned().map(Development::deserialize);
+        let development = development.transpose().map_err(one_line)?.unwrap_or_default();
+        Ok(Delays { profile: self.delays, jitter_multiplier: development.jitter_multiplier })
     }
 }
 
@@ -266,6 +316,16 @@ impl Who {
             Self::All => validators,
         }
     }
+}
+
+fn check_loss(percent: f64) -> Result<()> {
+    ensure!((0.0..=100.0).contains(&percent), "a loss is between 0 and 100 percent");
+    Ok(())
+}
+
+fn check_uplink(mbit: f64) -> Result<()> {
+    ensure!(mbit >= 0.001, "an uplink needs at least 0.001 Mbit/s");
+    Ok(())
 }
 
 /// Sets in `base` every value that `changes` has, however deep.

@@ -1,0 +1,246 @@
+//! What becomes of a packet: it queues for its machine's uplink, may be lost on its path, and
+//! otherwise arrives after the path's delay. There is no I/O here, and the time is an argument.
+
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
+use foldhash::HashMap;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use tallyrun_net::Delays;
+use tallyrun_protocol::ValidatorId;
+
+use super::host::{Host, Role};
+
+pub const PACKET_BYTES: usize = 1_500;
+
+/// A scenario's `[network.packets]`. The defaults are the `internet` conditions.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Packets {
+    /// In each direction.
+    pub loss_percent: f64,
+    /// The mean length of a burst, during which a path loses everything. Bursts fill `loss_percent`
+    /// of the time. With zero, each packet is lost independently.
+    pub burst_ms: f64,
+    pub uplink_mbit: f64,
+    /// A packet that would wait longer than this for the uplink is dropped.
+    pub queue_ms: f64,
+}
+
+impl Default for Packets {
+    fn default() -> Self {
+        Self { loss_percent: 0.1, burst_ms: 0.0, uplink_mbit: 1_000.0, queue_ms: 50.0 }
+    }
+}
+
+/// The state of the network, which faults change.
+#[derive(Clone, Debug)]
+pub struct Conditions {
+    pub delays: Delays,
+    pub usual: Packets,
+    /// By machine. A path loses as much as the worse of its ends.
+    pub loss_percent: Vec<f64>,
+    /// By machine.
+    pub uplink_mbit: Vec<f64>,
+    /// Nothing gets from the first validator to the second. Their members are not affected.
+    pub partitioned: BTreeSet<(ValidatorId, ValidatorId)>,
+    /// Nothing gets from either machine to the other. Outages that overlap may repeat a pair.
+    pub outages: Vec<[ValidatorId; 2]>,
+}
+
+impl Conditions {
+    pub fn new(delays: Delays, usual: Packets, machines: usize) -> Self {
+        Self {
+            delays,
+            usual,
+            loss_percent: vec![usual.loss_percent; machines],
+            uplink_mbit: vec![usual.uplink_mbit; machines],
+            partitioned: BTreeSet::new(),
+            outages: Vec::new(),
+        }
+    }
+
+    fn cuts(&self, from: Host, to: Host) -> bool {
+        let (one, other) = (from.machine, to.machine);
+        let between_validators = from.role == Role::Validator && to.role == Role::Validator;
+        (between_validators && self.partitioned.contains(&(one, other)))
+            || self.outages.iter().any(|pair| *pair == [one, other] || *pair == [other, one])
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Arrives(Instant),
+    /// The uplink's queue was full.
+    Overflowed,
+    /// By a partition or an outage.
+    Cut,
+    Lost,
+}
+
+pub struct Paths {
+    /// By machine, when its uplink will have sent all that it has queued.
+    uplinks_free: Vec<Instant>,
+    paths: HashMap<(Host, Host), Path>,
+    rng: ChaCha8Rng,
+}
+
+/// What a path remembers of its last packet.
+struct Path {
+    departure: Instant,
+    lost: bool,
+    arrival: Instant,
+}
+
+impl Paths {
+    pub fn new(machines: usize, seed: u64, now: Instant) -> Self {
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        Self { uplinks_free: vec![now; machines], paths: HashMap::default(), rng }
+    }
+
+    pub fn send(
+        &mut self,
+        conditions: &Conditions,
+        (from, to): (Host, Host),
+        bytes: usize,
+        now: Instant,
+    ) -> Fate {
+        let Some(departure) = self.queue(conditions, from, bytes, now) else {
+            return Fate::Overflowed;
+        };
+        if conditions.cuts(from, to) {
+            return Fate::Cut;
+        }
+        let fresh = Path { departure, lost: false, arrival: now };
+        let path = self.paths.entry((from, to)).or_insert(fresh);
+        let [here, there] = [from, to].map(|end| conditions.loss_percent[end.machine.index()]);
+        let chance = path.chance_of_loss(here.max(there) / 100.0, conditions.usual, departure);
+        (path.departure, path.lost) = (departure, self.rng.random::<f64>() < chance);
+        if path.lost {
+            return Fate::Lost;
+        }
+        // Jitter comes from queues along the way, and a packet does not overtake in a queue.
+        let jitter = conditions.delays.max_jitter().mul_f64(self.rng.random());
+        let delay = conditions.delays.one_way(from.machine, to.machine);
+        path.arrival = path.arrival.max(departure + delay + jitter);
+        Fate::Arrives(path.arrival)
+    }
+
+    /// When the packet's last bit leaves, if the queue has room for it.
+    fn queue(
+        &mut self,
+        conditions: &Conditions,
+        from: Host,
+        bytes: usize,
+        now: Instant,
+    ) -> Option<Instant> {
+        if from.role == Role::Sink {
+            return Some(now);
+        }
+        let free = &mut self.uplinks_free[from.machine.index()];
+        let wait = free.saturating_duration_since(now);
+        if wait.as_secs_f64() * 1e3 > conditions.usual.queue_ms {
+            return None;
+        }
+        let bits_per_second = 1e6 * conditions.uplink_mbit[from.machine.index()];
+        *free = now + wait + Duration::from_secs_f64(8.0 * bytes as f64 / bits_per_second);
+        Some(*free)
+    }
+}
+
+impl Path {
+    /// Gilbert's model in continuous time: a path is either losing or not, and stays so for an
+    /// exponentially distributed while. What the last packet found fades towards the average.
+    fn chance_of_loss(&self, average: f64, Packets { burst_ms, .. }: Packets, now: Instant) -> f64 {
+        let memory_ms = burst_ms * (1.0 - average);
+        if memory_ms == 0.0 {
+            return average;
+        }
+        let since_ms = (now - self.departure).as_secs_f64() * 1e3;
+        average + (f64::from(self.lost) - average) * (-since_ms / memory_ms).exp()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_net::DelayProfile;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const LOSSLESS: Packets =
+        Packets { loss_percent: 0.0, burst_ms: 0.0, uplink_mbit: 1_000.0, queue_ms: 50.0 };
+
+    fn host(machine: u16, role: Role) -> Host {
+        Host { machine: ValidatorId(machine), role }
+    }
+
+    fn conditions(packets: Packets) -> Conditions {
+        Conditions::new(DelayProfile::Continents.into(), packets, 5)
+    }
+
+    /// The times at which full packets are sent from validator 1 to validator 4, and their fates.
+    fn stream(packets: Packets, count: u32, gap: Duration) -> Vec<(Instant, Fate)> {
+        let (start, conditions) = (Instant::now(), conditions(packets));
+        let mut paths = Paths::new(5, 1, start);
+        let ends = (host(1, Role::Validator), host(4, Role::Validator));
+        let times = (0..count).map(|nth| start + gap * nth);
+        times.map(|now| (now, paths.send(&conditions, ends, PACKET_BYTES, now))).collect()
+    }
+
+    fn arrivals(stream: &[(Instant, Fate)]) -> Vec<(Instant, Instant)> {
+        let arrival = |&(sent, fate)| match fate {
+            Fate::Arrives(at) => Some((sent, at)),
+            _ => None,
+        };
+        stream.iter().filter_map(arrival).collect()
+    }
+
+    #[test]
+    fn packets_take_the_delay_and_some_jitter_but_keep_their_order() {
+        for gap in [MS / 10, 100 * MS] {
+            let arrivals = arrivals(&stream(LOSSLESS, 1_000, gap));
+            assert!(arrivals.len() == 1_000 && arrivals.is_sorted_by_key(|(_, at)| *at));
+            let waits = Vec::from_iter(arrivals.iter().map(|&(sent, at)| at - sent));
+            assert!(waits.iter().all(|wait| (200 * MS..221 * MS).contains(wait)));
+            assert!(waits.iter().any(|wait| *wait > 218 * MS));
+        }
+    }
+
+    #[test]
+    fn bursts_lose_as_much_as_independent_losses_but_in_runs() {
+        for (burst_ms, run_lengths) in [(0.0, 1.0..1.05), (10.0, 9.0..12.0)] {
+            let stream = stream(Packets { loss_percent: 2.0, burst_ms, ..LOSSLESS }, 500_000, MS);
+            let lost = Vec::from_iter(stream.iter().map(|(_, fate)| *fate == Fate::Lost));
+            let count = lost.iter().filter(|lost| **lost).count();
+            let runs = lost.windows(2).filter(|pair| *pair == [false, true]).count();
+            assert!((8_500..11_500).contains(&count), "{count}");
+            assert!(run_lengths.contains(&(count as f64 / runs as f64)), "{count} in {runs}");
+        }
+    }
+
+    #[test]
+    fn an_uplink_carries_its_rate_and_drops_what_its_queue_cannot_hold() {
+        // One packet a millisecond fits, and two are offered, for a second.
+        let arrivals = arrivals(&stream(Packets { uplink_mbit: 12.0, ..LOSSLESS }, 2_000, MS / 2));
+        assert!((1_049..=1_052).contains(&arrivals.len()));
+        assert!(
+            arrivals[500..].iter().all(|&(sent, at)| (250..272).contains(&(at - sent).as_millis()))
+        );
+    }
+
+    #[test]
+    fn a_partition_cuts_validators_one_way_and_an_outage_cuts_machines_both_ways() {
+        let mut conditions = conditions(LOSSLESS);
+        conditions.partitioned.insert((ValidatorId(0), ValidatorId(1)));
+        conditions.outages.push([ValidatorId(2), ValidatorId(0)]);
+        let cuts = |from, role, to| conditions.cuts(host(from, role), host(to, Role::Validator));
+        assert!(cuts(0, Role::Validator, 1) && !cuts(1, Role::Validator, 0));
+        assert!(!cuts(0, Role::Members, 1));
+        assert!(cuts(0, Role::Members, 2) && cuts(2, Role::Validator, 0));
+    }
+}
