@@ -24,6 +24,7 @@ mod outbox;
 mod socket;
 mod status;
 mod tls;
+mod token_bucket;
 mod wire;
 
 pub use config::{Config, Tuning};
@@ -31,4 +32,5 @@ pub use delay::{DelayProfile, Delays};
 pub use handles::{BlackHoles, Receiver, Sender};
 pub use network::{Error, Network};
 pub use status::LinkStatus;
+pub use token_bucket::TokenBucket;
 pub use wire::{MAX_FRAME_BYTES, WIRE_VERSION};
