@@ -23,8 +23,37 @@ def test_schemathesis_finds_no_server_error_and_no_departure(network, tmp_path):
 
 
 def test_the_document_has_every_route(network):
-    routes = re.findall(r'\.route\("([^"]+)"', (ROOT / "crates/node/src/api.rs").read_text())
+    routes = re.findall(r'\.route\("([^"]+)"', (ROOT / "crates/node/src/api/mod.rs").read_text())
     assert {*network.get(0, "/openapi.json")["paths"], "/openapi.json"} == set(routes)
+
+
+def test_every_example_fits_its_schema(network):
+    components = network.get(0, "/openapi.json")["components"]
+    assert components["schemas"]["Envelope"]["examples"]
+    for name, schema in components["schemas"].items():
+        named = {"$ref": f"#/components/schemas/{name}", "components": components}
+        for example in schema.get("examples", []):
+            jsonschema_rs.validate(named, example)
+
+
+def test_an_envelope_survives_a_reader_that_keeps_numbers_as_doubles(network):
+    def like_javascript(path: str):
+        return json.loads(network.text(0, path), parse_int=lambda digits: int(float(digits)))
+
+    def post(body: bytes, content_type: str):
+        url, headers = f"{network.urls[0]}/v1/envelopes", {"Content-Type": content_type}
+        with urllib.request.urlopen(urllib.request.Request(url, body, headers)) as answer:
+            return json.load(answer)["certified"]
+
+    large, expiry = 2**63 + 1, int(time.time() * 1e3) + 60_000
+    entries = [t.Entry(0, False, t.Transfer(0, large, large, large))]
+    keys = [t.SecretKey.development(0)]
+    envelope = t.Envelope.sign(network.genesis.network, expiry, large, entries, keys)
+    proof = post(bytes(envelope), "application/octet-stream")["proof"]
+    height = [*proof["links"], proof["certificate"]["checkpoint"]][0]["height"]
+    [read] = like_javascript(f"/v1/blocks?height={height}&limit=1")[0]["envelopes"]
+    again = post(json.dumps(read).encode(), "application/json")
+    assert again["result"]["envelope"] == envelope.id.hex()
 
 
 def test_answers_that_fuzzing_cannot_reach_match_the_document(network):
@@ -39,7 +68,7 @@ def test_answers_that_fuzzing_cannot_reach_match_the_document(network):
     keys, now = [t.SecretKey.development(party) for party in (0, 100)], int(time.time() * 1e3)
     envelope = t.Envelope.sign(network.genesis.network, now + 60_000, 1, entries, keys)
     content = vectors["envelopes"][1]["json"]["content"]
-    content |= {"network": network.genesis.network.hex(), "expiry": now + 60_000, "nonce": 1}
+    content |= {"network": network.genesis.network.hex(), "expiry": now + 60_000, "nonce": "1"}
     body = {"content": content, "signatures": [it.hex() for it in envelope.signatures]}
     submit = {"body": body, "media_type": "application/json"}
 

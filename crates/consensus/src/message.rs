@@ -1,5 +1,6 @@
 //! What validators send each other. The link says who the sender is; nothing else is trusted.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
     Aggregate, Batch, BatchBody, Block, Checkpoint, Digest, Height, Qc, Signature, Statement, Tip,
@@ -59,7 +60,7 @@ pub struct Proposal {
     pub certificates: Certificates,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Vote {
     pub view: View,
     pub block: Digest,
@@ -131,7 +132,7 @@ pub struct BatchRange {
 }
 
 /// Two signed messages that no honest validator sends both of. Anyone can check them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Evidence {
     DoubleVote {
@@ -141,6 +142,7 @@ pub enum Evidence {
     /// Different blocks with the same view and parent.
     DoubleProposal {
         culprit: ValidatorId,
+        #[schemars(with = "[(schemars::Schema, Signature); 2]")]
         blocks: Box<[(Block, Signature); 2]>,
     },
 }

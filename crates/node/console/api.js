@@ -23,14 +23,8 @@ async function request(path) {
   return response.text();
 }
 
-/** Amounts have 64 bits, so those that a number would round become BigInts. */
-export async function get(path) {
-  const exact = (_, value, context) =>
-    value > Number.MAX_SAFE_INTEGER && typeof value === "number" && context
-      ? BigInt(context.source)
-      : value;
-  return JSON.parse(await request(path), exact);
-}
+/** Amounts come as strings, because a number would round them. */
+export const get = async (path) => JSON.parse(await request(path));
 
 /** Each sample by its name and labels, without the prefix. */
 export async function metrics() {

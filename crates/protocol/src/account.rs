@@ -1,17 +1,23 @@
 //! An account as a reader sees it, and the proof of it.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{self, Record};
-use crate::{AccountId, AssetId, CheckpointProof, Digest, Height, PartyId, ProofError, merkle};
+use crate::{
+    AccountId, AssetId, CheckpointProof, Digest, Height, PartyId, ProofError,
+    json::Decimal,
+    merkle,
+    record::{self, Record},
+};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Holding {
     pub asset: AssetId,
+    #[serde(with = "Decimal")]
     pub amount: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Account {
     pub member: PartyId,
     pub frozen: bool,
@@ -26,7 +32,7 @@ impl Account {
 }
 
 /// What a state root is the hash of: everything that execution depends on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct StateSummary {
     /// Ids are dense, so this also says which accounts do not exist.
     pub accounts: u64,
@@ -44,7 +50,7 @@ impl StateSummary {
 }
 
 /// Ties an account, or the absence of one, to a state root.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AccountProof {
     pub id: AccountId,
     pub account: Option<Account>,
@@ -79,7 +85,7 @@ impl AccountProof {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CertifiedAccount {
     pub state: AccountProof,
     pub proof: CheckpointProof,

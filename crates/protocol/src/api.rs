@@ -17,6 +17,7 @@
 //! | `GET /v1/validators` | | a list of [`ValidatorStatus`] |
 //! | `GET /v1/evidence` | | a list of proofs that a validator equivocated |
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{CertifiedResult, Digest, ExpiryStatement, Height, Timestamp, ValidatorId, View};
@@ -25,7 +26,9 @@ pub const BINARY: &str = "application/octet-stream";
 
 /// How far a request waits for an envelope to get. When its time is up, the answer is how far the
 /// envelope has got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Wait {
     None,
@@ -35,7 +38,7 @@ pub enum Wait {
 }
 
 /// What one validator knows of an envelope.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Fate {
     /// It cannot say: the envelope may yet commit, or may have in history that it does not hold.
@@ -48,13 +51,13 @@ pub enum Fate {
 }
 
 /// One validator's word on where an envelope's transactions stand in the chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Receipt {
     pub height: Height,
     pub first_index: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, JsonSchema)]
 #[error("{message}")]
 pub struct Problem {
     pub code: Code,
@@ -63,7 +66,9 @@ pub struct Problem {
     pub retry_after_ms: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
     Malformed,
@@ -94,14 +99,14 @@ pub enum Code {
     Internal,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Health {
     /// Connected to a quorum, current and voting.
     pub healthy: bool,
     pub reason: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub network: Digest,
     pub validator: ValidatorId,
@@ -124,7 +129,7 @@ pub struct Status {
 }
 
 /// How one validator looks to another.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ValidatorStatus {
     pub id: ValidatorId,
     pub name: String,

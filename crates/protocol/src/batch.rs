@@ -3,11 +3,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Digest, Hashed, Identify, SecretKey, Signature, Statement, ValidatorId};
+use crate::{
+    Committee, Digest, Hashed, Identify, SecretKey, Signature, Statement, ValidatorId, json::Count,
+};
 
 /// A position in a lane. An empty lane is at [`Tip::START`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tip {
+    #[serde(with = "Count")]
     pub sequence: u64,
     pub batch: Digest,
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Aggregate, Batch, Digest, Hashed, Height, Identify, StateCertificate, Statement, Timestamp,
-    Tip, ValidatorId, View,
+    Tip, ValidatorId, View, json::Count,
 };
 
 pub type Block = Hashed<BlockBody>;
@@ -19,6 +19,7 @@ pub struct BlockBody {
     /// How far each lane is ordered.
     pub cut: Vec<Tip>,
     /// The work of all batches ordered so far, this block's included.
+    #[serde(with = "Count")]
     pub work: u64,
     pub schedule: Schedule,
     /// The highest state certificate that the author knew.

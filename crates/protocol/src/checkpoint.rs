@@ -1,15 +1,17 @@
 //! A checkpoint: what executing a block came to. A quorum's signatures certify it.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Committee, Digest, Height, ProofError, Statement, Timestamp};
+use crate::{Aggregate, Committee, Digest, Height, ProofError, Statement, Timestamp, json::Count};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Checkpoint {
     pub height: Height,
     pub block: Digest,
     pub time: Timestamp,
     /// The block's running total of work.
+    #[serde(with = "Count")]
     pub work: u64,
     pub results_root: Digest,
     pub state_root: Digest,
@@ -27,7 +29,7 @@ impl Checkpoint {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct StateCertificate {
     pub checkpoint: Checkpoint,
     pub quorum: Aggregate,
@@ -40,7 +42,7 @@ impl StateCertificate {
 }
 
 /// Proves a checkpoint by its own certificate or by a later one's.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CheckpointProof {
     /// The checkpoints from the proven one up to, and without, the certified one. Usually none.
     pub links: Vec<Checkpoint>,

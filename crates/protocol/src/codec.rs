@@ -60,6 +60,22 @@ macro_rules! byte_array {
             }
         }
 
+        impl schemars::JsonSchema for $name {
+            fn schema_name() -> std::borrow::Cow<'static, str> {
+                format!("Hex{}", $len).into()
+            }
+
+            fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
+                schemars::json_schema!({
+                    "description": format!("{} bytes in hexadecimal.", $len),
+                    "type": "string",
+                    "pattern": "^[0-9a-fA-F]*$",
+                    "minLength": 2 * $len,
+                    "maxLength": 2 * $len,
+                })
+            }
+        }
+
         impl serde::Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
                 if to.is_human_readable() {

@@ -1,5 +1,6 @@
 //! The validators of an epoch, what they sign, and how many of them it takes.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Epoch, Genesis, GenesisError, PublicKey, Timestamp, ValidatorId, View, bls};
@@ -37,7 +38,7 @@ pub enum ProofError {
 }
 
 /// A set of validators: bit `v % 8` of byte `v / 8`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Signers(Vec<u8>);
 
 impl Signers {
@@ -62,7 +63,7 @@ impl FromIterator<ValidatorId> for Signers {
 }
 
 /// The sum of several validators' signatures on one statement.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Aggregate {
     pub signers: Signers,
     pub signature: bls::Signature,

@@ -1,17 +1,20 @@
 //! An envelope: transactions that are signed, ordered and applied together, at most once.
 
 use bytes::Bytes;
+use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     Digest, Parameters, PublicKey, SecretKey, Signature, Timestamp, Transaction,
     codec::{self, DecodeError},
+    json::Decimal,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Entry {
     /// The member's own reference. The ledger only carries it.
+    #[serde(with = "Decimal")]
     pub reference: u64,
     /// Ties this entry to the next: a run of linked entries and the one after it settle together
     /// or not at all.
@@ -20,13 +23,14 @@ pub struct Entry {
 }
 
 /// What every signer signs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Content {
     pub network: Digest,
     /// The last block time at which the envelope can commit.
     pub expiry: Timestamp,
     /// Tells apart envelopes that are otherwise the same.
+    #[serde(with = "Decimal")]
     pub nonce: u64,
     pub signers: Vec<PublicKey>,
     pub entries: Vec<Entry>,
@@ -40,15 +44,17 @@ impl Content {
 }
 
 /// A well-formed envelope. Its signatures may still be bad.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, JsonSchema)]
+#[schemars(with = "Parts")]
 pub struct Envelope {
     id: Digest,
     parts: Parts,
     bytes: Bytes,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
+#[schemars(rename = "Envelope", description = "Content, and a signature on its id by each signer.")]
 struct Parts {
     content: Content,
     signatures: Vec<Signature>,

@@ -1,10 +1,11 @@
 //! A validator's word that an envelope never committed and never will. It takes f+1 of them.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Committee, Digest, SecretKey, Signature, Statement, Timestamp, ValidatorId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ExpiryStatement {
     pub validator: ValidatorId,
     pub envelope: Digest,

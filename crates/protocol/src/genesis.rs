@@ -4,13 +4,15 @@ pub mod development;
 
 use std::collections::BTreeSet;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchBody, Digest, Epoch, PartyId, PublicKey, Role, SecretKey, Symbol, Timestamp, bls,
+    json::Count,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     pub name: String,
@@ -28,17 +30,22 @@ pub struct Genesis {
     pub opening: Opening,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// How far past a block's time an envelope in it may expire.
+    #[serde(with = "Count")]
     pub horizon_ms: u64,
     /// How far ahead of a voter's clock a block's time may be.
+    #[serde(with = "Count")]
     pub max_skew_ms: u64,
+    #[serde(with = "Count")]
     pub max_block_work: u64,
     /// How much of its lane an author may have waiting to commit.
+    #[serde(with = "Count")]
     pub max_lane_work: u64,
     /// While more work than this is ordered but not certified, blocks must be empty.
+    #[serde(with = "Count")]
     pub max_uncertified_work: u64,
 }
 
@@ -54,7 +61,7 @@ impl Parameters {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Validator {
     pub name: String,
@@ -65,28 +72,28 @@ pub struct Validator {
     pub possession: bls::Signature,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Governors {
     pub keys: Vec<PublicKey>,
     pub threshold: u16,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Party {
     pub role: Role,
     pub key: PublicKey,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Mandate {
     pub member: PartyId,
     pub venue: PartyId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Asset {
     pub symbol: Symbol,
@@ -95,13 +102,16 @@ pub struct Asset {
 }
 
 /// Where the accounts and their opening balances come from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Opening {
     /// From a file with this plain BLAKE3 hash, which only validators need.
     File { digest: Digest },
     /// From the rules in [`development`]. Everybody knows every key of such a network.
-    Development { accounts: u64 },
+    Development {
+        #[serde(with = "Count")]
+        accounts: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,15 +2,18 @@
 
 use std::{fmt, num::ParseIntError, ops::Add, str::FromStr};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::json::Count;
+
 macro_rules! numbers {
-    ($($(#[$doc:meta])* $name:ident($int:ty);)*) => {$(
+    ($($(#[$doc:meta])* $name:ident($(#[$form:meta])* $int:ty);)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize)]
+        #[derive(Serialize, Deserialize, JsonSchema)]
         #[serde(transparent)]
-        pub struct $name(pub $int);
+        pub struct $name($(#[$form])* pub $int);
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -32,16 +35,16 @@ numbers! {
     /// A validator's place in the genesis, which is also the number of its lane.
     ValidatorId(u16);
     /// One term of a set of validators.
-    Epoch(u64);
+    Epoch(#[serde(with = "Count")] u64);
     /// One leader's turn. A view yields at most one certified block.
-    View(u64);
+    View(#[serde(with = "Count")] u64);
     /// A block's place in the chain. The genesis is at height 0.
-    Height(u64);
+    Height(#[serde(with = "Count")] u64);
     /// Milliseconds since the Unix epoch.
-    Timestamp(u64);
-    AccountId(u64);
-    AssetId(u64);
-    PartyId(u64);
+    Timestamp(#[serde(with = "Count")] u64);
+    AccountId(#[serde(with = "Count")] u64);
+    AssetId(#[serde(with = "Count")] u64);
+    PartyId(#[serde(with = "Count")] u64);
 }
 
 /// These come from outside, so adding to one saturates instead of overflowing.

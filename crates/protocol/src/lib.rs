@@ -17,6 +17,7 @@ mod envelope;
 mod expiry;
 mod genesis;
 mod ids;
+pub mod json;
 pub mod merkle;
 mod read_pass;
 pub mod record;

@@ -1,8 +1,9 @@
 //! Merkle trees with four children to a node. A missing child counts as [`Digest::ZERO`].
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::Digest;
+use crate::{Digest, json::Count};
 
 pub const ARITY: usize = 4;
 
@@ -17,9 +18,10 @@ pub fn node(children: &[Digest]) -> Digest {
     Digest(blake3::keyed_hash(NODE_KEY, bytes.as_flattened()).into())
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Path {
     /// The leaf's place in the tree.
+    #[serde(with = "Count")]
     pub index: u64,
     /// The other children at each level, from the leaf up.
     pub siblings: Vec<[Digest; ARITY - 1]>,

@@ -1,10 +1,13 @@
 //! What became of each transaction, and the proof of it.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{CheckpointProof, Digest, Envelope, Height, ProofError, merkle};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Settled,
@@ -33,7 +36,7 @@ impl std::fmt::Display for Outcome {
 
 /// A leaf of a block's results tree. The transaction at position `p` of the envelope has the index
 /// `first_index + p` and the outcome `outcomes[p]`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct EnvelopeResult {
     pub envelope: Digest,
     pub first_index: u32,
@@ -52,7 +55,7 @@ impl EnvelopeResult {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CertifiedResult {
     pub result: EnvelopeResult,
     pub path: merkle::Path,
@@ -74,7 +77,7 @@ impl CertifiedResult {
 }
 
 /// All that one block did.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CertifiedBlock {
     pub results: Vec<EnvelopeResult>,
     /// The envelopes of the last results: of all, unless the reader began inside this block.

@@ -2,17 +2,19 @@
 
 use std::{fmt, str::FromStr};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AssetId, Malformed, PartyId, PublicKey};
+use crate::{AccountId, AssetId, Malformed, PartyId, PublicKey, json::Decimal};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Transaction {
     Transfer {
         from: AccountId,
         to: AccountId,
         asset: AssetId,
+        #[serde(with = "Decimal")]
         quantity: u64,
     },
     /// `from` delivers `quantity` of the security `asset` to `to`, who pays `cash`.
@@ -20,7 +22,9 @@ pub enum Transaction {
         from: AccountId,
         to: AccountId,
         asset: AssetId,
+        #[serde(with = "Decimal")]
         quantity: u64,
+        #[serde(with = "Decimal")]
         cash: u64,
     },
     /// Moves the whole balance, even if that is zero.
@@ -46,11 +50,13 @@ pub enum Transaction {
     Issue {
         to: AccountId,
         asset: AssetId,
+        #[serde(with = "Decimal")]
         quantity: u64,
     },
     Redeem {
         from: AccountId,
         asset: AssetId,
+        #[serde(with = "Decimal")]
         quantity: u64,
     },
     AdmitParty {
@@ -98,7 +104,7 @@ impl Transaction {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Member,
@@ -107,8 +113,9 @@ pub enum Role {
 }
 
 /// An asset's name: up to 12 capitals, digits, dots and dashes, which is room for an ISIN.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(try_from = "String", into = "String")]
+#[schemars(extend("pattern" = "^[A-Z0-9.-]{1,12}$"))]
 pub struct Symbol([u8; 12]);
 
 impl Symbol {

@@ -27,13 +27,13 @@ def fate(text: str):
 
 def entry(fields: dict) -> t.Entry:
     [(kind, values)] = fields["transaction"].items()
-    readers = {"key": bytes.fromhex, "role": t.Role}
+    readers = {"key": bytes.fromhex, "role": t.Role, "quantity": int, "cash": int}
     arguments = {
         "from_" if name == "from" else name: readers.get(name, lambda same: same)(value)
         for name, value in values.items()
     }
     transaction = getattr(t, kind.title().replace("_", ""))(**arguments)
-    return t.Entry(fields["reference"], fields["linked"], transaction)
+    return t.Entry(int(fields["reference"]), fields["linked"], transaction)
 
 
 def corruptions(text: str) -> Iterator[bytes]:
@@ -59,7 +59,7 @@ def test_the_genesis_gives_the_network_id():
 def test_signing_gives_the_same_bytes(vector):
     content = vector["json"]["content"]
     entries = [entry(fields) for fields in content["entries"]]
-    envelope = t.Envelope.sign(GENESIS.network, EXPIRY, content["nonce"], entries, KEYS)
+    envelope = t.Envelope.sign(GENESIS.network, EXPIRY, int(content["nonce"]), entries, KEYS)
     assert (envelope.id.hex(), bytes(envelope).hex()) == (vector["id"], vector["bytes"])
     assert t.Envelope.parse(bytes(envelope)) == envelope
 
@@ -83,7 +83,10 @@ def test_fates_decode_and_verify():
 def test_accounts_verify_for_their_own_id_and_height_only(vector):
     read = t.CertifiedAccount.parse(bytes.fromhex(vector["bytes"]))
     VERIFIER.account(read, vector["id"], 300)
-    assert json.loads(json.dumps(read.account and asdict(read.account))) == vector["account"]
+    written = json.loads(json.dumps(read.account and asdict(read.account)))
+    for holding in written["holdings"] if written else []:
+        holding["amount"] = str(holding["amount"])
+    assert written == vector["account"]
     for account, min_height in [(vector["id"] + 1, 0), (vector["id"], 301)]:
         with pytest.raises(t.ForgeryError):
             VERIFIER.account(read, account, min_height)

@@ -127,7 +127,7 @@ fn statements_and_positions_start_from_the_opening_balances() {
     );
     assert_eq!(query("SELECT * FROM accounts WHERE frozen"), "2|1|t");
     let failed =
-        "SELECT outcome, detail->'transfer'->'to' FROM transactions WHERE outcome <> 'settled'";
+        "SELECT outcome, detail->'transfer'->>'to' FROM transactions WHERE outcome <> 'settled'";
     assert_eq!(query(failed), format!("unknown_account|{}", u64::MAX));
 
     let other = Shell::new();

@@ -105,7 +105,8 @@ impl Shell {
     pub fn balance(&self, account: u64, asset: u64) -> u64 {
         let read = self.json(&format!("account {account}"));
         let mut holdings = read["account"]["holdings"].as_array().unwrap().iter();
-        holdings.find(|held| held["asset"] == asset).map_or(0, |it| it["amount"].as_u64().unwrap())
+        let held = holdings.find(|held| held["asset"] == asset);
+        held.map_or(0, |held| held["amount"].as_str().unwrap().parse().unwrap())
     }
 }
 

@@ -73,7 +73,7 @@ impl Verifier {
             && tc.groups.is_sorted_by(|(lower, _), (higher, _)| lower < higher)
             && tc.high_qc() < tc.view
             && distinct() >= self.committee.quorum()
-            && distinct() == groups().map(|group| group.signers.count()).sum()
+            && distinct() == groups().map(|group| group.signers.count()).sum::<usize>()
             && tc.groups.iter().all(|&(high_qc, ref group)| {
                 self.verifies(Statement::Timeout { view: tc.view, high_qc }, group)
             });

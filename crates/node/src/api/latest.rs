@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
+use schemars::JsonSchema;
 use serde::Serialize;
 use tallyrun_protocol::{Digest, Envelope, Height, Outcome, Transaction};
 use tallyrun_state::Executed;
@@ -12,7 +13,8 @@ const KEPT: usize = 12;
 #[derive(Default)]
 pub struct Latest(Mutex<VecDeque<Item>>);
 
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, Serialize, JsonSchema)]
+#[schemars(rename = "LatestTransaction")]
 pub struct Item {
     height: Height,
     index: u32,

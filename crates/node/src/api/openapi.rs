@@ -1,14 +1,19 @@
 //! The API's description in OpenAPI 3.1. `tests/test_openapi.py` holds a live validator to it.
 
-mod schemas;
+mod components;
 
 use std::sync::LazyLock;
 
 use axum::{http::header, response::IntoResponse};
 use serde_json::{Value, json};
-use tallyrun_protocol::api::BINARY;
+use tallyrun_consensus::Evidence;
+use tallyrun_protocol::{
+    Asset, CertifiedAccount, CertifiedBlock, Digest, Envelope, Genesis, Party,
+    api::{BINARY, Fate, Health, Problem, Status, ValidatorStatus},
+};
 
-use self::schemas::{hex, integer, list, named};
+use self::components::Components;
+use super::latest;
 
 const INTRODUCTION: &str = "\
 Submit envelopes to a Tallyrun validator, and read the ledger with proofs.
@@ -18,7 +23,7 @@ it against the genesis, and an expiry only from f+1 validators. Everything else 
 validator's word. `docs/wire.md` says how to sign and how to verify.
 
 Bodies are JSON, or canonical bytes under `application/octet-stream`. Errors are always JSON. \
-Integers can exceed 2^53.";
+No JSON number exceeds 2^53 - 1, so JavaScript rounds none: amounts and nonces are strings.";
 
 /// Each status of a refusal, with the codes that it stands for.
 const REFUSALS: [(&str, &str); 8] = [
@@ -41,12 +46,14 @@ pub async fn serve() -> impl IntoResponse {
 }
 
 fn document() -> Value {
+    let mut types = Components::new();
+    let problem = types.of::<Problem>();
     let refusal = |description| {
-        let retry = json!({ "description": "`retry_after_ms`, in seconds", "schema": integer(64) });
+        let retry = json!({ "description": "`retry_after_ms`, in seconds", "schema": integer() });
         json!({
             "description": description,
             "headers": { "Retry-After": retry },
-            "content": { "application/json": { "schema": named("Problem") } },
+            "content": { "application/json": { "schema": problem } },
         })
     };
     json!({
@@ -58,23 +65,23 @@ fn document() -> Value {
             "license": { "name": "Apache-2.0", "identifier": "Apache-2.0" },
         },
         "paths": {
-            "/v1/envelopes": { "post": submit() },
-            "/v1/envelopes/{id}": { "get": fate() },
-            "/v1/accounts/{id}": { "get": account() },
-            "/v1/blocks": { "get": blocks() },
-            "/v1/blocks/stream": { "get": stream() },
-            "/v1/latest": { "get": read("latest", "The last few transactions executed, newest first", list(named("LatestTransaction"))) },
-            "/v1/genesis": { "get": read("genesis", "This validator's copy of the genesis", named("Genesis")) },
-            "/v1/parties": { "get": read("parties", "The parties, by id", list(named("Party"))) },
-            "/v1/assets": { "get": read("assets", "The assets, by id", list(named("Asset"))) },
-            "/v1/evidence": { "get": read("evidence", "Proof of equivocation", list(named("Evidence"))) },
-            "/v1/status": { "get": operation("status", "How far this validator has got", named("Status")) },
-            "/v1/validators": { "get": operation("validators", "How each validator looks from here", list(named("ValidatorStatus"))) },
-            "/v1/health": { "get": health() },
+            "/v1/envelopes": { "post": submit(&mut types) },
+            "/v1/envelopes/{id}": { "get": fate(&mut types) },
+            "/v1/accounts/{id}": { "get": account(&mut types) },
+            "/v1/blocks": { "get": blocks(&mut types) },
+            "/v1/blocks/stream": { "get": stream(&mut types) },
+            "/v1/latest": { "get": read("latest", "The last few transactions executed, newest first", types.of::<Vec<latest::Item>>()) },
+            "/v1/genesis": { "get": read("genesis", "This validator's copy of the genesis", types.of::<Genesis>()) },
+            "/v1/parties": { "get": read("parties", "The parties, by id", types.of::<Vec<Party>>()) },
+            "/v1/assets": { "get": read("assets", "The assets, by id", types.of::<Vec<Asset>>()) },
+            "/v1/evidence": { "get": read("evidence", "Proof of equivocation", types.of::<Vec<Evidence>>()) },
+            "/v1/status": { "get": operation("status", "How far this validator has got", types.of::<Status>()) },
+            "/v1/validators": { "get": operation("validators", "How each validator looks from here", types.of::<Vec<ValidatorStatus>>()) },
+            "/v1/health": { "get": health(&mut types) },
             "/metrics": { "get": metrics() },
         },
         "components": {
-            "schemas": schemas::all(),
+            "schemas": types.into_schemas(),
             "responses": Value::from_iter(REFUSALS.map(|(status, codes)| (status, refusal(codes)))),
             "securitySchemes": { "readPass": {
                 "type": "http",
@@ -85,45 +92,46 @@ fn document() -> Value {
     })
 }
 
-fn submit() -> Value {
+fn submit(types: &mut Components) -> Value {
     let mut submit =
-        operation("submit", "Submit an envelope, and wait for its fate", named("Fate"));
+        operation("submit", "Submit an envelope, and wait for its fate", types.of::<Fate>());
     submit["description"] = json!(
         "Sending the same envelope again, to any validator, is safe and returns the first result. \
          A refusal is no proof that the envelope will not commit."
     );
     submit["parameters"] = json!([wait(), timeout()]);
-    submit["requestBody"] = json!({ "required": true, "content": both_forms(named("Envelope")) });
+    submit["requestBody"] =
+        json!({ "required": true, "content": both_forms(types.of::<Envelope>()) });
     refusing(submit, &["400", "403", "410", "413", "503"])
 }
 
-fn fate() -> Value {
-    let mut fate = read("fate", "What became of an envelope", named("Fate"));
+fn fate(types: &mut Components) -> Value {
+    let mut fate = read("fate", "What became of an envelope", types.of::<Fate>());
     let expiry = "Without it the validator cannot state that the envelope has expired. Take it \
         from the envelope itself: a statement about any other expiry proves nothing, and can be \
         had for an envelope that has settled.";
     fate["parameters"] =
-        json!([id(hex(32)), wait(), timeout(), query("expiry", integer(64), expiry)]);
+        json!([id(types.of::<Digest>()), wait(), timeout(), query("expiry", integer(), expiry)]);
     refusing(fate, &["400", "404", "410"])
 }
 
-fn account() -> Value {
+fn account(types: &mut Components) -> Value {
     let summary = "An account, or proof that there is none";
-    let mut account = read("account", summary, named("CertifiedAccount"));
-    let min_height = query("min_height", integer(64), "The answer is from this height or above.");
-    account["parameters"] = json!([id(integer(64)), min_height, timeout()]);
+    let mut account = read("account", summary, types.of::<CertifiedAccount>());
+    let min_height = query("min_height", integer(), "The answer is from this height or above.");
+    account["parameters"] = json!([id(integer()), min_height, timeout()]);
     refusing(account, &["400", "404", "409"])
 }
 
-fn blocks() -> Value {
+fn blocks(types: &mut Components) -> Value {
     let summary = "Consecutive certified blocks; none if the first is not certified in time";
-    let mut blocks = read("blocks", summary, list(named("CertifiedBlock")));
+    let mut blocks = read("blocks", summary, types.of::<Vec<CertifiedBlock>>());
     let limit = query("limit", from_one(64), "At most so many blocks. A page may end sooner.");
     blocks["parameters"] = json!([height(), index(), limit, timeout()]);
     refusing(blocks, &["400", "410"])
 }
 
-fn stream() -> Value {
+fn stream(types: &mut Components) -> Value {
     let mut stream = read("stream", "Certified blocks without end", Value::Null);
     stream["description"] = json!(
         "A line of JSON for each block or, in binary, its length in four little-endian bytes and \
@@ -131,15 +139,15 @@ fn stream() -> Value {
     );
     stream["parameters"] = json!([height(), index()]);
     stream["responses"]["200"]["content"] =
-        json!({ "application/x-ndjson": { "schema": named("CertifiedBlock") }, BINARY: {} });
+        json!({ "application/x-ndjson": { "schema": types.of::<CertifiedBlock>() }, BINARY: {} });
     refusing(stream, &["400", "410"])
 }
 
-fn health() -> Value {
+fn health(types: &mut Components) -> Value {
     let summary = "Whether this validator is connected, current and voting";
-    let mut health = operation("health", summary, named("Health"));
+    let mut health = operation("health", summary, types.of::<Health>());
     health["responses"]["503"] =
-        json!({ "description": "It is not, and why", "content": both_forms(named("Health")) });
+        json!({ "description": "It is not, and why", "content": both_forms(types.of::<Health>()) });
     health
 }
 
@@ -188,7 +196,7 @@ fn wait() -> Value {
 }
 
 fn timeout() -> Value {
-    let mut schema = integer(64);
+    let mut schema = integer();
     schema["default"] = 10_000.into();
     query(
         "timeout_ms",
@@ -205,11 +213,16 @@ fn height() -> Value {
 fn index() -> Value {
     query(
         "index",
-        integer(32),
+        json!({ "type": "integer", "format": "int64", "minimum": 0, "maximum": u32::MAX }),
         "Envelopes that end before this index of the first block are left out.",
     )
 }
 
 fn from_one(default: u64) -> Value {
     json!({ "type": "integer", "minimum": 1, "maximum": u64::MAX, "default": default })
+}
+
+/// A number in a URL or a header, where nothing rounds it.
+fn integer() -> Value {
+    json!({ "type": "integer", "minimum": 0, "maximum": u64::MAX })
 }

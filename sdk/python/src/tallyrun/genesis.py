@@ -94,7 +94,7 @@ class Genesis:
             fields["name"],
             fields["time"],
             fields["epoch"],
-            Parameters(**fields["parameters"]),
+            Parameters(**{name: int(value) for name, value in fields["parameters"].items()}),
             tuple(
                 Validator(validator["name"], *(unhex(validator[key]) for key in keys))
                 for validator in fields["validators"]

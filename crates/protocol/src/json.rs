@@ -1,0 +1,132 @@
+//! How 64-bit integers are written in JSON, so that no reader rounds one.
+//!
+//! JavaScript, `jq` and many other readers keep every number as a double, which is exact only up to
+//! 2^53 - 1. A rounded amount is a wrong amount, and a rounded nonce breaks a signature. So a `u64`
+//! in a type that has a JSON form names one of the two forms here, as in
+//! `#[serde(with = "Decimal")]`, which also gives it its schema. Either form is read from a number or
+//! from a string. The canonical bytes are those of a plain `u64`.
+
+use std::{borrow::Cow, fmt};
+
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::{Deserialize, Deserializer, Serializer, de};
+
+/// The largest integer that a double tells apart from its neighbours.
+pub const MAX_EXACT: u64 = (1 << 53) - 1;
+
+/// Always a string of digits. It is for values that use all 64 bits in earnest, such as amounts and
+/// nonces, so that a reader meets the string on its first day and not with its first large payment.
+pub struct Decimal;
+
+/// A number, for values that count something, such as ids and times. No chain counts as far as
+/// [`MAX_EXACT`], but anybody can name a larger value, and that is written as a string.
+pub struct Count;
+
+impl Decimal {
+    pub fn serialize<S: Serializer>(value: &u64, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(value) } else { to.serialize_u64(*value) }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+        if from.is_human_readable() {
+            from.deserialize_any(NumberOrDigits)
+        } else {
+            u64::deserialize(from)
+        }
+    }
+}
+
+impl Count {
+    pub fn serialize<S: Serializer>(value: &u64, to: S) -> Result<S::Ok, S::Error> {
+        if *value <= MAX_EXACT { to.serialize_u64(*value) } else { Decimal::serialize(value, to) }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+        Decimal::deserialize(from)
+    }
+}
+
+struct NumberOrDigits;
+
+impl de::Visitor<'_> for NumberOrDigits {
+    type Value = u64;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a whole number below 2^64, or its digits as a string")
+    }
+
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<u64, E> {
+        Ok(value)
+    }
+
+    fn visit_i64<E: de::Error>(self, value: i64) -> Result<u64, E> {
+        value.try_into().map_err(|_| E::invalid_value(de::Unexpected::Signed(value), &self))
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<u64, E> {
+        text.parse().map_err(|_| E::invalid_value(de::Unexpected::Str(text), &self))
+    }
+}
+
+const DIGITS: &str = "^[0-9]{1,20}$";
+
+impl JsonSchema for Decimal {
+    fn schema_name() -> Cow<'static, str> {
+        "Decimal".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({
+            "description": "A whole number below 2^64, as a string so that no reader rounds it.",
+            "type": "string",
+            "pattern": DIGITS,
+            "examples": ["52300"],
+        })
+    }
+}
+
+impl JsonSchema for Count {
+    fn schema_name() -> Cow<'static, str> {
+        "Count".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({
+            "description": "A number. From 2^53 on, which no chain counts up to, it is a string.",
+            "oneOf": [
+                { "type": "integer", "format": "int64", "minimum": 0, "maximum": MAX_EXACT },
+                { "type": "string", "pattern": DIGITS },
+            ],
+            "examples": [101],
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::{AssetId, Holding, codec};
+
+    #[test]
+    fn what_a_double_would_round_is_a_string_and_reads_back() {
+        for (asset, written) in
+            [(MAX_EXACT, json!(MAX_EXACT)), (MAX_EXACT + 1, json!("9007199254740992"))]
+        {
+            let holding = Holding { asset: AssetId(asset), amount: 5 };
+            assert_eq!(json!(holding), json!({ "asset": written, "amount": "5" }));
+            assert_eq!(serde_json::from_value::<Holding>(json!(holding)).unwrap(), holding);
+            assert_eq!(codec::encode(&holding), codec::encode(&(asset, 5_u64)));
+        }
+    }
+
+    #[test]
+    fn only_a_whole_number_in_range_is_read() {
+        assert_eq!(Decimal::deserialize(json!(u64::MAX)).unwrap(), u64::MAX);
+        for wrong in [json!(-1), json!(1.5), json!(1e19), json!("18446744073709551616"), json!("")]
+        {
+            assert!(Decimal::deserialize(&wrong).is_err(), "{wrong}");
+        }
+    }
+}
