@@ -1,7 +1,8 @@
 //! Assets by symbol, and amounts with decimals.
 //!
 //! One rule holds everywhere: with a symbol an amount has the asset's decimals (`12.50 USD`), and
-//! with a numeric id it counts the smallest units (`1250 0`).
+//! with an id it counts the smallest units (`1250 id:0`). An id always has that prefix, because
+//! many real symbols are all digits, and any issuer can create one.
 
 use std::{collections::HashMap, time::Duration};
 
@@ -69,11 +70,15 @@ impl Assets {
     }
 
     pub fn unit(&self, name: &str) -> Result<Unit> {
-        if let Ok(asset) = name.parse() {
+        if let Some(id) = name.strip_prefix("id:") {
+            let asset = id.parse().ok().with_context(|| format!("`{id}` is not an asset's id"))?;
             return Ok(Unit { asset, decimals: None });
         }
         let id = name.to_uppercase().parse().ok().and_then(|symbol| self.by_symbol.get(&symbol));
-        let &asset = id.with_context(|| format!("no asset is `{name}`; see `tallyrun assets`"))?;
+        let &asset = id.with_context(|| match name.parse::<AssetId>() {
+            Ok(id) => format!("no asset has the symbol `{name}`; an id is written as `id:{id}`"),
+            Err(_) => format!("no asset is `{name}`; see `tallyrun assets`"),
+        })?;
         Ok(self.with_decimals(asset))
     }
 
@@ -155,12 +160,12 @@ mod tests {
         assert_eq!(amount("12.5", "USD"), Some(1250));
         assert_eq!(amount("12", "usd"), Some(1200));
         assert_eq!(amount("0.010", "USD"), Some(1));
-        assert_eq!(amount("12", "0"), Some(12));
+        assert_eq!(amount("12", "id:0"), Some(12));
         assert_eq!(amount("184467440737095516.15", "USD"), Some(u64::MAX));
         for wrong in ["184467440737095516.16", "0.001", "-1", "+1", "1e3", "1,5", "1.2.3", ""] {
             assert_eq!(amount(wrong, "USD"), None, "{wrong}");
         }
-        assert_eq!(amount("12.00", "0"), None);
+        assert_eq!(amount("12.00", "id:0"), None);
     }
 
     #[test]

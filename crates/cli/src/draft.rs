@@ -6,13 +6,13 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyrun_client::now;
-use tallyrun_protocol::{Content, Envelope, PublicKey, SecretKey, Signature};
+use tallyrun_protocol::{Content, Digest, Envelope, PublicKey, SecretKey, Signature};
 
 use crate::{
     assets::Assets,
     files,
     output::{Exit, Output},
-    report::describe,
+    review::review,
     send::send,
     session::Connection,
     signers::Signers,
@@ -20,17 +20,21 @@ use crate::{
 
 /// Sign a draft, and send it once everybody has
 ///
-/// Without --key, shows what an unfinished draft would do. A finished one is sent, and can be sent
+/// Shows all that the draft would do, and its id. To sign it, run the command again with that id and
+/// your key: a file that has changed in between is refused. A finished draft is sent, and can be sent
 /// any number of times: it settles once.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tallyrun trade 10 ACME --from 0 --to 1 --cash 523 --key seller.key \\
       --cosigner BUYERS_PUBLIC_KEY --draft trade.json
-  tallyrun sign trade.json                    # read it
-  tallyrun sign trade.json --key buyer.key    # sign and send it")]
+  tallyrun sign trade.json                            # read it
+  tallyrun sign trade.json --id ID --key buyer.key    # sign and send it")]
 pub struct Args {
     /// A file written with --draft
     draft: PathBuf,
+    /// The draft's id, as this command printed it when you read the draft
+    #[arg(long, help_heading = "Signing")]
+    id: Option<Digest>,
     #[command(flatten)]
     signers: Signers,
     #[command(flatten)]
@@ -38,6 +42,7 @@ pub struct Args {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Draft {
     content: Content,
     signatures: Vec<Option<Signature>>,
@@ -47,13 +52,22 @@ pub async fn run(args: Args, output: Output) -> Result<Exit> {
     let mut draft: Draft = files::read_json(&args.draft, "a draft")?;
     let session = args.connection.open()?;
     ensure!(draft.content.network == session.network.network, "the draft is for another network");
+    let id = draft.content.id();
+    ensure!(
+        args.id.is_none_or(|read| read == id),
+        "this is not the draft that you read, so nothing was signed; read it again without --id"
+    );
+    draft.check()?;
     let assets = Assets::current(&session).await;
-    for entry in &draft.content.entries {
-        eprintln!("{}", describe(&entry.transaction, &assets));
-    }
+    eprintln!("{}", review(&draft.content, &draft.signatures, &assets, now()));
     if !draft.missing().is_empty() {
         ensure!(now() < draft.content.expiry, "the draft has expired unsigned; ask for a new one");
-        draft.sign(&args.signers.given(&session.genesis)?)?;
+        let keys = args.signers.given(&session.genesis)?;
+        if keys.is_empty() {
+            return Ok(draft.report(&args.draft, output));
+        }
+        ensure!(args.id.is_some(), "nothing was signed; if you agree to the above, add --id {id}");
+        draft.sign(&keys)?;
     }
     if !draft.missing().is_empty() {
         return draft.save(&args.draft, output);
@@ -67,6 +81,17 @@ impl Draft {
     pub fn new(mut content: Content, cosigners: &[PublicKey]) -> Self {
         content.signers.extend(cosigners);
         Self { signatures: vec![None; content.signers.len()], content }
+    }
+
+    /// Refuses what could never become an envelope, and a signature that is only claimed.
+    fn check(&self) -> Result<()> {
+        let placeholders = vec![Signature([0; 64]); self.signatures.len()];
+        let id = Envelope::new(self.content.clone(), placeholders)?.id();
+        for (signer, signature) in self.content.signers.iter().zip(&self.signatures) {
+            let is_sound = signature.is_none_or(|signature| signer.verifies(&id, &signature));
+            ensure!(is_sound, "the signature of {signer} in the draft does not verify");
+        }
+        Ok(())
     }
 
     pub fn sign(&mut self, keys: &[SecretKey]) -> Result<()> {
@@ -83,16 +108,21 @@ impl Draft {
 
     pub fn save(&self, path: &Path, output: Output) -> Result<Exit> {
         files::write_json(path, self)?;
+        Ok(self.report(path, output))
+    }
+
+    fn report(&self, path: &Path, output: Output) -> Exit {
         let (id, expiry, missing) = (self.content.id(), self.content.expiry, self.missing());
         let waiting = missing.iter().map(|signer| format!("\n  waiting for {signer}"));
         let text = format!(
-            "draft {id}: run `tallyrun sign {}` within {} s{}",
+            "draft {id}\n  read it with `tallyrun sign {}`, and sign within {} s by adding that id \
+             as --id, and --key{}",
             path.display(),
             expiry.since(now()) / 1_000,
             String::from_iter(waiting)
         );
         output.print(&json!({ "id": id, "expiry": expiry, "missing": missing }), text);
-        Ok(Exit::Done)
+        Exit::Done
     }
 
     fn missing(&self) -> Vec<PublicKey> {

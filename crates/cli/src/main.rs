@@ -14,6 +14,7 @@ mod output;
 mod pass;
 mod query;
 mod report;
+mod review;
 mod send;
 mod session;
 mod signers;

@@ -46,7 +46,7 @@ pub enum Command {
     /// Move an account's whole balance of an asset
     #[command(after_help = "Example:\n  tallyrun sweep USD --from 100 --to 200")]
     Sweep {
-        /// A symbol or an id
+        /// A symbol, or an id such as id:7
         asset: String,
         #[command(flatten)]
         route: Route,
@@ -131,7 +131,7 @@ pub enum Upkeep {
 pub struct Amount {
     /// With decimals if the asset is given by symbol; in the smallest units if by id
     amount: String,
-    /// A symbol or an id
+    /// A symbol, or an id such as id:7
     asset: String,
 }
 

@@ -22,9 +22,8 @@ struct Row {
     cash: Option<String>,
     reference: Option<u64>,
     linked: Option<bool>,
-    /// Lets a trace serve as a bulk file.
-    #[serde(rename = "at_us")]
-    _at_us: Option<IgnoredAny>,
+    /// Lets a trace serve as a bulk file. A trace has no symbols: its assets are ids.
+    at_us: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -62,7 +61,9 @@ pub fn next_envelope(entries: &[Entry], start: usize) -> Range<usize> {
 
 impl Row {
     fn transaction(&self, assets: &Assets) -> Result<Transaction> {
-        let (from, to, unit) = (self.from, self.to, assets.unit(&self.asset)?);
+        let prefix = if self.at_us.is_some() { "id:" } else { "" };
+        let (from, to, unit) =
+            (self.from, self.to, assets.unit(&format!("{prefix}{}", self.asset))?);
         let asset = unit.asset;
         let quantity = unit.amount(self.quantity.as_deref().unwrap_or("0"))?;
         let cash = assets.cash_for(unit).amount(self.cash.as_deref().unwrap_or("0"))?;

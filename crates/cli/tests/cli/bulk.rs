@@ -30,7 +30,7 @@ fn killed_again_and_again_it_pays_each_row_once() {
     let shell = Shell::new();
     let _devnet = shell.devnet("--delays continents-half");
     let rows = 12_000;
-    shell.write("day.csv", &format!("{HEADER}{}", "transfer,100,101,0,1,,\n".repeat(rows)));
+    shell.write("day.csv", &format!("{HEADER}{}", "transfer,100,101,id:0,1,,\n".repeat(rows)));
     let signed = || shell.read("day.csv.journal").matches("\"signed\"").count();
     for envelopes in 1..=3 {
         let job = shell.spawn("submit day.csv");
@@ -50,7 +50,7 @@ fn killed_again_and_again_it_pays_each_row_once() {
 fn rows_whose_envelope_has_provably_expired_are_signed_anew() {
     let shell = Shell::new();
     let _devnet = shell.devnet("");
-    let file = format!("{HEADER}transfer,100,101,0,1,,\n");
+    let file = format!("{HEADER}transfer,100,101,id:0,1,,\n");
     shell.write("day.csv", &file);
 
     let network: Digest = serde_json::from_value(shell.json("status")["network"].take()).unwrap();

@@ -46,9 +46,9 @@ fn random_rows(count: usize) -> String {
         let (from, to) = if rand::random() { (from, to) } else { (to, from) };
         let (asset, quantity) = (rand::random_range(17..30), rand::random_range(1..400));
         match rand::random_range(0..10) {
-            0 => format!("sweep,{from},{to},{},,\n", asset * (quantity % 2)),
-            1..5 => format!("transfer,{from},{to},0,{quantity}000,\n"),
-            _ => format!("trade,{from},{to},{asset},{quantity},{quantity}00\n"),
+            0 => format!("sweep,{from},{to},id:{},,\n", asset * (quantity % 2)),
+            1..5 => format!("transfer,{from},{to},id:0,{quantity}000,\n"),
+            _ => format!("trade,{from},{to},id:{asset},{quantity},{quantity}00\n"),
         }
     });
     "kind,from,to,asset,quantity,cash\n".to_owned() + &String::from_iter(rows)

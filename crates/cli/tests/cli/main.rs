@@ -3,6 +3,7 @@
 mod bulk;
 mod ceremony;
 mod devnet;
+mod drafts;
 #[cfg(feature = "postgres-tests")]
 mod export;
 mod payments;

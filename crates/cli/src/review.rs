@@ -1,0 +1,111 @@
+//! What a signer reads before signing a draft that somebody else wrote.
+//!
+//! Whatever is signed must be shown, also after somebody adds a field or a kind of transaction. So
+//! the content is taken apart without `..`, and a new field of it does not compile until it is
+//! shown. Each entry is shown twice: as a sentence, and whole as it is serialised, which no field
+//! can miss, because the same serialisation is what gets signed.
+
+use tallyrun_protocol::{Content, Signature, Timestamp};
+
+use crate::{assets::Assets, report::describe};
+
+pub fn review(
+    content: &Content,
+    signatures: &[Option<Signature>],
+    assets: &Assets,
+    now: Timestamp,
+) -> String {
+    let Content { network, expiry, nonce, signers, entries } = content;
+    let mut lines = Vec::new();
+    let groups = Vec::from_iter(entries.split_inclusive(|entry| !entry.linked));
+    for (group, number) in groups.iter().zip(1..) {
+        lines.push(match group.len() {
+            1 => format!("Part {number} settles or fails on its own:"),
+            size => format!("Part {number} is {size} linked transactions; all settle, or none:"),
+        });
+        for entry in *group {
+            let exactly = serde_json::to_string(entry).expect("an entry has a JSON form");
+            lines.push(format!("  {}", describe(&entry.transaction, assets)));
+            lines.push(format!("    exactly {exactly}"));
+        }
+    }
+    if groups.len() > 1 {
+        lines.push(format!(
+            "WARNING: these {} parts are NOT linked. Any of them can settle while the others fail.",
+            groups.len()
+        ));
+    }
+    for (signer, signature) in signers.iter().zip(signatures) {
+        let state = if signature.is_some() { "has signed" } else { "has not signed" };
+        lines.push(format!("signer {signer} {state}"));
+    }
+    lines.push(match expiry.since(now) {
+        0 => format!("has expired (at {expiry} ms since 1970)"),
+        left_ms => format!(
+            "can settle at any moment in the next {} s (until {expiry} ms since 1970)",
+            left_ms.div_ceil(1_000)
+        ),
+    });
+    lines.push(format!("network {network}, nonce {nonce}"));
+    Vec::from_iter(lines.iter().map(|line| printable(line))).join("\n")
+}
+
+/// The draft's author must not be able to move the cursor, begin a line or turn text around.
+fn printable(line: &str) -> String {
+    let escape = |char: char| match char {
+        ' '..='~' => char.to_string(),
+        _ => char.escape_default().to_string(),
+    };
+    line.chars().map(escape).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+    use tallyrun_protocol::development;
+
+    use super::*;
+
+    /// Copies of `value` that each differ from it in one place.
+    fn alterations(value: &Value) -> Vec<Value> {
+        let with = |place: &dyn serde_json::value::Index, altered| {
+            let mut whole = value.clone();
+            whole[place] = altered;
+            whole
+        };
+        let within = |place: &dyn serde_json::value::Index| {
+            Vec::from_iter(alterations(&value[place]).into_iter().map(|it| with(place, it)))
+        };
+        match value {
+            Value::Null => Vec::new(),
+            Value::Bool(flag) => vec![json!(!flag)],
+            Value::Number(number) => vec![json!(number.as_u64().unwrap() ^ 1)],
+            Value::String(text) => {
+                let last = if text.ends_with('1') { '2' } else { '1' };
+                vec![json!(format!("{}{last}", &text[..text.len().saturating_sub(1)]))]
+            }
+            Value::Array(items) => (0..items.len()).flat_map(|at| within(&at)).collect(),
+            Value::Object(fields) => fields.keys().flat_map(|name| within(name)).collect(),
+        }
+    }
+
+    #[test]
+    fn no_change_to_any_kind_of_transaction_goes_unshown() {
+        let vectors = include_str!("../../protocol/tests/vectors.json");
+        let vectors: Value = serde_json::from_str(vectors).unwrap();
+        let every_kind = &vectors["envelopes"][1]["json"]["content"];
+        let assets = Assets::of_genesis(&development::genesis(1, 100, Timestamp(0)));
+        let shown = |content: &Value| {
+            let content: Content = serde_json::from_value(content.clone()).ok()?;
+            Some(review(&content, &vec![None; content.signers.len()], &assets, Timestamp(0)))
+        };
+        let original = shown(every_kind).unwrap();
+        let altered = Vec::from_iter(alterations(every_kind).iter().filter_map(shown));
+        assert!(altered.len() > 50 && !altered.contains(&original));
+    }
+
+    #[test]
+    fn text_cannot_steer_the_terminal() {
+        assert_eq!(printable("a\n\u{1b}[2K\u{202e}"), r"a\n\u{1b}[2K\u{202e}");
+    }
+}

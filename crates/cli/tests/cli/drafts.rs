@@ -1,0 +1,73 @@
+//! A draft comes from the other side of a deal, who may be out to cheat.
+
+use serde_json::{Value, json};
+use tallyrun_protocol::{PartyId, development};
+
+use crate::shell::{OPENING_CASH, Shell};
+
+/// Member 21 proposes to member 20: your 1,000 S21 for my 1,000 S22. Returns the draft.
+fn swap(shell: &Shell, linked: bool) -> Value {
+    let victim = development::party_key(PartyId(20)).public();
+    let _ = std::fs::remove_file(shell.path("swap.json"));
+    shell.ok(&format!("transfer 1000 S22 --from 21 --to 20 --cosigner {victim} --draft swap.json"));
+    let mut draft: Value = serde_json::from_str(&shell.read("swap.json")).unwrap();
+    let theirs = draft["content"]["entries"][0].take();
+    let mut ours = theirs.clone();
+    ours["linked"] = json!(linked);
+    ours["transaction"] =
+        json!({ "transfer": { "from": 20, "to": 21, "asset": 21, "quantity": 1000 } });
+    draft["content"]["entries"] = json!([ours, theirs]);
+    draft["signatures"] = json!([null, null]);
+    shell.write("swap.json", &draft.to_string());
+    draft
+}
+
+fn review(shell: &Shell) -> String {
+    String::from_utf8(shell.run("sign swap.json").stderr).unwrap()
+}
+
+#[test]
+fn a_swap_whose_legs_are_not_linked_does_not_look_like_one_whose_legs_are() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    swap(&shell, true);
+    let linked = review(&shell);
+    assert!(linked.contains("all settle, or none") && !linked.contains("WARNING"), "{linked}");
+    swap(&shell, false);
+    assert!(review(&shell).contains("NOT linked"));
+}
+
+#[test]
+fn a_draft_that_changes_after_it_was_read_is_not_signed() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    shell.ok("keys new victim.key --development 20");
+    let mut draft = swap(&shell, true);
+    let read = shell.json("sign swap.json")["id"].take();
+    draft["content"]["entries"][0]["linked"] = json!(false);
+    shell.write("swap.json", &draft.to_string());
+
+    let unread = shell.expect(1, "sign swap.json --key victim.key");
+    assert!(unread.contains("nothing was signed"), "{unread}");
+    let sign = format!("sign swap.json --key victim.key --id {}", read.as_str().unwrap());
+    shell.fails(&sign, "not the draft that you read");
+    assert_eq!(shell.read("swap.json"), draft.to_string());
+
+    draft["signatures"][0] = json!("01".repeat(64));
+    shell.write("swap.json", &draft.to_string());
+    shell.fails("sign swap.json", "does not verify");
+}
+
+#[test]
+fn a_symbol_of_digits_is_never_read_as_an_id() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    shell.ok("upkeep create-asset 101 --issuer 101");
+    shell.ok("upkeep issue 7 101 --to 100");
+    shell.ok("transfer 5 101 --from 100 --to 200");
+    assert_eq!((shell.balance(200, 1001), shell.balance(200, 101)), (5, 0));
+
+    shell.fails("transfer 5 0 --from 100 --to 200", "id:0");
+    shell.ok("transfer 5 id:0 --from 100 --to 200");
+    assert_eq!(shell.balance(200, 0), OPENING_CASH + 5);
+}
