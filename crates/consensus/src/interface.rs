@@ -29,12 +29,30 @@ pub struct Config {
     pub tips: Tips,
     /// Whether checkpoint signatures may wait to ride with another message.
     pub lazy_endorsements: bool,
+    pub execute_on: ExecuteOn,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { batch_period_ms: None, tips: Tips::Optimistic, lazy_endorsements: false }
+        Self {
+            batch_period_ms: None,
+            tips: Tips::Optimistic,
+            lazy_endorsements: false,
+            execute_on: ExecuteOn::Commit,
+        }
     }
+}
+
+/// When a block is executed. Whichever it is, nothing of the block is shown before its commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExecuteOn {
+    /// Once it has committed, so that nothing is ever undone. Results come one message delay later.
+    Commit,
+    /// Once it has its QC.
+    Qc,
+    /// Once this validator has voted for it, so that the endorsement is ready when the QC forms.
+    Vote,
 }
 
 /// Which batches a leader orders.
@@ -60,8 +78,11 @@ pub enum Event {
     Submit(Bytes),
     /// Every record before the [`Action::Sync`] with this id is on disk. Covers lower ids too.
     Synced(SyncId),
-    /// This validator executed a block, and is willing to sign what came of it.
+    /// This validator executed a committed block, now or tentatively before, and is willing to sign
+    /// what came of it.
     Executed(Checkpoint),
+    /// What came of an [`Action::ExecuteTentatively`]. The block may have been abandoned meanwhile.
+    ExecutedTentatively(Checkpoint),
     /// The state now comes from a certified snapshot, taken after this block. Commits go on from
     /// there; nothing changes if they are past it already.
     Restore(Block),
@@ -80,6 +101,9 @@ pub enum Action {
     },
     /// A verified certificate, higher than any before it. It may be ahead of local execution.
     Certified(StateCertificate),
+    /// A block that may yet be abandoned, with its batches. Its parent is committed or was handed over
+    /// in this way, and it replaces any that were at its height or above. It may be ignored.
+    ExecuteTentatively(Block, Vec<Batch>),
     /// A peer wants history: answer it from the [`Archive`], on any thread, or drop it if busy.
     Query(crate::Query),
 }

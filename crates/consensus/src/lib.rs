@@ -16,7 +16,8 @@ mod steps;
 mod votes;
 
 pub use interface::{
-    Action, Archive, Config, Event, Now, Record, Recovered, Safety, Standing, Status, SyncId, Tips,
+    Action, Archive, Config, Event, ExecuteOn, Now, Record, Recovered, Safety, Standing, Status,
+    SyncId, Tips,
 };
 pub use liveness::leader_election;
 pub use message::{
@@ -25,4 +26,5 @@ pub use message::{
 pub use query::Query;
 pub use safety::block_tree::genesis_block;
 pub use safety::scheme::{Bls, SignatureScheme};
+pub use safety::{rules, verifier::Verified};
 pub use steps::{Consensus, Setup};

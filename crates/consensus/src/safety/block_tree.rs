@@ -1,16 +1,19 @@
 //! The tree of blocks that grows from the last committed one, and the commit rule applied to it.
 
-use std::{collections::BTreeMap, ops::Deref};
+use std::collections::BTreeMap;
 
 use tallyrun_protocol::{
     Batch, Block, BlockBody, CommittedBlock, Committee, Digest, Genesis, Height, Parameters, Qc,
-    Tip, ValidatorId, View,
+    StateCertificate, Tip, ValidatorId, View,
 };
 
 use crate::{
     liveness::leader_election,
     mempool::assembly::Assembly,
-    safety::{rules::Rules, verifier::Verified},
+    safety::{
+        rules::{QcCertified, Rules},
+        verifier::Verified,
+    },
     votes::certifier::certified_work,
 };
 
@@ -54,18 +57,6 @@ pub fn is_valid_child(
 pub fn room(parameters: &Parameters, parent: &Block, certified_work: u64) -> u64 {
     let backlog = parent.work.saturating_sub(certified_work);
     if backlog > parameters.max_uncertified_work { 0 } else { parameters.max_block_work }
-}
-
-/// A block that has a QC, or a descendant with one.
-#[derive(Clone, Copy)]
-pub struct QcCertified<'a>(&'a Block);
-
-impl Deref for QcCertified<'_> {
-    type Target = Block;
-
-    fn deref(&self) -> &Block {
-        self.0
-    }
 }
 
 /// The batches that a block orders.
@@ -164,7 +155,7 @@ impl BlockTree {
     pub fn certify(&mut self, qc: &Verified<Qc>) {
         let Some(node) = self.nodes.get_mut(&qc.block) else { return };
         node.qc.get_or_insert_with(|| Qc::clone(qc));
-        let mut id = qc.block;
+        let (mut id, carried) = (qc.block, node.block.certificate.clone());
         while let Some(node) = self.nodes.get_mut(&id).filter(|node| !node.certified) {
             node.certified = true;
             // Those who had a batch from its author did not need the signature that we found bad.
@@ -179,6 +170,18 @@ impl BlockTree {
                 self.decided = parent.clone();
             }
             id = child.parent;
+        }
+        // One who is catching up learns from this of commits that had no QCs in consecutive views.
+        carried.into_iter().for_each(|certificate| self.decide(&Verified::earlier(certificate)));
+    }
+
+    /// Has no effect before the block's QC is here too, since the next block will need that.
+    pub fn decide(&mut self, certificate: &Verified<StateCertificate>) {
+        if let Some(block) = self.get(certificate.checkpoint.block).and_then(Node::certified)
+            && block.height > self.decided.height
+            && Rules::commits(certificate, &block)
+        {
+            self.decided = Block::clone(&block);
         }
     }
 

@@ -2,9 +2,12 @@
 
 use std::collections::VecDeque;
 
-use tallyrun_protocol::{Statement, Urgency, ValidatorId};
+use tallyrun_protocol::{Urgency, ValidatorId, bls};
 
-use crate::{Action, Message, Record, SyncId, safety::rules::Permit};
+use crate::{
+    Action, Message, Record, SyncId,
+    safety::{rules::Permit, verifier::Verifier},
+};
 
 pub struct Outbox {
     me: ValidatorId,
@@ -59,11 +62,20 @@ impl Outbox {
         self.held.push_back((SyncId(self.requested.0 + 1), message));
     }
 
-    /// The only way from a permit to a vote or a timeout.
-    pub fn hold_signed(&mut self, permit: Permit, sign: impl FnOnce(Statement) -> Message) {
+    /// The only way from a permit to a signature. One that needs no sync is the next to be released.
+    pub fn hold_signed(
+        &mut self,
+        permit: Permit,
+        signer: &Verifier,
+        message: impl FnOnce(bls::Signature) -> Message,
+    ) {
         let (statement, safety) = permit.into_parts();
+        let message = message(signer.sign(statement));
+        let Some(safety) = safety else {
+            return self.held.push_front((SyncId::default(), message));
+        };
         self.append(Record::Safety(safety));
-        self.hold(sign(statement));
+        self.hold(message);
     }
 
     pub fn holds_vote(&self) -> bool {

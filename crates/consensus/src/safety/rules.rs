@@ -1,68 +1,91 @@
-//! The safety rules. They trust only `verifier` for certificates, `chain` for which blocks are
+//! The safety rules. They trust only `verifier` for certificates, `block_tree` for which blocks are
 //! certified, and `outbox` for the sync. No timer, leader or lane can make them fork.
 
-use tallyrun_protocol::{Block, Qc, Statement, View};
+use std::ops::Deref;
 
-use crate::{
-    Certificates, Safety, Tc,
-    message::view_of,
-    safety::{block_tree::QcCertified, verifier::Verified},
-};
+use tallyrun_protocol::{Block, Checkpoint, Qc, StateCertificate, Statement, View};
 
-pub struct Rules(Safety);
+use crate::{Certificates, Safety, Tc, message::view_of, safety::verifier::Verified};
+
+#[derive(Clone, Debug)]
+pub struct Rules {
+    safety: Safety,
+    /// The last view in which we may have timed out. It is not stored: after a start it could be any
+    /// view, until rule 6 has set a bound.
+    timed_out: View,
+}
 
 /// Leave to sign a statement. Only the outbox takes one, and it syncs `safety` first (rule 4).
 #[must_use]
 pub struct Permit {
     statement: Statement,
-    safety: Safety,
+    /// Absent if the statement promises nothing about what we sign later.
+    safety: Option<Safety>,
 }
 
 impl Permit {
-    pub fn into_parts(self) -> (Statement, Safety) {
+    pub fn into_parts(self) -> (Statement, Option<Safety>) {
         (self.statement, self.safety)
+    }
+}
+
+/// A block that has a QC, or a descendant with one.
+#[derive(Clone, Copy)]
+pub struct QcCertified<'a>(pub(super) &'a Block);
+
+impl<'a> QcCertified<'a> {
+    pub fn new(block: &'a Block, qc: &Verified<Qc>) -> Option<Self> {
+        (qc.block == block.id()).then_some(Self(block))
+    }
+}
+
+impl Deref for QcCertified<'_> {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        self.0
     }
 }
 
 impl Rules {
     pub fn new(safety: Safety) -> Self {
-        Self(safety)
+        Self { safety, timed_out: View(u64::MAX) }
     }
 
     pub fn safety(&self) -> &Safety {
-        &self.0
+        &self.safety
     }
 
     pub fn certificates(&self) -> &Certificates {
-        &self.0.certificates
+        &self.safety.certificates
     }
 
     pub fn high_qc(&self) -> View {
-        view_of(&self.0.certificates.qc)
+        view_of(&self.safety.certificates.qc)
     }
 
     /// Rule 1: the view is the one after the highest certificate, so it only rises.
     pub fn view(&self) -> View {
-        self.0.certificates.tc.as_ref().map_or(self.high_qc(), |tc| tc.view) + 1
+        self.safety.certificates.tc.as_ref().map_or(self.high_qc(), |tc| tc.view) + 1
     }
 
     pub fn observe_qc(&mut self, qc: &Verified<Qc>) {
         if qc.view > self.high_qc() {
-            self.0.certificates.tc.take_if(|tc| tc.view <= qc.view);
-            self.0.certificates.qc = Some(Qc::clone(qc));
+            self.safety.certificates.tc.take_if(|tc| tc.view <= qc.view);
+            self.safety.certificates.qc = Some(Qc::clone(qc));
         }
     }
 
     /// A TC counts only after the highest QC that it names, so that we can lead on from it.
     pub fn observe_tc(&mut self, tc: &Verified<Tc>) {
         if tc.view >= self.view() && tc.high_qc() <= self.high_qc() {
-            self.0.certificates.tc = Some(Tc::clone(tc));
+            self.safety.certificates.tc = Some(Tc::clone(tc));
         }
     }
 
     /// The TC by which we entered this view, if we did.
     pub fn tc(&self) -> Option<Verified<Tc>> {
-        self.0.certificates.tc.clone().map(Verified::earlier)
+        self.safety.certificates.tc.clone().map(Verified::earlier)
     }
 
     /// Rule 2: the parent was certified in the view before; or that view timed out, and the parent
@@ -76,7 +99,7 @@ impl Rules {
 
     /// Whether the current view has seen neither our vote nor our timeout.
     pub fn is_open(&self) -> bool {
-        self.view() > self.0.closed
+        self.view() > self.safety.closed
     }
 
     /// Rules 1 and 2: one vote, in the current view alone, for a justified block.
@@ -93,6 +116,7 @@ impl Rules {
 
     /// Rule 3: a timeout is for the current view, names our highest QC, and ends our voting.
     pub fn time_out(&mut self) -> Permit {
+        self.timed_out = self.timed_out.max(self.view());
         self.close(Statement::Timeout { view: self.view(), high_qc: self.high_qc() })
     }
 
@@ -101,15 +125,39 @@ impl Rules {
         child.parent == parent.id() && parent.view + 1 == child.view
     }
 
-    /// Rule 6: we may have voted up to two views past the highest certificate that a quorum can
-    /// show us, and forgotten it. Returns the last view in which we must not vote.
+    /// Rule 5: a state certificate commits its block.
+    pub fn commits(certificate: &Verified<StateCertificate>, block: &Block) -> bool {
+        certificate.checkpoint.block == block.id()
+    }
+
+    /// Rule 6: we may have voted or timed out up to two views past the highest certificate that a
+    /// quorum can show us, and forgotten it. Returns the last view in which we must not vote.
     pub fn close_forgotten_views(&mut self) -> View {
-        self.0.closed = self.0.closed.max(self.view() + 1);
-        self.0.closed
+        self.safety.closed = self.safety.closed.max(self.view() + 1);
+        self.timed_out = self.safety.closed;
+        self.safety.closed
+    }
+
+    /// Rule 7: we endorse a block before its commit only if every timeout of ours, for its view or a
+    /// later one, will name a QC as high as its own. So there must have been none yet.
+    pub fn endorse(&self, checkpoint: &Checkpoint, block: QcCertified) -> Option<Permit> {
+        let safe = checkpoint.block == block.id()
+            && block.view <= self.high_qc()
+            && block.view > self.timed_out;
+        safe.then(|| Permit {
+            statement: checkpoint.statement(),
+            safety: Some(self.safety.clone()),
+        })
+    }
+
+    /// Rule 7: what came of executing the committed chain, which ends in `root`, is always endorsed.
+    pub fn endorse_committed(checkpoint: &Checkpoint, root: &Block) -> Option<Permit> {
+        let permit = Permit { statement: checkpoint.statement(), safety: None };
+        (checkpoint.height < root.height || checkpoint.block == root.id()).then_some(permit)
     }
 
     fn close(&mut self, statement: Statement) -> Permit {
-        self.0.closed = self.0.closed.max(self.view());
-        Permit { statement, safety: self.0.clone() }
+        self.safety.closed = self.safety.closed.max(self.view());
+        Permit { statement, safety: Some(self.safety.clone()) }
     }
 }

@@ -44,7 +44,8 @@ impl Verifier {
         Self { committee, scheme }
     }
 
-    pub fn sign(&self, statement: Statement) -> bls::Signature {
+    /// For the outbox, which takes a permit for it.
+    pub(super) fn sign(&self, statement: Statement) -> bls::Signature {
         self.scheme.sign(&self.committee.digest(statement))
     }
 

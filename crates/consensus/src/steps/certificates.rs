@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_protocol::{Checkpoint, Qc, StateCertificate, Urgency, ValidatorId, View};
+use tallyrun_protocol::{Qc, StateCertificate, ValidatorId, View};
 
 use super::Consensus;
 use crate::{
-    Action, Certificates, Endorsement, Evidence, Message, Record, Timeout, Vote,
+    Action, Certificates, Endorsement, Evidence, Record, Timeout, Vote,
     message::view_of,
     safety::verifier::{Culprits, Misbehaviour, Verified},
 };
@@ -14,8 +14,6 @@ use crate::{
 /// A validator further behind than this is no use as a leader. Votes are kept as long, to catch a
 /// second one.
 const RECENT_VIEWS: u64 = 4;
-/// Liars can show their endorsements to some only, so we sign a few heights that are certified.
-const RECENT_HEIGHTS: u64 = 4;
 
 impl Consensus {
     pub(super) fn on_vote(&mut self, from: ValidatorId, vote: Vote) -> Result<(), Misbehaviour> {
@@ -122,32 +120,20 @@ impl Consensus {
         self.find_leaders();
     }
 
-    pub(super) fn endorse(&mut self, checkpoint: Checkpoint) {
-        if checkpoint.height + RECENT_HEIGHTS > self.certifier.height() {
-            let signature = self.verifier.sign(checkpoint.statement());
-            let message = Message::Endorsement(Endorsement { checkpoint, signature });
-            // A vote that waits only for the disk will take it along, which saves a write to each peer.
-            let lazy = self.config.lazy_endorsements || self.outbox.holds_vote();
-            let urgency = if lazy { Urgency::Lazy } else { Urgency::Urgent };
-            self.outbox.broadcast(urgency, message.clone());
-            self.receive(self.me, message);
-        }
-    }
-
     pub(super) fn on_endorsement(
         &mut self,
         from: ValidatorId,
         &Endorsement { checkpoint, signature }: &Endorsement,
     ) -> Result<(), Misbehaviour> {
-        let height = checkpoint.height;
-        if height <= self.certifier.height()
-            || self.certifier.endorsements.add(height, checkpoint, (from, signature)).is_some()
+        let round = (checkpoint.height, checkpoint.block);
+        if checkpoint.height <= self.certifier.height()
+            || self.certifier.endorsements.add(round, checkpoint, (from, signature)).is_some()
         {
             return Ok(());
         }
         let certificate = self.form(|core| {
             let signed =
-                core.certifier.endorsements.support(height, checkpoint, core.committee.quorum())?;
+                core.certifier.endorsements.support(round, checkpoint, core.committee.quorum())?;
             Some(core.verifier.form_state(checkpoint, &signed))
         });
         if let Some(certificate) = certificate {

@@ -156,6 +156,7 @@ impl Consensus {
     }
 
     pub(super) fn commit(&mut self) {
+        self.certifier.verified().for_each(|certificate| self.chain.decide(certificate));
         while let Some(committed) = self.chain.commit_next() {
             self.outbox.append(Record::Commit(committed));
             self.root_moved();

@@ -3,6 +3,7 @@
 mod catch_up;
 mod certificates;
 mod commit;
+mod endorse;
 mod own_lane;
 mod propose;
 mod views;
@@ -11,7 +12,7 @@ mod vote;
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyrun_protocol::{
-    Block, Committee, Digest, Genesis, Parameters, SecretKey, Urgency, ValidatorId, View,
+    Block, Committee, Digest, Genesis, Height, Parameters, SecretKey, Urgency, ValidatorId, View,
 };
 
 use crate::{
@@ -76,6 +77,8 @@ pub struct Consensus {
     parked: BTreeMap<ValidatorId, Proposal>,
     /// The last valid proposal of each leader in each view. On different forks leaders can differ.
     candidates: BTreeMap<(View, ValidatorId), vote::Candidate>,
+    /// The last blocks that were handed to execution before their commit, each the parent of the next.
+    tentative: BTreeMap<Height, endorse::Tentative>,
     /// The last block that we voted for.
     voted: Option<Block>,
     /// Our last vote and timeout, as sent.
@@ -131,6 +134,7 @@ impl Consensus {
             timeouts: Tally::new(committee.size(), TALLY_DEPTH),
             parked: BTreeMap::new(),
             candidates: BTreeMap::new(),
+            tentative: BTreeMap::new(),
             voted: None,
             sent_vote: None,
             sent_timeout: None,
@@ -159,7 +163,8 @@ impl Consensus {
             }
             Event::Submit(envelope) => self.author.submit(envelope),
             Event::Synced(id) => self.release(id),
-            Event::Executed(checkpoint) => self.endorse(checkpoint),
+            Event::Executed(checkpoint) => self.on_executed(checkpoint),
+            Event::ExecutedTentatively(checkpoint) => self.on_executed_tentatively(checkpoint),
             Event::Restore(block) => self.restore(block),
         }
     }
@@ -177,6 +182,8 @@ impl Consensus {
         self.seal_batches();
         self.lead_this_view();
         self.vote();
+        self.endorse();
+        self.execute_ahead();
         self.lead_early();
         self.time_out();
         self.resend();
@@ -269,6 +276,7 @@ impl Consensus {
                     self.sent_timeout = Some(timeout.clone());
                     self.cast(message);
                 }
+                Message::Endorsement(_) => self.send_endorsement(message),
                 _ => self.outbox.broadcast(Urgency::Urgent, message),
             }
         }

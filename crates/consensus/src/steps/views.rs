@@ -92,12 +92,8 @@ impl Consensus {
             self.pacemaker.timed_out = Some(view);
             let permit = self.rules.time_out();
             let high_qc = self.rules.certificates().qc.clone();
-            self.outbox.hold_signed(permit, |statement| {
-                Message::Timeout(Timeout {
-                    view,
-                    high_qc,
-                    signature: self.verifier.sign(statement),
-                })
+            self.outbox.hold_signed(permit, &self.verifier, |signature| {
+                Message::Timeout(Timeout { view, high_qc, signature })
             });
         }
     }

@@ -161,12 +161,8 @@ impl Consensus {
             && let Some(parent) = self.chain.get(block.parent).and_then(block_tree::Node::certified)
             && let Some(permit) = self.rules.vote(&block, parent, tc.as_ref())
         {
-            self.outbox.hold_signed(permit, |statement| {
-                Message::Vote(Vote {
-                    view,
-                    block: block.id(),
-                    signature: self.verifier.sign(statement),
-                })
+            self.outbox.hold_signed(permit, &self.verifier, |signature| {
+                Message::Vote(Vote { view, block: block.id(), signature })
             });
             self.pacemaker.voted_ms = Some(self.now.ms);
             self.voted = Some(block);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tallyrun_protocol::{Checkpoint, Height, StateCertificate};
+use tallyrun_protocol::{Checkpoint, Digest, Height, StateCertificate};
 
 use crate::{safety::verifier::Verified, votes::tally::Tally};
 
@@ -13,8 +13,9 @@ const ENDORSEMENT_DEPTH: usize = 256;
 const REMEMBERED: usize = 8;
 
 pub struct Certifier {
-    pub endorsements: Tally<Height, Checkpoint>,
-    recent: VecDeque<StateCertificate>,
+    /// By height and block: an honest validator may endorse a block and then the one that replaces it.
+    pub endorsements: Tally<(Height, Digest), Checkpoint>,
+    recent: VecDeque<Verified<StateCertificate>>,
 }
 
 impl Certifier {
@@ -23,7 +24,11 @@ impl Certifier {
     }
 
     pub fn highest(&self) -> Option<&StateCertificate> {
-        self.recent.back()
+        self.recent.back().map(|verified| &**verified)
+    }
+
+    pub fn verified(&self) -> impl Iterator<Item = &Verified<StateCertificate>> {
+        self.recent.iter()
     }
 
     pub fn height(&self) -> Height {
@@ -31,7 +36,7 @@ impl Certifier {
     }
 
     pub fn recent(&self) -> impl Iterator<Item = &StateCertificate> {
-        self.recent.iter()
+        self.recent.iter().map(|verified| &**verified)
     }
 
     /// Returns whether the certificate is the new highest.
@@ -42,8 +47,8 @@ impl Certifier {
             if self.recent.len() == REMEMBERED {
                 self.recent.pop_front();
             }
-            self.recent.push_back(StateCertificate::clone(certificate));
-            self.endorsements.forget_below(height + 1);
+            self.recent.push_back(certificate.clone());
+            self.endorsements.forget_below((height + 1, Digest::ZERO));
         }
         higher
     }

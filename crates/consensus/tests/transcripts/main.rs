@@ -1,5 +1,6 @@
 //! One validator on a stage, with the test playing the others. Signatures are real.
 
+mod endorsing;
 mod history;
 mod lanes;
 mod leaders;

@@ -267,8 +267,9 @@ fn a_block_from_the_future_waits_until_it_is_within_the_skew() {
 #[test]
 fn an_endorsement_waits_only_for_a_vote_that_is_about_to_leave() {
     let mut s = Stage::new();
+    let committed = s.block(&Stage::starting().tip, 8);
     let urgency = |s: &mut Stage| {
-        s.handle(Event::Executed(checkpoint(&s.tip)));
+        s.handle(Event::Executed(checkpoint(&committed)));
         s.actions.iter().rev().find_map(|action| match action {
             Action::Send { urgency, message: Message::Endorsement(_), .. } => Some(*urgency),
             _ => None,

@@ -184,8 +184,12 @@ fn leaders_depend_on_neither_settings_nor_restarts_nor_snapshots() {
     let leaders = s.status().leaders;
     assert!(leaders.len() >= 3);
 
-    s.config =
-        Config { batch_period_ms: Some(1), tips: Tips::Acknowledged, lazy_endorsements: true };
+    s.config = Config {
+        batch_period_ms: Some(1),
+        tips: Tips::Acknowledged,
+        lazy_endorsements: true,
+        execute_on: tallyrun_consensus::ExecuteOn::Qc,
+    };
     s.restart();
     assert_eq!(s.status().leaders, leaders);
 

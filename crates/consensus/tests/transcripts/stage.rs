@@ -107,7 +107,7 @@ impl Stage {
         self
     }
 
-    fn joined(mut self) -> Self {
+    pub fn joined(mut self) -> Self {
         self.answer_probes(Certificates::default());
         for view in [8, 9] {
             self.tip = self.block(&self.tip, view);

@@ -3,7 +3,7 @@
 //! A fork needs a broken rule and then a rare schedule. The audit does not wait for the schedule:
 //! it assumes that the liars have signed everything, and asks what could be certified then.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tallyrun_consensus::{Certificates, Message};
 use tallyrun_protocol::{Block, Digest, Qc, Timestamp, ValidatorId, View};
@@ -29,6 +29,8 @@ struct Signed {
     votes: BTreeMap<ValidatorId, Digest>,
     tally: BTreeMap<Digest, usize>,
     certifiable: Option<Digest>,
+    /// Those who endorsed that block before it could be shown to be committed.
+    endorsers: BTreeSet<ValidatorId>,
     /// The lowest QC that each has claimed as its highest.
     timeouts: BTreeMap<ValidatorId, View>,
 }
@@ -38,8 +40,10 @@ pub struct Audit {
     enough: usize,
     blocks: HashMap<Digest, Block>,
     views: HashMap<View, Signed>,
-    /// For each validator, the highest view whose QC it has voted on top of.
+    /// For each validator, the highest view whose QC it has voted on top of, or endorsed on.
     locks: HashMap<ValidatorId, View>,
+    /// For each validator, the last view in which it timed out.
+    timed_out: HashMap<ValidatorId, View>,
     /// The chain that could be shown to be committed.
     decided: Vec<Digest>,
 }
@@ -53,6 +57,7 @@ impl Audit {
             views: [(View(0), first)].into(),
             blocks: [(genesis.id(), genesis)].into(),
             locks: HashMap::new(),
+            timed_out: HashMap::new(),
         }
     }
 
@@ -72,6 +77,9 @@ impl Audit {
                 timeout.high_qc.iter().try_for_each(|qc| self.qc(signer, qc))?;
                 let high_qc = timeout.high_qc.as_ref().map_or(View(0), |qc| qc.view);
                 self.timeout(signer, timeout.view, high_qc)
+            }
+            Message::Endorsement(endorsement) => {
+                self.endorsement(signer, endorsement.checkpoint.block)
             }
             Message::Proposal(proposal) => {
                 self.certificates(signer, &proposal.certificates)?;
@@ -93,7 +101,7 @@ impl Audit {
         require!(
             self.decided.get(block.height.0 as usize) == Some(&block.id()),
             Rules,
-            "{validator} committed height {} without QCs in consecutive views",
+            "{validator} committed height {} without QCs in consecutive views or a state certificate",
             block.height
         );
         Ok(())
@@ -186,10 +194,34 @@ impl Audit {
             return Ok(());
         }
         timeouts.insert(id, high_qc);
+        let last = self.timed_out.entry(id).or_default();
+        *last = view.max(*last);
         self.check_entry(id, view)?;
         let lock = self.locks.get(&id).copied().unwrap_or_default();
         require!(high_qc >= lock, Rules, "{id} timed out in {view} and hid its QC for {lock}");
         check_synced(signer, view, high_qc)
+    }
+
+    fn endorsement(&mut self, Signer { id, disk, .. }: Signer, endorsed: Digest) -> Checked {
+        let known = self.blocks.get(&endorsed).cloned();
+        let certified = known.filter(|block| self.certifiable(block.view) == Some(endorsed));
+        require!(certified.is_some(), Rules, "{id} endorsed a block that has no QC");
+        let block = certified.expect("just checked");
+        let view = block.view;
+        if self.decided.get(block.height.0 as usize) == Some(&endorsed) {
+            return Ok(());
+        }
+        let in_time = self.timed_out.get(&id).is_none_or(|&timed_out| timed_out < view);
+        require!(in_time, Rules, "{id} endorsed the uncommitted block of {view} after a timeout");
+        let qc = disk.safety.as_ref().and_then(|safety| safety.certificates.qc.as_ref());
+        let synced = qc.is_some_and(|qc| qc.view >= view) && disk.holds_block(&block);
+        require!(synced, Durability, "{id} endorsed the block of {view} before its QC was synced");
+
+        let lock = self.locks.entry(id).or_default();
+        *lock = view.max(*lock);
+        let endorsers = &mut self.views.entry(view).or_default().endorsers;
+        endorsers.insert(id);
+        if endorsers.len() >= self.enough { self.decide(&block) } else { Ok(()) }
     }
 
     fn check_entry(&self, id: ValidatorId, view: View) -> Checked {

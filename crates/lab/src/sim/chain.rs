@@ -1,6 +1,6 @@
 //! The one chain that all must commit, and the fate of every envelope in it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use tallyrun_protocol::{
@@ -36,6 +36,8 @@ pub struct Chain {
     pub links: Vec<Link>,
     /// The highest that any validator has seen certified, and so may have shown to a client.
     pub certified: Height,
+    /// What has been certified above the chain's head. The chain must come to just that.
+    promised: BTreeMap<Height, Checkpoint>,
     /// What honest validators accepted. An envelope begins with its place here.
     pub submissions: Vec<Submission>,
     last_ordered: HashMap<Life, usize>,
@@ -49,6 +51,7 @@ impl Chain {
             parameters,
             links,
             certified: Height(0),
+            promised: BTreeMap::new(),
             submissions: Vec::new(),
             last_ordered: HashMap::new(),
         }
@@ -94,21 +97,31 @@ impl Chain {
         if rival.is_none() {
             self.check_bounds(&parent, block)?;
             let checkpoint = checkpoint(block, self.head().checkpoint.id());
+            let kept = self.promised.remove(&block.height).is_none_or(|it| it == checkpoint);
+            require!(
+                kept,
+                Agreement,
+                "height {} commits against its state certificate",
+                block.height
+            );
             self.links.push(Link { block: block.clone(), checkpoint, at: now });
             self.note_envelopes(committed)?;
         }
         Ok(())
     }
 
-    pub fn check_certificate(&self, certificate: &StateCertificate) -> Checked {
+    pub fn check_certificate(&mut self, certificate: &StateCertificate) -> Checked {
         let height = certificate.checkpoint.height;
         let link = usize::try_from(height.0).ok().and_then(|height| self.links.get(height));
-        let true_one = link.is_some_and(|link| link.checkpoint == certificate.checkpoint);
+        let known = link.map(|link| link.checkpoint);
+        let known =
+            known.unwrap_or_else(|| *self.promised.entry(height).or_insert(certificate.checkpoint));
+        let true_one = known == certificate.checkpoint;
         require!(true_one, Agreement, "a false checkpoint is certified at height {height}");
         Ok(())
     }
 
-    fn check_bounds(&self, parent: &Block, block: &Block) -> Checked {
+    fn check_bounds(&mut self, parent: &Block, block: &Block) -> Checked {
         let (height, work) = (block.height, block.work - parent.work);
         require!(block.time > parent.time, Validity, "time does not rise at height {height}");
         require!(block.view > parent.view, Validity, "the view does not rise at height {height}");
@@ -164,7 +177,7 @@ fn check_data(parent: &Block, CommittedBlock { block, batches, .. }: &CommittedB
     Ok(())
 }
 
-fn checkpoint(block: &Block, previous: Digest) -> Checkpoint {
+pub fn checkpoint(block: &Block, previous: Digest) -> Checkpoint {
     Checkpoint {
         height: block.height,
         block: block.id(),

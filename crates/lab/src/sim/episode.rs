@@ -4,7 +4,7 @@ use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
 };
-use tallyrun_consensus::{Config, Tips};
+use tallyrun_consensus::{Config, ExecuteOn, Tips};
 use tallyrun_protocol::{BatchBody, Digest, Parameters};
 
 use super::{
@@ -136,6 +136,8 @@ fn draw_config(dice: &mut Dice) -> Config {
         batch_period_ms: dice.random::<bool>().then(|| dice.random_range(1..200)),
         tips: if dice.random() { Tips::Optimistic } else { Tips::Acknowledged },
         lazy_endorsements: dice.random(),
+        execute_on: [ExecuteOn::Commit, ExecuteOn::Qc, ExecuteOn::Vote, ExecuteOn::Vote]
+            [dice.random_range(0..4)],
     }
 }
 

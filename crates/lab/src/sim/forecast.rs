@@ -4,7 +4,7 @@ use std::{cmp::Reverse, fmt, num::NonZero, str::FromStr, sync::Mutex, thread};
 
 use clap::ValueEnum;
 use rand::{SeedableRng, seq::SliceRandom};
-use tallyrun_consensus::{Config, Tips};
+use tallyrun_consensus::{Config, ExecuteOn, Tips};
 use tallyrun_net::{DelayProfile, Delays, Tuning};
 use tallyrun_protocol::{Parameters, ValidatorId};
 
@@ -45,6 +45,9 @@ pub struct Args {
     batch_period_ms: Option<u64>,
     #[arg(long)]
     lazy_endorsements: bool,
+    /// When blocks are executed: on commit, qc or vote [default: as a validator does]
+    #[arg(long, value_parser = |name: &str| serde_json::from_value::<ExecuteOn>(name.into()))]
+    execute_on: Option<ExecuteOn>,
     /// How long a lazy message may wait for another write to the same peer.
     #[arg(long, default_value_t = Tuning::default().lazy_ms.into())]
     lazy_ms: u64,
@@ -188,6 +191,7 @@ fn build(case: Case, args: &Args) -> World {
         batch_period_ms: args.batch_period_ms,
         tips: if args.acknowledged_tips { Tips::Acknowledged } else { Tips::Optimistic },
         lazy_endorsements: args.lazy_endorsements,
+        execute_on: args.execute_on.unwrap_or(Config::default().execute_on),
     };
     let mut cast =
         Cast::honest(args.validators, Parameters::for_validators(args.validators.into()), config);

@@ -11,6 +11,7 @@ use super::{
     cast::{Cast, EPOCH, Part, Role},
     chain::Life,
     disk::{Disk, Image},
+    executor::Tentative,
 };
 use crate::liars::{Liar, Means};
 
@@ -55,6 +56,7 @@ pub struct Process {
     /// When the disk finishes the syncs that it has been given.
     pub synced_at: u64,
     pub executing: bool,
+    pub tentative: Tentative,
     pub committed: Height,
     pub executed: Height,
     pub certified: Height,
@@ -129,6 +131,7 @@ impl Machine {
             alarm: None,
             synced_at: ms,
             executing: false,
+            tentative: Tentative::default(),
             committed,
             executed: snapshot.max(self.disk.synced.floor()),
             certified: Height(0),

@@ -6,6 +6,7 @@ mod cast;
 mod chain;
 mod disk;
 pub mod episode;
+mod executor;
 mod faults;
 pub mod forecast;
 mod machine;

@@ -9,6 +9,7 @@ pub fn event(event: &Event) -> String {
         Event::Submit(envelope) => format!("submit {} bytes", envelope.len()),
         Event::Synced(id) => format!("synced {}", id.0),
         Event::Executed(checkpoint) => format!("executed {}", checkpoint.height),
+        Event::ExecutedTentatively(it) => format!("tried {} {:.4}", it.height, it.block),
         Event::Restore(root) => format!("snapshot {}", block(root)),
     }
 }
@@ -31,6 +32,7 @@ pub fn action(action: &Action) -> String {
             format!("to {:?}: {}", Vec::from_iter(to.iter().map(|id| id.0)), message(sent))
         }
         Action::Certified(certificate) => format!("certified {}", certificate.checkpoint.height),
+        Action::ExecuteTentatively(ahead, _) => format!("try {}", block(ahead)),
         Action::Query(query) => format!("answer {}", query.from),
     }
 }
@@ -43,7 +45,9 @@ fn message(message: &Message) -> String {
         Message::Vote(vote) => format!("vote v{} {:.4}", vote.view, vote.block),
         Message::Timeout(timeout) => format!("timeout v{} {}", timeout.view, qc(&timeout.high_qc)),
         Message::Certificates(shown) => format!("certificates {}", certificates(shown)),
-        Message::Endorsement(endorsement) => format!("endorse {}", endorsement.checkpoint.height),
+        Message::Endorsement(it) => {
+            format!("endorse {} {:.4}", it.checkpoint.height, it.checkpoint.block)
+        }
         Message::Batch(sent) => batch(sent),
         Message::LaneAcks(marks) => {
             format!("marks {:?}", Vec::from_iter(marks.tips.iter().map(|tip| tip.sequence)))

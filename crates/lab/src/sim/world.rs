@@ -9,7 +9,7 @@ use std::{
 
 use rand::RngExt;
 use tallyrun_consensus::{Event, SyncId, genesis_block};
-use tallyrun_protocol::{BatchBody, Digest, Height};
+use tallyrun_protocol::{BatchBody, Checkpoint, Digest, Height};
 
 use super::{
     Dice,
@@ -38,7 +38,7 @@ enum Due {
     Start(Life),
     Alarm(Life),
     Synced { life: Life, end: usize, id: Option<SyncId> },
-    Executed(Life, Height),
+    Executed(Life, Checkpoint),
     Review(Life),
     Snapshot(Life, Height),
 }
@@ -189,7 +189,7 @@ impl World {
                 id.into_iter().for_each(|id| self.tell(life, Event::Synced(id)));
             }
             Due::Synced { .. } => {}
-            Due::Executed(life, height) => self.finish_block(life, height),
+            Due::Executed(life, checkpoint) => self.finish_block(life, checkpoint),
             Due::Review(life) => self.review(life),
             Due::Snapshot(life, height) => {
                 self.tell(life, Event::Restore(self.chain.link(height).block.clone()));
@@ -208,25 +208,40 @@ impl World {
         self.plan(self.now + REVIEW_MS, Due::Review(life));
     }
 
+    /// Confirms the committed blocks that were executed ahead, and starts on the next block.
     fn execute(&mut self, life: Life) {
-        let slowest = self.machines[life.machine].pace.execute_ms;
-        let Some(process) = self.process(life) else { return };
-        if !process.executing && process.executed < process.committed {
+        let machine = &mut self.machines[life.machine];
+        let Some(process) = machine.process.as_mut().filter(|it| !it.executing) else { return };
+        let next = if process.executed < process.committed {
+            let next = self.chain.link(process.executed + 1).checkpoint;
+            if process.tentative.has_executed(&next) {
+                return self.finish_block(life, next);
+            }
+            Some(next)
+        } else {
+            process.tentative.next(self.chain.link(process.executed).checkpoint)
+        };
+        if let Some(next) = next {
             process.executing = true;
-            let next = Due::Executed(life, process.executed + 1);
-            let done = self.now + self.dice.random_range(1..=slowest);
-            self.plan(done, next);
+            let done = self.now + self.dice.random_range(1..=machine.pace.execute_ms);
+            self.plan(done, Due::Executed(life, next));
         }
     }
 
-    fn finish_block(&mut self, life: Life, height: Height) {
+    fn finish_block(&mut self, life: Life, checkpoint: Checkpoint) {
+        let height = checkpoint.height;
+        let is_true =
+            self.chain.links.get(height.0 as usize).is_some_and(|it| it.checkpoint == checkpoint);
         let Some(process) = self.process(life) else { return };
         process.executing = false;
-        // A snapshot may have overtaken it.
-        if process.executed < height {
+        // A snapshot may have overtaken it, and another block may have committed in its place.
+        if is_true && height == process.executed + 1 && height <= process.committed {
             process.executed = height;
             self.machines[life.machine].note_answerable(self.now);
-            self.tell(life, Event::Executed(self.chain.link(height).checkpoint));
+            self.tell(life, Event::Executed(checkpoint));
+        } else {
+            process.tentative.executed(checkpoint);
+            self.tell(life, Event::ExecutedTentatively(checkpoint));
         }
         self.execute(life);
     }

@@ -225,6 +225,7 @@ impl Ordering {
                     self.results.certify(&certificate);
                     self.shared.certification.certified(certificate);
                 }
+                Action::ExecuteTentatively(..) => {}
                 Action::Query(query) => self.ask(Query::History(query)),
             }
         }

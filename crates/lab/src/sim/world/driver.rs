@@ -106,6 +106,10 @@ impl World {
                 require!(height > before, Contract, "height {height} is certified after {before}");
                 self.machines[life.machine].note_answerable(self.now);
             }
+            Action::ExecuteTentatively(block, _) => {
+                self.running(life).tentative.offer(block);
+                self.execute(life);
+            }
             Action::Query(query) => {
                 for (urgency, message) in query.answer(&self.machines[life.machine].disk.synced) {
                     outgoing.push(Outgoing { to: vec![query.from], urgency, message });

@@ -1,0 +1,96 @@
+//! From a block to our endorsement of what executing it came to.
+//!
+//! A block is executed ahead of its commit, so that the endorsement can be the second round of
+//! voting on it. Executing promises nothing. Only rule 7 decides what is signed.
+
+use tallyrun_protocol::{Checkpoint, Digest, Urgency};
+
+use super::Consensus;
+use crate::{
+    Action, Endorsement, ExecuteOn, Message, SyncId,
+    safety::{
+        block_tree::{Node, Payload},
+        rules::{Permit, Rules},
+    },
+};
+
+/// Liars can show their endorsements to some only, so we sign a few heights that are certified.
+const RECENT_HEIGHTS: u64 = 4;
+
+/// A block that was handed to execution before its commit.
+pub struct Tentative {
+    block: Digest,
+    checkpoint: Option<Checkpoint>,
+    endorsed: bool,
+}
+
+impl Consensus {
+    /// Hands over the uncommitted blocks that the chain will most likely go on from.
+    pub(super) fn execute_ahead(&mut self) {
+        let tip = match self.config.execute_on {
+            ExecuteOn::Commit => None,
+            ExecuteOn::Qc => self.high_block(),
+            ExecuteOn::Vote => Some(self.head()),
+        };
+        let Some(tip) = tip.map(|block| block.id()) else { return };
+        let is_new = |Node { block, .. }: &&Node| {
+            self.tentative.get(&block.height).is_none_or(|known| known.block != block.id())
+        };
+        let new: Vec<_> = self.chain.ancestry(tip).take_while(is_new).collect();
+        for Node { block, payload, .. } in new.into_iter().rev() {
+            let Payload::Whole(batches) = payload else { break };
+            self.tentative.retain(|&height, _| height < block.height);
+            let tentative = Tentative { block: block.id(), checkpoint: None, endorsed: false };
+            self.tentative.insert(block.height, tentative);
+            self.outbox.push(Action::ExecuteTentatively(block.clone(), batches.clone()));
+        }
+    }
+
+    pub(super) fn on_executed_tentatively(&mut self, checkpoint: Checkpoint) {
+        let tentative = self.tentative.get_mut(&checkpoint.height);
+        if let Some(tentative) = tentative.filter(|it| it.block == checkpoint.block) {
+            tentative.checkpoint = Some(checkpoint);
+        }
+    }
+
+    /// Comes after the vote that the same QC sets off, so that the two share a sync and a write.
+    pub(super) fn endorse(&mut self) {
+        let root = self.chain.root().height;
+        self.tentative.retain(|&height, _| height + RECENT_HEIGHTS > root);
+        while let Some((checkpoint, permit)) =
+            self.tentative.range_mut(root + 1..).find_map(|(_, it)| {
+                let checkpoint = it.checkpoint.filter(|_| !it.endorsed)?;
+                let permit =
+                    self.rules.endorse(&checkpoint, self.chain.get(it.block)?.certified()?)?;
+                it.endorsed = true;
+                Some((checkpoint, permit))
+            })
+        {
+            self.sign_endorsement(checkpoint, permit);
+        }
+    }
+
+    pub(super) fn on_executed(&mut self, checkpoint: Checkpoint) {
+        let earlier = self.tentative.get(&checkpoint.height).filter(|it| it.endorsed);
+        if earlier.is_none_or(|it| it.checkpoint != Some(checkpoint))
+            && checkpoint.height + RECENT_HEIGHTS > self.certifier.height()
+            && let Some(permit) = Rules::endorse_committed(&checkpoint, self.chain.root())
+        {
+            self.sign_endorsement(checkpoint, permit);
+            self.release(SyncId::default());
+        }
+    }
+
+    fn sign_endorsement(&mut self, checkpoint: Checkpoint, permit: Permit) {
+        self.outbox.hold_signed(permit, &self.verifier, |signature| {
+            Message::Endorsement(Endorsement { checkpoint, signature })
+        });
+    }
+
+    /// A vote that waits only for the disk will take it along, which saves a write to each peer.
+    pub(super) fn send_endorsement(&mut self, message: Message) {
+        let lazy = self.config.lazy_endorsements || self.outbox.holds_vote();
+        self.outbox.broadcast(if lazy { Urgency::Lazy } else { Urgency::Urgent }, message.clone());
+        self.receive(self.me, message);
+    }
+}
