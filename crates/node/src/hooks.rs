@@ -1,6 +1,7 @@
 //! Where a test harness can reach into a validator. The product leaves every hook empty.
 
 use axum::Router;
+use bytes::Bytes;
 use tallyrun_consensus::{Message, Now};
 use tallyrun_net::BlackHoles;
 use tallyrun_protocol::{Block, Envelope, Urgency, ValidatorId};
@@ -28,6 +29,16 @@ pub trait Interceptor: Send {
 
     /// Turns what the core wants sent, which may be nothing, into what is sent.
     fn send(&mut self, now: Now, outgoing: Vec<Outgoing>) -> Vec<Outgoing>;
+
+    /// Whether what clients submit goes into the own lane. Otherwise it is admitted and then lost.
+    fn takes_envelopes(&self) -> bool {
+        true
+    }
+
+    /// What goes into the own lane unchecked, given how much more work the lane takes.
+    fn submissions(&mut self, _now: Now, _room: u64) -> Vec<Bytes> {
+        Vec::new()
+    }
 
     /// When to call [`send`](Self::send) at the latest, in [`Now::ms`].
     fn deadline(&self) -> Option<u64>;

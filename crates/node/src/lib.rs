@@ -33,7 +33,7 @@ pub use execution::audit::{Audit, audit};
 pub use hooks::{BeforeBlock, Hook, Hooks, Interceptor, Outgoing};
 pub use node::{Node, init};
 pub use ordering::peer_message::PeerMessage;
-pub use runtime::process::run;
+pub use runtime::{clock::set_clock_ahead, process::run};
 pub use setup::{
     config::{self, Config},
     genesis_file,

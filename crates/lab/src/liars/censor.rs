@@ -1,15 +1,20 @@
 //! Leads on time and by the rules, but leaves out its victims' lanes.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use tallyrun_consensus::{Message, Proposal};
+use tallyrun_consensus::{
+    Message, Proposal,
+    leader_election::{self, Opinion},
+};
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{Batch, BlockBody, Digest, Tip, ValidatorId};
+use tallyrun_protocol::{Batch, Block, BlockBody, Digest, Tip, ValidatorId};
 
 use super::{Lie, Rogue};
 
 #[derive(Default)]
 pub struct Censor {
+    /// Whether it spares no honest lane, and speaks against honest leaders too.
+    ruthless: bool,
     /// The batches that it might order, to state a block's work truly.
     batches: BTreeMap<(ValidatorId, Tip), Batch>,
     /// The block that its core proposed, and the one that went out.
@@ -19,7 +24,7 @@ pub struct Censor {
 impl Lie for Censor {
     fn hear(&mut self, rogue: &mut Rogue, _: ValidatorId, message: &Message) {
         match message {
-            Message::Batch(batch) if !is_victim(rogue, batch.lane) => {
+            Message::Batch(batch) if !self.is_victim(rogue, batch.lane) => {
                 self.batches.insert((batch.lane, batch.tip()), batch.clone());
             }
             Message::Proposal(_) => {
@@ -33,10 +38,20 @@ impl Lie for Censor {
         }
     }
 
-    fn say(&mut self, rogue: &mut Rogue, mut honest: Outgoing) {
+    fn say(&mut self, rogue: &mut Rogue, honest: Outgoing) {
+        self.rewrite(rogue, honest).into_iter().for_each(|lie| rogue.pass(lie));
+    }
+}
+
+impl Censor {
+    pub fn ruthless() -> Self {
+        Self { ruthless: true, ..Self::default() }
+    }
+
+    pub fn rewrite(&mut self, rogue: &mut Rogue, mut honest: Outgoing) -> Option<Outgoing> {
         match &mut honest.message {
             Message::Proposal(proposal) => {
-                let Some(censored) = self.censor(rogue, proposal) else { return };
+                let censored = self.censor(rogue, proposal)?;
                 self.swapped = Some((proposal.block.id(), censored.block.id()));
                 *proposal = censored;
             }
@@ -46,21 +61,19 @@ impl Lie for Censor {
                 }
             }
             Message::LaneAcks(marks) => {
-                marks.withheld = true;
+                marks.withheld |= !self.ruthless;
                 let lanes = rogue.committee.validators().zip(&mut marks.tips);
                 lanes
-                    .filter(|(lane, _)| is_victim(rogue, *lane))
+                    .filter(|(lane, _)| self.is_victim(rogue, *lane))
                     .for_each(|(_, tip)| *tip = Tip::START);
             }
-            Message::Batches(batches) => batches.retain(|batch| !is_victim(rogue, batch.lane)),
+            Message::Batches(batches) => batches.retain(|batch| !self.is_victim(rogue, batch.lane)),
             Message::Batch(_) => self.hear(rogue, rogue.me, &honest.message),
             _ => {}
         }
-        rogue.pass(honest);
+        Some(honest)
     }
-}
 
-impl Censor {
     fn censor(&self, rogue: &Rogue, proposal: &Proposal) -> Option<Proposal> {
         let parent = rogue.block(proposal.block.parent)?;
         let mut body = BlockBody { work: parent.work, ..(*proposal.block).clone() };
@@ -71,6 +84,10 @@ impl Censor {
                 Some(work) => body.work += work,
                 None => *tip = from,
             }
+        }
+        if self.ruthless {
+            let opinion = slander(rogue, &parent);
+            body.schedule = leader_election::after(&rogue.committee, &parent, body.view, &opinion);
         }
         Some(rogue.proposal(body, proposal.certificates.clone()))
     }
@@ -83,9 +100,17 @@ impl Censor {
         }
         Some(work)
     }
+
+    /// As a rule every fourth honest validator is spared, so that its blocks do not look empty.
+    fn is_victim(&self, rogue: &Rogue, lane: ValidatorId) -> bool {
+        rogue.honest.binary_search(&lane).is_ok_and(|place| self.ruthless || place % 4 != 1)
+    }
 }
 
-/// All honest validators but every fourth, so that its blocks do not look empty.
-fn is_victim(rogue: &Rogue, lane: ValidatorId) -> bool {
-    rogue.honest.binary_search(&lane).is_ok_and(|place| place % 4 != 1)
+/// Doubts the honest validators that are nearest to losing their turns, and calls the next ones late.
+fn slander(rogue: &Rogue, parent: &Block) -> Opinion {
+    let (mut honest, schedule) = (rogue.honest.clone(), &parent.schedule);
+    honest.sort_by_key(|id| Reverse((schedule.doubt[id.index()], schedule.recent.contains(id))));
+    let (mut honest, most) = (honest.into_iter(), rogue.committee.max_faulty());
+    Opinion { doubted: honest.by_ref().take(most).collect(), late: honest.take(most).collect() }
 }

@@ -10,14 +10,19 @@ mod double_voter;
 mod equivocator;
 mod false_root;
 mod flooder;
+mod junk;
 mod lane_forker;
 mod lazy_leaders;
+mod phantom;
 mod rogue;
+mod time_bomb;
+mod usurper;
 mod withholder;
 
 use std::{fmt, sync::Arc};
 
 use anyhow::Result;
+use bytes::Bytes;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use tallyrun_consensus::{Bls, Message, Now, SignatureScheme};
@@ -51,9 +56,18 @@ pub enum Kind {
     Flooder,
     /// Is honest to validators, and forges every kind of answer to clients.
     ClientLiar,
+    /// Baits the next leader with a block from the end of time, and falls silent if that works.
+    TimeBomb,
+    /// Claims room in every block with batches that are not signed.
+    Phantom,
+    /// Makes honest leaders miss their turns, and orders only the gang's lanes in its own.
+    Usurper,
+    /// Fills its lane with forgeries, replays, expired envelopes and those of made-up signers.
+    Junk,
 }
 
 impl Kind {
+    /// Those that a mixed gang is drawn from.
     pub const ALL: [Self; 11] = [
         Self::Equivocator,
         Self::DoubleVoter,
@@ -86,6 +100,8 @@ pub struct Means {
     /// All who lie. They spare each other, and pick on the same victims.
     pub gang: Vec<ValidatorId>,
     pub seed: u64,
+    /// False in the simulator, which orders envelopes but never opens one.
+    pub envelopes_are_read: bool,
 }
 
 /// What turns validator `me` of a development network into a liar.
@@ -99,7 +115,7 @@ pub fn hooks(
     let key = development::validator_keys(me).voting;
     let scheme = Box::new(Bls { committee: committee.clone(), key });
     let (genesis, gang, seed) = (genesis.clone(), gang.to_vec(), me.0.into());
-    let means = Means { genesis, committee, me, scheme, gang, seed };
+    let means = Means { genesis, committee, me, scheme, gang, seed, envelopes_are_read: true };
     Ok(match kind {
         Kind::ClientLiar => {
             let rogue = Rogue::new(means);
@@ -116,6 +132,14 @@ trait Lie: Send {
 
     fn say(&mut self, rogue: &mut Rogue, honest: Outgoing) {
         rogue.pass(honest);
+    }
+
+    fn takes_envelopes(&self) -> bool {
+        true
+    }
+
+    fn submissions(&mut self, _rogue: &mut Rogue, _room: u64) -> Vec<Bytes> {
+        Vec::new()
     }
 }
 
@@ -142,6 +166,10 @@ impl Liar {
             Kind::FalseRoot => Box::new(false_root::FalseRoot),
             Kind::Flooder => Box::<flooder::Flooder>::default(),
             Kind::ClientLiar => Box::new(Truth),
+            Kind::TimeBomb => Box::<time_bomb::TimeBomb>::default(),
+            Kind::Phantom => Box::<phantom::Phantom>::default(),
+            Kind::Usurper => Box::<usurper::Usurper>::default(),
+            Kind::Junk => Box::new(junk::Junk::new(means.envelopes_are_read)),
         };
         Self { rogue: Rogue::new(means), lie }
     }
@@ -159,6 +187,15 @@ impl Interceptor for Liar {
             self.lie.say(&mut self.rogue, honest);
         }
         self.rogue.take_due(now)
+    }
+
+    fn takes_envelopes(&self) -> bool {
+        self.lie.takes_envelopes()
+    }
+
+    fn submissions(&mut self, now: Now, room: u64) -> Vec<Bytes> {
+        self.rogue.now = now;
+        self.lie.submissions(&mut self.rogue, room)
     }
 
     fn deadline(&self) -> Option<u64> {

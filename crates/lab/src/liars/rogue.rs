@@ -33,7 +33,7 @@ pub struct Rogue {
 }
 
 impl Rogue {
-    pub fn new(Means { genesis, committee, me, scheme, gang, seed }: Means) -> Self {
+    pub fn new(Means { genesis, committee, me, scheme, gang, seed, .. }: Means) -> Self {
         let others = committee.validators().filter(|&other| other != me);
         let (accomplices, honest) = others.partition(|other| gang.contains(other));
         let first = genesis_block(&genesis, &committee);
@@ -85,6 +85,17 @@ impl Rogue {
 
     pub fn latest_block(&self) -> Block {
         self.recent_blocks().next().expect("the genesis is only ever replaced").clone()
+    }
+
+    /// Whether anything has been ordered. An attack that may halt the chain waits for this, so that
+    /// it falls within what is measured.
+    pub fn sees_load(&self) -> bool {
+        self.recent_blocks().next().is_some_and(|block| block.work > 0)
+    }
+
+    /// Its place in the gang, from zero.
+    pub fn rank(&self) -> usize {
+        self.accomplices.partition_point(|&other| other < self.me)
     }
 
     /// The honest validators in two camps, drawn afresh.

@@ -194,6 +194,7 @@ impl Faults {
                 let rate = Some(share * self.run.plan.scenario.load.rate as f64);
                 sites().for_each(|site| site.process.lock().order(|orders| orders.max_rate = rate));
             }
+            Effect::FastClock(seconds) => self.set_clocks(victims, seconds * 1_000),
             Effect::Partition(cut) => self.partition(victims, cut),
             Effect::LinkOutage => self.change_for_each(victims, |now, victim| {
                 now.outages.push(self.run.plan.link_of(victim));
@@ -233,13 +234,14 @@ impl Faults {
             Effect::Slow(_) => {
                 sites().for_each(|site| site.process.lock().order(|orders| orders.max_rate = None));
             }
+            Effect::FastClock(_) => {
+                self.set_clocks(victims, 0);
+                self.note_healing(self.run.clock.now_us());
+            }
             Effect::Partition(cut) => {
                 let healed_us = self.run.clock.now_us();
                 self.partition(&[], cut);
-                let mut state = self.state.lock();
-                if state.no_quorum_since_us.is_none() {
-                    state.history.healings_us.push(healed_us);
-                }
+                self.note_healing(healed_us);
             }
             Effect::LinkOutage => self.change_for_each(victims, |now, victim| {
                 let link = self.run.plan.link_of(victim);
@@ -254,6 +256,19 @@ impl Faults {
             }),
         }
         Ok(())
+    }
+
+    fn note_healing(&self, at_us: u64) {
+        let mut state = self.state.lock();
+        if state.no_quorum_since_us.is_none() {
+            state.history.healings_us.push(at_us);
+        }
+    }
+
+    fn set_clocks(&self, victims: &[ValidatorId], ahead_ms: u64) {
+        for site in self.fleet.among(victims) {
+            site.process.lock().order(|orders| orders.clock_ahead_ms = ahead_ms);
+        }
     }
 
     fn restart(self: &Arc<Self>, validator: ValidatorId, fault: &str) -> Result<()> {

@@ -124,6 +124,8 @@ pub enum Effect {
     FullDisk,
     /// Execution manages only this part of the scenario's rate.
     Slow(f64),
+    /// The wall clock is this many seconds ahead. The members' clocks stay right.
+    FastClock(u64),
     /// Cuts the victims off from the rest.
     Partition(Cut),
     /// Each victim's machine loses its link to one other, in both directions.

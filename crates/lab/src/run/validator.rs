@@ -40,6 +40,8 @@ pub struct Orders {
     pub unreachable: Vec<ValidatorId>,
     /// The most transactions that it executes in a second.
     pub max_rate: Option<f64>,
+    /// How far its wall clock is ahead of the true time.
+    pub clock_ahead_ms: u64,
 }
 
 #[derive(Default)]
@@ -75,6 +77,7 @@ fn obey(controls: &Mutex<Controls>) -> ! {
     for orders in orders.map_while(Result::ok) {
         let mut controls = controls.lock();
         controls.links.iter().for_each(|links| links.set(&orders.unreachable));
+        tallyrun_node::set_clock_ahead(orders.clock_ahead_ms);
         controls.orders = orders;
     }
     process::exit(0)

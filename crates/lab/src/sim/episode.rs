@@ -43,6 +43,12 @@ pub struct Options {
     /// The same before the other faults, which then fall on a long chain.
     #[arg(long)]
     pub early_absence: bool,
+    /// Make every liar of this kind, and have f of them.
+    #[arg(long, value_name = "KIND", conflicts_with = "twins")]
+    pub liars: Option<Kind>,
+    /// Just before healing, all clocks are fast for a while.
+    #[arg(long)]
+    pub fast_clocks: bool,
     /// Print every fault, event and action.
     #[arg(long)]
     pub verbose: bool,
@@ -71,6 +77,12 @@ fn play(world: &mut World, options: Options) -> Checked<Summary> {
         absence::play(world)?;
     }
     let faults = torment(world)?;
+    if options.fast_clocks
+        && let fault @ Fault::FastClocks { for_ms, .. } = Fault::fast_clocks(&mut world.dice)
+    {
+        fault.inflict(world);
+        world.run_for(for_ms)?;
+    }
     check_bounds(world)?;
     heal(world);
     let lost_disk_ms = if options.early_absence { absence::CATCH_UP_MS } else { RECOVERY_MS };
@@ -110,7 +122,7 @@ fn draw_world(mut dice: Dice, options: Options) -> World {
     let mut cast = Cast::honest(validators, parameters, Config::default());
     cast.real_signatures = dice.random_ratio(1, 1_000);
     cast.parts.iter_mut().for_each(|part| part.config = draw_config(&mut dice));
-    corrupt(&mut cast, &mut dice, options.twins);
+    corrupt(&mut cast, &mut dice, options);
 
     let farthest = *[40, 100, 200].choose(&mut dice).expect("delays are listed");
     let mut row =
@@ -142,10 +154,13 @@ fn draw_config(dice: &mut Dice) -> Config {
 }
 
 /// Spends some of the f faults on liars and twins, and leaves the rest for lost disks.
-fn corrupt(cast: &mut Cast, dice: &mut Dice, twins: Option<usize>) {
+fn corrupt(cast: &mut Cast, dice: &mut Dice, Options { twins, liars, .. }: Options) {
     let mut suspects: Vec<_> = cast.committee.validators().collect();
     suspects.shuffle(dice);
     let max_faulty = cast.committee.max_faulty();
+    if let Some(kind) = liars {
+        return suspects[..max_faulty].iter().for_each(|&id| cast.corrupt(id, Role::Liar(kind)));
+    }
     let count = dice.random_range(0..=max_faulty + 1).min(max_faulty);
     let draw_role = |dice: &mut Dice| match Kind::TO_PEERS.choose(dice) {
         Some(&kind) if twins.is_none() && dice.random_ratio(3, 4) => Role::Liar(kind),
@@ -200,7 +215,7 @@ fn heal(world: &mut World) {
     world.network.clear_backlog();
     for index in 0..world.machines.len() {
         let machine = &mut world.machines[index];
-        (machine.pace, machine.trip_ms) = (Pace::BRISK, None);
+        (machine.pace, machine.trip_ms, machine.leap) = (Pace::BRISK, None, (0, 0));
         machine.skew_ms = machine.skew_ms.clamp(-DRIFT_MS, DRIFT_MS);
         world.pause(index, 0);
         world.start_after(index, 0);

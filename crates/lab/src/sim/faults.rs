@@ -32,6 +32,11 @@ pub enum Fault {
         machine: usize,
         ms: i64,
     },
+    /// Every clock jumps ahead and later back, as from one bad source of time.
+    FastClocks {
+        ahead_ms: u64,
+        for_ms: u64,
+    },
     Slow {
         machine: usize,
         pace: Pace,
@@ -104,6 +109,11 @@ impl Fault {
         }
     }
 
+    pub fn fast_clocks(dice: &mut Dice) -> Self {
+        let ahead_ms = up_to_one_of(dice, &[5_000, 60_000, 3_600_000]);
+        Self::FastClocks { ahead_ms, for_ms: up_to_one_of(dice, &[500, 2_000]) }
+    }
+
     /// Does nothing, and says so, if the fault is more than the protocol claims to withstand.
     pub fn inflict(&self, world: &mut World) -> bool {
         let (everybody, max_faulty) = (0..world.machines.len(), world.cast.committee.max_faulty());
@@ -126,6 +136,9 @@ impl Fault {
                     return false;
                 }
                 world.machines[machine].skew_ms = ms;
+            }
+            Self::FastClocks { ahead_ms, for_ms } => {
+                world.machines.iter_mut().for_each(|it| it.leap = (world.now + for_ms, ahead_ms))
             }
             Self::Slow { machine, pace } => world.machines[machine].pace = pace,
             Self::Crash { machine, down_ms } => crash(world, machine, down_ms),

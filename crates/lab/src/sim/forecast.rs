@@ -25,8 +25,8 @@ const DRAIN_MS: u64 = 6_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// Among healthy, jitter, one-killed, killed, partition, partition-mute, restart-all, mixed,
-    /// and the liars' names [default: all]
+    /// Among healthy, jitter, one-killed, killed, partition, partition-mute, restart-all,
+    /// fast-clocks, mixed, and the liars' names [default: all]
     #[arg(long, value_delimiter = ',')]
     cases: Vec<Case>,
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(4..=300))]
@@ -70,6 +70,8 @@ enum Case {
     /// The same with f mute leaders.
     PartitionMute,
     RestartAll,
+    /// All clocks are an hour fast for two seconds.
+    FastClocks,
     /// f liars of all kinds.
     Mixed,
     /// f liars of one kind.
@@ -77,7 +79,7 @@ enum Case {
 }
 
 impl Case {
-    const NAMED: [(&str, Self); 8] = [
+    const NAMED: [(&str, Self); 9] = [
         ("healthy", Self::Healthy),
         ("jitter", Self::Jitter),
         ("one-killed", Self::OneKilled),
@@ -85,6 +87,7 @@ impl Case {
         ("partition", Self::Partition),
         ("partition-mute", Self::PartitionMute),
         ("restart-all", Self::RestartAll),
+        ("fast-clocks", Self::FastClocks),
         ("mixed", Self::Mixed),
     ];
 
@@ -236,6 +239,11 @@ fn strike(case: Case, world: &mut World) -> Checked {
             world.network.partition(|_, _| false);
         }
         Case::RestartAll => drop(Fault::CrashAll { down_ms: 100 }.inflict(world)),
+        Case::FastClocks => {
+            let for_ms = 2_000;
+            Fault::FastClocks { ahead_ms: 3_600_000, for_ms }.inflict(world);
+            world.run_for(for_ms)?;
+        }
         Case::Healthy | Case::Jitter | Case::Mixed | Case::Liars(_) => {}
     }
     Ok(())

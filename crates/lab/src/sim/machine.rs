@@ -36,6 +36,8 @@ pub struct Machine {
     pub stale: bool,
     pub pace: Pace,
     pub skew_ms: i64,
+    /// Until this time its clock is that much further ahead.
+    pub leap: (u64, u64),
     /// The furthest that its clock has ever been.
     pub latest_wall: Timestamp,
     pub paused_until: u64,
@@ -76,6 +78,7 @@ impl Machine {
             stale: false,
             pace: Pace::BRISK,
             skew_ms: 0,
+            leap: (0, 0),
             latest_wall: EPOCH,
             paused_until: 0,
             trip_ms: None,
@@ -90,7 +93,9 @@ impl Machine {
     }
 
     pub fn clock(&mut self, ms: u64) -> Now {
-        let wall = Timestamp((EPOCH + ms).0.saturating_add_signed(self.skew_ms));
+        let (until, ahead_ms) = self.leap;
+        let ahead_ms = if ms < until { ahead_ms } else { 0 };
+        let wall = Timestamp((EPOCH + ms + ahead_ms).0.saturating_add_signed(self.skew_ms));
         self.latest_wall = wall.max(self.latest_wall);
         Now { ms, wall }
     }
@@ -115,6 +120,7 @@ impl Machine {
             scheme: cast.scheme(id),
             gang: cast.faulty(),
             seed,
+            envelopes_are_read: false,
         };
         let liar = match role {
             Role::Liar(kind) => Some(Liar::new(kind, means(dice.random()))),

@@ -105,10 +105,13 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn report_failure(seed: u64, options: Options, what: &str) {
-    let Options { validators, twins, no_audit, absence, early_absence, verbose: _ } = options;
+    let Options { validators, twins, no_audit, absence, early_absence, liars, fast_clocks, .. } =
+        options;
     let flags = [
         validators.map(|validators| format!(" --validators {validators}")),
         twins.map(|twins| format!(" --twins {twins}")),
+        liars.map(|kind| format!(" --liars {kind}")),
+        fast_clocks.then(|| " --fast-clocks".into()),
         no_audit.then(|| " --no-audit".into()),
         absence.then(|| " --absence".into()),
         early_absence.then(|| " --early-absence".into()),

@@ -9,6 +9,7 @@ use std::{
 
 use rand::RngExt;
 use tallyrun_consensus::{Event, SyncId, genesis_block};
+use tallyrun_node::Interceptor;
 use tallyrun_protocol::{BatchBody, Checkpoint, Digest, Height};
 
 use super::{
@@ -135,6 +136,9 @@ impl World {
         let (life, lane, at) = (host.life, host.part.id, self.now);
         let followed = host.is_honest().then_some(Submission { life, lane, at, height: None });
         let process = host.process.as_mut().filter(|_| host.paused_until <= at)?;
+        if process.liar.as_ref().is_some_and(|liar| !liar.takes_envelopes()) {
+            return None;
+        }
         let waiting = process.inbox.iter().map(|event| match event {
             Event::Submit(envelope) => BatchBody::envelope_work(envelope),
             _ => 0,

@@ -151,8 +151,10 @@ impl Ordering {
             Input::Submit(envelopes, admitted_at) => {
                 for envelope in envelopes {
                     self.submitted_work += BatchBody::envelope_work(envelope.bytes());
-                    self.core.handle(now, Event::Submit(envelope.bytes().clone()));
-                    self.own_lane.admitted(envelope, admitted_at);
+                    if self.interceptor.as_ref().is_none_or(|it| it.takes_envelopes()) {
+                        self.core.handle(now, Event::Submit(envelope.bytes().clone()));
+                        self.own_lane.admitted(envelope, admitted_at);
+                    }
                 }
             }
             Input::Synced(id) => {
@@ -213,6 +215,11 @@ impl Ordering {
     }
 
     fn act(&mut self, now: Now) -> Result<()> {
+        if let Some(interceptor) = &mut self.interceptor {
+            for envelope in interceptor.submissions(now, self.core.status().lane_room) {
+                self.core.handle(now, Event::Submit(envelope));
+            }
+        }
         let mut outgoing = Vec::new();
         for action in self.core.poll(now) {
             match action {

@@ -1,12 +1,24 @@
 //! The only place where the validator asks what time it is.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, SystemTime},
+};
 
 use rustix::time::{ClockId, clock_gettime};
 use tallyrun_protocol::Timestamp;
 
+static AHEAD_MS: AtomicU64 = AtomicU64::new(0);
+
 pub fn wall() -> Timestamp {
-    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Timestamp(now.as_millis() as u64) + AHEAD_MS.load(Relaxed)
+}
+
+/// Makes this process's wall clock fast, for a test harness that may not set the machine's. The
+/// product never calls it.
+pub fn set_clock_ahead(ms: u64) {
+    AHEAD_MS.store(ms, Relaxed);
 }
 
 /// How long this thread has run, which a pause or a busy machine does not add to.

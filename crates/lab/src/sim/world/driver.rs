@@ -40,6 +40,11 @@ impl World {
             }
             process.core.handle(now, event);
         }
+        if let Some(liar) = &mut process.liar {
+            for envelope in liar.submissions(now, process.core.status().lane_room) {
+                process.core.handle(now, Event::Submit(envelope));
+            }
+        }
         let actions = process.core.poll(now);
         let (Status { voting, answer_from, .. }, owed) = (process.core.status(), process.owed);
         machine.stale &= !voting;

@@ -1,0 +1,54 @@
+//! Claims room in every block for batches that can never be ordered, because they are not signed.
+//!
+//! A leader that shares out a block's room first, and checks signatures afterwards, is left with an
+//! empty block. Nobody has missed a turn, so nobody is blamed.
+
+use tallyrun_consensus::Message;
+use tallyrun_node::Outgoing;
+use tallyrun_protocol::{Batch, BatchBody, Signature};
+
+use super::{Lie, Rogue};
+
+/// Once would do, but for those who restart or clear the lane.
+const PERIOD_MS: u64 = 10_000;
+/// So many batches of the largest size fill a block, but for the room of one.
+const LARGE_BATCHES: usize = 15;
+/// After this many halvings, what is left of a block holds no honest batch.
+const MOST_HALVINGS: usize = 11;
+
+#[derive(Default)]
+pub struct Phantom {
+    next_ms: u64,
+}
+
+impl Lie for Phantom {
+    /// A true batch that was ordered would take the place of the phantoms.
+    fn takes_envelopes(&self) -> bool {
+        false
+    }
+
+    fn say(&mut self, rogue: &mut Rogue, honest: Outgoing) {
+        rogue.pass(honest);
+        if rogue.now.ms < self.next_ms || !rogue.sees_load() {
+            return;
+        }
+        self.next_ms = rogue.now.ms + PERIOD_MS;
+        let everybody = [&rogue.honest[..], &rogue.accomplices].concat();
+        let mut parent = rogue.latest_block().cut[rogue.me.index()];
+        // The lane that has had least goes next, so a tiny batch comes first to fix the gang's order.
+        for size in [rogue.rank(), large_size(rogue)] {
+            let (envelopes, signature) = (vec![vec![0xff; size].into()], Signature([0xee; 64]));
+            let batch = Batch::new(BatchBody { lane: rogue.me, parent, envelopes, signature });
+            parent = batch.tip();
+            rogue.tell(&everybody, Message::Batch(batch));
+        }
+    }
+}
+
+/// In a large gang the last few halve in size, and so fill whatever room the others leave.
+fn large_size(rogue: &Rogue) -> usize {
+    let smaller = (rogue.accomplices.len() + 1).saturating_sub(LARGE_BATCHES).min(MOST_HALVINGS);
+    let halvings = (rogue.rank() + smaller).saturating_sub(rogue.accomplices.len());
+    let overhead = BatchBody::BASE_WORK + BatchBody::envelope_work(&Default::default());
+    ((BatchBody::MAX_WORK >> halvings) - overhead) as usize
+}
