@@ -85,3 +85,39 @@ fn the_findings_of_several_machines_merge_into_one_report() {
     let report = report(folder.path());
     assert_eq!((&report["machines"], &report["certified"]), (&3.into(), &400.into()));
 }
+
+#[test]
+fn with_loss_packets_are_delayed_and_lost_or_the_lab_says_what_it_lacks() {
+    let folder = tempfile::tempdir().unwrap();
+    let arguments = ["run", SMOKE, "--out=out", "--rate=200", "--delays=continents", "--loss=2"];
+    let output = lab(folder.path(), &arguments).output().unwrap();
+    if String::from_utf8_lossy(&output.stderr).contains("the emulator of packets needs Linux") {
+        return assert_eq!(output.status.code(), Some(2));
+    }
+    succeeds(output);
+    let report = report(folder.path());
+    assert_eq!((&report["loss_percent"], &report["certified"]), (&2.0.into(), &2_000.into()));
+    assert!(report["packets_lost"].as_u64().unwrap() > 0);
+    // No result can come in less than three of the shortest delays.
+    assert!(report["latency_ms"]["p50"].as_f64().unwrap() > 150.0);
+}
+
+#[test]
+fn machines_share_a_trace_between_them() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("hosts"), "localhost validators=2\n".repeat(2)).unwrap();
+    let write = ["trace", "--out=trace.csv", "--accounts=10000", "--rate=70", "--seconds=2"];
+    succeeds(lab(folder.path(), &write).output().unwrap());
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
+    let first_port = tallyrun_node::ports::reserve(8).unwrap()[0];
+    let machines = [0, 1].map(|index| {
+        let own = format!("--index={index} --start={start} --first-port={first_port}");
+        let shared = "--hosts=hosts --seed=1 --out=found --trace=trace.csv --linger=15";
+        let mut command = lab(folder.path(), &["host", SMOKE, "--accounts=10000"]);
+        command.args(own.split(' ')).args(shared.split(' ')).spawn().unwrap()
+    });
+    machines.map(|machine| machine.wait_with_output().unwrap()).into_iter().for_each(succeeds);
+    succeeds(lab(folder.path(), &["merge", "found", "--out=out"]).output().unwrap());
+    let report = report(folder.path());
+    assert_eq!((&report["trace"], &report["certified"]), (&true.into(), &140.into()));
+}

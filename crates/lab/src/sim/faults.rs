@@ -187,7 +187,7 @@ fn prune(world: &mut World, machine: usize) {
 fn storm(dice: &mut Dice) -> Weather {
     let mut percent = || up_to_one_of(dice, &[0, 0, 5, 40]) as u32;
     Weather {
-        loss_percent: percent(),
+        loss_percent: f64::from(percent()),
         duplicate_percent: percent(),
         straggler_percent: percent(),
         jitter_ms: up_to_one_of(dice, &[20, 200, 1_500]),

@@ -33,6 +33,9 @@ pub struct Args {
     validators: u16,
     #[arg(long, default_value = "continents")]
     delays: DelayProfile,
+    /// Lose this share of the writes for good, as if the links could not repair them.
+    #[arg(long, value_name = "PERCENT", default_value_t = 0.0, value_parser = percentage)]
+    loss: f64,
     /// How long to measure from the end of the fault.
     #[arg(long, default_value_t = 16)]
     seconds: u64,
@@ -54,6 +57,10 @@ pub struct Args {
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+}
+
+fn percentage(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|it| (0.0..=100.0).contains(it)).ok_or("give a number from 0 to 100")
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -214,6 +221,7 @@ fn build(case: Case, args: &Args) -> World {
     let row = |from| everybody.clone().map(|to| one_way(from, to)).collect();
     let mut network = Network::new(&everybody.clone().map(row).collect::<Vec<_>>(), args.lazy_ms);
     network.weather.jitter_ms = delays.max_jitter().as_millis() as u64;
+    network.weather.loss_percent = args.loss;
     World::new(cast, network, Load { gap_ms: 20..=30, bytes: 400..=600 }, dice)
 }
 

@@ -17,7 +17,7 @@ pub struct Weather {
     pub jitter_ms: u64,
     /// Whether jitter lets a message pass an earlier one.
     pub reorders: bool,
-    pub loss_percent: u32,
+    pub loss_percent: f64,
     pub duplicate_percent: u32,
     /// Messages that turn up seconds late.
     pub straggler_percent: u32,
@@ -152,7 +152,7 @@ impl Network {
             |percent| dice.random_ratio(percent, 100).then(|| dice.random_range(1..4_000));
         let first = arrival + late(weather.straggler_percent).unwrap_or(0);
         let second = late(weather.duplicate_percent).map(|delay| arrival + delay);
-        let lost = link.cut || dice.random_ratio(weather.loss_percent, 100);
+        let lost = link.cut || dice.random_bool(weather.loss_percent / 100.0);
         let arrivals = if lost { [None, None] } else { [Some(first), second] };
         Passage::Sent(mem::take(&mut link.waiting), arrivals)
     }

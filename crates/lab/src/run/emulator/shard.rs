@@ -4,7 +4,8 @@
 use std::{
     cmp::Reverse,
     collections::BinaryHeap,
-    io, mem,
+    fs, io, mem,
+    process::Command,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -30,8 +31,6 @@ use super::{
 const TICK: Duration = Duration::from_millis(1);
 /// How many packets are read, or written, before the other direction gets its turn.
 const TURN: usize = 256;
-/// A real network does not slow down when the machines on it are busy.
-const NICENESS: i32 = -10;
 
 pub struct Shard {
     device: SyncDevice,
@@ -71,8 +70,7 @@ impl Shard {
 
     /// Adds to `total` as it goes, and returns only if the device fails.
     pub fn run(mut self, total: &Mutex<Counts>) -> io::Result<()> {
-        // Only root may. Without it the counts tell whether the thread was kept waiting.
-        rustix::process::nice(NICENESS).ok();
+        run_before_others();
         let mut reported_cpu_us = 0;
         loop {
             let (read, written) = (self.read()?, self.write());
@@ -146,4 +144,12 @@ impl Shard {
         }
         Ok(())
     }
+}
+
+/// A real network does not slow down when the machines on it are busy, so this thread asks for the
+/// lowest real-time priority. Without root it is refused, and the counts tell what that cost.
+fn run_before_others() {
+    let Ok(path) = fs::read_link("/proc/thread-self") else { return };
+    let thread = path.file_name().unwrap_or_default();
+    Command::new("chrt").args(["--rr", "--pid", "1"]).arg(thread).output().ok();
 }
