@@ -1,6 +1,7 @@
 //! The genesis ceremony: each validator describes itself, anyone assembles, all compare one hash.
 
 mod descriptor;
+mod enrolment;
 mod registers;
 
 use std::{
@@ -13,7 +14,9 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use serde_json::json;
 use tallyrun_node::genesis_file;
-use tallyrun_protocol::{Digest, Epoch, Genesis, Governors, Opening, Parameters, Role, Timestamp};
+use tallyrun_protocol::{
+    Digest, Epoch, Genesis, Governors, Opening, Parameters, Quotas, Role, Timestamp,
+};
 use tallyrun_state::State;
 
 use self::{descriptor::Descriptor, registers::Parties};
@@ -26,6 +29,7 @@ use crate::{
 #[derive(Subcommand)]
 pub enum Command {
     Describe(descriptor::Args),
+    Enrol(enrolment::Args),
     Assemble(Assemble),
     /// Check a genesis, and print what it says and the hash to compare
     Show {
@@ -41,14 +45,15 @@ pub enum Command {
 #[derive(clap::Args)]
 #[command(after_help = "Ids count the rows from 0. Governors are not parties and take no id.
 
-parties.csv                        assets.csv                balances.csv
-  name,role,key,venues               symbol,decimals,issuer    account,member,asset,amount
-  alder,member,3b6a..,exchange       USD,2,bank                0,0,0,100000000
-  exchange,venue,90c1..,             ACME,0,bank               0,0,1,500
-  bank,issuer,77de..,
-  board,governor,e4f2..,
+parties.csv                            assets.csv                balances.csv
+  name,role,key,proof,venues             symbol,decimals,issuer    account,member,asset,amount
+  alder,member,3b6a..,0c..,exchange      USD,2,bank                0,0,0,100000000
+  exchange,venue,90c1..,5e..,            ACME,0,bank               0,0,1,500
+  bank,issuer,77de..,a1..,
+  board,governor,e4f2..,9d..,
 
-The first asset is cash. `venues` lists, with spaces between, those that a member mandates.
+Each party prints its own line with `genesis enrol`. The first asset is cash.
+`venues` lists, with spaces between, those that a member mandates.
 Balances are in the smallest units, with accounts rising from 0 without gaps.")]
 pub struct Assemble {
     /// The network's name, as in the descriptors
@@ -69,9 +74,21 @@ pub struct Assemble {
     /// The accounts and their opening balances
     #[arg(long, value_name = "CSV")]
     balances: PathBuf,
-    /// How many governors it takes to admit a party [default: more than half]
+    /// How many governors it takes to decide anything [default: more than half]
     #[arg(long, value_name = "N")]
     threshold: Option<u16>,
+    /// How many accounts a member may have, until the governors decide otherwise
+    #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.accounts, help_heading = "Quotas")]
+    max_accounts: u64,
+    /// How many holdings of a security in an account a party may open
+    #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.holdings, help_heading = "Quotas")]
+    max_holdings: u64,
+    /// How many assets an issuer may have
+    #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.assets, help_heading = "Quotas")]
+    max_assets: u64,
+    /// How many bytes of envelopes a party may send in a day
+    #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.bytes_per_day, help_heading = "Quotas")]
+    max_bytes_per_day: u64,
     /// The folder to write to
     #[arg(long, default_value = ".", value_name = "DIR")]
     out: PathBuf,
@@ -80,6 +97,7 @@ pub struct Assemble {
 pub fn run(command: Command, output: Output) -> Result<Exit> {
     match command {
         Command::Describe(args) => descriptor::run(args, output)?,
+        Command::Enrol(args) => enrolment::run(args, output)?,
         Command::Assemble(args) => assemble(&args, output)?,
         Command::Show { file, balances } => {
             let (value, text) = review(&genesis_file::read(&file)?, balances.as_deref())?;
@@ -93,7 +111,7 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
     let descriptors = args.validators.iter().map(|path| Descriptor::read(path, &args.name));
     let mut descriptors = descriptors.collect::<Result<Vec<_>>>()?;
     descriptors.sort_by(|a, b| a.validator.name.cmp(&b.validator.name));
-    let parties = Parties::read(&args.parties)?;
+    let parties = Parties::read(&args.parties, &args.name)?;
     let majority = (parties.governors.len() / 2 + 1).try_into()?;
     let genesis = Genesis {
         name: args.name.clone(),
@@ -105,6 +123,12 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
         governors: Governors {
             keys: parties.governors,
             threshold: args.threshold.unwrap_or(majority),
+        },
+        quotas: Quotas {
+            accounts: args.max_accounts,
+            holdings: args.max_holdings,
+            assets: args.max_assets,
+            bytes_per_day: args.max_bytes_per_day,
         },
         parties: parties.parties,
         mandates: parties.mandates,
@@ -132,7 +156,7 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
         Opening::Development { accounts } => Some(accounts),
         Opening::File { .. } => state.map(|state| state.summary().accounts),
     };
-    let Genesis { name, time, validators, governors, parties, assets, .. } = genesis;
+    let Genesis { name, time, validators, governors, quotas, parties, assets, .. } = genesis;
     let opens = SystemTime::UNIX_EPOCH + Duration::from_millis(time.0);
     let count = |role| parties.iter().filter(|party| party.role == role).count();
     let [members, venues, issuers] = [Role::Member, Role::Venue, Role::Issuer].map(count);
@@ -150,6 +174,7 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
     rows.extend([
         ["governors".into(), format!("any {} of {}", governors.threshold, governors.keys.len())],
         ["parties".into(), format!("members {members}, venues {venues}, issuers {issuers}")],
+        ["quotas".into(), quotas.to_string()],
         ["assets".into(), assets.len().to_string()],
         ["accounts".into(), accounts.map_or("give --balances".into(), |count| count.to_string())],
         ["hash".into(), genesis.network().to_string()],
@@ -157,7 +182,7 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
     let value = json!({
         "network": genesis.network(), "name": name, "time": time,
         "development": genesis.is_development(), "validators": validators, "governors": governors,
-        "parties": parties.len(), "assets": assets.len(), "accounts": accounts,
+        "quotas": quotas, "parties": parties.len(), "assets": assets.len(), "accounts": accounts,
     });
     Ok((value, table(&rows)))
 }

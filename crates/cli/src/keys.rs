@@ -6,9 +6,13 @@ use anyhow::Result;
 use clap::Subcommand;
 use serde_json::json;
 use tallyrun_node::{KeyFile, Purpose};
-use tallyrun_protocol::PartyId;
+use tallyrun_protocol::{KeyUse, PartyId, ProvenKey, Role};
 
-use crate::output::{Exit, Output};
+use crate::{
+    govern,
+    network::NetworkArg,
+    output::{Exit, Output},
+};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -28,6 +32,31 @@ pub enum Command {
         /// The secret key
         file: PathBuf,
     },
+    /// Print a public key with proof that you hold it, for one purpose in one network
+    ///
+    /// It needs the network's files but no connection, and what it prints holds no secret.
+    Prove {
+        /// The secret key
+        file: PathBuf,
+        #[command(flatten)]
+        usage: Usage,
+        #[command(flatten)]
+        network: NetworkArg,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Usage {
+    /// As the key of a new party in this role, for `govern admit-party`
+    #[arg(long, value_name = "ROLE", value_parser = govern::role())]
+    admission: Option<Role>,
+    /// As this party's next key, for `upkeep rotate-key`
+    #[arg(long, value_name = "PARTY")]
+    signing: Option<PartyId>,
+    /// As this party's recovery key, for `upkeep set-recovery-key`
+    #[arg(long, value_name = "PARTY")]
+    recovery: Option<PartyId>,
 }
 
 pub fn run(command: Command, output: Output) -> Result<Exit> {
@@ -42,6 +71,16 @@ pub fn run(command: Command, output: Output) -> Result<Exit> {
             key
         }
         Command::Show { file } => KeyFile::read(&file)?,
+        Command::Prove { file, usage, network } => {
+            let usage = (usage.admission.map(|role| KeyUse::Admission { role }))
+                .or(usage.signing.map(|party| KeyUse::Signing { party }))
+                .or(usage.recovery.map(|party| KeyUse::Recovery { party }))
+                .expect("clap requires one");
+            let secret = KeyFile::read(&file)?.party_key()?;
+            let proven = ProvenKey::new(network.read()?.0.network, usage, &secret);
+            output.print(&proven, proven);
+            return Ok(Exit::Done);
+        }
     };
     let public = key.reader_key().public();
     if key.development {

@@ -12,6 +12,7 @@ use tallyrun_protocol::{AccountId, Digest, Height};
 use crate::{
     assets::Assets,
     output::{Exit, Output, table},
+    registry,
     report::{AccountReport, EnvelopeReport},
     session::{Connection, Session},
 };
@@ -42,6 +43,10 @@ pub enum Command {
     },
     /// List the assets
     Assets(Connection),
+    /// List the parties, with how much of each quota they have used, as one validator says
+    Parties(Connection),
+    /// List the governors' open motions, as one validator says
+    Motions(Connection),
     /// Show what each validator says of itself; fails unless a quorum is healthy
     Status(Connection),
 }
@@ -77,6 +82,12 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
             }));
             output.print(&assets, table(&rows));
             Ok(Exit::Done)
+        }
+        Command::Parties(connection) => {
+            registry::parties(&connection.open()?, output).await.map(|()| Exit::Done)
+        }
+        Command::Motions(connection) => {
+            registry::motions(&connection.open()?, output).await.map(|()| Exit::Done)
         }
         Command::Status(connection) => Ok(status(&connection.open()?, output).await),
     }

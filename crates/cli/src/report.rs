@@ -7,7 +7,7 @@ use tallyrun_protocol::{
     Envelope, Height, Outcome, Timestamp, Transaction,
 };
 
-use crate::{assets::Assets, output::Exit};
+use crate::{assets::Assets, govern, output::Exit};
 
 #[derive(Serialize)]
 pub struct EnvelopeReport {
@@ -62,8 +62,8 @@ impl EnvelopeReport {
     pub fn exit(&self) -> Exit {
         match &self.verdict {
             Verdict::Certified(certified) => {
-                let settled = certified.result.outcomes.iter().all(|&o| o == Outcome::Settled);
-                if settled { Exit::Done } else { Exit::NotSettled }
+                let failed = certified.result.outcomes.iter().any(|outcome| outcome.is_failure());
+                if failed { Exit::NotSettled } else { Exit::Done }
             }
             Verdict::Expired(_) => Exit::Expired,
             Verdict::Refused(_) => Exit::Refused,
@@ -168,8 +168,15 @@ pub fn describe(transaction: &Transaction, assets: &Assets) -> String {
         Redeem { from, asset, quantity } => {
             format!("redeem {} from account {from}", assets.show(asset, quantity))
         }
-        AdmitParty { role, key } => format!("admit {key} as {role:?}").to_lowercase(),
-        RotateKey { party, key } => format!("give party {party} the key {key}"),
+        Propose { ref decision } => format!("propose to {}", govern::describe(decision)),
+        Approve { motion, ref decision } => {
+            format!("approve motion {motion}, to {}", govern::describe(decision))
+        }
+        Withdraw { motion } => format!("withdraw the approval of motion {motion}"),
+        RotateKey { party, ref key } => format!("give party {party} the key {}", key.key),
+        SetRecoveryKey { party, ref key } => {
+            format!("give party {party} the recovery key {}", key.key)
+        }
         GrantMandate { member, venue } => format!("let venue {venue} trade for member {member}"),
         RevokeMandate { member, venue } => {
             format!("stop venue {venue} trading for member {member}")

@@ -37,6 +37,8 @@ pub struct Session {
     pub network: Network,
     pub genesis: Genesis,
     pub client: Client,
+    /// The one to ask first.
+    pub validator: usize,
     pub memory: Memory,
     pub timeout: Duration,
 }
@@ -57,7 +59,14 @@ impl Connection {
         let client = Client::new(Verifier::new(&genesis)?, config)?;
         let memory = Memory { network: network.network };
         client.raise_min_height(memory.highest_seen(Height(0)).unwrap_or_default());
-        Ok(Session { network, genesis, client, memory, timeout: self.timeout })
+        Ok(Session {
+            network,
+            genesis,
+            client,
+            validator: self.validator,
+            memory,
+            timeout: self.timeout,
+        })
     }
 }
 

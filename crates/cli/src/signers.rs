@@ -12,7 +12,7 @@ use crate::{assets::Assets, session::Session};
 
 #[derive(clap::Args)]
 pub struct Signers {
-    /// A key to sign with; repeat it for several. A development network needs none
+    /// A key to sign with; repeat it for several, of which the first pays for the bytes. A development network needs none
     #[arg(long = "key", env = "TALLYRUN_KEY", value_name = "FILE")]
     #[arg(global = true, help_heading = "Signing")]
     keys: Vec<PathBuf>,
@@ -60,9 +60,10 @@ async fn development_keys(
             OpenAccount { member: party }
             | CreateAsset { issuer: party, .. }
             | RotateKey { party, .. }
+            | SetRecoveryKey { party, .. }
             | GrantMandate { member: party, .. }
             | RevokeMandate { member: party, .. } => (Some(party), None),
-            AdmitParty { .. } => {
+            Propose { .. } | Approve { .. } | Withdraw { .. } => {
                 governed = true;
                 continue;
             }

@@ -3,13 +3,16 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use clap::{Subcommand, builder::TypedValueParser};
+use clap::Subcommand;
 use tallyrun_node::genesis_file::development_keys;
-use tallyrun_protocol::{AccountId, AssetId, Entry, PartyId, PublicKey, Role, Symbol, Transaction};
+use tallyrun_protocol::{
+    AccountId, AssetId, Entry, PartyId, ProvenKey, PublicKey, Symbol, Transaction,
+};
 
 use crate::{
     assets::Assets,
     draft::Draft,
+    govern,
     output::{Exit, Output},
     send::send,
     session::Connection,
@@ -53,10 +56,22 @@ pub enum Command {
         #[command(flatten)]
         sending: Sending,
     },
-    /// Open and freeze accounts, issue assets, admit parties, rotate keys, mandate venues
+    /// Open and freeze accounts, issue assets, replace keys, mandate venues
     Upkeep {
         #[command(subcommand)]
         action: Upkeep,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// As a governor: admit and suspend parties, and set their quotas
+    ///
+    /// A decision is `pending` until the threshold of governors has approved it, each in its own time.
+    #[command(after_help = "Example:
+  tallyrun govern suspend 7 --key chair.key               # prints the motion's id
+  tallyrun govern suspend 7 --motion 0 --key clerk.key    # up to 30 days later")]
+    Govern {
+        #[command(subcommand)]
+        action: govern::Action,
         #[command(flatten)]
         sending: Sending,
     },
@@ -106,20 +121,21 @@ pub enum Upkeep {
         #[arg(long, value_name = "ACCOUNT")]
         from: AccountId,
     },
-    /// Admit a party, and print its id. A threshold of the governors signs
-    AdmitParty {
-        /// What the party may do
-        #[arg(value_parser = role())]
-        role: Role,
-        /// As `tallyrun keys show` prints it
-        public_key: PublicKey,
-    },
-    /// Replace a party's key. The party signs with its old one
+    /// Replace a party's key. Its present key signs, or its recovery key
     RotateKey {
         /// The party's id
         party: PartyId,
-        /// The new one, as `tallyrun keys show` prints it
-        public_key: PublicKey,
+        /// The new one, as `tallyrun keys prove FILE --signing PARTY` prints it
+        proven_key: ProvenKey,
+    },
+    /// Name a key, to be kept offline, that can replace the party's
+    ///
+    /// The party signs the first time. From then on only the recovery key can name its successor.
+    SetRecoveryKey {
+        /// The party's id
+        party: PartyId,
+        /// The new one, as `tallyrun keys prove FILE --recovery PARTY` prints it
+        proven_key: ProvenKey,
     },
     /// Let a venue sign trades for a member. The member signs
     GrantMandate(Mandate),
@@ -173,23 +189,23 @@ pub struct Sending {
     connection: Connection,
 }
 
-fn role() -> impl TypedValueParser<Value = Role> {
-    clap::builder::PossibleValuesParser::new(["member", "venue", "issuer"])
-        .try_map(|name| serde_json::from_value::<Role>(name.into()))
-}
-
 pub async fn run(command: Command, output: Output) -> Result<Exit> {
     let (Command::Transfer { sending, .. }
     | Command::Trade { sending, .. }
     | Command::Sweep { sending, .. }
-    | Command::Upkeep { sending, .. }) = &command;
+    | Command::Upkeep { sending, .. }
+    | Command::Govern { sending, .. }) = &command;
     let session = sending.connection.open()?;
     let assets = Assets::current(&session).await;
     let transaction = command.transaction(&assets)?;
     transaction.check()?;
-    if let Transaction::AdmitParty { key, .. } | Transaction::RotateKey { key, .. } = transaction {
+    if let Some((new, usage)) = transaction.new_key() {
         ensure!(
-            session.genesis.is_development() || development_keys().all(|known| known != key),
+            new.holds(session.network.network, usage),
+            "the proof is not for this key, purpose and network; make it with `tallyrun keys prove`"
+        );
+        ensure!(
+            session.genesis.is_development() || development_keys().all(|known| known != new.key),
             "everybody knows this development key; make a real one with `tallyrun keys new`"
         );
     }
@@ -228,6 +244,7 @@ impl Command {
                 Transaction::Sweep { from, to, asset: assets.unit(asset)?.asset }
             }
             Self::Upkeep { ref action, .. } => action.transaction(assets)?,
+            Self::Govern { ref action, .. } => action.transaction(),
         })
     }
 }
@@ -249,8 +266,12 @@ impl Upkeep {
                 let (asset, quantity) = amount.resolve(assets)?;
                 Transaction::Redeem { from, asset, quantity }
             }
-            Self::AdmitParty { role, public_key: key } => Transaction::AdmitParty { role, key },
-            Self::RotateKey { party, public_key: key } => Transaction::RotateKey { party, key },
+            Self::RotateKey { party, proven_key } => {
+                Transaction::RotateKey { party, key: proven_key.into() }
+            }
+            Self::SetRecoveryKey { party, proven_key } => {
+                Transaction::SetRecoveryKey { party, key: proven_key.into() }
+            }
             Self::GrantMandate(Mandate { member, venue }) => {
                 Transaction::GrantMandate { member, venue }
             }

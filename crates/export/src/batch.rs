@@ -4,7 +4,7 @@ mod row;
 mod sweeps;
 
 use futures::future::try_join;
-use tallyrun_protocol::{CertifiedBlock, Height, Transaction};
+use tallyrun_protocol::{CertifiedBlock, Decision, Height, Quotas, Transaction};
 use tokio_postgres::Client;
 
 use self::{
@@ -50,7 +50,7 @@ async fn append(
     }
     sweeps.load(&sql).await?;
     copy(&sql, "transactions", rows(blocks), |out, row| {
-        let swept = if row.is_settled() { sweeps.apply(row.entry.transaction) } else { None };
+        let swept = if row.is_settled() { sweeps.apply(&row.entry.transaction) } else { None };
         row.write(out, swept)
     })
     .await?;
@@ -76,15 +76,45 @@ async fn upkeep(sql: &tokio_postgres::Transaction<'_>, row: &Row<'_>) -> Result<
             let insert = "INSERT INTO assets VALUES ($1, $2, $3, $4)";
             sql.execute(insert, &[&id, &symbol, &decimals, &bigint(issuer.0)]).await?
         }
-        Transaction::AdmitParty { role, key } => {
-            let insert = "INSERT INTO parties VALUES ($1, $2, $3)";
-            sql.execute(insert, &[&id, &role_name(role), &key.to_string()]).await?
-        }
-        Transaction::RotateKey { party, key } => {
+        Transaction::RotateKey { party, ref key } => {
             let update = "UPDATE parties SET key = $2 WHERE id = $1";
-            sql.execute(update, &[&bigint(party.0), &key.to_string()]).await?
+            sql.execute(update, &[&bigint(party.0), &key.key.to_string()]).await?
+        }
+        Transaction::SetRecoveryKey { party, ref key } => {
+            let update = "UPDATE parties SET recovery_key = $2 WHERE id = $1";
+            sql.execute(update, &[&bigint(party.0), &key.key.to_string()]).await?
+        }
+        // These settle when they carry the decision out, and are pending before.
+        Transaction::Propose { ref decision } | Transaction::Approve { ref decision, .. } => {
+            decide(sql, decision, id).await?
         }
         _ => 0,
     };
     Ok(())
+}
+
+async fn decide(
+    sql: &tokio_postgres::Transaction<'_>,
+    decision: &Decision,
+    created: Option<i64>,
+) -> Result<u64, tokio_postgres::Error> {
+    match *decision {
+        Decision::AdmitParty { role, key } => {
+            let insert = "INSERT INTO parties VALUES ($1, $2, $3)";
+            sql.execute(insert, &[&created, &role_name(role), &key.key.to_string()]).await
+        }
+        Decision::Suspend { party } | Decision::Reinstate { party } => {
+            let suspended = matches!(decision, Decision::Suspend { .. });
+            let update = "UPDATE parties SET suspended = $2 WHERE id = $1";
+            sql.execute(update, &[&bigint(party.0), &suspended]).await
+        }
+        Decision::SetQuotas { party, quotas } => {
+            let Quotas { accounts, holdings, assets, bytes_per_day } = quotas;
+            let update = format!(
+                "UPDATE parties SET max_accounts = {accounts}, max_holdings = {holdings}, \
+                 max_assets = {assets}, max_bytes_per_day = {bytes_per_day} WHERE id = {party}"
+            );
+            sql.execute(&update, &[]).await
+        }
+    }
 }

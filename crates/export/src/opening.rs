@@ -2,13 +2,13 @@
 
 use std::fmt::Write;
 
-use tallyrun_protocol::{AccountId, Asset, Height, Holding, Party, Role};
+use tallyrun_protocol::{AccountId, Asset, Height, Holding, Party, Quotas, Role};
 use tallyrun_state::State;
 use tokio_postgres::{Client, Transaction};
 
 use crate::{Error, Event, Export, database::copy};
 
-const FORMAT: i32 = 1;
+const FORMAT: i32 = 2;
 /// Keeps two exporters from both finding the database empty.
 const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('tallyrun export'))";
 /// Built after the load, which is several times faster than during it.
@@ -48,10 +48,22 @@ async fn open(transaction: &Transaction<'_>, export: &Export<'_>) -> Result<(), 
     let accounts = || (0..).map_while(|id| Some((id, state.account(AccountId(id))?)));
 
     transaction.batch_execute(include_str!("schema.sql")).await?;
-    copy(transaction, "parties", genesis.parties.iter().zip(0..), |out, (party, id): (_, u64)| {
-        let Party { role, key } = party;
-        writeln!(out, "{id}\t{}\t{key}", role_name(*role))
-    })
+    let Quotas { accounts: max_accounts, holdings, assets, bytes_per_day } = genesis.quotas;
+    let defaults = format!(
+        "ALTER TABLE parties ALTER max_accounts SET DEFAULT {max_accounts}, \
+         ALTER max_holdings SET DEFAULT {holdings}, ALTER max_assets SET DEFAULT {assets}, \
+         ALTER max_bytes_per_day SET DEFAULT {bytes_per_day}"
+    );
+    transaction.batch_execute(&defaults).await?;
+    copy(
+        transaction,
+        "parties (id, role, key)",
+        genesis.parties.iter().zip(0..),
+        |out, (party, id): (_, u64)| {
+            let Party { role, key } = party;
+            writeln!(out, "{id}\t{}\t{key}", role_name(*role))
+        },
+    )
     .await?;
     copy(transaction, "assets", genesis.assets.iter().zip(0..), |out, (asset, id): (_, u64)| {
         let Asset { symbol, decimals, issuer } = asset;

@@ -8,10 +8,17 @@ CREATE TABLE progress (
     height   bigint  NOT NULL
 );
 
+-- The quotas' defaults are set from the genesis.
 CREATE TABLE parties (
-    id   bigint PRIMARY KEY,
-    role text   NOT NULL,
-    key  text   NOT NULL
+    id                bigint      PRIMARY KEY,
+    role              text        NOT NULL,
+    key               text        NOT NULL,
+    recovery_key      text,
+    suspended         boolean     NOT NULL DEFAULT false,
+    max_accounts      numeric(20) NOT NULL,
+    max_holdings      numeric(20) NOT NULL,
+    max_assets        numeric(20) NOT NULL,
+    max_bytes_per_day numeric(20) NOT NULL
 );
 
 CREATE TABLE assets (
@@ -63,7 +70,7 @@ CREATE TABLE transactions (
     kind         text        NOT NULL,
     outcome      text        NOT NULL,
     envelope     bytea       NOT NULL,
-    -- The id of the account, asset or party that it created.
+    -- The id of the account, asset, party or motion that it created.
     created      bigint,
     -- The whole transaction, where the columns do not tell all of it.
     detail       jsonb,
@@ -123,3 +130,14 @@ CREATE VIEW positions AS
            in_units(sum(amount - opening), decimals) AS net
     FROM accounts JOIN balance_parts ON account = accounts.id JOIN assets ON assets.id = asset
     GROUP BY member, asset, symbol, decimals;
+
+-- Every step that the governors took. A decision was carried out where the outcome is 'settled' and
+-- the kind is not 'withdraw'. One that needed no second envelope has no motion.
+CREATE INDEX ON transactions (height, index) WHERE kind IN ('propose', 'approve', 'withdraw');
+
+CREATE VIEW governance AS
+    SELECT height, index, time, kind, outcome,
+           CASE WHEN kind = 'propose' AND outcome = 'pending' THEN created
+                ELSE (detail -> kind ->> 'motion')::numeric END AS motion,
+           detail -> kind -> 'decision' AS decision
+    FROM transactions WHERE kind IN ('propose', 'approve', 'withdraw');

@@ -11,7 +11,7 @@ use tallyrun_protocol::{
 
 pub const COLUMNS: [&str; 7] = ["at_us", "kind", "from", "to", "asset", "quantity", "cash"];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub at_us: u64,
     pub transaction: Transaction,
@@ -51,7 +51,7 @@ impl Row {
             Transaction::Sweep { from, to, asset } => {
                 Fields(self.at_us, Kind::Sweep, from, to, asset, 0, 0)
             }
-            other => bail!("a trace cannot hold {other:?}"),
+            ref other => bail!("a trace cannot hold {other:?}"),
         })
     }
 

@@ -1,6 +1,6 @@
 //! The list of assets, with their supplies.
 //!
-//! Any issuer can make it as long as it likes, and a block that changes it leaves the old list to its
+//! It can have half a million entries, and a block that changes it leaves the old list to its
 //! readers. So copies share their pages, and only a page that has changed is copied and hashed.
 
 use std::sync::{Arc, OnceLock};
@@ -57,10 +57,11 @@ impl Assets {
         self.edit(id / PAGE_LEN).push((asset, supply));
     }
 
-    pub fn pop(&mut self) {
+    pub fn pop(&mut self) -> Asset {
         let (asset, _) = self.edit(self.pages.len() - 1).pop().expect("no page is empty");
         self.symbols.remove_mut(&asset.symbol);
         self.pages.truncate(self.len().div_ceil(PAGE_LEN));
+        asset
     }
 
     pub fn digest(&self) -> Digest {

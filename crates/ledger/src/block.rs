@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use tallyrun_executor::{Engine, Team};
-use tallyrun_protocol::{Digest, Envelope, EnvelopeResult, Outcome};
+use tallyrun_protocol::{Digest, EnvelopeResult, Outcome, Timestamp};
 
+use crate::changes::Done;
+use crate::holdings::{self, is_delivery};
 use crate::payment::{Failure, Group, is_payment};
-use crate::{Books, upkeep};
+use crate::{Bill, Books, upkeep};
 
 /// The fewest envelopes that are worth handing to a thread.
 const LEAST_PIECE: usize = 16;
@@ -19,17 +21,19 @@ pub struct Settlement {
     pub reruns: usize,
 }
 
-/// Applies envelopes that are well signed, live and new, as if one transaction at a time.
+/// Applies envelopes that are well signed, live, new and paid for, as if one transaction at a time.
 pub fn settle<B: Books>(
     books: &mut B,
-    envelopes: &[&Envelope],
+    envelopes: &[Bill<'_>],
+    now: Timestamp,
     engine: &impl Engine,
 ) -> Settlement {
-    let team = engine.team(envelopes.iter().map(|envelope| envelope.content().entries.len()).sum());
+    books.registry_mut().close_motions_before(now);
+    let team = engine.team(envelopes.iter().map(length).sum());
     let plan = Plan::new(envelopes, team);
 
     let mut verdicts =
-        Verdicts { results: Vec::with_capacity(plan.groups.len()), created: Vec::new() };
+        Verdicts { results: Vec::with_capacity(plan.groups.len()), remarks: Vec::new() };
     let mut reruns = 0;
     // Each stretch of payments, and then the upkeep that ends it.
     for &end in plan.upkeep.iter().chain([&plan.groups.len()]) {
@@ -37,11 +41,16 @@ pub fn settle<B: Books>(
         verdicts.results.extend(report.results);
         reruns += report.reruns;
         if let Some(&group) = plan.groups.get(end) {
-            let result = upkeep::run(books, group);
-            verdicts.created.extend(result.iter().flatten().map(|&id| (end, id)));
+            let result = upkeep::run(books, group, now);
+            let remarks = (result.iter().flatten().zip(group.start..))
+                .filter(|(done, _)| done.outcome != Outcome::Settled || done.created.is_some())
+                .map(|(&done, position)| Remark { group: end, position, done });
+            verdicts.remarks.extend(remarks);
             verdicts.results.push(result.map(drop));
         }
     }
+    let delivering = plan.delivering.iter().filter(|&&group| verdicts.results[group].is_ok());
+    holdings::count(books, delivering.map(|&group| plan.groups[group]));
 
     let pieces = team.map(plan.pieces, |piece| {
         let results = verdicts.results_of(piece, envelopes, &plan.groups);
@@ -56,12 +65,18 @@ pub fn settle<B: Books>(
     Settlement { results, leaves, reruns }
 }
 
-/// A block's envelopes, taken apart into groups.
+fn length(bill: &Bill<'_>) -> usize {
+    bill.envelope.content().entries.len()
+}
+
+/// A block's envelopes, taken apart into groups. One that is overdrawn has none.
 #[derive(Default)]
 struct Plan<'a> {
     groups: Vec<Group<'a>>,
     /// The positions of the groups that have upkeep in them.
     upkeep: Vec<usize>,
+    /// Of those that have a delivery in them.
+    delivering: Vec<usize>,
     pieces: Vec<Piece>,
 }
 
@@ -73,35 +88,38 @@ struct Piece {
 }
 
 impl<'a> Plan<'a> {
-    fn new(envelopes: &[&'a Envelope], team: Team<'_>) -> Self {
+    fn new(envelopes: &[Bill<'a>], team: Team<'_>) -> Self {
         let parts = team.map(team.split(envelopes.len(), LEAST_PIECE), |range| {
-            let transactions = envelopes[range.clone()]
-                .iter()
-                .map(|envelope| envelope.content().entries.len())
-                .sum();
+            let transactions = envelopes[range.clone()].iter().map(length).sum();
             let (mut groups, mut upkeep) = (Vec::with_capacity(transactions), Vec::new());
-            for content in envelopes[range.clone()].iter().map(|envelope| envelope.content()) {
+            let mut delivering = Vec::new();
+            let running = envelopes[range.clone()].iter().filter(|bill| !bill.is_overdrawn);
+            for content in running.map(|bill| bill.envelope.content()) {
                 let mut start = 0;
                 for entries in content.entries.split_inclusive(|entry| !entry.linked) {
                     if !entries.iter().all(|entry| is_payment(&entry.transaction)) {
                         upkeep.push(groups.len());
+                    }
+                    if entries.iter().any(|entry| is_delivery(&entry.transaction)) {
+                        delivering.push(groups.len());
                     }
                     let end = start + entries.len() as u16;
                     groups.push(Group { content, start, end });
                     start = end;
                 }
             }
-            (range, transactions, groups, upkeep)
+            (range, transactions, groups, upkeep, delivering)
         });
 
         let mut plan = Self::default();
-        plan.groups.reserve(parts.iter().map(|(_, _, groups, _)| groups.len()).sum());
+        plan.groups.reserve(parts.iter().map(|(_, _, groups, ..)| groups.len()).sum());
         let mut indexed = 0;
-        for (envelopes, transactions, groups, upkeep) in parts {
+        for (envelopes, transactions, groups, upkeep, delivering) in parts {
             let first_group = plan.groups.len();
             let first_index = u32::try_from(indexed).expect("a block's work is bounded");
             plan.pieces.push(Piece { envelopes, first_group, first_index });
             plan.upkeep.extend(upkeep.iter().map(|position| first_group + position));
+            plan.delivering.extend(delivering.iter().map(|position| first_group + position));
             plan.groups.extend(groups);
             indexed += transactions;
         }
@@ -112,23 +130,35 @@ impl<'a> Plan<'a> {
 struct Verdicts {
     /// One for each group.
     results: Vec<Result<(), Failure>>,
-    /// Each created id, after the position of the group that created it.
-    created: Vec<(usize, u64)>,
+    /// In the block's order.
+    remarks: Vec<Remark>,
+}
+
+/// A transaction that did not fail, of which there is more to say than that it settled.
+struct Remark {
+    group: usize,
+    /// In the envelope.
+    position: u16,
+    done: Done,
 }
 
 impl Verdicts {
     fn results_of(
         &self,
         piece: Piece,
-        envelopes: &[&Envelope],
+        envelopes: &[Bill<'_>],
         groups: &[Group<'_>],
     ) -> Vec<EnvelopeResult> {
         let (mut group, mut index) = (piece.first_group, piece.first_index);
-        let created_before = |group| self.created.partition_point(|&(creator, _)| creator < group);
-        let result_of = |envelope: &&Envelope| {
+        let remarks_before = |group| self.remarks.partition_point(|remark| remark.group < group);
+        let result_of = |bill: &Bill<'_>| {
             let (first_group, first_index) = (group, index);
-            let mut outcomes = vec![Outcome::Settled; envelope.content().entries.len()];
+            let mut outcomes = vec![Outcome::Settled; length(bill)];
             let mut decided = 0;
+            if bill.is_overdrawn {
+                outcomes.fill(Outcome::BytesQuota);
+                decided = outcomes.len();
+            }
             while decided < outcomes.len() {
                 let end = usize::from(groups[group].end);
                 if let Err(Failure { position, outcome }) = self.results[group] {
@@ -138,9 +168,12 @@ impl Verdicts {
                 (group, decided) = (group + 1, end);
             }
             index += outcomes.len() as u32;
-            let created = &self.created[created_before(first_group)..created_before(group)];
-            let created = created.iter().map(|&(_, id)| id).collect();
-            EnvelopeResult { envelope: envelope.id(), first_index, outcomes, created }
+            let mut created = Vec::new();
+            for remark in &self.remarks[remarks_before(first_group)..remarks_before(group)] {
+                outcomes[usize::from(remark.position)] = remark.done.outcome;
+                created.extend(remark.done.created);
+            }
+            EnvelopeResult { envelope: bill.envelope.id(), first_index, outcomes, created }
         };
         envelopes[piece.envelopes].iter().map(result_of).collect()
     }

@@ -3,9 +3,17 @@
 //! *Payments* (transfers, trades and sweeps) change balances only, and run on the executor's
 //! threads. *Upkeep* changes what payments take for granted: which accounts, assets and keys there
 //! are. It is rare, so it runs alone, between the payments before it and those after.
+//!
+//! A block goes through three steps: its envelopes are paid for (`bytes`), its transactions run
+//! (`payment` and `upkeep`), and the holdings that it opened are counted (`holdings`).
 
 mod assets;
 mod block;
+mod bytes;
+mod changes;
+mod governance;
+mod holdings;
+mod party;
 mod payment;
 mod registry;
 mod upkeep;
@@ -14,13 +22,19 @@ use tallyrun_executor::Store;
 use tallyrun_protocol::{AccountId, AssetId, PartyId};
 
 pub use block::{Settlement, settle};
+pub use bytes::{Allowance, Bill};
+pub use holdings::HoldingChange;
+pub use party::Holder;
 pub use registry::{Registry, RegistryError};
 
-/// How many accounts, assets or parties there can be. Their ids fit 32 bits.
+/// How many accounts or parties there can be. All ids fit 32 bits.
 pub const MAX_IDS: u64 = u32::MAX as u64;
+/// How many assets there can be. A holding takes at most 13 bytes in a proof, so an account that was
+/// sent some of every asset is still under 7 MB, which clients accept.
+pub const MAX_ASSETS: u64 = 1 << 19;
 
 /// Names what one account holds of one asset. Both exist, unless this is only a hint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Balance(u64);
 
 impl Balance {
@@ -64,4 +78,8 @@ pub trait Books: Store<Key = Balance> {
 
     /// Takes back the latest [`Books::open_account`] of this block. The account is empty.
     fn unopen_account(&mut self);
+
+    /// Each time in this block that a holding was opened or emptied, in any order. Changes that
+    /// cancel out may be left out.
+    fn holding_changes(&self) -> impl Iterator<Item = HoldingChange>;
 }

@@ -1,9 +1,11 @@
 //! The rules for moving assets. Each checks in the order in which outcomes take precedence.
 
 use tallyrun_executor::View;
-use tallyrun_protocol::{AccountId, AssetId, Content, Envelope, Outcome, PublicKey, Transaction};
+use tallyrun_protocol::{
+    AccountId, AssetId, Content, Envelope, Outcome, PartyId, PublicKey, Transaction,
+};
 
-use crate::{Balance, Books, Standing};
+use crate::{Balance, Books, Registry, Standing};
 
 /// Transactions that settle together or not at all. Most groups are of one.
 #[derive(Clone, Copy)]
@@ -46,7 +48,7 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
 
     #[inline]
     fn execute(&self, view: &mut impl View<B, Failure>) -> Result<(), Failure> {
-        self.transactions().try_for_each(|(position, &transaction)| {
+        self.transactions().try_for_each(|(position, transaction)| {
             pay(view, transaction, &self.content.signers, position)
                 .map_err(|outcome| Failure { position, outcome })
         })
@@ -70,7 +72,7 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
 #[inline]
 fn pay<B: Books, V: View<B, Failure>>(
     view: &mut V,
-    transaction: Transaction,
+    transaction: &Transaction,
     signers: &[PublicKey],
     position: u16,
 ) -> Result<(), Outcome> {
@@ -82,27 +84,28 @@ fn pay<B: Books, V: View<B, Failure>>(
         };
         view.debit(Balance::new(from, asset), amount, Failure { position, outcome });
     };
-    match transaction {
+    match *transaction {
         Transaction::Transfer { from, to, asset, quantity } => {
-            check_transfer(view.store(), from, to, asset, signers)?;
+            let sender = check_transfer(view.store(), from, to, asset, signers)?;
             debit(view, from, asset, quantity);
-            view.credit(Balance::new(to, asset), quantity);
+            deliver(view, sender, to, asset, quantity)?;
         }
         Transaction::Sweep { from, to, asset } => {
-            check_transfer(view.store(), from, to, asset, signers)?;
+            let sender = check_transfer(view.store(), from, to, asset, signers)?;
             let all = view.read(Balance::new(from, asset));
             debit(view, from, asset, all);
-            view.credit(Balance::new(to, asset), all);
+            deliver(view, sender, to, asset, all)?;
         }
         Transaction::Trade { from, to, asset, quantity, cash } => {
-            check_trade(view.store(), from, to, asset, signers)?;
+            let buyer = check_trade(view.store(), from, to, asset, signers)?;
             debit(view, from, asset, quantity);
             debit(view, to, AssetId::CASH, cash);
-            view.credit(Balance::new(to, asset), quantity);
+            deliver(view, buyer, to, asset, quantity)?;
             view.credit(Balance::new(from, AssetId::CASH), cash);
         }
         Transaction::Issue { to, asset, quantity } => {
-            view.credit(Balance::new(to, asset), quantity)
+            let issuer = view.store().registry().issuer_of(asset).ok_or(Outcome::UnknownAsset)?;
+            deliver(view, issuer, to, asset, quantity)?;
         }
         Transaction::Redeem { from, asset, quantity } => debit(view, from, asset, quantity),
         _ => {}
@@ -110,6 +113,24 @@ fn pay<B: Books, V: View<B, Failure>>(
     Ok(())
 }
 
+/// Credits an account, unless that would open a holding for which `payer` has no room.
+#[inline]
+fn deliver<B: Books>(
+    view: &mut impl View<B, Failure>,
+    payer: PartyId,
+    to: AccountId,
+    asset: AssetId,
+    amount: u64,
+) -> Result<(), Outcome> {
+    let balance = Balance::new(to, asset);
+    if view.store().registry().record(payer).holdings_full && asset != AssetId::CASH && amount > 0 {
+        require(view.read(balance) > 0, Outcome::HoldingsQuota)?;
+    }
+    view.credit(balance, amount);
+    Ok(())
+}
+
+/// Returns the member that sends.
 #[inline]
 fn check_transfer(
     books: &impl Books,
@@ -117,12 +138,13 @@ fn check_transfer(
     to: AccountId,
     asset: AssetId,
     signers: &[PublicKey],
-) -> Result<(), Outcome> {
+) -> Result<PartyId, Outcome> {
     let (from, to) = find(books, from, to, asset)?;
-    require(books.registry().signed(from.member, signers), Outcome::Unauthorized)?;
-    require(!from.frozen && !to.frozen, Outcome::Frozen)
+    books.registry().consent(from.member, signers)?;
+    require(!from.frozen && !to.frozen, Outcome::Frozen).map(|()| from.member)
 }
 
+/// Returns the member that buys.
 #[inline]
 fn check_trade(
     books: &impl Books,
@@ -130,11 +152,11 @@ fn check_trade(
     to: AccountId,
     asset: AssetId,
     signers: &[PublicKey],
-) -> Result<(), Outcome> {
+) -> Result<PartyId, Outcome> {
     let (from, to) = find(books, from, to, asset)?;
-    let agreed = |side: Standing| books.registry().agreed_to_trade(side.member, signers);
-    require(agreed(from) && agreed(to), Outcome::Unauthorized)?;
-    require(!from.frozen && !to.frozen, Outcome::Frozen)
+    let consent = |side: Standing| books.registry().consent_to_trade(side.member, signers);
+    Registry::both(consent(from), consent(to))?;
+    require(!from.frozen && !to.frozen, Outcome::Frozen).map(|()| to.member)
 }
 
 #[inline]

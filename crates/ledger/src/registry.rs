@@ -1,18 +1,22 @@
-//! The parties, their mandates and the assets: who may do what.
+//! The parties, their mandates, the assets and the governors' motions: who may do what, and how much.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Asset, AssetId, Digest, Genesis, Governors, Mandate, Party, PartyId, PublicKey, Role, Symbol,
-    Transaction,
+    Asset, AssetId, Digest, Genesis, Governors, Mandate, Motion, MotionId, Outcome, PartyId,
+    PublicKey, Quotas, Role, Symbol, Timestamp, Transaction, api::PartyStatus,
 };
 
+use crate::MAX_ASSETS;
 use crate::assets::Assets;
+use crate::bytes::{self, Meter};
+use crate::party::{Holder, PartyRecord};
+use crate::payment::require;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RegistryError {
-    #[error("party {0} has the same key as an earlier party")]
+    #[error("party {0} has the same key as a governor or an earlier party")]
     KeyInUse(usize),
     #[error("the mandate from party {} to party {} is not from a member to a venue", .0.member, .0.venue)]
     Mandate(Mandate),
@@ -22,31 +26,53 @@ pub enum RegistryError {
     Asset(Symbol),
     #[error("there must be at least one asset, which is cash")]
     NoCash,
+    #[error("a ledger has at most {MAX_ASSETS} assets")]
+    TooManyAssets,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Registry {
-    governors: Governors,
+    pub(crate) governors: Governors,
+    pub(crate) governor_bytes: Vec<Meter>,
+    /// The open ones.
+    motions: BTreeMap<MotionId, Motion>,
+    pub(crate) next_motion: MotionId,
+    pub(crate) default_quotas: Quotas,
+    pub(crate) overdraft: u64,
     /// Each party, with the venues that it has mandated.
-    parties: Vec<(Party, BTreeSet<PartyId>)>,
-    keys: BTreeMap<PublicKey, PartyId>,
+    parties: Vec<(PartyRecord, BTreeSet<PartyId>)>,
+    keys: BTreeMap<KeyWords, Holder>,
     assets: Assets,
 }
 
+/// A key as integers, which compare without a call. Every envelope's payer is looked up.
+type KeyWords = [u64; 4];
+
+#[inline]
+fn words(key: &PublicKey) -> KeyWords {
+    std::array::from_fn(|at| u64::from_le_bytes(key.0.as_chunks().0[at]))
+}
+
 impl Registry {
-    /// The registry that a genesis describes, with every supply still zero.
+    /// The registry that a genesis describes, before any account or supply is counted.
     pub fn new(genesis: &Genesis) -> Result<Self, RegistryError> {
+        let governors = genesis.governors.keys.iter().enumerate();
         let mut registry = Self {
             governors: genesis.governors.clone(),
+            governor_bytes: vec![Meter::default(); governors.len()],
+            motions: BTreeMap::new(),
+            next_motion: MotionId(0),
+            default_quotas: genesis.quotas,
+            overdraft: bytes::overdraft(genesis),
             parties: Vec::new(),
-            keys: BTreeMap::new(),
+            keys: governors.map(|(place, key)| (words(key), Holder::Governor(place))).collect(),
             assets: Assets::default(),
         };
         for (position, party) in genesis.parties.iter().enumerate() {
-            if registry.party_with_key(&party.key).is_some() {
+            if registry.knows(&party.key) {
                 return Err(RegistryError::KeyInUse(position));
             }
-            registry.push_party(party.clone());
+            registry.push_party(PartyRecord::new(party.role, party.key, genesis.quotas));
         }
         for &mandate in &genesis.mandates {
             if !registry.has_role(mandate.member, Role::Member)
@@ -55,6 +81,9 @@ impl Registry {
                 return Err(RegistryError::Mandate(mandate));
             }
             registry.set_mandate(mandate, true);
+        }
+        if genesis.assets.len() as u64 > MAX_ASSETS {
+            return Err(RegistryError::TooManyAssets);
         }
         for asset in &genesis.assets {
             if registry.has_symbol(asset.symbol)
@@ -68,32 +97,100 @@ impl Registry {
         if registry.has_asset(AssetId::CASH) { Ok(registry) } else { Err(RegistryError::NoCash) }
     }
 
+    /// Counts what a member opens with. It may be more than its quotas, and then it can add nothing.
+    pub fn count_opening(&mut self, member: PartyId, accounts: u64, holdings: u64) {
+        self.record_mut(member).accounts += accounts;
+        self.count_holdings(member, holdings as i64);
+    }
+
     pub fn digest(&self) -> Digest {
-        let Self { governors, parties, keys, assets } = self;
-        Digest::of("registry", &(governors, parties, keys, assets.digest()))
+        let Self {
+            governors,
+            governor_bytes,
+            motions,
+            next_motion,
+            default_quotas,
+            overdraft,
+            parties,
+            keys,
+            assets,
+        } = self;
+        let governance = (governors, governor_bytes, motions, next_motion);
+        Digest::of(
+            "registry",
+            &(governance, default_quotas, overdraft, parties, keys, assets.digest()),
+        )
     }
 
     /// In the order of their ids.
-    pub fn parties(&self) -> impl ExactSizeIterator<Item = &Party> {
-        self.parties.iter().map(|(party, _)| party)
+    pub fn parties(&self, now: Timestamp) -> impl ExactSizeIterator<Item = PartyStatus> {
+        self.parties.iter().map(move |(record, _)| record.status(now))
+    }
+
+    pub fn party_count(&self) -> usize {
+        self.parties.len()
+    }
+
+    pub(crate) fn has_party(&self, id: PartyId) -> bool {
+        id.0 < self.parties.len() as u64
+    }
+
+    /// The party must exist.
+    #[inline]
+    pub(crate) fn record(&self, id: PartyId) -> &PartyRecord {
+        &self.parties[id.0 as usize].0
+    }
+
+    /// Not for changing its keys, which takes [`Registry::replace_party`].
+    #[inline]
+    pub(crate) fn record_mut(&mut self, id: PartyId) -> &mut PartyRecord {
+        &mut self.parties[id.0 as usize].0
     }
 
     #[inline]
-    pub fn party(&self, id: PartyId) -> Option<&Party> {
-        Some(&self.parties.get(usize::try_from(id.0).ok()?)?.0)
-    }
-
-    pub fn party_with_key(&self, key: &PublicKey) -> Option<PartyId> {
-        self.keys.get(key).copied()
+    pub fn holder(&self, key: &PublicKey) -> Option<Holder> {
+        self.keys.get(&words(key)).copied()
     }
 
     /// Whether the key is a party's or a governor's, and so could authorise something.
     pub fn knows(&self, key: &PublicKey) -> bool {
-        self.keys.contains_key(key) || self.governors.keys.contains(key)
+        self.holder(key).is_some()
     }
 
     pub fn has_role(&self, id: PartyId, role: Role) -> bool {
-        self.party(id).is_some_and(|party| party.role == role)
+        self.has_party(id) && self.record(id).role == role
+    }
+
+    pub fn is_suspended(&self, id: PartyId) -> bool {
+        self.has_party(id) && self.record(id).suspended
+    }
+
+    /// The open ones, oldest first.
+    pub fn motions(&self) -> impl Iterator<Item = &Motion> {
+        self.motions.values()
+    }
+
+    pub(crate) fn motion(&self, id: MotionId) -> Option<&Motion> {
+        self.motions.get(&id)
+    }
+
+    /// Returns the motion that there was.
+    pub(crate) fn set_motion(&mut self, id: MotionId, motion: Option<Motion>) -> Option<Motion> {
+        match motion {
+            Some(motion) => self.motions.insert(id, motion),
+            None => self.motions.remove(&id),
+        }
+    }
+
+    pub(crate) fn close_motions_before(&mut self, now: Timestamp) {
+        self.motions.retain(|_, motion| now <= motion.expiry);
+    }
+
+    /// Room that others paid for takes no count below zero.
+    pub(crate) fn count_holdings(&mut self, party: PartyId, growth: i64) {
+        let record = self.record_mut(party);
+        record.holdings = record.holdings.saturating_add_signed(growth);
+        record.holdings_full = record.holdings >= record.quotas.holdings;
     }
 
     /// In the order of their ids.
@@ -124,47 +221,79 @@ impl Registry {
         std::mem::replace(self.assets.supply_mut(asset), supply)
     }
 
+    /// Whether the party, which must exist, has signed and may act.
     #[inline]
-    pub(crate) fn signed(&self, party: PartyId, signers: &[PublicKey]) -> bool {
-        self.party(party).is_some_and(|party| signers.contains(&party.key))
+    pub(crate) fn consent(&self, party: PartyId, signers: &[PublicKey]) -> Result<(), Outcome> {
+        let record = self.record(party);
+        require(signers.contains(&record.key), Outcome::Unauthorized)?;
+        require(!record.suspended, Outcome::Suspended)
     }
 
-    /// Whether the member signed, or a venue that it has mandated did.
+    /// The same, but a venue that the member has mandated may sign in its place.
     #[inline]
-    pub(crate) fn agreed_to_trade(&self, member: PartyId, signers: &[PublicKey]) -> bool {
-        self.signed(member, signers)
-            || self.parties[member.0 as usize].1.iter().any(|&venue| self.signed(venue, signers))
+    pub(crate) fn consent_to_trade(
+        &self,
+        member: PartyId,
+        signers: &[PublicKey],
+    ) -> Result<(), Outcome> {
+        let (record, venues) = &self.parties[member.0 as usize];
+        if !signers.contains(&record.key) {
+            let mut consents = venues.iter().map(|&venue| self.consent(venue, signers));
+            let mut refusal = Outcome::Unauthorized;
+            let any_consents = consents.any(|consent| {
+                if consent == Err(Outcome::Suspended) {
+                    refusal = Outcome::Suspended;
+                }
+                consent.is_ok()
+            });
+            require(any_consents, refusal)?;
+        }
+        require(!record.suspended, Outcome::Suspended)
     }
 
-    pub(crate) fn governors_signed(&self, signers: &[PublicKey]) -> bool {
-        let Governors { keys, threshold } = &self.governors;
-        keys.iter().filter(|key| signers.contains(key)).count() >= usize::from(*threshold)
+    /// Two consents as one. A missing signature takes precedence over a suspension.
+    #[inline]
+    pub(crate) fn both(
+        first: Result<(), Outcome>,
+        second: Result<(), Outcome>,
+    ) -> Result<(), Outcome> {
+        if second == Err(Outcome::Unauthorized) { second } else { first.and(second) }
     }
 
-    pub(crate) fn push_party(&mut self, party: Party) {
-        self.keys.insert(party.key, PartyId(self.parties.len() as u64));
-        self.parties.push((party, BTreeSet::new()));
+    pub(crate) fn push_party(&mut self, record: PartyRecord) {
+        self.parties.push((record, BTreeSet::new()));
+        self.index_keys(PartyId(self.parties.len() as u64 - 1));
     }
 
     pub(crate) fn pop_party(&mut self) {
-        let (party, _) = self.parties.pop().expect("a party was pushed");
-        self.keys.remove(&party.key);
+        self.forget_keys(PartyId(self.parties.len() as u64 - 1));
+        self.parties.pop();
+    }
+
+    /// Returns the record that there was.
+    pub(crate) fn replace_party(&mut self, id: PartyId, record: PartyRecord) -> PartyRecord {
+        self.forget_keys(id);
+        let old = std::mem::replace(self.record_mut(id), record);
+        self.index_keys(id);
+        old
+    }
+
+    fn index_keys(&mut self, id: PartyId) {
+        self.keys.extend(self.record(id).keys(id).map(|(key, holder)| (words(&key), holder)));
+    }
+
+    fn forget_keys(&mut self, id: PartyId) {
+        self.record(id).keys(id).for_each(|(key, _)| _ = self.keys.remove(&words(&key)));
     }
 
     pub(crate) fn push_asset(&mut self, asset: Asset) {
+        self.record_mut(asset.issuer).assets += 1;
         self.assets.push(asset, 0);
     }
 
     pub(crate) fn pop_asset(&mut self) {
-        self.assets.pop();
-    }
-
-    /// Returns the key that the party had.
-    pub(crate) fn set_key(&mut self, party: PartyId, key: PublicKey) -> PublicKey {
-        let old = std::mem::replace(&mut self.parties[party.0 as usize].0.key, key);
-        self.keys.remove(&old);
-        self.keys.insert(key, party);
-        old
+        let issuer = self.assets.pop().issuer;
+        self.record_mut(issuer).assets -= 1;
     }
 
     /// Returns whether the mandate was in force.

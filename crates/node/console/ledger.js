@@ -136,11 +136,18 @@ function describe(kind, fields) {
   if (kind === "trade") return [`${amount(quantity, asset)} for ${amount(cash, 0)}`, route()];
   if (kind === "transfer") return [amount(quantity, asset), route()];
   if (kind === "sweep") return [`all ${symbol(asset)}`, route()];
-  const details = Object.entries(fields).map(
-    ([name, value]) => `${name} ${`${value}`.slice(0, 20)}`,
-  );
-  return [`${words(kind)} `, html("small", {}, details.join(", "))];
+  return [`${words(kind)} `, html("small", {}, details(fields))];
 }
+
+const details = (fields) =>
+  Object.entries(fields)
+    .filter(([name]) => name !== "proof")
+    .map(([name, value]) =>
+      typeof value === "object"
+        ? `${words(name)} (${details(value)})`
+        : `${words(name)} ${`${value}`.slice(0, 20)}`,
+    )
+    .join(", ");
 
 async function learnAssets(needed) {
   if (needed.some((asset) => asset >= assets.length)) assets = await get("v1/assets");

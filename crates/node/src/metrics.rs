@@ -24,6 +24,7 @@ pub struct Metrics {
     pub dropped_frames: Counter,
     pub dropped_queries: Counter,
     pub wakeups: Counter,
+    unpaid_bytes: Family<Label<u16>, Counter>,
     refusals: Family<Label<String>, Counter>,
     stage_seconds: Family<Label<&'static str>, Histogram>,
 }
@@ -58,6 +59,7 @@ impl Default for Metrics {
             dropped_frames: Counter::default(),
             dropped_queries: Counter::default(),
             wakeups: Counter::default(),
+            unpaid_bytes: Family::default(),
             refusals: Family::default(),
             stage_seconds,
         }
@@ -70,11 +72,20 @@ impl Metrics {
         self.refusals.get_or_create(&[("code", code)]).inc();
     }
 
+    /// `work` is by lane.
+    pub fn unpaid(&self, work: &[u64]) {
+        for (lane, &work) in (0..).zip(work).filter(|(_, work)| **work > 0) {
+            self.unpaid_bytes.get_or_create(&[("lane", lane)]).inc_by(work);
+        }
+    }
+
     pub fn register(&self, page: &mut Registry) {
         let help = "Time in each stage from admission to a certified result";
         page.register("stage_seconds", help, self.stage_seconds.clone());
         page.register("sync_seconds", "Time to sync the log", self.sync_seconds.clone());
         page.register("refusals", "Submissions that were refused", self.refusals.clone());
+        let help = "Ordered work that no party paid for, by the lane that carried it";
+        page.register("unpaid_bytes", help, self.unpaid_bytes.clone());
         for (name, help, counter) in [
             ("admitted_envelopes", "Envelopes put into the own lane", &self.admitted_envelopes),
             ("executed_envelopes", "Envelopes that got a result", &self.executed_envelopes),

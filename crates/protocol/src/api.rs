@@ -12,7 +12,8 @@
 //! | `GET /v1/status` | | [`Status`] |
 //! | `GET /v1/health` | | [`Health`] |
 //! | `GET /v1/genesis` | | [`Genesis`](crate::Genesis) |
-//! | `GET /v1/parties` | | a list of [`Party`](crate::Party), by id |
+//! | `GET /v1/parties` | | a list of [`PartyStatus`], by id |
+//! | `GET /v1/motions` | | a list of the governors' open [`Motion`](crate::Motion)s |
 //! | `GET /v1/assets` | | a list of [`Asset`](crate::Asset), by id |
 //! | `GET /v1/validators` | | a list of [`ValidatorStatus`] |
 //! | `GET /v1/evidence` | | a list of proofs that a validator equivocated |
@@ -20,7 +21,10 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{CertifiedResult, Digest, ExpiryStatement, Height, Timestamp, ValidatorId, View};
+use crate::{
+    CertifiedResult, Digest, ExpiryStatement, Height, PublicKey, Quotas, Role, Timestamp,
+    ValidatorId, View,
+};
 
 pub const BINARY: &str = "application/octet-stream";
 
@@ -75,7 +79,7 @@ pub enum Code {
     Oversized,
     BadSignature,
     WrongNetwork,
-    /// No signer is a party or a governor.
+    /// The first signer, who would pay for the envelope, is neither a party nor a governor.
     UnknownSigner,
     /// The expiry has passed by this validator's clock. That is no proof that it never committed.
     Expired,
@@ -97,6 +101,21 @@ pub enum Code {
     /// The validator's state differs from the certified one, so it answers nothing.
     Diverged,
     Internal,
+    /// The first signer has used up its bytes for the day.
+    BytesQuota,
+    /// The governors have suspended the first signer.
+    Suspended,
+}
+
+/// A party as it stands in one validator's latest state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PartyStatus {
+    pub role: Role,
+    pub key: PublicKey,
+    pub recovery_key: Option<PublicKey>,
+    pub suspended: bool,
+    pub quotas: Quotas,
+    pub used: Quotas,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -10,6 +10,7 @@ use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
 use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
 use crate::{Digest, Envelope, codec::byte_array};
@@ -47,6 +48,12 @@ impl SecretKey {
 }
 
 impl PublicKey {
+    /// Whether signing for this key takes a secret. ZIP-215 accepts the points of small order as
+    /// keys, and for those a signature of zeros fits every message.
+    pub fn is_sound(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+    }
+
     pub fn verifies(&self, digest: &Digest, signature: &Signature) -> bool {
         Claim { key: self, message: &digest.0, signature }.holds(NAMESPACE)
     }
@@ -86,8 +93,11 @@ struct Claim<'a> {
 
 impl Claim<'_> {
     fn of(envelope: &Envelope) -> impl Iterator<Item = Claim<'_>> {
-        let message = &envelope.signed().0;
-        envelope.signed_by().map(|(key, signature)| Claim { key, message, signature })
+        envelope.claims().map(|(key, digest, signature)| Claim {
+            key,
+            message: &digest.0,
+            signature,
+        })
     }
 
     fn decoded(&self) -> (VerifyingKey, signing::Signature) {

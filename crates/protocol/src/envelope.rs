@@ -5,12 +5,12 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    Digest, Parameters, PublicKey, SecretKey, Signature, Timestamp, Transaction,
+    Digest, Parameters, ProvenKey, PublicKey, SecretKey, Signature, Timestamp, Transaction,
     codec::{self, DecodeError},
     json::Decimal,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Entry {
     /// The member's own reference. The ledger only carries it.
@@ -32,6 +32,7 @@ pub struct Content {
     /// Tells apart envelopes that are otherwise the same.
     #[serde(with = "Decimal")]
     pub nonce: u64,
+    /// The first of them pays for the envelope's bytes.
     pub signers: Vec<PublicKey>,
     pub entries: Vec<Entry>,
 }
@@ -49,6 +50,8 @@ impl Content {
 pub struct Envelope {
     id: Digest,
     parts: Parts,
+    /// Each new key in it, with what its proof must sign.
+    new_keys: Box<[(ProvenKey, Digest)]>,
     bytes: Bytes,
 }
 
@@ -82,6 +85,12 @@ pub enum Malformed {
     CashAsSecurity,
     #[error("an asset may have at most {} decimals", Transaction::MAX_DECIMALS)]
     Decimals,
+    #[error("an envelope may have at most {} signers and new keys together", Envelope::MAX_SIGNERS)]
+    NewKeys,
+    #[error(
+        "a new key is no point of the curve, or one of small order, for which anybody can sign"
+    )]
+    UnsoundKey,
 }
 
 impl Envelope {
@@ -112,18 +121,13 @@ impl Envelope {
             return Err(Malformed::Oversized);
         }
         let parts: Parts = codec::decode(&bytes)?;
-        parts.check()?;
+        let new_keys = parts.check()?;
         let signed = &bytes[..bytes.len() - codec::encoded_len(&parts.signatures)];
-        Ok(Self { id: Digest::of_bytes("envelope", signed), parts, bytes })
+        Ok(Self { id: Digest::of_bytes("envelope", signed), parts, new_keys, bytes })
     }
 
     pub fn id(&self) -> Digest {
         self.id
-    }
-
-    /// The id again, for as long as the envelope lives.
-    pub(crate) fn signed(&self) -> &Digest {
-        &self.id
     }
 
     pub fn content(&self) -> &Content {
@@ -138,8 +142,20 @@ impl Envelope {
         self.content().signers.iter().zip(&self.parts.signatures)
     }
 
+    /// The key whose holder pays for the envelope's bytes.
+    pub fn payer(&self) -> &PublicKey {
+        &self.content().signers[0]
+    }
+
+    /// Every signature that must hold, after its key and what it signs: the signers', and then the
+    /// proofs of possession. There are at most [`MAX_SIGNERS`](Self::MAX_SIGNERS).
+    pub fn claims(&self) -> impl Iterator<Item = (&PublicKey, &Digest, &Signature)> {
+        let proofs = self.new_keys.iter().map(|(new, digest)| (&new.key, digest, &new.proof));
+        self.signed_by().map(|(key, signature)| (key, &self.id, signature)).chain(proofs)
+    }
+
     pub fn is_well_signed(&self) -> bool {
-        self.signed_by().all(|(key, signature)| key.verifies(&self.id, signature))
+        self.claims().all(|(key, digest, signature)| key.verifies(digest, signature))
     }
 
     /// Whether a block made at `time` may commit this envelope.
@@ -149,8 +165,9 @@ impl Envelope {
 }
 
 impl Parts {
-    fn check(&self) -> Result<(), Malformed> {
-        let Content { signers, entries, .. } = &self.content;
+    /// Returns the new keys, each with what its proof must sign.
+    fn check(&self) -> Result<Box<[(ProvenKey, Digest)]>, Malformed> {
+        let Content { network, signers, entries, .. } = &self.content;
         if !(1..=Envelope::MAX_SIGNERS).contains(&signers.len())
             || (1..signers.len()).any(|at| signers[..at].contains(&signers[at]))
         {
@@ -162,7 +179,20 @@ impl Parts {
         if entries.last().ok_or(Malformed::Empty)?.linked {
             return Err(Malformed::OpenLink);
         }
-        entries.iter().try_for_each(|entry| entry.transaction.check())
+        let mut new_keys = Vec::new();
+        for Entry { transaction, .. } in entries {
+            transaction.check()?;
+            if let Some((new, usage)) = transaction.new_key() {
+                if signers.len() + new_keys.len() == Envelope::MAX_SIGNERS {
+                    return Err(Malformed::NewKeys);
+                }
+                if !new.key.is_sound() {
+                    return Err(Malformed::UnsoundKey);
+                }
+                new_keys.push((*new, usage.digest(*network, new.key)));
+            }
+        }
+        Ok(new_keys.into())
     }
 }
 

@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchBody, Digest, Epoch, PartyId, PublicKey, Role, SecretKey, Symbol, Timestamp, bls,
+    BatchBody, Digest, Epoch, PartyId, PublicKey, Quotas, Role, SecretKey, Symbol, Timestamp, bls,
     json::Count,
 };
 
@@ -22,6 +22,8 @@ pub struct Genesis {
     pub parameters: Parameters,
     pub validators: Vec<Validator>,
     pub governors: Governors,
+    /// Every party's, until the governors give it others.
+    pub quotas: Quotas,
     /// A party's id is its place here.
     pub parties: Vec<Party>,
     pub mandates: Vec<Mandate>,
@@ -126,6 +128,10 @@ pub enum GenesisError {
     Governors,
     #[error("blocks and lanes must have room for a batch, and the horizon must exceed the skew")]
     Parameters,
+    #[error(
+        "the key {0} is no point of the curve, or one of small order, for which anybody can sign"
+    )]
+    UnsoundKey(PublicKey),
 }
 
 impl Genesis {
@@ -162,6 +168,12 @@ impl Genesis {
             || !(1..=keys.len()).contains(&usize::from(*threshold))
         {
             return Err(GenesisError::Governors);
+        }
+        let parties = self.parties.iter().map(|party| &party.key);
+        if let Some(key) =
+            identities.into_iter().chain(keys).chain(parties).find(|it| !it.is_sound())
+        {
+            return Err(GenesisError::UnsoundKey(*key));
         }
         let Parameters { horizon_ms, max_skew_ms, max_block_work, max_lane_work, .. } =
             self.parameters;

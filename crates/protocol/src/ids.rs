@@ -45,6 +45,8 @@ numbers! {
     AccountId(#[serde(with = "Count")] u64);
     AssetId(#[serde(with = "Count")] u64);
     PartyId(#[serde(with = "Count")] u64);
+    /// A decision that a governor has put to the others.
+    MotionId(#[serde(with = "Count")] u64);
 }
 
 /// These come from outside, so adding to one saturates instead of overflowing.
@@ -72,6 +74,15 @@ counters!(View, Height, Timestamp);
 impl ValidatorId {
     pub fn index(self) -> usize {
         self.0.into()
+    }
+}
+
+impl Timestamp {
+    pub const DAY_MS: u64 = 86_400_000;
+
+    /// The number of its day in UTC.
+    pub fn day(self) -> u64 {
+        self.0 / Self::DAY_MS
     }
 }
 

@@ -16,9 +16,12 @@ pub mod ed25519;
 mod envelope;
 mod expiry;
 mod genesis;
+mod governance;
 mod ids;
 pub mod json;
 pub mod merkle;
+mod possession;
+mod quota;
 mod read_pass;
 pub mod record;
 mod result;
@@ -38,7 +41,10 @@ pub use genesis::{
     Asset, Genesis, GenesisError, Governors, Mandate, Opening, Parameters, Party, Validator,
     ValidatorKeys, development,
 };
-pub use ids::{AccountId, AssetId, Epoch, Height, PartyId, Timestamp, ValidatorId, View};
+pub use governance::{Decision, Motion};
+pub use ids::{AccountId, AssetId, Epoch, Height, MotionId, PartyId, Timestamp, ValidatorId, View};
+pub use possession::{KeyUse, ProvenKey};
+pub use quota::Quotas;
 pub use read_pass::ReadPass;
 pub use result::{CertifiedBlock, CertifiedResult, EnvelopeResult, Outcome};
 pub use transaction::{Role, Symbol, Transaction};

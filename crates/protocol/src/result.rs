@@ -24,8 +24,27 @@ pub enum Outcome {
     KeyInUse,
     SymbolInUse,
     SupplyExceeded,
-    /// All 2^32 - 1 ids of that kind are taken.
+    /// All ids of that kind are taken.
     LedgerFull,
+    /// It is recorded, and waits for others: so far, too few governors approve the decision.
+    Pending,
+    /// A party whose consent it needs is suspended.
+    Suspended,
+    /// No open motion has that number and that decision.
+    UnknownMotion,
+    AccountsQuota,
+    HoldingsQuota,
+    AssetsQuota,
+    /// The envelope's first signer has used up its bytes for the day.
+    BytesQuota,
+    MotionsQuota,
+}
+
+impl Outcome {
+    /// A transaction that failed has changed nothing.
+    pub fn is_failure(self) -> bool {
+        !matches!(self, Self::Settled | Self::Pending)
+    }
 }
 
 impl std::fmt::Display for Outcome {
@@ -41,7 +60,7 @@ pub struct EnvelopeResult {
     pub envelope: Digest,
     pub first_index: u32,
     pub outcomes: Vec<Outcome>,
-    /// The id of each account, asset or party that a settled transaction created, in order.
+    /// The id of each account, asset, party or motion that a transaction created, in order.
     pub created: Vec<u64>,
 }
 

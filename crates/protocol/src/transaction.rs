@@ -5,9 +5,13 @@ use std::{fmt, str::FromStr};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AssetId, Malformed, PartyId, PublicKey, json::Decimal};
+use crate::{
+    AccountId, AssetId, Decision, KeyUse, Malformed, MotionId, Outcome, PartyId, ProvenKey,
+    json::Decimal,
+};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+/// What is large and rare is boxed, because every trade takes the room of the largest variant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Transaction {
     Transfer {
@@ -59,13 +63,14 @@ pub enum Transaction {
         #[serde(with = "Decimal")]
         quantity: u64,
     },
-    AdmitParty {
-        role: Role,
-        key: PublicKey,
+    /// Opens a motion, which the governors that sign approve.
+    Propose {
+        decision: Box<Decision>,
     },
+    /// Signed by the party's key or by its recovery key.
     RotateKey {
         party: PartyId,
-        key: PublicKey,
+        key: Box<ProvenKey>,
     },
     GrantMandate {
         member: PartyId,
@@ -74,6 +79,20 @@ pub enum Transaction {
     RevokeMandate {
         member: PartyId,
         venue: PartyId,
+    },
+    /// It repeats the decision, so that a governor takes nobody's word for what the motion says.
+    Approve {
+        motion: MotionId,
+        decision: Box<Decision>,
+    },
+    /// Takes back the approvals of the governors that sign.
+    Withdraw {
+        motion: MotionId,
+    },
+    /// Signed by the party's key the first time, and by the recovery key itself from then on.
+    SetRecoveryKey {
+        party: PartyId,
+        key: Box<ProvenKey>,
     },
 }
 
@@ -100,6 +119,38 @@ impl Transaction {
                 Err(Malformed::Decimals)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// The governors' decision that this proposes or approves.
+    pub fn decision(&self) -> Option<&Decision> {
+        match self {
+            Self::Propose { decision } | Self::Approve { decision, .. } => Some(decision),
+            _ => None,
+        }
+    }
+
+    /// Whether, with this outcome, it has an id among its envelope's
+    /// [`created`](crate::EnvelopeResult::created).
+    pub fn creates_an_id(&self, outcome: Outcome) -> bool {
+        match (outcome, self) {
+            (Outcome::Pending, Self::Propose { .. }) => true,
+            (Outcome::Settled, Self::OpenAccount { .. } | Self::CreateAsset { .. }) => true,
+            (Outcome::Settled, _) => matches!(self.decision(), Some(Decision::AdmitParty { .. })),
+            _ => false,
+        }
+    }
+
+    /// The key that this would bring onto the ledger, and what its proof must say.
+    #[inline]
+    pub fn new_key(&self) -> Option<(&ProvenKey, KeyUse)> {
+        match *self {
+            Self::RotateKey { party, ref key } => Some((key, KeyUse::Signing { party })),
+            Self::SetRecoveryKey { party, ref key } => Some((key, KeyUse::Recovery { party })),
+            _ => match *self.decision()? {
+                Decision::AdmitParty { role, ref key } => Some((key, KeyUse::Admission { role })),
+                _ => None,
+            },
         }
     }
 }

@@ -8,9 +8,10 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tallyrun_protocol::{
     Account, AccountId, AccountProof, Aggregate, AssetId, CertifiedAccount, CertifiedBlock,
-    CertifiedResult, Checkpoint, CheckpointProof, Committee, Digest, Entry, Envelope,
-    EnvelopeResult, ExpiryStatement, Genesis, Height, Holding, Opening, Outcome, PartyId, ReadPass,
-    Role, StateCertificate, StateSummary, Timestamp, Transaction, ValidatorId,
+    CertifiedResult, Checkpoint, CheckpointProof, Committee, Decision, Digest, Entry, Envelope,
+    EnvelopeResult, ExpiryStatement, Genesis, Height, Holding, KeyUse, MotionId, Opening, Outcome,
+    PartyId, ProvenKey, Quotas, ReadPass, Role, StateCertificate, StateSummary, Timestamp,
+    Transaction, ValidatorId,
     api::{Fate, Receipt},
     bls, codec,
     development::{self, VENUE, party_key, validator_keys},
@@ -93,11 +94,13 @@ fn genesis() -> Genesis {
 fn envelopes(network: Digest) -> Vec<Envelope> {
     use Transaction::*;
     let (from, to, asset, member) = (AccountId(100), AccountId(201), AssetId(101), PartyId(0));
-    let key = party_key(PartyId(1)).public();
-    let trade = Trade { from, to, asset, quantity: 10, cash: 52_300 };
+    let prove = |usage| ProvenKey::new(network, usage, &party_key(PartyId(1)));
+    let (role, party, motion) = (Role::Issuer, member, MotionId(3));
+    let approve = |decision| Approve { motion, decision: Box::new(decision) };
+    let trade = || Trade { from, to, asset, quantity: 10, cash: 52_300 };
     let every_kind = [
         Transfer { from, to, asset, quantity: u64::MAX },
-        trade,
+        trade(),
         Sweep { from, to, asset },
         OpenAccount { member },
         Freeze { account: from },
@@ -105,31 +108,48 @@ fn envelopes(network: Digest) -> Vec<Envelope> {
         CreateAsset { issuer: PartyId(101), symbol: "ACME.B-1".parse().unwrap(), decimals: 18 },
         Issue { to, asset, quantity: 127 },
         Redeem { from, asset, quantity: 128 },
-        AdmitParty { role: Role::Issuer, key },
-        RotateKey { party: member, key },
+        Propose {
+            decision: Box::new(Decision::AdmitParty {
+                role,
+                key: prove(KeyUse::Admission { role }),
+            }),
+        },
+        RotateKey { party, key: prove(KeyUse::Signing { party }).into() },
         GrantMandate { member, venue: VENUE },
         RevokeMandate { member, venue: VENUE },
+        approve(Decision::SetQuotas { party, quotas: Quotas::STANDARD }),
+        approve(Decision::Suspend { party }),
+        approve(Decision::Reinstate { party }),
+        Withdraw { motion },
+        SetRecoveryKey { party, key: prove(KeyUse::Recovery { party }).into() },
     ];
-    let contents = [&[trade][..], &every_kind, &[trade], &[trade], &[trade]];
+    // More trades make it as long as the list of outcomes.
+    let every_kind = Vec::from_iter(
+        every_kind.into_iter().chain(std::iter::repeat(trade())).take(outcomes().len()),
+    );
+    let contents = [&[trade()][..], &every_kind, &[trade()], &[trade()], &[trade()]];
     let sign = |(transactions, nonce): (&[Transaction], u64)| {
         let entry =
-            |(&transaction, reference)| Entry { reference, linked: reference == 8, transaction };
-        let entries = transactions.iter().zip(7..).map(entry).collect();
+            |(transaction, reference)| Entry { reference, linked: reference == 8, transaction };
+        let entries = transactions.iter().cloned().zip(7..).map(entry).collect();
         Envelope::sign(network, EXPIRY, nonce, entries, &[&party_key(member), &party_key(VENUE)])
     };
     contents.into_iter().zip(1..).map(sign).collect::<Result<_, _>>().unwrap()
 }
 
+fn outcomes() -> Vec<Outcome> {
+    (0..).map_while(|number| codec::decode(&[number]).ok()).collect()
+}
+
 /// The envelope with every kind of transaction gets every outcome.
 fn results(envelopes: &[Envelope]) -> Vec<EnvelopeResult> {
-    let outcomes: Vec<Outcome> = (0..).map_while(|number| codec::decode(&[number]).ok()).collect();
     let mut next_index = 0;
     let result = |envelope: &Envelope| {
         let (first_index, count) = (next_index, envelope.content().entries.len());
         next_index += count as u32;
         let (outcomes, created) = match count {
             1 => (vec![Outcome::Settled], vec![]),
-            _ => (outcomes.clone(), vec![25_000_000]),
+            _ => (outcomes(), vec![25_000_000]),
         };
         EnvelopeResult { envelope: envelope.id(), first_index, outcomes, created }
     };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyrun_executor::{Store, Team};
-use tallyrun_ledger::{Balance, Books, Registry, Standing};
+use tallyrun_ledger::{Balance, Books, HoldingChange, Registry, Standing};
 use tallyrun_protocol::record::{PER_LEAF, Record};
 use tallyrun_protocol::{Account, AccountId, AccountProof, Digest, PartyId, StateSummary, merkle};
 
@@ -211,6 +211,10 @@ impl Books for Accounts {
         }
         self.set_standing(AccountId(self.count), Standing { member, frozen: false });
         self.count += 1;
+    }
+
+    fn holding_changes(&self) -> impl Iterator<Item = HoldingChange> {
+        self.shards.iter().flat_map(|shard| &shard.holding_changes).copied()
     }
 
     /// A segment that this leaves empty waits, outside the tree, for the next account.

@@ -57,7 +57,7 @@ impl Divergence {
         let states = expected.state.zip(found.state);
         let transaction = first_result(envelopes, expected.results, found.results);
         let account = states.and_then(|(expected, found)| {
-            let named = transaction.iter().flat_map(|it| it.transaction).flat_map(accounts_of);
+            let named = transaction.iter().flat_map(|it| &it.transaction).flat_map(accounts_of);
             let suspects = named.chain(accounts_of_differing_segments(expected, found));
             first_account(suspects, expected, found)
         });
@@ -131,7 +131,7 @@ fn first_settled_in(
         .zip(transactions_of(result, envelopes))
         .zip(&result.outcomes)
         .find(|((_, transaction), outcome)| {
-            **outcome == Outcome::Settled && accounts_of(*transaction).contains(&account.id)
+            **outcome == Outcome::Settled && accounts_of(transaction).contains(&account.id)
         })?;
     let settled = Some(Outcome::Settled);
     Some(TransactionDifference {
@@ -151,12 +151,12 @@ fn transactions_of(
     envelope
         .into_iter()
         .flat_map(|envelope| &envelope.content().entries)
-        .map(|entry| entry.transaction)
+        .map(|entry| entry.transaction.clone())
 }
 
-fn accounts_of(transaction: Transaction) -> Vec<AccountId> {
+fn accounts_of(transaction: &Transaction) -> Vec<AccountId> {
     use Transaction::*;
-    match transaction {
+    match *transaction {
         Transfer { from, to, .. } | Trade { from, to, .. } | Sweep { from, to, .. } => {
             vec![from, to]
         }
@@ -178,7 +178,10 @@ impl fmt::Display for Divergence {
             write!(f, "\n  {account}")?;
         }
         if self.registry_differs {
-            write!(f, "\n  the parties, mandates or assets differ")?;
+            write!(
+                f,
+                "\n  the parties, their quotas, the mandates, the motions or the assets differ"
+            )?;
         }
         if self.seen_differs {
             write!(f, "\n  the envelopes seen differ")?;

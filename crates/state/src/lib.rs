@@ -17,6 +17,7 @@ mod segment;
 mod shard;
 mod snapshot;
 mod undo;
+mod unpaid;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tallyrun_executor::{Engine, Executor};
-use tallyrun_ledger::{Books, Registry, Settlement};
+use tallyrun_ledger::{Bill, Books, Registry, Settlement};
 use tallyrun_protocol::{
     Account, AccountId, AccountProof, Block, Checkpoint, Digest, Envelope, EnvelopeResult, Genesis,
     Height, Parameters, StateSummary, Timestamp, merkle,
@@ -116,7 +117,7 @@ impl State {
     }
 
     /// Executes the next block, given its well-formed and well-signed envelopes in order. Those that
-    /// are for another network, outside their window or already seen are dropped.
+    /// are for another network, outside their window, already seen or not paid for are dropped.
     pub fn execute<'a>(
         &mut self,
         block: &Block,
@@ -136,19 +137,16 @@ impl State {
         assert_eq!(block.height, self.checkpoint.height + 1, "blocks execute in order");
         let (checkpoint, registry) = (self.checkpoint, self.registry.clone());
         let seen = self.seen.forget_before(block.time);
-        let (kept, envelopes) = self.admit(block.time, envelopes);
-        let transactions = envelopes.iter().map(|envelope| envelope.content().entries.len()).sum();
+        let (kept, bills) = self.admit(block.time, envelopes);
+        let transactions = bills.iter().map(|bill| bill.envelope.content().entries.len()).sum();
         let team = engine.team(transactions);
 
         let mut accounts = self.accounts.write();
         let Settlement { results, leaves, reruns } =
-            tallyrun_ledger::settle(&mut *accounts, &envelopes, engine);
+            tallyrun_ledger::settle(&mut *accounts, &bills, block.time, engine);
         accounts.rehash(team);
-        if !Arc::ptr_eq(&self.registry, accounts.shared_registry()) {
-            self.registry = accounts.shared_registry().clone();
-            self.summary.registry = self.registry.digest();
-        }
-        self.summary = summarize(&accounts, self.summary.registry, &self.seen);
+        self.registry = accounts.shared_registry().clone();
+        self.summary = summarize(&accounts, self.registry.digest(), &self.seen);
         let undo = Undo { checkpoint, registry, accounts: accounts.end_block(), seen };
         drop(accounts);
 
@@ -165,12 +163,13 @@ impl State {
         (Executed { checkpoint: self.checkpoint, results, kept, tree, transactions, reruns }, undo)
     }
 
-    /// The envelopes that may commit at this time, with their positions. They now count as seen.
+    /// The envelopes that may commit at this time, with their positions. They now count as seen, and
+    /// are paid for. One that is dropped leaves no trace in the state.
     fn admit<'a>(
         &mut self,
         time: Timestamp,
         envelopes: impl IntoIterator<Item = &'a Envelope>,
-    ) -> (Vec<usize>, Vec<&'a Envelope>) {
+    ) -> (Vec<usize>, Vec<Bill<'a>>) {
         // A short loop of its own lets the waits for the envelopes' memory overlap.
         let live: Vec<_> = (envelopes.into_iter().enumerate())
             .filter(|(_, envelope)| {
@@ -178,13 +177,18 @@ impl State {
                     && envelope.is_live_at(time, &self.parameters)
             })
             .map(|(position, envelope)| {
-                ((position, envelope), envelope.id(), envelope.content().expiry)
+                let payer = self.registry.holder(envelope.payer());
+                (position, envelope, payer, envelope.id(), envelope.content().expiry)
             })
             .collect();
-        let new = live
-            .into_iter()
-            .filter_map(|(admitted, id, expiry)| self.seen.insert(id, expiry).then_some(admitted))
-            .unzip();
+        let mut accounts = self.accounts.write();
+        let registry = accounts.registry_mut();
+        let new = live.into_iter().filter_map(|(position, envelope, payer, id, expiry)| {
+            let bill = registry.bill(envelope, payer?, time)?;
+            self.seen.insert(id, expiry).then(|| registry.pay(&bill))?;
+            Some((position, bill))
+        });
+        let new = new.unzip();
         self.seen.rehash();
         new
     }
@@ -198,7 +202,7 @@ impl State {
         self.summary
     }
 
-    /// Parties and assets. A block that changes them puts a new `Arc` here.
+    /// Parties, assets and motions. Each block puts a new `Arc` here.
     pub fn registry(&self) -> &Arc<Registry> {
         &self.registry
     }

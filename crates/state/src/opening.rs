@@ -51,6 +51,11 @@ pub(crate) fn accounts(
         let supply: u128 = parts.iter().map(|part| part.supplies[asset.0 as usize]).sum();
         registry.set_supply(asset, supply.try_into().map_err(|_| OpeningError::Supply(asset))?);
     }
+    for part in &parts {
+        for (member, &(accounts, holdings)) in (0..).map(PartyId).zip(&part.used) {
+            registry.count_opening(member, accounts, holdings);
+        }
+    }
     let count = parts.iter().map(|part| part.len as u64).sum();
     Ok(Accounts::new(count, parts.into_iter().map(|part| part.segment).collect(), registry, arena))
 }
@@ -59,6 +64,8 @@ struct Part {
     segment: Segment,
     len: usize,
     supplies: Vec<u128>,
+    /// Each party's accounts and holdings.
+    used: Vec<(u64, u64)>,
 }
 
 #[derive(Deserialize)]
@@ -135,13 +142,17 @@ impl Builder<'_> {
             segment: Segment::new(self.arena),
             len: 0,
             supplies: vec![0; self.registry.assets().len()],
+            used: vec![(0, 0); self.registry.party_count()],
         };
         for account in accounts {
             let id = AccountId((index * segment::ACCOUNTS + part.len) as u64);
             if !self.registry.has_role(account.member, Role::Member) {
                 return Err(OpeningError::Account(id, "belongs to a party that is not a member"));
             }
+            let (accounts, holdings) = &mut part.used[account.member.0 as usize];
+            *accounts += 1;
             for held in &account.holdings {
+                *holdings += u64::from(held.asset != AssetId::CASH && held.amount > 0);
                 if !self.registry.has_asset(held.asset) {
                     return Err(OpeningError::Account(id, "holds an asset that does not exist"));
                 }

@@ -23,7 +23,7 @@ pub(crate) const LEAVES: usize = ARITY.pow(HEIGHT as u32);
 pub(crate) const ACCOUNTS: usize = LEAVES * PER_LEAF;
 
 const RECORDS_LEN: usize = LEAVES * size_of::<Leaf>();
-const CASH: u32 = AssetId::CASH.0 as u32;
+pub(crate) const CASH: u32 = AssetId::CASH.0 as u32;
 
 pub(crate) struct Segment {
     /// The records, and then each level's digests from the leaves' to the root.

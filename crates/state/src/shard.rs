@@ -1,7 +1,7 @@
 //! The segments that one thread writes and rehashes at a time: every [`SHARDS`]th.
 
 use tallyrun_executor::Shard as _;
-use tallyrun_ledger::{Balance, Standing};
+use tallyrun_ledger::{Balance, HoldingChange, Standing};
 use tallyrun_protocol::merkle::ARITY;
 use tallyrun_protocol::record::PER_LEAF;
 
@@ -45,6 +45,8 @@ pub(crate) struct Shard {
     changed_portfolios: Vec<u32>,
     /// All that the current block has overwritten, in order.
     overwritten: Vec<Overwritten>,
+    /// The holdings that the current block has opened or emptied.
+    pub holding_changes: Vec<HoldingChange>,
 }
 
 impl Shard {
@@ -71,7 +73,9 @@ impl Shard {
         self.overwritten.push(Overwritten::Standing(account, before));
     }
 
+    /// Ends the block.
     pub fn take_overwritten(&mut self) -> Vec<Overwritten> {
+        self.holding_changes.clear();
         let next = Vec::with_capacity(self.overwritten.len());
         std::mem::replace(&mut self.overwritten, next)
     }
@@ -85,6 +89,7 @@ impl Shard {
             }
         }
         self.overwritten.clear();
+        self.holding_changes.clear();
     }
 
     pub fn has_changed(&self) -> bool {
@@ -141,8 +146,12 @@ impl tallyrun_executor::Shard<Balance> for Shard {
         if after != before {
             self.overwritten.push(Overwritten::Balance(balance, before));
             let (segment, offset) = self.edit(balance.account());
+            let member = segment.standing(offset).member.0 as u32;
             if segment.set_balance(offset, balance.asset(), after) {
                 self.changed_portfolios.push(balance.account());
+            }
+            if (before == 0 || after == 0) && balance.asset() != segment::CASH {
+                self.holding_changes.push(HoldingChange { balance, member, opened: before == 0 });
             }
         }
     }

@@ -25,15 +25,26 @@ def fate(text: str):
     return decode_as(Fate, bytes.fromhex(text))
 
 
-def entry(fields: dict) -> t.Entry:
-    [(kind, values)] = fields["transaction"].items()
-    readers = {"key": bytes.fromhex, "role": t.Role, "quantity": int, "cash": int}
+def variant(fields: dict):
+    """A transaction or a decision, from its JSON."""
+    [(kind, values)] = fields.items()
+    readers = {
+        "key": lambda key: t.ProvenKey(**{name: bytes.fromhex(key[name]) for name in key}),
+        "role": t.Role,
+        "quantity": int,
+        "cash": int,
+        "decision": variant,
+        "quotas": lambda quotas: t.Quotas(**quotas),
+    }
     arguments = {
         "from_" if name == "from" else name: readers.get(name, lambda same: same)(value)
         for name, value in values.items()
     }
-    transaction = getattr(t, kind.title().replace("_", ""))(**arguments)
-    return t.Entry(int(fields["reference"]), fields["linked"], transaction)
+    return getattr(t, kind.title().replace("_", ""))(**arguments)
+
+
+def entry(fields: dict) -> t.Entry:
+    return t.Entry(int(fields["reference"]), fields["linked"], variant(fields["transaction"]))
 
 
 def corruptions(text: str) -> Iterator[bytes]:
@@ -62,6 +73,14 @@ def test_signing_gives_the_same_bytes(vector):
     envelope = t.Envelope.sign(GENESIS.network, EXPIRY, int(content["nonce"]), entries, KEYS)
     assert (envelope.id.hex(), bytes(envelope).hex()) == (vector["id"], vector["bytes"])
     assert t.Envelope.parse(bytes(envelope)) == envelope
+
+
+def test_proofs_of_possession_are_the_same():
+    sent = [entry(it).transaction for it in VECTORS["envelopes"][1]["json"]["content"]["entries"]]
+    uses = [t.ForAdmission(t.Role.ISSUER), t.ForSigning(0), t.ForRecovery(0)]
+    first, next_, recovery = (t.SecretKey.development(1).prove(GENESIS.network, it) for it in uses)
+    assert t.Propose(t.AdmitParty(t.Role.ISSUER, first)) in sent
+    assert t.RotateKey(0, next_) in sent and t.SetRecoveryKey(0, recovery) in sent
 
 
 def test_a_read_pass_is_the_same():
@@ -97,7 +116,7 @@ def test_a_block_must_hold_every_envelope_from_the_index_on():
     VERIFIER.blocks([block], 300)
     tail = replace(block, envelope_bytes=block.envelope_bytes[1:])
     VERIFIER.blocks([tail], 300, 3)
-    assert [executed.index for executed in tail.transactions(3)] == list(range(3, 17))
+    assert [executed.index for executed in tail.transactions(3)] == list(range(3, 25))
     shuffled = replace(block, envelope_bytes=block.envelope_bytes[::-1])
     for page, height in [([tail], 300), ([shuffled], 300), ([block], 299), ([block, block], 300)]:
         with pytest.raises(t.ForgeryError):

@@ -4,27 +4,20 @@ use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use tallyrun_protocol::{Asset, Mandate, Party, PartyId, PublicKey, Role, Symbol};
+use tallyrun_protocol::{Asset, Mandate, Party, PartyId, PublicKey, Role, Signature, Symbol};
 
+use super::enrolment::{self, FounderRole};
 use crate::files;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PartyRow {
     name: String,
-    role: RowRole,
+    role: FounderRole,
     key: PublicKey,
+    proof: Signature,
     #[serde(default)]
     venues: String,
-}
-
-#[derive(Clone, Copy, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum RowRole {
-    Member,
-    Venue,
-    Issuer,
-    Governor,
 }
 
 #[derive(Deserialize)]
@@ -44,9 +37,17 @@ pub struct Parties {
 }
 
 impl Parties {
-    pub fn read(path: &Path) -> Result<Self> {
+    pub fn read(path: &Path, network_name: &str) -> Result<Self> {
         let (mut all, bytes) = (Self::default(), files::read(path)?);
-        files::parse_csv(path, &bytes, |row| all.add(row))?;
+        files::parse_csv(path, &bytes, |row: PartyRow| {
+            let signed = enrolment::digest(network_name, &row.name, row.role, row.key, &row.venues);
+            ensure!(
+                row.key.is_sound() && row.key.verifies(&signed, &row.proof),
+                "the proof does not fit this line in the network `{network_name}`; ask its author \
+                 for a fresh one from `tallyrun genesis enrol`"
+            );
+            all.add(row)
+        })?;
         // A second pass, because a member may stand above its venue.
         files::parse_csv(path, &bytes, |row: PartyRow| {
             for venue in row.venues.split_whitespace() {
@@ -66,10 +67,10 @@ impl Parties {
 
     fn add(&mut self, PartyRow { name, role, key, .. }: PartyRow) -> Result<()> {
         let role = match role {
-            RowRole::Member => Role::Member,
-            RowRole::Venue => Role::Venue,
-            RowRole::Issuer => Role::Issuer,
-            RowRole::Governor => {
+            FounderRole::Member => Role::Member,
+            FounderRole::Venue => Role::Venue,
+            FounderRole::Issuer => Role::Issuer,
+            FounderRole::Governor => {
                 self.governors.push(key);
                 return Ok(());
             }

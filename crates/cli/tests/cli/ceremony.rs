@@ -11,13 +11,21 @@ const ASSEMBLE: &str = "genesis assemble --name harbour --time 2024-01-02T08:00:
 
 /// Each validator makes its key on its own machine, and only its descriptor reaches `shell`.
 fn prepare(shell: &Shell) -> [Shell; 4] {
-    let key = |name| shell.ok(&format!("keys new {name}.key")).trim().to_owned();
-    let [seller, buyer, venue, bank, chair, clerk] =
-        ["seller", "buyer", "venue", "bank", "chair", "clerk"].map(key);
-    let parties = format!(
-        "name,role,key,venues\nchair,governor,{chair},\nseller,member,{seller},venue\n\
-         buyer,member,{buyer},\nvenue,venue,{venue},\nbank,issuer,{bank},\nclerk,governor,{clerk},\n"
-    );
+    let founders = [
+        ("chair", "governor"),
+        ("seller", "member --venue venue"),
+        ("buyer", "member"),
+        ("venue", "venue"),
+        ("bank", "issuer"),
+        ("clerk", "governor"),
+    ];
+    let lines = founders.map(|(name, role)| {
+        shell.ok(&format!("keys new {name}.key"));
+        shell.ok(&format!(
+            "genesis enrol --key {name}.key --network-name harbour --name {name} --role {role}"
+        ))
+    });
+    let parties = format!("name,role,key,proof,venues\n{}", lines.concat());
     shell.write("parties.csv", &parties);
     shell.write("assets.csv", "symbol,decimals,issuer\nEUR,2,bank\nACME,0,bank\n");
     shell.write("balances.csv", "account,member,asset,amount\n0,0,1,500\n1,1,0,1000000\n");
@@ -65,7 +73,8 @@ fn four_strangers_found_a_network_and_settle_on_it() {
     let shell = Shell::new();
     let validators = found(&shell);
     shell.fails("transfer 1 EUR --from 1 --to 0", "--key");
-    let known = shell.ok("keys new known.key --development 1");
+    shell.ok("keys new known.key --development 1");
+    let known = shell.ok("keys prove known.key --signing 1");
     shell.fails(&format!("upkeep rotate-key 1 {known} --key buyer.key"), "development key");
     shell.fails("transfer 1 EUR --from 1 --to 0 --key known.key", "development key");
 
@@ -79,10 +88,15 @@ fn four_strangers_found_a_network_and_settle_on_it() {
     shell.ok(&format!("sign trade.json --id {} --key buyer.key", id.as_str().unwrap()));
     assert!(shell.ok("account 1").contains("9476.50 EUR\n  10 ACME"));
 
+    shell.ok("keys new new.key");
     let admit =
-        format!("upkeep admit-party member {} --key chair.key", shell.ok("keys new new.key"));
-    shell.expect(3, &admit);
-    shell.ok(&format!("{admit} --key clerk.key"));
+        format!("govern admit-party member {}", shell.ok("keys prove new.key --admission member"));
+    shell.expect(3, &format!("{admit} --key buyer.key"));
+    assert!(shell.ok(&format!("{admit} --key chair.key")).starts_with("pending"));
+    shell.expect(4, "upkeep open-account 4 --key new.key");
+    assert!(shell.ok("motions").contains("1 of 2"));
+    assert_eq!(shell.json(&format!("{admit} --motion 0 --key clerk.key"))["created"][0], 4);
+    shell.ok("upkeep open-account 4 --key new.key");
 
     for (validator, machine) in validators {
         assert!(validator.stop(Signal::TERM));
@@ -99,10 +113,17 @@ fn a_bad_input_is_named() {
     let assemble = format!("{ASSEMBLE} --validators alder.json birch.json");
     let known = shell.ok("keys new known.key --development 3");
     let seller = shell.ok("keys show seller.key");
+    shell.fails(
+        "genesis enrol --key known.key --network-name harbour --name x --role member",
+        "development key",
+    );
+    let parties = shell.read("parties.csv");
+    let venue = parties.lines().find(|line| line.starts_with("venue,")).unwrap();
     let faults = [
         ("alder.json", "http://127.0.0.1", "http://127.0.0.2", "changed after it was signed"),
-        ("parties.csv", ",venue\n", ",bank\n", "parties.csv, line 3: no venue is named `bank`"),
-        ("parties.csv", seller.trim(), known.trim(), "development key"),
+        ("parties.csv", venue, "", "parties.csv, line 3: no venue is named `venue`"),
+        ("parties.csv", ",venue\n", ",bank\n", "parties.csv, line 3: the proof does not fit"),
+        ("parties.csv", seller.trim(), known.trim(), "the proof does not fit"),
         ("assets.csv", "ACME,0", "ACME,x", "assets.csv, line 3: decimals"),
         ("balances.csv", "1,1,0", "1,2,0", "not a member"),
     ];

@@ -40,8 +40,12 @@ fn a_new_asset_lives_its_whole_life() {
     shell.ok("upkeep revoke-mandate --member 1 --venue 100");
     shell.expect(3, "trade 1 S101 --from 100 --to 101 --cash 1");
     shell.ok("upkeep grant-mandate --member 1 --venue 100");
-    let [first, second] = ["first", "second"].map(|name| shell.ok(&format!("keys new {name}.key")));
-    assert_eq!(shell.json(&format!("upkeep admit-party member {first}"))["created"][0], 102);
+    let prove = |name: &str, usage: &str| {
+        shell.ok(&format!("keys new {name}.key"));
+        shell.ok(&format!("keys prove {name}.key {usage}"))
+    };
+    let (first, second) = (prove("first", "--admission member"), prove("second", "--signing 102"));
+    assert_eq!(shell.json(&format!("govern admit-party member {first}"))["created"][0], 102);
     shell.ok(&format!("upkeep rotate-key 102 {second} --key first.key"));
     shell.ok("upkeep open-account 102 --key second.key");
 }

@@ -22,11 +22,7 @@ pub fn rows(blocks: &[CertifiedBlock]) -> impl Iterator<Item = Row<'_>> {
             let (checkpoint, mut ids) = (block.proof.checkpoint(), result.created.iter().copied());
             let entries = envelope.content().entries.iter().zip(&result.outcomes);
             entries.zip(result.first_index..).map(move |((entry, &outcome), index)| {
-                use Transaction::{AdmitParty, CreateAsset, OpenAccount};
-                let creates = matches!(
-                    (outcome, entry.transaction),
-                    (Outcome::Settled, OpenAccount { .. } | CreateAsset { .. } | AdmitParty { .. })
-                );
+                let creates = entry.transaction.creates_an_id(outcome);
                 let created = if creates { ids.next() } else { None };
                 Row { checkpoint, index, envelope: result.envelope, entry, outcome, created }
             })
@@ -86,7 +82,10 @@ fn kind(transaction: &Transaction) -> &'static str {
         Transaction::CreateAsset { .. } => "create_asset",
         Transaction::Issue { .. } => "issue",
         Transaction::Redeem { .. } => "redeem",
-        Transaction::AdmitParty { .. } => "admit_party",
+        Transaction::Propose { .. } => "propose",
+        Transaction::Approve { .. } => "approve",
+        Transaction::Withdraw { .. } => "withdraw",
+        Transaction::SetRecoveryKey { .. } => "set_recovery_key",
         Transaction::RotateKey { .. } => "rotate_key",
         Transaction::GrantMandate { .. } => "grant_mandate",
         Transaction::RevokeMandate { .. } => "revoke_mandate",

@@ -39,8 +39,8 @@ impl Sweeps {
     }
 
     /// Takes each settled transaction in turn, and returns what it moved if it is a sweep.
-    pub fn apply(&mut self, transaction: Transaction) -> Option<i128> {
-        match transaction {
+    pub fn apply(&mut self, transaction: &Transaction) -> Option<i128> {
+        match *transaction {
             Transaction::Transfer { from, to, asset, quantity } => {
                 self.pay(from, to, asset, quantity.into());
             }

@@ -1,15 +1,15 @@
 //! Workloads that each lean on the executor in a different way.
 
-use std::{fmt, num::NonZeroUsize};
+use std::{fmt, num::NonZeroUsize, sync::LazyLock};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_protocol::{
-    AccountId, AssetId, Content, Digest, Entry, Genesis, Opening, PartyId, PublicKey, Role,
-    Signature, Timestamp, Transaction, codec,
+    AccountId, AssetId, Content, Decision, Digest, Entry, Genesis, MotionId, Opening, PartyId,
+    ProvenKey, PublicKey, Quotas, Role, SecretKey, Signature, Timestamp, Transaction, codec,
     development::{self, ISSUER, MARKET_ACCOUNTS, MEMBERS, VENUE, member_of, security_of},
 };
 
@@ -85,8 +85,10 @@ pub fn of_trace(rows: &[Row]) -> Vec<Draft> {
     let sender = |row: &Row| trace::sender(&row.transaction);
     let runs =
         rows.chunk_by(|a, b| sender(a) == sender(b)).flat_map(|run| run.chunks(ENVELOPE_LEN.get()));
-    runs.map(|rows| Draft::from_member(sender(&rows[0]), rows.iter().map(|row| row.transaction)))
-        .collect()
+    runs.map(|rows| {
+        Draft::from_member(sender(&rows[0]), rows.iter().map(|row| row.transaction.clone()))
+    })
+    .collect()
 }
 
 /// Turns drafts into the bytes of one block after another.
@@ -140,7 +142,7 @@ pub struct Workload {
     members: Vec<Market>,
     /// Who has what the chain passes on.
     holder: AccountId,
-    governor: PublicKey,
+    governors: Vec<PublicKey>,
     /// In `mixed`, one transaction in this many is upkeep.
     upkeep_every: u32,
 }
@@ -160,7 +162,7 @@ impl Workload {
             members: (0..MEMBERS).map(|member| market.of_member(PartyId(member))).collect(),
             market,
             holder: DRY_ACCOUNT,
-            governor: development::governor_key().public(),
+            governors: genesis.governors.keys.clone(),
             upkeep_every: [2_000, 200, 20][seed as usize % 3],
         })
     }
@@ -253,15 +255,17 @@ impl Workload {
         }
     }
 
-    /// Each member has a spare key to rotate to and back from, and usually signs with both.
+    /// Each member has a spare key to rotate to and back from, and a recovery key, and usually signs
+    /// with all three. Another member pays, whose key is never replaced.
     fn mixed_envelope(&mut self, len: usize) -> Draft {
         let member = PartyId(self.rng.random_range(14..24));
-        let mut signers = vec![Signer::Party(member)];
+        let mut signers = vec![Signer::Party(payer_for(member)), Signer::Party(member)];
         let others = [
             Signer::Key(spare_key(member)),
+            Signer::Key(recovery_key(member)),
             Signer::Party(VENUE),
             Signer::Party(ISSUER),
-            Signer::Key(self.governor),
+            Signer::Key(*self.governors.choose(&mut self.rng).expect("there is a governor")),
         ];
         signers.extend(others.into_iter().filter(|_| self.rng.random_ratio(9, 10)));
         let entry = |nth| Entry {
@@ -314,7 +318,7 @@ impl Workload {
         let (account, asset, quantity) =
             (self.mixed_account(member), self.mixed_asset(), 1 << self.rng.random_range(0..64));
         let small = self.rng.random_range(0..30_u8);
-        match self.rng.random_range(0..24) {
+        match self.rng.random_range(0..34) {
             0..4 => Transaction::OpenAccount { member },
             4 => Transaction::Freeze { account },
             5..11 => Transaction::Unfreeze { account },
@@ -325,18 +329,74 @@ impl Workload {
             },
             12..14 => Transaction::Issue { to: account, asset, quantity },
             14..16 => Transaction::Redeem { from: account, asset, quantity },
-            16 => Transaction::AdmitParty { role: Role::Member, key: PublicKey([small; 32]) },
-            17 => Transaction::RotateKey { party: member, key: spare_key(member) },
+            16 => Transaction::SetRecoveryKey {
+                party: member,
+                key: unproven(recovery_key(member)).into(),
+            },
+            17 => Transaction::RotateKey { party: member, key: unproven(spare_key(member)).into() },
             18 => Transaction::RotateKey {
                 party: member,
-                key: development::party_key(member).public(),
+                key: unproven(development::party_key(member).public()).into(),
             },
+            24..29 => Transaction::Propose { decision: self.decision(member, small).into() },
+            29..33 => {
+                let motion = MotionId(small.into());
+                Transaction::Approve { motion, decision: self.decision(member, small).into() }
+            }
+            33 => Transaction::Withdraw { motion: MotionId(small.into()) },
             19 => Transaction::RevokeMandate { member, venue: VENUE },
             _ => Transaction::GrantMandate { member, venue: VENUE },
         }
     }
+
+    /// Quotas are each either out of reach or about where the party stands.
+    fn decision(&mut self, member: PartyId, small: u8) -> Decision {
+        let party = match self.rng.random_range(0..10) {
+            0 => ISSUER,
+            1 => VENUE,
+            2..4 => payer_for(member),
+            _ => member,
+        };
+        match self.rng.random_range(0..10) {
+            0 => {
+                Decision::AdmitParty { role: Role::Member, key: unproven(KEYS[usize::from(small)]) }
+            }
+            1 => Decision::Suspend { party },
+            2..7 => Decision::Reinstate { party },
+            _ => {
+                let opening = self.accounts / MEMBERS;
+                let mut near = |used: u64, spread| match self.rng.random() {
+                    true => used + self.rng.random_range(0..spread),
+                    false => u64::MAX,
+                };
+                let (accounts, holdings) = (near(opening, 10), near(opening, 200));
+                let (assets, bytes_per_day) = (near(1_001, 10), near(0, 1 << 20));
+                Decision::SetQuotas {
+                    party,
+                    quotas: Quotas { accounts, holdings, assets, bytes_per_day },
+                }
+            }
+        }
+    }
+}
+
+/// Keys that no party has at first.
+static KEYS: LazyLock<[PublicKey; 100]> =
+    LazyLock::new(|| std::array::from_fn(|nth| SecretKey::from_seed([nth as u8; 32]).public()));
+
+fn payer_for(member: PartyId) -> PartyId {
+    PartyId(member.0 + 10)
 }
 
 fn spare_key(member: PartyId) -> PublicKey {
-    PublicKey([100 + member.0 as u8; 32])
+    KEYS[30 + member.0 as usize]
+}
+
+fn recovery_key(member: PartyId) -> PublicKey {
+    KEYS[60 + member.0 as usize]
+}
+
+/// Proofs are checked with the signatures, before execution.
+fn unproven(key: PublicKey) -> ProvenKey {
+    ProvenKey { key, proof: Signature([0; 64]) }
 }

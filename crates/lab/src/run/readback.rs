@@ -105,7 +105,7 @@ fn write(csv: &mut csv::Writer<File>, block: &CertifiedBlock) -> Result<()> {
     for (envelope, result) in block.executed() {
         let executed = envelope.content().entries.iter().zip(&result.outcomes);
         for ((entry, outcome), index) in executed.zip(result.first_index..) {
-            let row = Row { at_us: entry.reference, transaction: entry.transaction };
+            let row = Row { at_us: entry.reference, transaction: entry.transaction.clone() };
             csv.serialize((row.fields()?, block.height(), index, outcome))?;
         }
     }

@@ -11,7 +11,10 @@ use tallyrun_protocol::{
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    admission::tickets::{Load, Pending, Ticket},
+    admission::{
+        payers::{AdmittedToday, Payer},
+        tickets::{Load, Pending, Ticket},
+    },
     api::{
         address::Address,
         problem::{refuse, retry},
@@ -33,7 +36,7 @@ pub struct Ingress {
 
 struct Submission {
     envelope: Envelope,
-    party: PublicKey,
+    payer: Payer,
     ticket: Arc<Ticket>,
     /// Charged for a forgery here, because its client need not stay for the verdict.
     address: Option<Arc<Address>>,
@@ -55,17 +58,17 @@ impl Ingress {
         ticket: Arc<Ticket>,
         address: Option<Arc<Address>>,
     ) -> Result<(), Problem> {
-        let party = self.inspect(&envelope)?;
+        let payer = self.inspect(&envelope)?;
         self.shared.node_status.lock().accepting(&self.shared.config.admission)?;
         let (verdict, answer) = oneshot::channel();
         let full = || retry(Code::QueueFull, "too many submissions are being checked", 100);
-        let submission = Submission { envelope, party, ticket, address, verdict };
+        let submission = Submission { envelope, payer, ticket, address, verdict };
         self.queue.try_send(submission).map_err(|_| full())?;
         answer.await.map_err(|_| full())?
     }
 
-    /// The checks that cost nothing. Returns the party whose share of the lane the envelope uses.
-    fn inspect(&self, envelope: &Envelope) -> Result<PublicKey, Problem> {
+    /// The checks that cost nothing. The payer is also whose share of the lane the envelope uses.
+    fn inspect(&self, envelope: &Envelope) -> Result<Payer, Problem> {
         let Shared { genesis, committee, registry, .. } = &*self.shared;
         let (content, now, horizon_ms) =
             (envelope.content(), clock::wall(), genesis.parameters.horizon_ms);
@@ -81,9 +84,7 @@ impl Ingress {
             let message = format!("the expiry may be at most {horizon_ms} ms ahead");
             return Err(refuse(Code::ExpiryTooFar, message));
         }
-        let registry = registry.lock();
-        let party = content.signers.iter().find(|key| registry.knows(key)).copied();
-        party.ok_or_else(|| refuse(Code::UnknownSigner, "no signer is a party or a governor"))
+        Payer::of(envelope, &registry.lock(), now)
     }
 }
 
@@ -92,6 +93,7 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
     let (limits, validators) = (&shared.config.admission, shared.committee.size());
     let per_second = shared.config.api.limits.party_transactions_per_second;
     let mut rates = HashMap::<PublicKey, Rate>::new();
+    let mut today = AdmittedToday::default();
     while waiting.recv_many(&mut group, MAX_GROUP).await > 0 {
         let envelopes = Vec::from_iter(group.iter().map(|submission| &submission.envelope));
         let well_signed = ed25519::check_envelopes(&envelopes, rand::random());
@@ -101,7 +103,8 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
         }
         let mut admitted = Vec::with_capacity(group.len());
         for (submission, well_signed) in group.drain(..).zip(well_signed) {
-            let Submission { envelope, party, ticket, address, verdict } = submission;
+            let Submission { envelope, payer, ticket, address, verdict } = submission;
+            let party = *envelope.payer();
             if let Some(address) = address.filter(|_| !well_signed) {
                 address.charge_forgery();
             }
@@ -110,7 +113,8 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
             let (held, total) = shared.tickets.pending(&party);
             let rate = rates.entry(party).or_insert_with(|| Rate::new(per_second, now));
             let outcome = match well_signed {
-                true => (rate.check(now, "transactions from this party"))
+                true => (today.check(payer, work, clock::wall()))
+                    .and(rate.check(now, "transactions from this party"))
                     .and(node_status.check_lane_room(limits, admitted_work, held.work, work))
                     .and(node_status.check_execution_capacity(
                         limits,
@@ -119,13 +123,17 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
                         held.transactions,
                         transactions,
                     )),
-                false => Err(refuse(Code::BadSignature, "a signature does not verify")),
+                false => Err(refuse(
+                    Code::BadSignature,
+                    "a signature or a proof of possession does not verify",
+                )),
             };
             let load = Load { work, transactions };
             let pending = Pending { party, load, expiry: envelope.content().expiry };
             if outcome.is_ok() && ticket.admit(pending) {
                 // Only here: neither a forgery nor a repeat uses up the party's rate.
                 rate.charge(envelope.content().entries.len(), now);
+                today.charge(payer, work);
                 admitted_work += work;
                 admitted.push(envelope);
             }

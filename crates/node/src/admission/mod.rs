@@ -3,5 +3,6 @@
 pub mod ingress;
 pub mod lag;
 pub mod overload;
+mod payers;
 pub mod rules;
 pub mod tickets;

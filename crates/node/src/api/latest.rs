@@ -13,7 +13,7 @@ const KEPT: usize = 12;
 #[derive(Default)]
 pub struct Latest(Mutex<VecDeque<Item>>);
 
-#[derive(Clone, Copy, Serialize, JsonSchema)]
+#[derive(Clone, Serialize, JsonSchema)]
 #[schemars(rename = "LatestTransaction")]
 pub struct Item {
     height: Height,
@@ -33,13 +33,13 @@ impl Latest {
                 height,
                 index: result.first_index + position as u32,
                 envelope: result.envelope,
-                transaction: entry.transaction,
+                transaction: entry.transaction.clone(),
                 outcome,
             })
         });
         let mut newest = VecDeque::from_iter(items.rev().take(KEPT));
         let mut kept = self.0.lock();
-        newest.extend(kept.iter().take(KEPT - newest.len()));
+        newest.extend(kept.iter().take(KEPT - newest.len()).cloned());
         *kept = newest;
     }
 

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     api::{history, problem::internal},
     ordering::input::Input,
+    runtime::clock,
     shared::Shared,
 };
 
@@ -53,7 +54,13 @@ pub async fn genesis(State(shared): State<Arc<Shared>>, format: Format) -> Respo
 pub async fn parties(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     shared.answering()?;
     let registry = shared.registry.lock().clone();
-    Ok(format.reply(&Vec::from_iter(registry.parties())))
+    Ok(format.reply(&Vec::from_iter(registry.parties(clock::wall()))))
+}
+
+pub async fn motions(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+    shared.answering()?;
+    let registry = shared.registry.lock().clone();
+    Ok(format.reply(&Vec::from_iter(registry.motions())))
 }
 
 pub async fn assets(State(shared): State<Arc<Shared>>, format: Format) -> Reply {

@@ -8,8 +8,8 @@ use axum::{http::header, response::IntoResponse};
 use serde_json::{Value, json};
 use tallyrun_consensus::Evidence;
 use tallyrun_protocol::{
-    Asset, CertifiedAccount, CertifiedBlock, Digest, Envelope, Genesis, Party,
-    api::{BINARY, Fate, Health, Problem, Status, ValidatorStatus},
+    Asset, CertifiedAccount, CertifiedBlock, Digest, Envelope, Genesis, Motion,
+    api::{BINARY, Fate, Health, PartyStatus, Problem, Status, ValidatorStatus},
 };
 
 use self::components::Components;
@@ -31,7 +31,10 @@ const REFUSALS: [(&str, &str); 8] = [
         "400",
         "`malformed`, `bad_signature`, `wrong_network`, `expired`, `expiry_too_far` or `bad_request`",
     ),
-    ("403", "`unknown_signer`, or `forbidden` for a read without a good pass"),
+    (
+        "403",
+        "`unknown_signer`, `suspended`, `bytes_quota`, or `forbidden` for a read without a good pass",
+    ),
     ("404", "`not_found`: there is no such path"),
     ("409", "`behind`: the validator did not reach the height in time"),
     ("410", "`pruned`: the validator no longer holds that part of history"),
@@ -72,7 +75,8 @@ fn document() -> Value {
             "/v1/blocks/stream": { "get": stream(&mut types) },
             "/v1/latest": { "get": read("latest", "The last few transactions executed, newest first", types.of::<Vec<latest::Item>>()) },
             "/v1/genesis": { "get": read("genesis", "This validator's copy of the genesis", types.of::<Genesis>()) },
-            "/v1/parties": { "get": read("parties", "The parties, by id", types.of::<Vec<Party>>()) },
+            "/v1/parties": { "get": read("parties", "The parties, by id, with their quotas and how much of each they have used", types.of::<Vec<PartyStatus>>()) },
+            "/v1/motions": { "get": read("motions", "The governors' open motions, oldest first", types.of::<Vec<Motion>>()) },
             "/v1/assets": { "get": read("assets", "The assets, by id", types.of::<Vec<Asset>>()) },
             "/v1/evidence": { "get": read("evidence", "Proof of equivocation", types.of::<Vec<Evidence>>()) },
             "/v1/status": { "get": operation("status", "How far this validator has got", types.of::<Status>()) },

@@ -155,6 +155,11 @@ impl Execution {
         let executed = self.state.execute(&committed.block, &envelopes, &self.executor);
         let (took, kept) = (started.elapsed(), kept_share(committed, &envelopes, &executed));
         self.shared.node_status.lock().overload.executed(work, kept, executed.transactions, took);
+        metrics.unpaid(&executed.unpaid_work(
+            self.shared.committee.size(),
+            &committed.batches,
+            &envelopes,
+        ));
         self.shared.latest.record(&executed, &envelopes);
         let Executed { checkpoint, results, tree, transactions, .. } = executed;
         self.shared.tell_ordering(Input::Executed(checkpoint));

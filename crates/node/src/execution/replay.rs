@@ -49,12 +49,19 @@ fn last_certified(history: &Reader, first: Height, last: Height) -> Result<Optio
     Ok(None)
 }
 
-/// Copies with one id differ in their signatures alone, so any of them will do.
+/// Copies with one id differ in their signatures alone. It takes the first that is well signed, as
+/// the first execution did, because that decides which lane's bytes were paid for.
 fn select(
     ordered: impl IntoIterator<Item = Envelope>,
     results: &[EnvelopeResult],
 ) -> Option<Vec<Envelope>> {
-    let mut by_id: HashMap<_, _> = ordered.into_iter().map(|it| (it.id(), it)).collect();
+    let mut by_id = HashMap::<_, Envelope>::new();
+    for copy in ordered {
+        let earlier = by_id.get(&copy.id());
+        if earlier.is_none_or(|it| it.bytes() != copy.bytes() && !it.is_well_signed()) {
+            by_id.insert(copy.id(), copy);
+        }
+    }
     results.iter().map(|result| by_id.remove(&result.envelope)).collect()
 }
 
@@ -88,7 +95,7 @@ mod tests {
         });
         let ordered = [forged(2), forged(3), envelope(1), envelope(2), forged(1)];
         let selected = select(ordered, &results).unwrap();
-        assert_eq!(Vec::from_iter(selected.iter().map(Envelope::id)), ids);
+        assert_eq!(selected, [envelope(1), envelope(2)]);
         assert_eq!(select([envelope(1)], &results), None);
     }
 }

@@ -3,7 +3,7 @@
 use tallyrun_protocol::{
     AccountId, Asset, AssetId, CertifiedAccount, CertifiedBlock, Entry, Height, Outcome, Party,
     Transaction,
-    api::{Code, Fate, ValidatorStatus},
+    api::{Code, Fate, PartyStatus, ValidatorStatus},
     development,
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -90,7 +90,9 @@ async fn json_serves_submissions_the_stream_and_the_registry() {
     }
 
     let genesis = &network.layout.genesis;
-    assert_eq!(network.get::<Vec<Party>>(0, "/v1/parties").await.unwrap(), genesis.parties);
+    let parties: Vec<PartyStatus> = network.get(0, "/v1/parties").await.unwrap();
+    let parties = parties.into_iter().map(|PartyStatus { role, key, .. }| Party { role, key });
+    assert_eq!(Vec::from_iter(parties), genesis.parties);
     assert_eq!(network.get::<Vec<Asset>>(0, "/v1/assets").await.unwrap(), genesis.assets);
     assert!(network.get::<Vec<ValidatorStatus>>(0, "/v1/validators").await.unwrap()[0].connected);
 }

@@ -2,6 +2,8 @@
 
 mod answers;
 mod faults;
+mod floods;
+mod keys;
 mod limits;
 mod network;
 mod refusals;

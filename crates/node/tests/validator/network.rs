@@ -10,7 +10,7 @@ use tallyrun_node::{
     devnet::{self, Layout, Plan},
 };
 use tallyrun_protocol::{
-    AccountId, AssetId, CertifiedResult, Entry, Envelope, Transaction,
+    AccountId, AssetId, CertifiedResult, Entry, Envelope, SecretKey, Transaction,
     api::{BINARY, Code, Fate, Problem, Status},
     development,
 };
@@ -85,6 +85,17 @@ impl Network {
         let key = development::party_key(development::member_of(PAYER));
         let (network, expiry) = (self.layout.genesis.network(), client::now() + lifetime_ms);
         Envelope::sign(network, expiry, rand::random(), entries, &[&key]).unwrap()
+    }
+
+    pub fn sign(
+        &self,
+        transactions: impl IntoIterator<Item = Transaction>,
+        key: &SecretKey,
+    ) -> Envelope {
+        let entry = |transaction| Entry { reference: 0, linked: false, transaction };
+        let entries = transactions.into_iter().map(entry).collect();
+        let (network, expiry) = (self.layout.genesis.network(), client::now() + 100_000);
+        Envelope::sign(network, expiry, rand::random(), entries, &[key]).unwrap()
     }
 
     pub async fn settle(&self, validator: usize, envelope: &Envelope) -> CertifiedResult {

@@ -85,7 +85,8 @@ async fn a_backlog_refuses_new_work_and_loses_none_that_was_accepted() {
         let Content { network: id, expiry, nonce, entries, .. } =
             network.payment(1, 100_000).content().clone();
         let key = development::party_key(development::member_of(PAYER));
-        let envelope = Envelope::sign(id, expiry, nonce, entries.repeat(600), &[&key]).unwrap();
+        let entries = vec![entries[0].clone(); 600];
+        let envelope = Envelope::sign(id, expiry, nonce, entries, &[&key]).unwrap();
         let answer = network.submit(0, "none", envelope.bytes()).await;
         accepted.extend(answer.is_ok().then_some(envelope));
         (answer == Err(Code::Backlog)).then_some(())

@@ -4,8 +4,8 @@ use std::{num::NonZeroUsize, sync::mpsc};
 
 use tallyrun_node::{Hooks, config::History};
 use tallyrun_protocol::{
-    AccountId, AssetId, Block, CertifiedAccount, Entry, Envelope, Height, Outcome, PartyId, Role,
-    SecretKey, Transaction,
+    AccountId, AssetId, Block, CertifiedAccount, Decision, Entry, Envelope, Height, KeyUse,
+    MotionId, Outcome, PartyId, ProvenKey, Quotas, Role, SecretKey, Transaction,
     api::Fate,
     development::{self, ISSUER, VENUE},
 };
@@ -72,11 +72,13 @@ async fn the_order_of_no_map_reaches_a_root() {
     network.start_the_rest().await;
     let (member, first_venue) = (development::member_of(PAYER), ISSUER.0 + 1);
     let first_asset = development::SECURITIES + 1;
-    let upkeep = (0..200).flat_map(|nth: u8| {
-        let key = SecretKey::from_seed([nth; 32]).public();
+    let id = network.layout.genesis.network();
+    let upkeep = |nth: u8| {
+        let (role, secret) = (Role::Venue, SecretKey::from_seed([nth; 32]));
+        let key = ProvenKey::new(id, KeyUse::Admission { role }, &secret);
         let symbol = format!("NEW{nth}").parse().unwrap();
         [
-            Transaction::AdmitParty { role: Role::Venue, key },
+            Transaction::Propose { decision: Decision::AdmitParty { role, key }.into() },
             Transaction::GrantMandate { member, venue: PartyId(first_venue + u64::from(nth)) },
             Transaction::CreateAsset { issuer: ISSUER, symbol, decimals: 0 },
             Transaction::Issue {
@@ -85,10 +87,13 @@ async fn the_order_of_no_map_reaches_a_root() {
                 quantity: 1,
             },
         ]
-    });
-    let certified = network.settle(0, &seal(&network, upkeep)).await;
-    assert_eq!(certified.result.outcomes, [Outcome::Settled; 800]);
-    all_agree_at(&network, certified.height()).await;
+    };
+    // One envelope has no room for 200 proofs of possession.
+    for half in [0..100, 100..200] {
+        let certified = network.settle(0, &seal(&network, half.flat_map(upkeep))).await;
+        assert_eq!(certified.result.outcomes, [Outcome::Settled; 400]);
+        all_agree_at(&network, certified.height()).await;
+    }
 }
 
 #[tokio::test]
@@ -161,11 +166,31 @@ async fn no_number_in_an_ordered_transaction_stops_a_validator_or_its_replay() {
             Transaction::CreateAsset { issuer: member, symbol: "-".parse().unwrap(), decimals: 18 },
             Transaction::GrantMandate { member, venue },
             Transaction::RevokeMandate { member, venue },
-            Transaction::RotateKey { party: venue, key: development::governor_key().public() },
         ]
     });
     let envelope = seal(&network, transactions.filter(|it| it.check().is_ok()));
-    let height = network.settle(0, &envelope).await.height();
+    network.settle(0, &envelope).await;
+
+    // Proofs of possession take up the room of signers, so these have an envelope of their own.
+    let id = network.layout.genesis.network();
+    let governance = edges.into_iter().flat_map(|edge| {
+        let (party, motion) = (PartyId(edge), MotionId(edge));
+        let prove = |usage| ProvenKey::new(id, usage, &development::governor_key()).into();
+        let quotas = Quotas { accounts: edge, holdings: edge, assets: edge, bytes_per_day: edge };
+        let largest = Quotas { bytes_per_day: u64::MAX, ..quotas };
+        [
+            Transaction::RotateKey { party, key: prove(KeyUse::Signing { party }) },
+            Transaction::SetRecoveryKey { party, key: prove(KeyUse::Recovery { party }) },
+            Transaction::Propose { decision: Decision::SetQuotas { party, quotas }.into() },
+            Transaction::Propose {
+                decision: Decision::SetQuotas { party, quotas: largest }.into(),
+            },
+            Transaction::Propose { decision: Decision::Suspend { party }.into() },
+            Transaction::Approve { motion, decision: Decision::Reinstate { party }.into() },
+            Transaction::Withdraw { motion },
+        ]
+    });
+    let height = network.settle(0, &seal(&network, governance)).await.height();
     (0..4).for_each(|validator| network.stop(validator));
     network.start_the_rest().await;
     all_agree_at(&network, height).await;

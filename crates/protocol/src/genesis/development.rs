@@ -2,8 +2,8 @@
 
 use super::{Asset, Genesis, Governors, Mandate, Opening, Parameters, Party, ValidatorKeys};
 use crate::{
-    Account, AccountId, AssetId, Digest, Epoch, Holding, PartyId, Role, SecretKey, Timestamp,
-    ValidatorId,
+    Account, AccountId, AssetId, Digest, Epoch, Holding, PartyId, Quotas, Role, SecretKey,
+    Timestamp, ValidatorId,
 };
 
 /// Members are the parties from 0, however many validators there are.
@@ -52,6 +52,18 @@ pub fn validator_keys(validator: ValidatorId) -> ValidatorKeys {
     ValidatorKeys::from_seed(validator_seed(validator))
 }
 
+/// Beyond the reach of every benchmark, even if one member sends it all, but finite, so that a
+/// development network shows what a flood comes to.
+fn quotas(accounts: u64) -> Quotas {
+    let opening = accounts.div_ceil(MEMBERS);
+    Quotas {
+        accounts: opening + 1_000_000,
+        holdings: opening + 50_000_000,
+        assets: 20_000,
+        bytes_per_day: 32 << 30,
+    }
+}
+
 pub fn genesis(validators: u16, accounts: u64, time: Timestamp) -> Genesis {
     let party = |id, role| Party { role, key: party_key(id).public() };
     let members = (0..MEMBERS).map(PartyId);
@@ -68,6 +80,7 @@ pub fn genesis(validators: u16, accounts: u64, time: Timestamp) -> Genesis {
             .map(|id| validator_keys(ValidatorId(id)).describe(format!("validator-{id}")))
             .collect(),
         governors: Governors { keys: vec![governor_key().public()], threshold: 1 },
+        quotas: quotas(accounts),
         parties: (members.clone().map(|id| party(id, Role::Member)))
             .chain([party(VENUE, Role::Venue), party(ISSUER, Role::Issuer)])
             .collect(),

@@ -49,6 +49,36 @@ pub fn open(member: u64) -> Transaction {
     Transaction::OpenAccount { member: PartyId(member) }
 }
 
+/// A key that nobody has at first.
+pub fn new_key(number: u8) -> PublicKey {
+    SecretKey::from_seed([number; 32]).public()
+}
+
+pub fn governor() -> PublicKey {
+    GENESIS.governors.keys[0]
+}
+
+/// Proofs are checked with the signatures, so this need not be real either.
+fn unproven(key: PublicKey) -> ProvenKey {
+    ProvenKey { key, proof: Signature([0; 64]) }
+}
+
+pub fn rotate(party: u64, key: PublicKey) -> Transaction {
+    Transaction::RotateKey { party: PartyId(party), key: unproven(key).into() }
+}
+
+pub fn name_recovery_key(party: u64, key: PublicKey) -> Transaction {
+    Transaction::SetRecoveryKey { party: PartyId(party), key: unproven(key).into() }
+}
+
+pub fn propose(decision: Decision) -> Transaction {
+    Transaction::Propose { decision: decision.into() }
+}
+
+pub fn admit(role: Role, key: PublicKey) -> Transaction {
+    propose(Decision::AdmitParty { role, key: unproven(key) })
+}
+
 pub struct Chain {
     pub genesis: Genesis,
     pub state: State,
@@ -59,7 +89,10 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(accounts: u64, threads: usize) -> Self {
-        let genesis = genesis(accounts);
+        Self::begin(genesis(accounts), threads)
+    }
+
+    pub fn begin(genesis: Genesis, threads: usize) -> Self {
         Self::resume(State::genesis(&genesis, None).unwrap(), genesis, threads)
     }
 
@@ -76,7 +109,7 @@ impl Chain {
         linked: bool,
     ) -> Content {
         self.nonce += 1;
-        let entry = |(at, &transaction)| Entry {
+        let entry = |(at, transaction)| Entry {
             reference: 0,
             linked: linked && at + 1 < transactions.len(),
             transaction,
@@ -86,7 +119,7 @@ impl Chain {
             expiry: self.state.checkpoint().time + 5_000,
             nonce: self.nonce,
             signers: signers.to_vec(),
-            entries: transactions.iter().enumerate().map(entry).collect(),
+            entries: transactions.iter().cloned().enumerate().map(entry).collect(),
         }
     }
 
@@ -102,6 +135,17 @@ impl Chain {
     /// Executes a block made one second after the last.
     pub fn execute(&mut self, envelopes: &[Envelope]) -> Executed {
         self.state.execute(&self.block_after(1_000), envelopes, &self.executor)
+    }
+
+    /// Executes a block of one envelope, whose transactions are not linked.
+    pub fn run(&mut self, signers: &[PublicKey], transactions: &[Transaction]) -> EnvelopeResult {
+        let envelope = self.envelope(signers, transactions, false);
+        self.execute(&[envelope]).results.remove(0)
+    }
+
+    /// Executes an empty block, made this long after the last.
+    pub fn wait(&mut self, ms: u64) {
+        self.state.execute(&self.block_after(ms), [], &self.executor);
     }
 
     /// Executes a block that can be undone, made this long after the last.

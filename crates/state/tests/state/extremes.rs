@@ -23,7 +23,8 @@ fn the_most_transactions_that_fit_an_envelope_each_get_an_outcome() {
 
 #[test]
 fn a_change_to_one_asset_does_not_copy_or_hash_the_others() {
-    let mut chain = Chain::new(20, 1);
+    let quotas = Quotas { assets: u64::MAX, ..Quotas::STANDARD };
+    let mut chain = Chain::begin(Genesis { quotas, ..genesis(20) }, 1);
     let create = |number: u64| Transaction::CreateAsset {
         issuer: ISSUER,
         symbol: format!("X{number}").parse().unwrap(),
@@ -40,7 +41,7 @@ fn a_change_to_one_asset_does_not_copy_or_hash_the_others() {
         bytes_allocated(batch);
     }
     let issue = Transaction::Issue { to: AccountId(19), asset: AssetId(70_000), quantity: 1 };
-    assert!(bytes_allocated(&[create(assets), issue]) < 4 * assets);
+    assert!(bytes_allocated(&[create(assets), issue.clone()]) < 4 * assets);
 
     let chunks = Vec::from_iter(chain.state.snapshot().unwrap().into_chunks());
     let rebuild = Rebuild::new(&chain.genesis, chain.state.checkpoint(), &chunks[0]).unwrap();

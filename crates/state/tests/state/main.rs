@@ -3,8 +3,10 @@
 mod chain;
 mod divergence;
 mod extremes;
+mod governance;
 mod opening;
 mod proofs;
+mod quotas;
 mod rules;
 mod snapshots;
 mod undo;

@@ -1,6 +1,7 @@
 //! Each rule of the ledger, as a table. Every table runs twice: a block for each row on one thread,
 //! and all rows in one block on several.
 
+use tallyrun_ledger::{Holder, Registry};
 use tallyrun_protocol::Outcome::*;
 use tallyrun_protocol::Transaction::*;
 use tallyrun_protocol::*;
@@ -10,22 +11,34 @@ use crate::chain::*;
 const CASH: u64 = 100_000_000;
 const VENUE: u64 = development::VENUE.0;
 const ISSUER: u64 = development::ISSUER.0;
-const STRANGER: PublicKey = PublicKey([7; 32]);
 
 /// The signers, one linked group, and its outcomes.
-type Row<'a> = (&'a [PublicKey], &'a [Transaction], &'a [Outcome]);
+pub type Row<'a> = (&'a [PublicKey], &'a [Transaction], &'a [Outcome]);
 
 /// Accounts 0 to 199 exist. Account 20 belongs to member 20 and holds 1,000 of security 21.
 #[track_caller]
-fn check(rows: &[Row]) -> (Chain, Vec<u64>) {
-    let (mut slow, mut fast) = (Chain::new(200, 1), Chain::new(200, 4));
+pub fn check(rows: &[Row]) -> (Chain, Vec<u64>) {
+    check_on(genesis(200), rows)
+}
+
+/// A row's first signer pays for it, and so must have held its key when the block began.
+#[track_caller]
+pub fn check_on(genesis: Genesis, rows: &[Row]) -> (Chain, Vec<u64>) {
+    let (mut slow, mut fast) = (Chain::begin(genesis.clone(), 1), Chain::begin(genesis, 4));
     let mut envelopes = Vec::new();
     for (number, &(signers, group, outcomes)) in rows.iter().enumerate() {
-        let before = slow.state.summary();
         let envelope = slow.envelope(signers, group, true);
+        // A failure changes nothing but the bytes that its payer has used.
+        let (before, mut registry) = (slow.state.summary(), Registry::clone(slow.state.registry()));
+        let payer = registry.holder(&signers[0]).unwrap();
+        registry.pay(&registry.bill(&envelope, payer, START).unwrap());
+        let before = StateSummary { registry: registry.digest(), ..before };
         assert_eq!(slow.execute(&[envelope]).results[0].outcomes, outcomes, "row {number}");
         let unchanged = StateSummary { seen: before.seen, ..slow.state.summary() } == before;
-        assert!(outcomes[0] == Settled || unchanged, "row {number} failed but changed something");
+        assert!(
+            !outcomes[0].is_failure() || unchanged,
+            "row {number} failed but changed something"
+        );
         envelopes.push(fast.envelope(signers, group, true));
     }
     let results = fast.execute(&envelopes).results;
@@ -52,22 +65,22 @@ fn a_transfer_gets_the_first_outcome_that_applies() {
 
 #[test]
 fn a_trade_needs_both_sides_and_moves_both_legs_or_neither() {
-    let revoke = RevokeMandate { member: PartyId(21), venue: PartyId(VENUE) };
+    let revoke = || RevokeMandate { member: PartyId(21), venue: PartyId(VENUE) };
     let grant = GrantMandate { member: PartyId(21), venue: PartyId(VENUE) };
-    let sale = trade(20, 21, 21, 10, 500);
+    let sale = || trade(20, 21, 21, 10, 500);
     let (chain, _) = check(&[
-        (&[key(20)], &[sale], &[Unauthorized]),
-        (&[key(21)], &[sale], &[Unauthorized]),
+        (&[key(20)], &[sale()], &[Unauthorized]),
+        (&[key(21)], &[sale()], &[Unauthorized]),
         (&[key(VENUE)], &[trade(20, 21, 21, 1_001, CASH + 1)], &[InsufficientSecurities]),
         (&[key(VENUE)], &[trade(20, 21, 21, 10, CASH + 1)], &[InsufficientCash]),
-        (&[key(VENUE)], &[sale], &[Settled]),
-        (&[key(VENUE)], &[revoke], &[Unauthorized]),
-        (&[key(21)], &[revoke], &[Settled]),
-        (&[key(20), key(VENUE)], &[sale], &[Unauthorized]),
-        (&[key(20), key(21)], &[sale], &[Settled]),
+        (&[key(VENUE)], &[sale()], &[Settled]),
+        (&[key(VENUE)], &[revoke()], &[Unauthorized]),
+        (&[key(21)], &[revoke()], &[Settled]),
+        (&[key(20), key(VENUE)], &[sale()], &[Unauthorized]),
+        (&[key(20), key(21)], &[sale()], &[Settled]),
         (&[key(21)], &[GrantMandate { member: PartyId(21), venue: PartyId(20) }], &[UnknownParty]),
         (&[key(21)], &[grant], &[Settled]),
-        (&[key(VENUE)], &[sale], &[Settled]),
+        (&[key(VENUE)], &[sale()], &[Settled]),
     ]);
     assert_eq!([chain.balance(21, 21), chain.balance(20, 0)], [30, CASH + 1_500]);
 }
@@ -103,15 +116,15 @@ fn nothing_moves_into_or_out_of_a_frozen_account() {
 #[test]
 fn a_linked_group_settles_whole_or_leaves_no_trace() {
     let both = [key(20), key(21)];
-    let everyone = [key(20), key(ISSUER), development::governor_key().public()];
+    let everyone = [key(ISSUER), key(20), governor()];
     let upkeep = [
         open(20),
         CreateAsset { issuer: PartyId(ISSUER), symbol: "NEW".parse().unwrap(), decimals: 0 },
         Issue { to: AccountId(200), asset: AssetId(1001), quantity: 9 },
-        AdmitParty { role: Role::Venue, key: STRANGER },
+        admit(Role::Venue, new_key(7)),
         GrantMandate { member: PartyId(20), venue: PartyId(102) },
         Freeze { account: AccountId(200) },
-        RotateKey { party: PartyId(20), key: PublicKey([8; 32]) },
+        rotate(20, new_key(8)),
         open(20),
     ];
     let mut last_fails = [LinkedFailure; 8];
@@ -160,30 +173,30 @@ fn supply_is_capped_and_only_issuer_and_holder_together_redeem() {
 
 #[test]
 fn governors_admit_parties_and_a_rotated_key_stops_working_at_once() {
-    let governor = development::governor_key().public();
-    let (admit, party, new) =
-        (|key| AdmitParty { role: Role::Member, key }, PartyId(102), PublicKey([8; 32]));
+    let (governor, payer, stranger, new) = (governor(), key(21), new_key(7), new_key(8));
+    let admit = |key| admit(Role::Member, key);
     let (chain, created) = check(&[
-        (&[key(20)], &[admit(STRANGER)], &[Unauthorized]),
+        (&[key(20)], &[admit(stranger)], &[Unauthorized]),
         (&[governor], &[admit(key(20))], &[KeyInUse]),
-        (&[STRANGER], &[open(102)], &[UnknownParty]),
-        (&[governor], &[admit(STRANGER)], &[Settled]),
-        (&[STRANGER], &[open(102)], &[Settled]),
+        (&[payer, stranger], &[open(102)], &[UnknownParty]),
+        (&[governor], &[admit(stranger)], &[Settled]),
+        (&[payer, stranger], &[open(102)], &[Settled]),
         (&[key(20)], &[transfer(20, 200, 0, 9)], &[Settled]),
-        (&[governor], &[RotateKey { party, key: new }], &[Unauthorized]),
-        (&[STRANGER], &[RotateKey { party, key: key(20) }], &[KeyInUse]),
-        (&[STRANGER], &[RotateKey { party, key: new }], &[Settled]),
-        (&[STRANGER], &[transfer(200, 20, 0, 1)], &[Unauthorized]),
-        (&[new], &[transfer(200, 20, 0, 1)], &[Settled]),
+        (&[governor], &[rotate(102, new)], &[Unauthorized]),
+        (&[payer, stranger], &[rotate(102, key(20))], &[KeyInUse]),
+        (&[payer, stranger], &[rotate(102, governor)], &[KeyInUse]),
+        (&[payer, stranger], &[rotate(102, new)], &[Settled]),
+        (&[payer, stranger], &[transfer(200, 20, 0, 1)], &[Unauthorized]),
+        (&[payer, new], &[transfer(200, 20, 0, 1)], &[Settled]),
     ]);
     assert_eq!(created, [102, 200]);
-    assert_eq!(chain.state.registry().party_with_key(&new), Some(party));
+    assert_eq!(chain.state.registry().holder(&new), Some(Holder::Party(PartyId(102))));
 }
 
 #[test]
 fn only_live_and_new_envelopes_of_this_network_get_indexes() {
     let mut chain = Chain::new(200, 1);
-    let content = chain.content(&[key(20)], &[transfer(20, 21, 0, 1); 2], false);
+    let content = chain.content(&[key(20)], &vec![transfer(20, 21, 0, 1); 2], false);
     let expiring = |after_ms| seal(Content { expiry: START + after_ms, ..content.clone() });
     let foreign = seal(Content { network: Digest::ZERO, ..content.clone() });
     let envelopes = [

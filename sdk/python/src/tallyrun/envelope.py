@@ -34,6 +34,7 @@ class Content:
     """The last block time at which the envelope can commit, in milliseconds since 1970."""
     nonce: U64
     signers: tuple[Bytes32, ...]
+    """The first of them pays for the envelope's bytes."""
     entries: tuple[Entry, ...]
 
     @cached_property

@@ -10,7 +10,7 @@ from typing import Any, Self
 from ._codec import U8, U16, U64, Bytes32, Bytes96, encode
 from ._hashing import digest
 from .errors import MalformedError
-from .transactions import Role
+from .parties import Quotas, Role
 
 
 @dataclass(frozen=True)
@@ -73,6 +73,7 @@ class Genesis:
     parameters: Parameters
     validators: tuple[Validator, ...]
     governors: Governors
+    quotas: Quotas
     parties: tuple[Party, ...]
     mandates: tuple[Mandate, ...]
     assets: tuple[Asset, ...]
@@ -100,6 +101,7 @@ class Genesis:
                 for validator in fields["validators"]
             ),
             Governors(tuple(map(unhex, governors["keys"])), governors["threshold"]),
+            Quotas(**{name: int(value) for name, value in fields["quotas"].items()}),
             tuple(Party(Role(party["role"]), unhex(party["key"])) for party in fields["parties"]),
             tuple(Mandate(**mandate) for mandate in fields["mandates"]),
             tuple(Asset(**asset) for asset in fields["assets"]),

@@ -11,6 +11,7 @@ from nacl.signing import SigningKey, VerifyKey
 from ._codec import U64, encode
 from ._hashing import digest
 from .errors import MalformedError
+from .parties import KeyUse, ProvenKey
 
 _NAMESPACE = b"\x08tallyrun"
 
@@ -56,6 +57,11 @@ class SecretKey:
     def sign(self, signed: bytes) -> bytes:
         """Signs a digest, such as an envelope's id."""
         return self._key.sign(_NAMESPACE + signed).signature
+
+    def prove(self, network: bytes, usage: KeyUse) -> ProvenKey:
+        """The public key, with the proof of possession without which the ledger accepts none."""
+        signed = digest("possession", network + encode(usage, KeyUse) + self.public)
+        return ProvenKey(self.public, self.sign(signed))
 
     def read_pass(self, network: bytes, expiry: int) -> str:
         """The bearer token that lets its holder read as this party until ``expiry``."""

@@ -24,6 +24,14 @@ class Outcome(enum.StrEnum):
     SYMBOL_IN_USE = enum.auto()
     SUPPLY_EXCEEDED = enum.auto()
     LEDGER_FULL = enum.auto()
+    PENDING = enum.auto()
+    SUSPENDED = enum.auto()
+    UNKNOWN_MOTION = enum.auto()
+    ACCOUNTS_QUOTA = enum.auto()
+    HOLDINGS_QUOTA = enum.auto()
+    ASSETS_QUOTA = enum.auto()
+    BYTES_QUOTA = enum.auto()
+    MOTIONS_QUOTA = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -66,7 +74,7 @@ class EnvelopeResult:
     first_index: U32
     outcomes: tuple[Outcome, ...]
     created: tuple[U64, ...]
-    """The id of each account, asset or party that a settled transaction created, in order."""
+    """The id of each account, asset, party or motion that a transaction created, in order."""
 
     @property
     def leaf(self) -> bytes:

@@ -1,20 +1,14 @@
 """What a party can ask of the ledger. Amounts are whole numbers of an asset's smallest unit."""
 
-import enum
 import re
 from dataclasses import dataclass
 
-from ._codec import U8, U64, Bytes32
+from ._codec import U8, U64
 from .errors import MalformedError
+from .parties import Decision, ProvenKey
 
 CASH = 0
 """The id of the asset that trades are paid in."""
-
-
-class Role(enum.StrEnum):
-    MEMBER = enum.auto()
-    VENUE = enum.auto()
-    ISSUER = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -82,15 +76,18 @@ class Redeem:
 
 
 @dataclass(frozen=True)
-class AdmitParty:
-    role: Role
-    key: Bytes32
+class Propose:
+    """Opens a motion, whose id is ``created`` if the outcome is ``pending``."""
+
+    decision: Decision
 
 
 @dataclass(frozen=True)
 class RotateKey:
+    """Signed by the party's key or by its recovery key."""
+
     party: U64
-    key: Bytes32
+    key: ProvenKey
 
 
 @dataclass(frozen=True)
@@ -105,6 +102,27 @@ class RevokeMandate:
     venue: U64
 
 
+@dataclass(frozen=True)
+class Approve:
+    """Counts only if ``decision`` is the motion's."""
+
+    motion: U64
+    decision: Decision
+
+
+@dataclass(frozen=True)
+class Withdraw:
+    motion: U64
+
+
+@dataclass(frozen=True)
+class SetRecoveryKey:
+    """Signed by the party's key the first time, and by the recovery key itself from then on."""
+
+    party: U64
+    key: ProvenKey
+
+
 Transaction = (
     Transfer
     | Trade
@@ -115,10 +133,13 @@ Transaction = (
     | CreateAsset
     | Issue
     | Redeem
-    | AdmitParty
+    | Propose
     | RotateKey
     | GrantMandate
     | RevokeMandate
+    | Approve
+    | Withdraw
+    | SetRecoveryKey
 )
 
 

@@ -1,0 +1,73 @@
+//! A founding party's or governor's line of `parties.csv`, with proof that it holds its key.
+//!
+//! The network's hash is not known yet, so the proof signs its name.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tallyrun_node::KeyFile;
+use tallyrun_protocol::{Digest, PublicKey};
+
+use crate::output::Output;
+
+/// Print your line of parties.csv, which holds no secret
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tallyrun genesis enrol --key party.key --network-name quayline --name alder --role member")]
+pub struct Args {
+    /// The party's or governor's secret key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The network to be founded
+    #[arg(long, value_name = "NAME")]
+    network_name: String,
+    /// The name by which the other lines and assets.csv refer to you
+    #[arg(long)]
+    name: String,
+    /// What you are to be
+    #[arg(long)]
+    role: FounderRole,
+    /// A venue that may sign your trades, by name; repeat it for several
+    #[arg(long = "venue", value_name = "NAME")]
+    venues: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum FounderRole {
+    Member,
+    Venue,
+    Issuer,
+    Governor,
+}
+
+/// What a founder's proof signs. The venues are in it so that nobody else can add a mandate.
+pub fn digest(
+    network_name: &str,
+    name: &str,
+    role: FounderRole,
+    key: PublicKey,
+    venues: &str,
+) -> Digest {
+    let venues = Vec::from_iter(venues.split_whitespace());
+    Digest::of("enrolment", &(network_name, name, role, key, venues))
+}
+
+pub fn run(Args { key, network_name, name, role, venues }: Args, output: Output) -> Result<()> {
+    let file = KeyFile::read(&key)?;
+    ensure!(!file.development, "everybody knows a development key; make one with `keys new`");
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
+    ensure!(
+        venues.iter().chain([&name]).all(|name| !name.is_empty() && name.chars().all(is_plain)),
+        "a name has only letters, digits and `._-`"
+    );
+    let (secret, venues) = (file.party_key()?, venues.join(" "));
+    let key = secret.public();
+    let proof = secret.sign(&digest(&network_name, &name, role, key, &venues));
+    let line = format!("{name},{},{key},{proof},{venues}", format!("{role:?}").to_lowercase());
+    let value = json!({ "name": name, "role": role, "key": key, "proof": proof, "venues": venues });
+    output.print(&value, line);
+    Ok(())
+}

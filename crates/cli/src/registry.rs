@@ -1,0 +1,60 @@
+//! Lists the parties and the governors' motions, on the word of one validator.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use tallyrun_protocol::{Motion, api::PartyStatus};
+
+use crate::{
+    govern,
+    output::{Output, table},
+    session::Session,
+};
+
+pub async fn parties(session: &Session, output: Output) -> Result<()> {
+    let parties: Vec<PartyStatus> = ask(session, "parties").await?;
+    let header = ["ID", "ROLE", "KEY", "ACCOUNTS", "HOLDINGS", "ASSETS", "BYTES TODAY", "NOTES"];
+    let mut rows = vec![header.map(String::from)];
+    rows.extend(parties.iter().enumerate().map(|(id, party)| {
+        let PartyStatus { role, key, recovery_key, suspended, quotas, used } = party;
+        let notes = [suspended.then_some("suspended"), recovery_key.map(|_| "has a recovery key")];
+        [
+            id.to_string(),
+            format!("{role:?}").to_lowercase(),
+            key.to_string(),
+            format!("{}/{}", used.accounts, quotas.accounts),
+            format!("{}/{}", used.holdings, quotas.holdings),
+            format!("{}/{}", used.assets, quotas.assets),
+            format!("{}/{}", used.bytes_per_day, quotas.bytes_per_day),
+            Vec::from_iter(notes.into_iter().flatten()).join(", "),
+        ]
+    }));
+    output.print(&parties, table(&rows));
+    Ok(())
+}
+
+pub async fn motions(session: &Session, output: Output) -> Result<()> {
+    let motions: Vec<Motion> = ask(session, "motions").await?;
+    let threshold = session.genesis.governors.threshold;
+    let mut rows = vec![["ID", "APPROVALS", "OPEN FOR", "DECISION"].map(String::from)];
+    rows.extend(motions.iter().map(|motion| {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let hours = Duration::from_millis(motion.expiry.0).saturating_sub(now).as_secs() / 3_600;
+        [
+            motion.id.to_string(),
+            format!("{} of {threshold}", motion.approvals.len()),
+            format!("{} d {} h", hours / 24, hours % 24),
+            govern::describe(&motion.decision),
+        ]
+    }));
+    output.print(&motions, table(&rows));
+    Ok(())
+}
+
+async fn ask<T: DeserializeOwned>(session: &Session, what: &str) -> Result<T> {
+    let failed = || format!("cannot list the {what}; try another --validator");
+    let path = format!("/v1/{what}");
+    let body = session.client.unverified(session.validator, &path, session.timeout).await;
+    serde_json::from_slice(&body.with_context(failed)?).with_context(failed)
+}

@@ -1,0 +1,96 @@
+//! The quota of bytes, which bounds how fast a party can fill every validator's disk.
+//!
+//! An envelope's first signer pays for it, whatever becomes of its transactions. A block's envelopes
+//! are all paid for before any runs, so the meters are no concern of the parallel executor.
+//!
+//! A validator refuses what it knows to be over the quota, but it cannot know what the others have
+//! just taken. So a payer has an *overdraft*, as large as all that can be on its way at once. An
+//! envelope within it is paid for and fails with a certified `bytes_quota`, and the debt comes out of
+//! the next days' bytes. An envelope beyond it is dropped, and its lane has to answer for it.
+
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{BatchBody, Envelope, Genesis, Timestamp};
+
+use crate::{Holder, Registry};
+
+/// The quota of a governor or a recovery key: thousands of the few transactions that they send.
+const UPKEEP_BYTES_PER_DAY: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Meter {
+    day: u64,
+    /// Paid for on that day, with the debt of earlier days.
+    bytes: u64,
+}
+
+impl Meter {
+    pub fn new(now: Timestamp, bytes: u64) -> Self {
+        Self { day: now.day(), bytes }
+    }
+
+    #[inline]
+    pub fn used(self, now: Timestamp, quota: u64) -> u64 {
+        self.bytes.saturating_sub(quota.saturating_mul(now.day().saturating_sub(self.day)))
+    }
+}
+
+/// What full lanes hold, and what may be ordered without being certified.
+pub(crate) fn overdraft(genesis: &Genesis) -> u64 {
+    let lanes = genesis.parameters.max_lane_work.saturating_mul(genesis.validators.len() as u64);
+    lanes.saturating_add(genesis.parameters.max_uncertified_work)
+}
+
+/// How a payer's bytes stand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    pub used: u64,
+    pub quota: u64,
+}
+
+/// An envelope that somebody can pay for.
+#[derive(Clone, Copy)]
+pub struct Bill<'a> {
+    pub envelope: &'a Envelope,
+    payer: Holder,
+    /// What its payer has used, with this envelope.
+    used: Meter,
+    /// Then none of its transactions runs.
+    pub(crate) is_overdrawn: bool,
+}
+
+impl Registry {
+    #[inline]
+    pub fn allowance(&self, payer: Holder, now: Timestamp) -> Allowance {
+        let (meter, quota) = match payer {
+            Holder::Party(id) => (self.record(id).bytes, self.record(id).quotas.bytes_per_day),
+            Holder::Recovery(id) => (self.record(id).recovery_bytes, UPKEEP_BYTES_PER_DAY),
+            Holder::Governor(place) => (self.governor_bytes[place], UPKEEP_BYTES_PER_DAY),
+        };
+        Allowance { used: meter.used(now, quota), quota }
+    }
+
+    /// Nothing, if the payer, who holds the envelope's first key, would be beyond its overdraft.
+    #[inline]
+    pub fn bill<'a>(
+        &self,
+        envelope: &'a Envelope,
+        payer: Holder,
+        now: Timestamp,
+    ) -> Option<Bill<'a>> {
+        let Allowance { used, quota } = self.allowance(payer, now);
+        let used = used.saturating_add(BatchBody::envelope_work(envelope.bytes()));
+        let bill =
+            Bill { envelope, payer, used: Meter::new(now, used), is_overdrawn: used > quota };
+        (used <= quota.saturating_add(self.overdraft)).then_some(bill)
+    }
+
+    /// A bill must be paid, or given up, before the next is made out.
+    #[inline]
+    pub fn pay(&mut self, bill: &Bill<'_>) {
+        *match bill.payer {
+            Holder::Party(id) => &mut self.record_mut(id).bytes,
+            Holder::Recovery(id) => &mut self.record_mut(id).recovery_bytes,
+            Holder::Governor(place) => &mut self.governor_bytes[place],
+        } = bill.used;
+    }
+}

@@ -1,0 +1,117 @@
+//! What a group's upkeep has changed so far, so that it can be taken back if the group fails.
+
+use tallyrun_protocol::{AccountId, Asset, AssetId, Mandate, Motion, MotionId, Outcome, PartyId};
+
+use crate::party::PartyRecord;
+use crate::payment::require;
+use crate::{Books, Registry};
+
+/// What a transaction that did not fail came to.
+#[derive(Clone, Copy)]
+pub(crate) struct Done {
+    pub outcome: Outcome,
+    pub created: Option<u64>,
+}
+
+impl Done {
+    pub const SETTLED: Self = Self { outcome: Outcome::Settled, created: None };
+
+    pub fn created(id: u64) -> Self {
+        Self { created: Some(id), ..Self::SETTLED }
+    }
+}
+
+pub(crate) fn next_id(taken: u64, most: u64) -> Result<u64, Outcome> {
+    require(taken < most, Outcome::LedgerFull).map(|()| taken)
+}
+
+/// Each method makes a change and notes what was there before.
+#[derive(Default)]
+pub(crate) struct Changes(Vec<Change>);
+
+enum Change {
+    OpenedAccount(PartyId),
+    CreatedAsset,
+    AdmittedParty,
+    Frozen(AccountId, bool),
+    Supply(AssetId, u64),
+    Party(PartyId, Box<PartyRecord>),
+    Mandate(Mandate, bool),
+    /// With the number that the next motion was to get.
+    Motion(MotionId, Option<Box<Motion>>, MotionId),
+}
+
+impl Changes {
+    pub fn open_account(&mut self, books: &mut impl Books, member: PartyId) {
+        books.open_account(member);
+        books.registry_mut().record_mut(member).accounts += 1;
+        self.0.push(Change::OpenedAccount(member));
+    }
+
+    pub fn set_frozen(&mut self, books: &mut impl Books, account: AccountId, frozen: bool) {
+        let before = books.standing(account).expect("the rule found the account");
+        books.set_frozen(account, frozen);
+        self.0.push(Change::Frozen(account, before.frozen));
+    }
+
+    pub fn push_asset(&mut self, registry: &mut Registry, asset: Asset) {
+        registry.push_asset(asset);
+        self.0.push(Change::CreatedAsset);
+    }
+
+    pub fn set_supply(&mut self, registry: &mut Registry, asset: AssetId, supply: u64) {
+        self.0.push(Change::Supply(asset, registry.set_supply(asset, supply)));
+    }
+
+    pub fn push_party(&mut self, registry: &mut Registry, record: PartyRecord) {
+        registry.push_party(record);
+        self.0.push(Change::AdmittedParty);
+    }
+
+    pub fn edit_party(
+        &mut self,
+        registry: &mut Registry,
+        party: PartyId,
+        edit: impl FnOnce(&mut PartyRecord),
+    ) {
+        let mut record = *registry.record(party);
+        edit(&mut record);
+        self.0.push(Change::Party(party, Box::new(registry.replace_party(party, record))));
+    }
+
+    pub fn set_mandate(&mut self, registry: &mut Registry, mandate: Mandate, in_force: bool) {
+        self.0.push(Change::Mandate(mandate, registry.set_mandate(mandate, in_force)));
+    }
+
+    /// Opens, changes or closes a motion.
+    pub fn set_motion(&mut self, registry: &mut Registry, id: MotionId, motion: Option<Motion>) {
+        let next = registry.next_motion;
+        if motion.is_some() && id == next {
+            registry.next_motion = MotionId(id.0 + 1);
+        }
+        self.0.push(Change::Motion(id, registry.set_motion(id, motion).map(Box::new), next));
+    }
+
+    pub fn undo(self, books: &mut impl Books) {
+        for change in self.0.into_iter().rev() {
+            match change {
+                Change::OpenedAccount(member) => {
+                    books.unopen_account();
+                    books.registry_mut().record_mut(member).accounts -= 1;
+                }
+                Change::CreatedAsset => books.registry_mut().pop_asset(),
+                Change::AdmittedParty => books.registry_mut().pop_party(),
+                Change::Frozen(account, frozen) => books.set_frozen(account, frozen),
+                Change::Supply(asset, supply) => _ = books.registry_mut().set_supply(asset, supply),
+                Change::Party(id, record) => _ = books.registry_mut().replace_party(id, *record),
+                Change::Mandate(mandate, held) => {
+                    books.registry_mut().set_mandate(mandate, held);
+                }
+                Change::Motion(id, motion, next) => {
+                    books.registry_mut().set_motion(id, motion.map(|motion| *motion));
+                    books.registry_mut().next_motion = next;
+                }
+            }
+        }
+    }
+}

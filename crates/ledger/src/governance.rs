@@ -1,0 +1,107 @@
+//! The governors' motions, and what their decisions do.
+
+use tallyrun_protocol::{Decision, Motion, MotionId, Outcome, PublicKey, Timestamp};
+
+use crate::bytes::Meter;
+use crate::changes::{Changes, Done, next_id};
+use crate::party::PartyRecord;
+use crate::payment::require;
+use crate::{Holder, MAX_IDS, Registry};
+
+/// Opens a motion, or with `motion` adds to an open one. At the threshold, carries it out.
+pub(crate) fn approve(
+    registry: &mut Registry,
+    changes: &mut Changes,
+    motion: Option<MotionId>,
+    decision: &Decision,
+    signers: &[PublicKey],
+    now: Timestamp,
+) -> Result<Done, Outcome> {
+    let governors = governors_among(registry, signers)?;
+    let is_new = motion.is_none();
+    let mut motion = match motion {
+        Some(id) => (registry.motion(id).filter(|open| open.decision == *decision).cloned())
+            .ok_or(Outcome::UnknownMotion)?,
+        None => Motion {
+            id: registry.next_motion,
+            decision: decision.clone(),
+            approvals: Vec::new(),
+            expiry: now + Motion::LIFETIME_MS,
+        },
+    };
+    check(registry, decision)?;
+    let added = Vec::from_iter(governors.into_iter().filter(|key| !motion.approvals.contains(key)));
+    motion.approvals.extend(&added);
+
+    if motion.approvals.len() >= usize::from(registry.governors.threshold) {
+        changes.set_motion(registry, motion.id, None);
+        return carry_out(registry, changes, decision, now);
+    }
+    let standing = |key| registry.motions().filter(|open| open.approvals.contains(key)).count();
+    let has_room = added.iter().all(|key| standing(key) < Motion::MAX_PER_GOVERNOR);
+    require(has_room, Outcome::MotionsQuota)?;
+    let created = is_new.then_some(motion.id.0);
+    changes.set_motion(registry, motion.id, Some(motion));
+    Ok(Done { outcome: Outcome::Pending, created })
+}
+
+/// A motion that nobody approves any more is closed.
+pub(crate) fn withdraw(
+    registry: &mut Registry,
+    changes: &mut Changes,
+    id: MotionId,
+    signers: &[PublicKey],
+) -> Result<Done, Outcome> {
+    let governors = governors_among(registry, signers)?;
+    let mut motion = registry.motion(id).ok_or(Outcome::UnknownMotion)?.clone();
+    motion.approvals.retain(|key| !governors.contains(key));
+    changes.set_motion(registry, id, Some(motion).filter(|it| !it.approvals.is_empty()));
+    Ok(Done::SETTLED)
+}
+
+fn governors_among(registry: &Registry, signers: &[PublicKey]) -> Result<Vec<PublicKey>, Outcome> {
+    let is_governor = |key: &&PublicKey| matches!(registry.holder(key), Some(Holder::Governor(_)));
+    let governors = Vec::from_iter(signers.iter().filter(is_governor).copied());
+    require(!governors.is_empty(), Outcome::Unauthorized).map(|()| governors)
+}
+
+/// Every approval checks this, so that a governor learns at once of a decision that cannot be.
+fn check(registry: &Registry, decision: &Decision) -> Result<(), Outcome> {
+    match *decision {
+        Decision::AdmitParty { key, .. } => require(!registry.knows(&key.key), Outcome::KeyInUse),
+        Decision::SetQuotas { party, .. }
+        | Decision::Suspend { party }
+        | Decision::Reinstate { party } => {
+            require(registry.has_party(party), Outcome::UnknownParty)
+        }
+    }
+}
+
+fn carry_out(
+    registry: &mut Registry,
+    changes: &mut Changes,
+    decision: &Decision,
+    now: Timestamp,
+) -> Result<Done, Outcome> {
+    match *decision {
+        Decision::AdmitParty { role, key } => {
+            let id = next_id(registry.party_count() as u64, MAX_IDS)?;
+            let record = PartyRecord::new(role, key.key, registry.default_quotas);
+            changes.push_party(registry, record);
+            return Ok(Done::created(id));
+        }
+        Decision::SetQuotas { party, quotas } => changes.edit_party(registry, party, |record| {
+            // What was sent under a larger quota is no debt under a smaller one.
+            let used = record.bytes.used(now, record.quotas.bytes_per_day);
+            (record.quotas, record.bytes) =
+                (quotas, Meter::new(now, used.min(quotas.bytes_per_day)));
+        }),
+        Decision::Suspend { party } => {
+            changes.edit_party(registry, party, |record| record.suspended = true)
+        }
+        Decision::Reinstate { party } => {
+            changes.edit_party(registry, party, |record| record.suspended = false)
+        }
+    }
+    Ok(Done::SETTLED)
+}

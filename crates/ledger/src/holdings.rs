@@ -1,0 +1,90 @@
+//! The quota of holdings, which bounds the memory that balances take.
+//!
+//! A *holding* is a balance above zero of one security in one account. Anybody can send a security
+//! to any account, so counting a holding against the account's member would let others use up that
+//! member's quota. Instead the party that opens a holding pays for its room: the buyer in a trade,
+//! the sender of a transfer or a sweep, or the issuer. Emptying the holding gives the room to the
+//! account's member. So all parties' counts add up to at least the holdings that there are.
+//!
+//! Whether a credit opens a holding depends on every earlier transaction on that balance, and asking
+//! would serialise a block. So the counts are brought up to date once, at the block's end, from what
+//! the block came to. Only the credits of a party that began the block without room read the balance.
+
+use tallyrun_protocol::{AssetId, PartyId, Transaction};
+
+use crate::payment::Group;
+use crate::{Balance, Books};
+
+/// A security's balance went from zero to more, or back.
+#[derive(Clone, Copy, Debug)]
+pub struct HoldingChange {
+    pub balance: Balance,
+    /// The account's member.
+    pub member: u32,
+    pub opened: bool,
+}
+
+/// Whether this credits a security to an account whose member need not have agreed.
+#[inline]
+pub(crate) fn is_delivery(transaction: &Transaction) -> bool {
+    use Transaction::*;
+    matches!(
+        *transaction,
+        Transfer { asset, .. } | Sweep { asset, .. } | Issue { asset, .. } if asset != AssetId::CASH
+    )
+}
+
+/// A balance to which the block delivered.
+struct Delivery {
+    balance: Balance,
+    sender: PartyId,
+    /// Openings less closings, which is 1 if the block as a whole opened the holding.
+    opened: i64,
+    member: PartyId,
+}
+
+/// Ends a block. `delivering` are its settled groups that have a delivery in them, in order.
+pub(crate) fn count<'a, B: Books>(books: &mut B, delivering: impl Iterator<Item = Group<'a>>) {
+    let transactions = delivering.flat_map(Group::transactions).map(|(_, transaction)| transaction);
+    let mut deliveries = Vec::from_iter(transactions.filter_map(|it| delivery(books, it)));
+    // The sort is stable, so the first sender to each balance remains.
+    deliveries.sort_by_key(|delivery| delivery.balance);
+    deliveries.dedup_by_key(|delivery| delivery.balance);
+
+    let mut growth = vec![0_i64; books.registry().party_count()];
+    for HoldingChange { balance, member, opened } in books.holding_changes() {
+        let step = if opened { 1 } else { -1 };
+        // The changes of a party whose admission was undone cancel out.
+        if let Some(growth) = growth.get_mut(member as usize) {
+            *growth += step;
+        }
+        if let Ok(at) = deliveries.binary_search_by_key(&balance, |delivery| delivery.balance) {
+            deliveries[at].opened += step;
+        }
+    }
+    for delivery in deliveries.iter().filter(|delivery| delivery.opened > 0) {
+        growth[delivery.member.0 as usize] -= 1;
+        growth[delivery.sender.0 as usize] += 1;
+    }
+    for (party, growth) in (0..).map(PartyId).zip(growth) {
+        books.registry_mut().count_holdings(party, growth);
+    }
+}
+
+/// Nothing if the sender has no room, for then it was not this that opened the holding.
+fn delivery(books: &impl Books, transaction: &Transaction) -> Option<Delivery> {
+    let (sender, to, asset) = match *transaction {
+        Transaction::Transfer { from, to, asset, .. } | Transaction::Sweep { from, to, asset } => {
+            (books.standing(from)?.member, to, asset)
+        }
+        Transaction::Issue { to, asset, .. } => (books.registry().issuer_of(asset)?, to, asset),
+        _ => return None,
+    };
+    let (balance, member) = (Balance::new(to, asset), books.standing(to)?.member);
+    (asset != AssetId::CASH && !books.registry().record(sender).holdings_full).then_some(Delivery {
+        balance,
+        sender,
+        opened: 0,
+        member,
+    })
+}

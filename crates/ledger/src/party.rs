@@ -1,0 +1,76 @@
+//! What the ledger knows of one party, and whose a key is.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{PartyId, PublicKey, Quotas, Role, Timestamp, api::PartyStatus};
+
+use crate::bytes::Meter;
+
+/// Whose a key is. No key has two holders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Holder {
+    Party(PartyId),
+    /// It has bytes of its own, so that a thief cannot prevent a recovery by spending the party's.
+    Recovery(PartyId),
+    /// By its place in the genesis.
+    Governor(usize),
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Party(party) => write!(f, "party {party}"),
+            Self::Recovery(party) => write!(f, "the recovery key of party {party}"),
+            Self::Governor(place) => write!(f, "governor {place}"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PartyRecord {
+    pub role: Role,
+    pub key: PublicKey,
+    pub suspended: bool,
+    /// Whether `holdings` had reached its quota when this block began. Payments look at this and
+    /// not at the count, which would make each of them depend on all before it.
+    pub holdings_full: bool,
+    pub recovery_key: Option<PublicKey>,
+    pub quotas: Quotas,
+    pub accounts: u64,
+    pub holdings: u64,
+    pub assets: u64,
+    pub bytes: Meter,
+    pub recovery_bytes: Meter,
+}
+
+impl PartyRecord {
+    pub fn new(role: Role, key: PublicKey, quotas: Quotas) -> Self {
+        Self {
+            role,
+            key,
+            suspended: false,
+            holdings_full: quotas.holdings == 0,
+            recovery_key: None,
+            quotas,
+            accounts: 0,
+            holdings: 0,
+            assets: 0,
+            bytes: Meter::default(),
+            recovery_bytes: Meter::default(),
+        }
+    }
+
+    pub fn keys(&self, id: PartyId) -> impl Iterator<Item = (PublicKey, Holder)> + use<> {
+        let recovery = self.recovery_key.map(|key| (key, Holder::Recovery(id)));
+        [(self.key, Holder::Party(id))].into_iter().chain(recovery)
+    }
+
+    pub fn status(&self, now: Timestamp) -> PartyStatus {
+        let Self { role, key, suspended, recovery_key, quotas, accounts, holdings, assets, .. } =
+            *self;
+        let bytes_per_day = self.bytes.used(now, quotas.bytes_per_day);
+        let used = Quotas { accounts, holdings, assets, bytes_per_day };
+        PartyStatus { role, key, recovery_key, suspended, quotas, used }
+    }
+}

@@ -1,0 +1,187 @@
+//! Each quota stops the party that has used it up, names itself, and hinders nobody else.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tallyrun_protocol::Outcome::*;
+use tallyrun_protocol::*;
+
+use crate::chain::*;
+
+const VENUE: u64 = development::VENUE.0;
+const ISSUER: u64 = development::ISSUER.0;
+const AMPLE: Quotas = Quotas::STANDARD;
+
+fn set_quotas(chain: &mut Chain, party: u64, quotas: Quotas) {
+    let decision = Decision::SetQuotas { party: PartyId(party), quotas };
+    assert_eq!(chain.run(&[governor()], &[propose(decision)]).outcomes, [Settled]);
+}
+
+fn used(chain: &Chain, party: u64) -> Quotas {
+    let mut parties = chain.state.registry().parties(chain.state.checkpoint().time);
+    parties.nth(party as usize).unwrap().used
+}
+
+fn issue(to: u64, asset: u64) -> Transaction {
+    Transaction::Issue { to: AccountId(to), asset: AssetId(asset), quantity: 1 }
+}
+
+fn work(envelope: &Envelope) -> u64 {
+    BatchBody::envelope_work(envelope.bytes())
+}
+
+#[test]
+fn accounts_and_assets_count_from_the_genesis_and_end_exactly_at_the_quota() {
+    let quotas = Quotas { accounts: 3, assets: 1_002, ..AMPLE };
+    let mut chain = Chain::begin(Genesis { quotas, ..genesis(200) }, 2);
+    let create = |symbol: &str| Transaction::CreateAsset {
+        issuer: PartyId(ISSUER),
+        symbol: symbol.parse().unwrap(),
+        decimals: 0,
+    };
+    assert_eq!(chain.run(&[key(20)], &[open(20), open(20)]).outcomes, [Settled, AccountsQuota]);
+    assert_eq!(chain.run(&[key(21)], &[open(21)]).outcomes, [Settled]);
+    let created = chain.run(&[key(ISSUER)], &[create("A"), create("B")]);
+    assert_eq!(created.outcomes, [Settled, AssetsQuota]);
+
+    set_quotas(&mut chain, 20, Quotas { accounts: 4, ..quotas });
+    assert_eq!(chain.run(&[key(20)], &[open(20), open(20)]).outcomes, [Settled, AccountsQuota]);
+}
+
+#[test]
+fn whoever_opens_a_holding_pays_for_it_and_its_member_gets_the_room_back() {
+    for threads in [1, 4] {
+        // Members 20 and 21 each open with two holdings.
+        let mut chain = Chain::new(200, threads);
+        let mut step = |signer, transactions: &[Transaction], expected: [u64; 3]| {
+            let result = chain.run(&[key(signer)], transactions);
+            assert!(result.outcomes.iter().all(|&outcome| outcome == Settled));
+            assert_eq!([20, 21, ISSUER].map(|party| used(&chain, party).holdings), expected);
+        };
+        step(20, &[transfer(20, 21, 21, 1), transfer(20, 21, 21, 1)], [3, 2, 0]);
+        step(20, &[transfer(20, 21, 21, 1), transfer(20, 21, 0, 1)], [3, 2, 0]);
+        step(ISSUER, &[issue(21, 5), issue(21, 21)], [3, 2, 1]);
+        step(VENUE, &[trade(0, 21, 6, 1, 1)], [3, 3, 1]);
+        step(VENUE, &[trade(0, 21, 7, 1, 1), trade(21, 0, 7, 1, 1)], [3, 3, 1]);
+        step(21, &[sweep(21, 121, 6)], [3, 3, 1]);
+        step(21, &[sweep(21, 20, 21), sweep(21, 20, 9)], [3, 2, 1]);
+    }
+}
+
+#[test]
+fn a_party_without_room_opens_no_holding_but_does_all_else() {
+    for threads in [1, 4] {
+        let mut chain = Chain::new(200, threads);
+        set_quotas(&mut chain, 20, Quotas { holdings: 2, ..AMPLE });
+        set_quotas(&mut chain, ISSUER, Quotas { holdings: 0, ..AMPLE });
+        let rows = [
+            (20, transfer(20, 21, 21, 1_001), InsufficientSecurities),
+            (20, transfer(20, 21, 21, 1), HoldingsQuota),
+            (20, sweep(20, 21, 21), HoldingsQuota),
+            (20, sweep(20, 21, 9), Settled),
+            (20, transfer(20, 0, 21, 1), Settled),
+            (20, transfer(20, 21, 0, 1), Settled),
+            (ISSUER, issue(21, 5), HoldingsQuota),
+            (ISSUER, issue(21, 22), Settled),
+            (VENUE, trade(21, 20, 22, 1, 1), HoldingsQuota),
+            (21, transfer(21, 20, 22, 1), Settled),
+            (VENUE, trade(21, 20, 22, 1, 1), Settled),
+            // It cannot take on what the buyer has opened, by adding to it.
+            (VENUE, trade(20, 21, 21, 1, 1), Settled),
+            (20, transfer(20, 21, 21, 1), Settled),
+        ];
+        let block =
+            rows.clone().map(|(signer, it, _)| chain.envelope(&[key(signer)], &[it], false));
+        let outcomes = chain.execute(&block).results.into_iter().map(|result| result.outcomes[0]);
+        assert_eq!(Vec::from_iter(outcomes), rows.map(|row| row.2));
+        assert_eq!([20, 21].map(|party| used(&chain, party).holdings), [2, 4]);
+
+        chain.run(&[key(20)], &[sweep(20, 0, 22)]);
+        assert_eq!(chain.run(&[key(VENUE)], &[trade(0, 20, 3, 1, 1)]).outcomes, [Settled]);
+    }
+}
+
+#[test]
+fn the_counts_always_cover_the_holdings_that_there_are() {
+    let (mut chain, rng) = (Chain::new(2_000, 4), &mut ChaCha8Rng::seed_from_u64(1));
+    for _ in 0..30 {
+        let block = chain.traffic(rng, 300);
+        chain.execute(&block);
+        let accounts = (0..).map_while(|id| chain.state.account(AccountId(id)));
+        let holdings = accounts.flat_map(|it| it.holdings).filter(|it| it.asset != AssetId::CASH);
+        let counted: u64 = (0..=ISSUER).map(|party| used(&chain, party).holdings).sum();
+        assert_eq!(counted, holdings.count() as u64);
+    }
+}
+
+#[test]
+fn the_first_signer_pays_once_for_an_envelope_whatever_becomes_of_it() {
+    let mut chain = Chain::new(200, 1);
+    let failing = chain.envelope(&[key(20), key(VENUE)], &[trade(999, 21, 1, 1, 1)], false);
+    let strangers = chain.envelope(&[new_key(7), key(21)], &[transfer(21, 20, 0, 1)], false);
+    let block = [failing.clone(), strangers, failing.clone()];
+    assert_eq!(chain.execute(&block).kept, [0]);
+    assert!(chain.execute(&block).kept.is_empty());
+    let paid = [20, 21, VENUE].map(|party| used(&chain, party).bytes_per_day);
+    assert_eq!(paid, [work(&failing), 0, 0]);
+}
+
+/// As when the party's own validator orders whatever it likes.
+#[test]
+fn beyond_its_bytes_a_party_is_told_so_and_beyond_its_overdraft_it_leaves_no_trace() {
+    let mut genesis = genesis(200);
+    (genesis.parameters.max_lane_work, genesis.parameters.max_uncertified_work) = (300, 200);
+    let mut chain = Chain::begin(genesis, 2);
+    let pay =
+        |chain: &mut Chain, from| chain.envelope(&[key(from)], &[transfer(from, 0, 0, 1)], false);
+    let one = work(&pay(&mut chain, 20));
+    assert_eq!(500 / one, 2);
+    set_quotas(&mut chain, 20, Quotas { bytes_per_day: 3 * one, ..AMPLE });
+    chain.run(&[key(22)], &[transfer(22, 0, 0, 1)]);
+
+    let block = [20, 20, 20, 20, 20, 20, 21].map(|from| pay(&mut chain, from));
+    let executed = chain.execute(&block);
+    let outcomes = Vec::from_iter(executed.results.iter().map(|result| result.outcomes[0]));
+    assert_eq!(outcomes, [Settled, Settled, Settled, BytesQuota, BytesQuota, Settled]);
+    assert_eq!(executed.kept, [0, 1, 2, 3, 4, 6]);
+    assert_eq!(chain.balance(20, 0), 100_000_000 - 3);
+    let before = chain.state.summary();
+    chain.execute(&block[5..6]);
+    assert_eq!(chain.state.summary(), before);
+
+    // The overdraft comes out of the next day's bytes.
+    chain.wait(Timestamp::DAY_MS);
+    assert_eq!(used(&chain, 20).bytes_per_day, 2 * one);
+    chain.wait(Timestamp::DAY_MS);
+    assert_eq!(chain.run(&[key(20)], &[transfer(20, 0, 0, 1)]).outcomes, [Settled]);
+}
+
+#[test]
+fn a_thief_who_spends_the_bytes_does_not_stop_the_recovery_key() {
+    let mut chain = Chain::new(200, 1);
+    chain.run(&[key(20)], &[name_recovery_key(20, new_key(1))]);
+    set_quotas(&mut chain, 20, Quotas { bytes_per_day: 0, ..AMPLE });
+    assert_eq!(chain.run(&[key(20)], &[open(20)]).outcomes, [BytesQuota]);
+    assert_eq!(chain.run(&[new_key(1)], &[rotate(20, new_key(2))]).outcomes, [Settled]);
+}
+
+#[test]
+fn what_nobody_paid_for_is_reported_for_the_lane_that_carried_it() {
+    let mut chain = Chain::new(200, 1);
+    let [first, second] =
+        [20, 21].map(|member| chain.envelope(&[key(member)], &[open(member)], false));
+    let strangers = chain.envelope(&[new_key(7)], &[open(20)], false);
+    let forged = Envelope::new(second.content().clone(), vec![Signature([1; 64])]).unwrap();
+    let batch = |lane, envelopes: &[&Envelope]| {
+        Batch::new(BatchBody {
+            lane: ValidatorId(lane),
+            parent: Tip::START,
+            envelopes: envelopes.iter().map(|envelope| envelope.bytes().clone()).collect(),
+            signature: Signature([0; 64]),
+        })
+    };
+    let batches =
+        [batch(0, &[&first, &forged]), batch(1, &[&second]), batch(2, &[&first, &strangers])];
+    let well_signed = [&first, &second, &first, &strangers].map(Envelope::clone);
+    let unpaid = chain.execute(&well_signed).unpaid_work(4, &batches, &well_signed);
+    assert_eq!(unpaid, [work(&forged), 0, batches[2].work(), 0]);
+}

@@ -1,0 +1,77 @@
+"""A party's role, quotas and keys, and what the governors can decide about it."""
+
+import enum
+from dataclasses import dataclass
+
+from ._codec import U64, Bytes32, Bytes64
+
+
+class Role(enum.StrEnum):
+    MEMBER = enum.auto()
+    VENUE = enum.auto()
+    ISSUER = enum.auto()
+
+
+@dataclass(frozen=True)
+class Quotas:
+    accounts: U64
+    holdings: U64
+    assets: U64
+    bytes_per_day: U64
+
+
+@dataclass(frozen=True)
+class ForAdmission:
+    """The first key of a party that the governors are to admit."""
+
+    role: Role
+
+
+@dataclass(frozen=True)
+class ForSigning:
+    """The key that replaces the one with which the party signs."""
+
+    party: U64
+
+
+@dataclass(frozen=True)
+class ForRecovery:
+    """The key that the party keeps offline, to replace the other if that is lost or stolen."""
+
+    party: U64
+
+
+KeyUse = ForAdmission | ForSigning | ForRecovery
+
+
+@dataclass(frozen=True)
+class ProvenKey:
+    """A key with its proof of possession, from ``SecretKey.prove``."""
+
+    key: Bytes32
+    proof: Bytes64
+
+
+@dataclass(frozen=True)
+class AdmitParty:
+    role: Role
+    key: ProvenKey
+
+
+@dataclass(frozen=True)
+class SetQuotas:
+    party: U64
+    quotas: Quotas
+
+
+@dataclass(frozen=True)
+class Suspend:
+    party: U64
+
+
+@dataclass(frozen=True)
+class Reinstate:
+    party: U64
+
+
+Decision = AdmitParty | SetQuotas | Suspend | Reinstate
