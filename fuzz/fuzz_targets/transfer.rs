@@ -10,17 +10,17 @@ use tallyrun_consensus::genesis_block;
 use tallyrun_fuzz::{Edit, edited};
 use tallyrun_node::{
     PeerMessage,
-    snapshot_message::{Offer, PIECE_BYTES, Piece, PieceId, Reply, Request},
+    snapshot_message::{PIECE_BYTES, Piece, PieceId, Reply, Request},
 };
 use tallyrun_protocol::{
     Aggregate, Checkpoint, CheckpointProof, Committee, Height, StateCertificate, bls, development,
 };
-use tallyrun_state::{SnapshotFile, State};
+use tallyrun_state::{Seal, SnapshotFile, State};
 use tempfile::NamedTempFile;
 
 struct Truth {
     committee: Committee,
-    offer: Offer,
+    offer: Seal,
     file: SnapshotFile,
     chunks: Vec<Vec<u8>>,
     /// One honest frame of each kind.
@@ -41,7 +41,7 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let later = Checkpoint { height: Height(1), previous: checkpoint.id(), ..checkpoint };
     let proof =
         CheckpointProof { links: vec![checkpoint], certificate: certify(later, &committee) };
-    let offer = Offer { proof, block, history_from: Height(1) };
+    let offer = Seal { proof, block };
     assert!(offer.is_genuine(&committee));
 
     let id = PieceId { snapshot: Height(0), chunk: 0, piece: 0 };

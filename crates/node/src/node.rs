@@ -19,7 +19,10 @@ use crate::{
         disk,
         driver::{Helpers, Ordering},
     },
-    runtime::stop::{Stop, Threads},
+    runtime::{
+        health_log,
+        stop::{Stop, Threads},
+    },
     setup::genesis_file,
     shared::Shared,
     sync::{
@@ -47,6 +50,7 @@ fn store_config(config: &Config, genesis: &Genesis, me: ValidatorId) -> store::C
     let fitting = config.history.retention_bytes().map_or(u64::MAX, |budget| budget / 32);
     store::Config {
         segment_bytes: fitting.clamp(32 << 10, usual.segment_bytes.into()) as u32,
+        reserved_bytes: config.admission.min_free_mib.saturating_mul(1 << 20),
         ..usual
     }
 }
@@ -95,6 +99,7 @@ impl Node {
             certification: Certification::new(metrics.stages.certificate.clone()),
             registry: Mutex::new(Arc::new(Registry::new(&genesis)?)),
             snapshot_store: SnapshotStore::new(&config.data),
+            snapshot_search: Mutex::default(),
             old_blocks: Default::default(),
             tickets: Default::default(),
             latest: Default::default(),
@@ -111,6 +116,7 @@ impl Node {
         let (snapshots, begun) = std_mpsc::channel();
         let snapshot_writer =
             SnapshotWriter::new(shared.clone(), disk.clone(), results.clone(), begun);
+        let transfer_disk = disk.clone();
         let helpers = Helpers { syncs, queries, transfer };
         let ordering = Ordering::new(shared.clone(), keys, opened, helpers, messages);
         let mut crew = Crew { threads: &mut node.threads, shared };
@@ -124,7 +130,9 @@ impl Node {
             Execution::start(shared, results, snapshots, before_block)?.run()
         })?;
         crew.spawn_infallible("snapshots", |_| snapshot_writer.run())?;
-        crew.spawn_infallible("transfer", |shared| state_sync::run(&shared, replies))?;
+        crew.spawn_infallible("transfer", move |shared| {
+            state_sync::run(&shared, &transfer_disk, replies)
+        })?;
         crew.spawn("api", |shared| api::serve(&shared, listener, router))?;
         Ok(node)
     }
@@ -190,6 +198,7 @@ fn order(
         tokio::select! {
             ended = ordering => ended?,
             () = shared.stop.requested() => Ok(()),
+            never = health_log::run(|| shared.health()) => match never {},
         }
     })
 }

@@ -1,6 +1,6 @@
 //! What the validator's threads have in common.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyrun_ledger::Registry;
@@ -18,8 +18,11 @@ use crate::{
     metrics::Metrics,
     ordering::input::Input,
     runtime::stop::Stop,
-    sync::snapshots::SnapshotStore,
+    sync::snapshots::{Search, SnapshotStore},
 };
+
+/// A certificate normally follows execution within a fraction of a second.
+const MAX_CERTIFICATE_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Shared {
     pub config: Config,
@@ -38,6 +41,8 @@ pub struct Shared {
     pub certification: Certification,
     pub registry: Mutex<Arc<Registry>>,
     pub snapshot_store: SnapshotStore,
+    /// Written by the `transfer` thread alone.
+    pub snapshot_search: Mutex<Option<Search>>,
     pub old_blocks: OldBlocks,
     pub tickets: Tickets,
     pub latest: Latest,
@@ -72,7 +77,13 @@ impl Shared {
             )),
             Err(problem) => Some(problem.message),
             Ok(()) if !node_status.status.voting => Some("not voting yet after its start".into()),
-            Ok(()) => None,
+            Ok(()) => self.certification.waiting_for(MAX_CERTIFICATE_WAIT).map(|height| {
+                format!("waiting for {quorum} validators to execute and endorse height {height}")
+            }),
+        };
+        let reason = match (reason, *self.snapshot_search.lock()) {
+            (Some(reason), Some(search)) => Some(format!("{reason}; {search}")),
+            (reason, _) => reason,
         };
         Health { healthy: reason.is_none(), reason }
     }

@@ -6,6 +6,7 @@
 
 mod file;
 mod rebuild;
+mod seal;
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use tallyrun_protocol::{Checkpoint, Digest, StateSummary, codec};
 
 pub use self::file::{SnapshotError, SnapshotFile};
 pub use self::rebuild::{ChunkError, Rebuild};
+pub use self::seal::Seal;
 use crate::State;
 use crate::accounts::{Accounts, accounts_in, top_tree};
 use crate::seen::{self, Page};

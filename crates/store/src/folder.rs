@@ -18,11 +18,17 @@ const VERSION: u32 = 2;
 #[derive(Debug)]
 pub struct Folder {
     pub path: PathBuf,
+    reserved_bytes: u64,
     _lock: File,
 }
 
 impl Folder {
-    pub fn claim(path: &Path, network: Digest, validator: ValidatorId) -> Result<Self> {
+    pub fn claim(
+        path: &Path,
+        network: Digest,
+        validator: ValidatorId,
+        reserved_bytes: u64,
+    ) -> Result<Self> {
         fs::create_dir_all(path).at(path)?;
         let lock = File::create(path.join(LOCK)).at(path)?;
         match lock.try_lock() {
@@ -40,12 +46,20 @@ impl Folder {
             sync(&path.join(".."))?;
         }
         check(path, &expected)?;
-        Ok(Self { path: path.into(), _lock: lock })
+        Ok(Self { path: path.into(), reserved_bytes, _lock: lock })
     }
 
     pub fn free_bytes(&self) -> Result<u64> {
         let space = rustix::fs::statvfs(&self.path).map_err(io::Error::from).at(&self.path)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    /// Fails unless `bytes` more could be written without touching the chain's reserve.
+    pub fn check_room(&self, bytes: u64) -> Result<()> {
+        if self.free_bytes()? < self.reserved_bytes.saturating_add(bytes) {
+            return Err(Error::Full(self.path.clone()));
+        }
+        Ok(())
     }
 }
 

@@ -74,24 +74,9 @@ impl Reader {
 
     /// Proves the checkpoint at `height`, once that and all up to a certified one are executed.
     pub fn proof(&self, height: Height) -> Result<Option<CheckpointProof>> {
-        self.prove(height, |link| self.checkpoint(link))
-    }
-
-    /// The same for a checkpoint whose results need not be held, as a snapshot's from a peer.
-    pub fn proof_of(&self, first: Checkpoint) -> Result<Option<CheckpointProof>> {
-        self.prove(first.height, |link| {
-            if link == first.height { Ok(Some(first)) } else { self.checkpoint(link) }
-        })
-    }
-
-    fn prove(
-        &self,
-        height: Height,
-        checkpoint: impl Fn(Height) -> Result<Option<Checkpoint>>,
-    ) -> Result<Option<CheckpointProof>> {
         let Some(certificate) = self.certificate(height)? else { return Ok(None) };
         let between = height.0..certificate.checkpoint.height.0;
-        let links: Result<Option<_>> = between.map(Height).map(checkpoint).collect();
+        let links: Result<Option<_>> = between.map(|link| self.checkpoint(Height(link))).collect();
         Ok(links?.map(|links| CheckpointProof { links, certificate }))
     }
 

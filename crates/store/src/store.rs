@@ -24,11 +24,19 @@ pub struct Config {
     pub segment_bytes: u32,
     /// The most envelope ids to gather in memory before they are written out.
     pub ids_per_run: u64,
+    /// The last of the disk is for the chain. Work that can wait leaves this much free.
+    pub reserved_bytes: u64,
 }
 
 impl Config {
     pub fn new(network: Digest, validator: ValidatorId) -> Self {
-        Self { network, validator, segment_bytes: 64 << 20, ids_per_run: 1 << 17 }
+        Self {
+            network,
+            validator,
+            segment_bytes: 64 << 20,
+            ids_per_run: 1 << 17,
+            reserved_bytes: 0,
+        }
     }
 
     /// All validators see the same envelopes, and should not all be writing them at once.
@@ -60,10 +68,11 @@ impl Store {
     /// Everything recovered is durable. A missing or empty folder is a lost disk: it opens, and
     /// has no [`Recovered::safety`].
     pub fn open(dir: &Path, config: Config) -> Result<(Self, Recovered)> {
-        let folder = Arc::new(Folder::claim(dir, config.network, config.validator)?);
+        let folder =
+            Arc::new(Folder::claim(dir, config.network, config.validator, config.reserved_bytes)?);
         let (chain, recovered) = Chain::open(&dir.join(layout::CHAIN), config.segment_bytes)?;
         let executed = Arc::new(Executed::open(&dir.join(layout::RESULTS), &config)?);
-        let _upkeep = Upkeep::start(executed.clone())?;
+        let _upkeep = Upkeep::start(executed.clone(), folder.clone())?;
         let disk = Disk { chain: chain.log().clone(), executed, pruning: Arc::default(), folder };
         Ok((Self { chain, _upkeep, disk }, recovered))
     }
@@ -110,6 +119,11 @@ impl Disk {
     /// The space left on the file system.
     pub fn free_bytes(&self) -> Result<u64> {
         self.folder.free_bytes()
+    }
+
+    /// Fails once no more than [`Config::reserved_bytes`] are free.
+    pub fn check_room(&self) -> Result<()> {
+        self.folder.check_room(0)
     }
 
     /// The size of the chain, the results and their index.

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -159,6 +159,15 @@ impl Certification {
     /// The highest certified checkpoint, if execution has yet to reach it.
     pub fn furthest_ahead(&self) -> Option<Checkpoint> {
         self.window.lock().ahead.last_key_value().map(|(_, certificate)| certificate.checkpoint)
+    }
+
+    /// The lowest uncertified height, if blocks have waited longer than `patience` for a certificate.
+    pub fn waiting_for(&self, patience: Duration) -> Option<Height> {
+        let window = self.window.lock();
+        // The first may stand for a loaded state, and have waited for the network to start.
+        let second = window.blocks.get(window.proven + 1)?;
+        let first = window.blocks[window.proven].checkpoint.height;
+        (second.executed_at.elapsed() > patience).then_some(first)
     }
 
     pub fn divergence(&self) -> Option<Divergence> {

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{BatchBody, Block, CommittedBlock, Envelope, EnvelopeResult, Height};
-use tallyrun_state::{Executed, State};
+use tallyrun_state::{Executed, Seal, State};
 use tallyrun_store::{self as store, Results};
 
 use crate::{
@@ -52,8 +52,11 @@ impl Execution {
         before_block: Hook<BeforeBlock>,
     ) -> Result<Self> {
         let started = Instant::now();
-        let state = match shared.snapshot_store.load(&shared.genesis, &shared.history)? {
-            Some(state) => state,
+        let state = match shared.snapshot_store.load(&shared.genesis)? {
+            Some((state, seal)) => {
+                announce(&shared, &results, seal);
+                state
+            }
             None => State::genesis(&shared.genesis, shared.config.balances.as_deref())?,
         };
         let checkpoint = state.checkpoint();
@@ -124,17 +127,13 @@ impl Execution {
         }
     }
 
-    fn restore(&mut self, Restoration { state, offer }: Restoration) {
+    fn restore(&mut self, Restoration { state, seal }: Restoration) {
         if state.checkpoint().height <= self.last.checkpoint.height {
             return;
         }
         self.state = state;
-        self.shared.tell_ordering(Input::Restored(offer.block));
+        announce(&self.shared, &self.results, seal);
         (self.last, self.schedule) = begin_at(&self.shared, &self.state);
-        self.results.certify(&offer.proof.certificate);
-        self.shared.certification.certified(offer.proof.certificate);
-        // Until it is saved, a restart would have to fetch it again.
-        self.take_snapshot();
     }
 
     fn take_snapshot(&mut self) {
@@ -219,6 +218,14 @@ impl Execution {
         }
         self.shared.execution_queue.wait_until_closed();
     }
+}
+
+/// Passes on what a snapshot's seal holds. After a crash the chain may end before its block, and
+/// no stored block may carry its certificate, without which the heights up to it have no proof.
+fn announce(shared: &Shared, results: &Results, Seal { proof, block }: Seal) {
+    shared.tell_ordering(Input::Restored(block));
+    results.certify(&proof.certificate);
+    shared.certification.certified(proof.certificate);
 }
 
 /// Tells the other threads of a state that did not come from executing the block before.

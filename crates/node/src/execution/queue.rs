@@ -4,10 +4,10 @@ use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tallyrun_protocol::{AccountId, AccountProof, CommittedBlock, Height};
-use tallyrun_state::State;
+use tallyrun_state::{Seal, State};
 use tokio::sync::oneshot;
 
-use crate::{execution::certification::ExecutedBlock, sync::snapshots::message::Offer};
+use crate::execution::certification::ExecutedBlock;
 
 /// Past either of these, committed blocks wait in the store instead of in memory.
 const MAX_QUEUED_WORK: u64 = 32 << 20;
@@ -16,10 +16,10 @@ const MAX_QUEUED_READS: usize = 4_096;
 
 pub type Read = (AccountId, oneshot::Sender<(AccountProof, Arc<ExecutedBlock>)>);
 
-/// A state from peers, and the offer that proves it.
+/// A state from peers, which has been saved with its seal.
 pub struct Restoration {
     pub state: State,
-    pub offer: Offer,
+    pub seal: Seal,
 }
 
 #[derive(Default)]

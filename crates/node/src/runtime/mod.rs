@@ -1,5 +1,6 @@
 //! The process around a validator: its clock, its signals, and how its threads end.
 
 pub mod clock;
+pub mod health_log;
 pub mod process;
 pub mod stop;

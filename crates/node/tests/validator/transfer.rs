@@ -6,13 +6,13 @@ use tallyrun_net::{Receiver, Sender};
 use tallyrun_node::{
     Hooks, PeerMessage,
     config::History,
-    snapshot_message::{Offer, Piece, Reply, Request},
+    snapshot_message::{Piece, Reply, Request},
 };
 use tallyrun_protocol::{
     Block, Checkpoint, Digest, Envelope, Height, Urgency, ValidatorId, api::Fate, codec,
     development,
 };
-use tallyrun_state::SnapshotFile;
+use tallyrun_state::{Seal, SnapshotFile};
 use tallyrun_store::Reader;
 use tokio::time::timeout;
 
@@ -92,7 +92,7 @@ async fn a_snapshot_from_peers_is_passed_on_until_every_disk_has_been_replaced()
 struct Source {
     sender: Sender,
     receiver: Receiver,
-    offer: Offer,
+    offer: Seal,
     file: SnapshotFile,
 }
 
@@ -100,13 +100,8 @@ impl Source {
     fn replace_validator_0(network: &mut Network) -> Self {
         network.stop(0);
         let (config, genesis) = (network.config(0).clone(), &network.layout.genesis);
-        let (height, path) = snapshots(&config.data).pop().unwrap();
-        let history = Reader::inspect(&config.data, genesis.network()).unwrap();
-        let offer = Offer {
-            proof: history.proof(height).unwrap().unwrap(),
-            block: history.block(height).unwrap().unwrap().0,
-            history_from: height,
-        };
+        let file = SnapshotFile::open(&snapshots(&config.data).pop().unwrap().1).unwrap();
+        let offer = file.seal().unwrap().clone();
         let keys = genesis.validators.iter().map(|validator| validator.identity_key);
         let links = tallyrun_net::Config {
             max_frame_bytes: tallyrun_net::MAX_FRAME_BYTES,
@@ -118,12 +113,12 @@ impl Source {
         let key = development::validator_keys(ValidatorId(0)).identity;
         let port = tallyrun_net::Network::bind(config.peers.listen).unwrap();
         let (sender, receiver) = port.start(links, &key).unwrap();
-        Self { sender, receiver, offer, file: SnapshotFile::open(&path).unwrap() }
+        Self { sender, receiver, offer, file }
     }
 
     /// Makes the offer, and answers through `alter` until the victim asks for offers again.
     /// Returns how many pieces it asked for.
-    async fn serve(&mut self, offer: Offer, alter: fn(Piece) -> Option<Piece>) -> usize {
+    async fn serve(&mut self, offer: Seal, alter: fn(Piece) -> Option<Piece>) -> usize {
         self.reply(Reply::Offer(offer.into()));
         let (mut frames, mut asked) = (Vec::new(), 0);
         loop {
@@ -173,7 +168,7 @@ async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
     let hold_the_replay = move |_: &Block, _: &mut Vec<Envelope>| _ = held.recv();
     network.start(3, Hooks { before_block: Some(Box::new(hold_the_replay)), ..Hooks::default() });
 
-    let forgeries: [&dyn Fn(&mut Offer); 4] = [
+    let forgeries: [&dyn Fn(&mut Seal); 4] = [
         &|offer| offer.proof.certificate.checkpoint.state_root = Digest::ZERO,
         &|offer| offer.proof.certificate.quorum.signers = Default::default(),
         &|offer| offer.proof.links = vec![Checkpoint { work: 1 << 40, ..*offer.checkpoint() }],

@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use tallyrun_executor::Engine;
 use tallyrun_protocol::{Checkpoint, Digest, Genesis, codec};
 
-use super::{ChunkError, Rebuild, Snapshot};
+use super::{ChunkError, Rebuild, Seal, Snapshot};
 use crate::State;
 
 /// Ends in the format's version.
-const MAGIC: &[u8] = b"tallyrun-state-1";
+const MAGIC: &[u8] = b"tallyrun-state-2";
 const TRAILER_LEN: u64 = 32 + 8;
 /// Syncing as it goes keeps a snapshot from holding up the log's syncs with one large flush.
 const SYNC_EVERY_BYTES: u64 = 4 << 20;
@@ -38,6 +38,16 @@ struct Index {
     checkpoint: Checkpoint,
     /// Where each chunk starts, and where the last one ends.
     bounds: Vec<u64>,
+    /// Absent until the checkpoint has been certified.
+    seal: Option<Seal>,
+}
+
+impl Index {
+    /// The bytes that follow the last chunk.
+    fn with_trailer(&self) -> Vec<u8> {
+        let index = codec::encode(self);
+        [&index[..], &index_digest(&index).0, &(index.len() as u64).to_le_bytes()].concat()
+    }
 }
 
 impl Snapshot {
@@ -69,8 +79,12 @@ impl Snapshot {
         let mut file = File::create(path)?;
         file.write_all(MAGIC)?;
         let (mut written, mut synced) = (MAGIC.len() as u64, 0);
-        let mut index =
-            Index { network: self.network, checkpoint: self.checkpoint, bounds: vec![written] };
+        let mut index = Index {
+            network: self.network,
+            checkpoint: self.checkpoint,
+            bounds: vec![written],
+            seal: None,
+        };
         for chunk in self.into_chunks() {
             file.write_all(&chunk)?;
             written += chunk.len() as u64;
@@ -81,10 +95,7 @@ impl Snapshot {
                 pause()?;
             }
         }
-        let index = codec::encode(&index);
-        file.write_all(
-            &[&index[..], &index_digest(&index).0, &(index.len() as u64).to_le_bytes()].concat(),
-        )?;
+        file.write_all(&index.with_trailer())?;
         file.sync_all()
     }
 }
@@ -120,6 +131,26 @@ impl SnapshotFile {
             })
             .ok_or_else(|| source.damaged("its index does not match its hash"))?;
         Ok(Self { source, index })
+    }
+
+    /// Adds the seal to a saved snapshot, durably. An interruption leaves the file damaged, so do
+    /// this before giving it a name that anything relies on.
+    pub fn add_seal(path: &Path, seal: Seal) -> Result<(), SnapshotError> {
+        let Self { mut index, .. } = Self::open(path)?;
+        assert_eq!(*seal.checkpoint(), index.checkpoint, "the seal is of another snapshot");
+        index.seal = Some(seal);
+        let chunks_end = index.bounds[index.bounds.len() - 1];
+        let write = || {
+            let file = File::options().write(true).open(path)?;
+            file.set_len(chunks_end)?;
+            file.write_all_at(&index.with_trailer(), chunks_end)?;
+            file.sync_all()
+        };
+        write().map_err(|error| SnapshotError::Io { path: path.into(), error })
+    }
+
+    pub fn seal(&self) -> Option<&Seal> {
+        self.index.seal.as_ref()
     }
 
     /// The checkpoint that the writer had computed, which need not have been certified.

@@ -143,11 +143,22 @@ impl Ids {
 
     /// Does one merge if any is due, dropping the heights below `floor`, and says whether it did.
     /// It calls `pause` after each write, and gives up if that returns false.
-    pub fn merge(&self, floor: Height, mut pause: impl FnMut() -> bool) -> Result<bool> {
+    ///
+    /// The inputs stay until the output is whole, so a merge needs their size again. It is put off
+    /// unless `has_room` for that many bytes; searches then just read more runs.
+    pub fn merge(
+        &self,
+        floor: Height,
+        has_room: impl Fn(u64) -> bool,
+        mut pause: impl FnMut() -> bool,
+    ) -> Result<bool> {
         let runs = self.parts.read().runs.clone();
         let level =
             runs.chunk_by(|a, b| a.span.level == b.span.level).rfind(|it| it.len() >= FAN_IN);
         let Some(inputs) = level.map(|runs| &runs[..FAN_IN]) else { return Ok(false) };
+        if !has_room(inputs.iter().map(|run| run.bytes()).sum()) {
+            return Ok(false);
+        }
         let (oldest, latest) = (inputs[0].span, inputs[FAN_IN - 1].span);
 
         let span = Span { first: oldest.first, level: oldest.level + 1, ..latest };
@@ -159,7 +170,7 @@ impl Ids {
         }
         while let Some((entry, from)) = (0..FAN_IN).filter_map(|i| Some((heads[i]?, i))).min() {
             heads[from] = sources[from].next().transpose()?;
-            if entry.1 >= floor && draft.push(entry)? && !pause() {
+            if entry.1 >= floor && draft.push(entry)? && !(pause() && has_room(0)) {
                 return Ok(false);
             }
         }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::Executed;
-use crate::{Error, Result, error::At, ids::Ids};
+use crate::{Error, Result, error::At, folder::Folder, ids::Ids};
 
 /// Left to itself the system writes half a minute's worth at once, ahead of the chain's syncs.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -25,13 +25,20 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn start(executed: Arc<Executed>) -> Result<Self> {
+    pub fn start(executed: Arc<Executed>, folder: Arc<Folder>) -> Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let dir = executed.log.dir().to_owned();
         let thread = thread::Builder::new().name("results".into()).spawn(move || {
             let ids = executed.ids.as_ref().expect("a store that is written has an index");
-            Worker { executed: &executed, ids, stopped, saved_at: Instant::now(), failing: false }
-                .run();
+            Worker {
+                executed: &executed,
+                ids,
+                folder: &folder,
+                stopped,
+                saved_at: Instant::now(),
+                failing: false,
+            }
+            .run();
         });
         Ok(Self { stop: Some(stop), thread: Some(thread.at(&dir)?) })
     }
@@ -48,6 +55,7 @@ impl Drop for Upkeep {
 struct Worker<'a> {
     executed: &'a Executed,
     ids: &'a Ids,
+    folder: &'a Folder,
     stopped: Receiver<()>,
     saved_at: Instant,
     failing: bool,
@@ -85,9 +93,10 @@ impl Worker<'_> {
     }
 
     fn merge(&mut self) -> Result<()> {
-        let (ids, floor) = (self.ids, self.executed.log.floor());
+        let (ids, folder, floor) = (self.ids, self.folder, self.executed.log.floor());
+        let has_room = |bytes| folder.check_room(bytes).is_ok();
         ids.prune(floor)?;
-        while ids.merge(floor, || {
+        while ids.merge(floor, has_room, || {
             if self.saved_at.elapsed() >= PERIOD {
                 self.save();
             }

@@ -116,22 +116,6 @@ fn a_height_is_proven_by_the_nearest_certificate_at_or_above_it() {
 }
 
 #[test]
-fn a_snapshots_checkpoint_is_proven_without_the_results_of_its_height() {
-    let dir = scratch();
-    let store = Store::open(dir.path(), config(3000)).unwrap().0;
-    for height in [1, 51, 52] {
-        store.results().append(&checkpoint(height), &[]).unwrap();
-    }
-    store.results().certify(&certificate(52));
-    assert!(matches!(store.reader().proof(Height(50)), Err(Error::Pruned)));
-    let proof = store.reader().proof_of(checkpoint(50)).unwrap().unwrap();
-    assert_eq!(
-        (proof.links, proof.certificate),
-        ([50, 51].map(checkpoint).into(), certificate(52))
-    );
-}
-
-#[test]
 fn an_abandoned_batch_is_not_carried_into_later_segments() {
     let (dir, mut traffic) = (scratch(), Traffic::new(1));
     let mut store = Store::open(dir.path(), config(3000)).unwrap().0;

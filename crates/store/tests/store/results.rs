@@ -9,7 +9,7 @@ use std::{
 };
 
 use tallyrun_protocol::{Checkpoint, Height, Timestamp};
-use tallyrun_store::{Error, Lookup, Reader, Store};
+use tallyrun_store::{Config, Error, Lookup, Reader, Store};
 
 use crate::traffic::*;
 
@@ -58,6 +58,18 @@ fn envelopes_are_found_in_memory_in_runs_and_after_merges() {
     lookalike.0[31] ^= 1;
     let absent = Lookup::Absent { through: checkpoint(116) };
     assert_eq!(store.reader().find(&lookalike, Timestamp(0)).unwrap(), absent);
+}
+
+#[test]
+fn runs_are_not_merged_in_the_room_that_is_reserved_for_the_chain() {
+    let dir = scratch();
+    let config = Config { reserved_bytes: u64::MAX, ..config(20_000) };
+    for round in 0..5 {
+        execute(&Store::open(dir.path(), config).unwrap().0, 5 * round + 1..=5 * round + 5);
+    }
+    assert_eq!(runs(dir.path()).len(), 5);
+    check_found(&open(dir.path()).reader(), 1..=25);
+    assert_eq!(runs(dir.path()).len(), 2, "with room the merge is made up for");
 }
 
 #[test]

@@ -3,9 +3,8 @@
 use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Block, Checkpoint, CheckpointProof, Committee, Height};
-use tallyrun_state::SnapshotFile;
-use tallyrun_store::Reader;
+use tallyrun_protocol::Height;
+use tallyrun_state::{Seal, SnapshotFile};
 
 use super::store::SnapshotStore;
 
@@ -23,18 +22,9 @@ pub enum Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Offer(Box<Offer>),
+    /// The seal of the peer's newest snapshot.
+    Offer(Box<Seal>),
     Piece(Piece),
-}
-
-/// A peer's newest snapshot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Offer {
-    pub proof: CheckpointProof,
-    /// The block after which it was taken.
-    pub block: Block,
-    /// The lowest height that the peer could supply for a replay instead.
-    pub history_from: Height,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,42 +42,18 @@ pub struct Piece {
 }
 
 impl Request {
-    pub(crate) fn answer(
-        self,
-        snapshot_store: &SnapshotStore,
-        history: &Reader,
-    ) -> Result<Option<Reply>> {
+    pub(crate) fn answer(self, snapshot_store: &SnapshotStore) -> Result<Option<Reply>> {
         match self {
             Self::Offer { above } => {
                 let newest = snapshot_store.newest().filter(|&newest| newest > above);
-                let Some(file) = newest.and_then(|height| snapshot_store.lend(height)) else {
-                    return Ok(None);
-                };
-                let checkpoint = file.checkpoint();
-                let history_from = *history.committed_heights().start();
-                let held = history.proof_of(checkpoint)?.zip(history.block(checkpoint.height)?);
-                Ok(held.map(|(proof, (block, _))| {
-                    Reply::Offer(Offer { proof, block, history_from }.into())
-                }))
+                let file = newest.and_then(|height| snapshot_store.lend(height));
+                Ok(file.and_then(|file| file.seal().cloned()).map(|seal| Reply::Offer(seal.into())))
             }
             Self::Piece(id) => match snapshot_store.lend(id.snapshot) {
                 Some(file) => Ok(Piece::read(&file, id)?.map(Reply::Piece)),
                 None => Ok(None),
             },
         }
-    }
-}
-
-impl Offer {
-    pub fn checkpoint(&self) -> &Checkpoint {
-        self.proof.checkpoint()
-    }
-
-    pub fn is_genuine(&self, committee: &Committee) -> bool {
-        // A block's id leaves out the signatures of the certificate in it.
-        let mut certificates = self.block.certificate.iter().chain([&self.proof.certificate]);
-        self.proof.verify_links().is_ok_and(|checkpoint| checkpoint.block == self.block.id())
-            && certificates.all(|certificate| certificate.verify(committee).is_ok())
     }
 }
 

@@ -7,8 +7,9 @@
 mod download;
 pub mod message;
 mod schedule;
+mod search;
 pub mod state_sync;
 mod store;
 pub mod writer;
 
-pub use self::{schedule::Schedule, store::SnapshotStore};
+pub use self::{schedule::Schedule, search::Search, store::SnapshotStore};

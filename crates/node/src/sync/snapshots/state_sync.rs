@@ -1,20 +1,27 @@
 //! The thread that takes a snapshot from peers, when replaying is impossible or far too slow.
 //!
-//! Replaying is preferred, because it keeps history whole. It also goes on meanwhile.
+//! Replaying is preferred, because it leaves no gap in history to fill. It also goes on meanwhile.
+//! A fetched snapshot is saved before anything else hears of it, so that a crash can never leave a
+//! chain that goes on from a state which is not on the disk.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
     time::{Duration, Instant},
 };
 
+use anyhow::Context;
 use rand::seq::SliceRandom;
 use tallyrun_protocol::{Checkpoint, Urgency, ValidatorId};
-use tallyrun_state::State;
+use tallyrun_state::{Seal, State};
+use tallyrun_store::Disk;
 
 use super::{
     download::Download,
-    message::{Offer, Reply, Request},
+    message::{Reply, Request},
+    search::Search,
+    store::Origin,
 };
 use crate::{execution::queue::Restoration, ordering::peer_message::PeerMessage, shared::Shared};
 
@@ -40,6 +47,7 @@ struct Stopped;
 
 struct Transfer<'a> {
     shared: &'a Shared,
+    disk: &'a Disk,
     replies: Replies,
     /// Those who took part in a failure. They get another chance when nobody else offers anything.
     distrusted: BTreeSet<ValidatorId>,
@@ -48,9 +56,9 @@ struct Transfer<'a> {
 }
 
 /// Runs until the ordering thread has gone.
-pub fn run(shared: &Shared, replies: Replies) {
+pub fn run(shared: &Shared, disk: &Disk, replies: Replies) {
     let mut transfer =
-        Transfer { shared, replies, distrusted: BTreeSet::new(), patience: FIRST_PATIENCE };
+        Transfer { shared, disk, replies, distrusted: BTreeSet::new(), patience: FIRST_PATIENCE };
     let mut before = None;
     while transfer.round(&mut before).is_ok() {}
 }
@@ -58,7 +66,7 @@ pub fn run(shared: &Shared, replies: Replies) {
 impl Transfer<'_> {
     /// `before` is what had been executed a round ago.
     fn round(&mut self, before: &mut Option<Checkpoint>) -> Result<(), Stopped> {
-        let Shared { certification, links, .. } = self.shared;
+        let Shared { certification, history, links, .. } = self.shared;
         let executed = certification.last_executed().filter(|_| !certification.progress().diverged);
         let Some(executed) = executed else { return self.receive(ROUND / 10).map(drop) };
         let stuck = before.replace(executed).is_none_or(|before| before == executed);
@@ -76,32 +84,63 @@ impl Transfer<'_> {
             }
         }
         // Execution may have moved on meanwhile.
-        let Some(executed) = certification.last_executed().filter(|_| asking) else {
-            return Ok(());
-        };
-        let Some((offer, sources)) = self.choose(&executed, offers) else { return Ok(()) };
-
-        let (started, height) = (Instant::now(), offer.checkpoint().height.0);
-        tracing::info!(height, sources = sources.len(), "fetching a snapshot from peers");
-        match self.download(*offer.checkpoint(), &sources)? {
-            Some(state) => {
-                tracing::info!(
-                    height,
-                    took_ms = started.elapsed().as_millis(),
-                    "fetched a snapshot"
-                );
-                self.shared.execution_queue.restore(Restoration { state, offer });
-                (self.distrusted, self.patience) = (BTreeSet::new(), FIRST_PATIENCE);
-            }
-            None if self.has_executed(offer.checkpoint()) => {
-                tracing::info!(height, "replaying reached the snapshot first");
-            }
+        let latest = certification.last_executed().unwrap_or(executed);
+        // Why no peer supplies the next block does not matter, and only they could tell.
+        let next = latest.height + 1;
+        let starved = stuck && latest == executed && !history.committed_heights().contains(&next);
+        match asking.then(|| self.choose(&latest, starved, offers)).flatten() {
+            Some((seal, sources)) => self.take(seal, sources),
             None => {
-                tracing::warn!(height, "the snapshot did not come; trying other peers");
-                self.distrusted.extend(sources);
+                self.report(starved.then_some(Search::NoOffer { next }));
+                Ok(())
             }
         }
+    }
+
+    fn take(&mut self, seal: Seal, sources: Vec<ValidatorId>) -> Result<(), Stopped> {
+        let (started, checkpoint) = (Instant::now(), *seal.checkpoint());
+        let height = checkpoint.height;
+        if self.disk.check_room().is_err() {
+            self.report(Some(Search::NoRoom { height }));
+            return Ok(());
+        }
+        tracing::info!(
+            height = height.0,
+            sources = sources.len(),
+            "fetching a snapshot from peers"
+        );
+        let Some(mut state) = self.download(checkpoint, &sources)? else {
+            if self.has_executed(&checkpoint) {
+                tracing::info!(height = height.0, "replaying reached the snapshot first");
+            } else {
+                tracing::warn!(height = height.0, "the snapshot did not come; trying other peers");
+                self.distrusted.extend(sources);
+            }
+            return Ok(());
+        };
+        (self.distrusted, self.patience) = (BTreeSet::new(), FIRST_PATIENCE);
+
+        self.report(Some(Search::Saving { height }));
+        if let Err(error) = self.save(&mut state, &seal) {
+            tracing::warn!(height = height.0, "cannot save the fetched snapshot: {error:#}");
+            return Ok(());
+        }
+        let took_ms = started.elapsed().as_millis();
+        tracing::info!(height = height.0, took_ms, "fetched a snapshot");
+        self.shared.execution_queue.restore(Restoration { state, seal });
+        self.report(None);
         Ok(())
+    }
+
+    fn save(&self, state: &mut State, seal: &Seal) -> anyhow::Result<()> {
+        let draft = self.shared.snapshot_store.make_room(Origin::Fetched)?;
+        let snapshot = state.snapshot().context("a new state has no other snapshot")?;
+        snapshot.save_paced(&draft, || self.disk.check_room().map_err(io::Error::other))?;
+        self.shared.snapshot_store.add(&draft, seal.clone())
+    }
+
+    fn report(&self, search: Option<Search>) {
+        *self.shared.snapshot_search.lock() = search;
     }
 
     fn has_executed(&self, checkpoint: &Checkpoint) -> bool {
@@ -119,16 +158,12 @@ impl Transfer<'_> {
     fn choose(
         &mut self,
         executed: &Checkpoint,
-        offers: BTreeMap<ValidatorId, Offer>,
-    ) -> Option<(Offer, Vec<ValidatorId>)> {
-        let Shared { history, committee, .. } = self.shared;
-        let (first, last) = history.committed_heights().into_inner();
-        let pruned_by = offers.values().filter(|offer| offer.history_from > last + 1).count();
-        let cannot_replay = executed.height + 1 < first || pruned_by > committee.max_faulty();
+        starved: bool,
+        offers: BTreeMap<ValidatorId, Seal>,
+    ) -> Option<(Seal, Vec<ValidatorId>)> {
+        let committee = &self.shared.committee;
         let helps = |ahead: &Checkpoint| {
-            ahead.height > executed.height
-                && ahead.height + 1 >= first
-                && (cannot_replay || self.is_far(executed, ahead))
+            ahead.height > executed.height && (starved || self.is_far(executed, ahead))
         };
         let mut offers =
             Vec::from_iter(offers.into_iter().filter(|(_, it)| helps(it.checkpoint())));
@@ -158,6 +193,8 @@ impl Transfer<'_> {
                 self.patience = self.patience.saturating_mul(2).min(FIRST_PATIENCE * 1024);
                 return Ok(None);
             }
+            let percent = (100.0 * download.progress()) as u8;
+            self.report(Some(Search::Fetching { height: checkpoint.height, percent }));
             for (peer, id) in download.poll(Instant::now()) {
                 let frame = PeerMessage::SnapshotRequest(Request::Piece(id)).frame();
                 self.shared.links.send(peer, frame, Urgency::Prompt);

@@ -1,4 +1,7 @@
-//! The certified snapshots in the data folder: at most two, counting one that is being written.
+//! The certified snapshots in the data folder, of which there are at most two.
+//!
+//! A snapshot is written as a draft, and gets its name only once it holds its seal. Any file with
+//! such a name is thus complete in itself, and depends on nothing in the chain.
 
 use std::{
     fs::{self, DirEntry, File},
@@ -11,8 +14,7 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tallyrun_protocol::{Genesis, Height};
-use tallyrun_state::{SnapshotFile, State};
-use tallyrun_store::{Error, Reader};
+use tallyrun_state::{Seal, SnapshotFile, State};
 
 const EXTENSION: &str = "snapshot";
 /// A deleted snapshot stays open until no peer has asked for it for this long.
@@ -22,6 +24,15 @@ const MAX_LOANS: usize = 2;
 pub struct SnapshotStore {
     dir: PathBuf,
     files: Mutex<Files>,
+    /// Held while snapshots are named or deleted, which waits for the disk.
+    changing: Mutex<()>,
+}
+
+/// Where a snapshot that is being written comes from. There can be one draft of each kind.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    Own,
+    Fetched,
 }
 
 #[derive(Default)]
@@ -35,22 +46,23 @@ struct Files {
 impl SnapshotStore {
     /// It is empty until it is [loaded](Self::load).
     pub fn new(data: &Path) -> Self {
-        Self { dir: data.join("snapshots"), files: Mutex::default() }
+        Self { dir: data.join("snapshots"), files: Mutex::default(), changing: Mutex::default() }
     }
 
-    /// The state from the newest snapshot that is sound and fits the stored chain. Deletes those
-    /// that it finds are not.
-    pub fn load(&self, genesis: &Genesis, history: &Reader) -> Result<Option<State>> {
-        let (mut state, mut kept) = (None, Vec::new());
+    /// The state from the newest snapshot that is sound. Deletes drafts, and the snapshots that it
+    /// finds damaged.
+    pub fn load(&self, genesis: &Genesis) -> Result<Option<(State, Seal)>> {
+        let (mut loaded, mut kept) = (None, Vec::new());
         for path in self.paths()?.iter().rev() {
             let discard = |error| tracing::warn!("{error}; deleting it");
             let file =
                 is_finished(path).then(|| SnapshotFile::open(path).map_err(discard).ok()).flatten();
             if let Some(file) = file
-                && fits(&file, history)?
+                && let Some(seal) = file.seal()
             {
-                state = state.or_else(|| file.load(genesis).map_err(discard).ok());
-                if state.is_some() {
+                loaded = loaded
+                    .or_else(|| Some((file.load(genesis).map_err(discard).ok()?, seal.clone())));
+                if loaded.is_some() {
                     kept.insert(0, Arc::new(file));
                     continue;
                 }
@@ -58,7 +70,7 @@ impl SnapshotStore {
             fs::remove_file(path).with_context(|| self.unusable())?;
         }
         self.files.lock().kept = kept;
-        Ok(state)
+        Ok(loaded)
     }
 
     /// The earliest state from which the blocks from `first` on can be replayed. Changes nothing.
@@ -70,22 +82,36 @@ impl SnapshotStore {
         Ok(file.map(|file| file.load(genesis)).transpose()?)
     }
 
-    /// Deletes all snapshots but the newest, and says where to write the next.
-    pub fn make_room(&self) -> Result<PathBuf> {
+    /// Deletes all snapshots but the newest, and says where to write the draft of the next.
+    pub fn make_room(&self, origin: Origin) -> Result<PathBuf> {
+        let _alone = self.changing.lock();
         fs::create_dir_all(&self.dir)?;
-        let old: Vec<_> = {
-            let kept = &mut self.files.lock().kept;
-            kept.drain(..kept.len().saturating_sub(1)).collect()
-        };
-        for file in old {
-            fs::remove_file(self.path(height(&file)))?;
-        }
-        Ok(self.dir.join("uncertified"))
+        self.keep_only_the_newest()?;
+        Ok(self.dir.join(match origin {
+            Origin::Own => "own-draft",
+            Origin::Fetched => "fetched-draft",
+        }))
     }
 
-    /// Takes in the snapshot at `draft`, which is certified and newer than all others.
-    pub fn add(&self, draft: &Path, height: Height) -> Result<()> {
-        let path = self.path(height);
+    /// Seals the draft and names it, durably. The draft is gone afterwards, even if that fails.
+    pub fn add(&self, draft: &Path, seal: Seal) -> Result<()> {
+        let added = self.seal_and_name(draft, seal);
+        if draft.exists() {
+            fs::remove_file(draft)?;
+        }
+        added
+    }
+
+    fn seal_and_name(&self, draft: &Path, seal: Seal) -> Result<()> {
+        let new = seal.checkpoint().height;
+        SnapshotFile::add_seal(draft, seal)?;
+        let _alone = self.changing.lock();
+        // The draft of the other origin may have been finished meanwhile.
+        if self.newest().is_some_and(|newest| newest >= new) {
+            return Ok(());
+        }
+        self.keep_only_the_newest()?;
+        let path = self.path(new);
         fs::rename(draft, &path)?;
         for dir in path.ancestors().skip(1).take(2) {
             File::open(dir)?.sync_all()?;
@@ -93,6 +119,14 @@ impl SnapshotStore {
         let file = Arc::new(SnapshotFile::open(&path)?);
         self.files.lock().kept.push(file);
         Ok(())
+    }
+
+    fn keep_only_the_newest(&self) -> io::Result<()> {
+        let old: Vec<_> = {
+            let kept = &mut self.files.lock().kept;
+            kept.drain(..kept.len().saturating_sub(1)).collect()
+        };
+        old.iter().try_for_each(|file| fs::remove_file(self.path(height(file))))
     }
 
     pub fn oldest(&self) -> Option<Height> {
@@ -145,13 +179,4 @@ fn is_finished(path: &Path) -> bool {
 
 fn height(file: &SnapshotFile) -> Height {
     file.checkpoint().height
-}
-
-/// The chain may have been put back from an older copy, or pruned past the snapshot.
-fn fits(file: &SnapshotFile, history: &Reader) -> Result<bool> {
-    let checkpoint = file.checkpoint();
-    match history.block(checkpoint.height) {
-        Err(Error::Pruned) => Ok(false),
-        stored => Ok(stored?.is_some_and(|(block, _)| block.id() == checkpoint.block)),
-    }
 }

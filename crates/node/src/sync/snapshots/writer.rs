@@ -11,14 +11,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
-use tallyrun_state::Snapshot;
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use tallyrun_state::{Seal, Snapshot};
 use tallyrun_store::{Disk, Results};
 
+use super::store::Origin;
 use crate::{execution::certification::ExecutedBlock, shared::Shared};
 
 const PRUNING_PERIOD: Duration = Duration::from_secs(1);
 const CERTIFICATE_POLL: Duration = Duration::from_millis(50);
+/// A seal must fit in one frame. Its proof is longer only if certificates stopped for minutes, and
+/// then the next snapshot takes the place of this one.
+const MAX_PROOF_LINKS: usize = 2_048;
 
 /// A snapshot, and the block after which it was begun.
 pub type Job = (Snapshot, Arc<ExecutedBlock>);
@@ -57,7 +62,7 @@ impl SnapshotWriter {
 
     fn keep(&mut self, (snapshot, block): Job) -> Result<()> {
         let (started, height) = (Instant::now(), block.checkpoint.height);
-        let draft = self.shared.snapshot_store.make_room()?;
+        let draft = self.shared.snapshot_store.make_room(Origin::Own)?;
         self.check_room()?;
         // Half the time, the disk and the core are left to the chain.
         let mut resumed = Instant::now();
@@ -67,37 +72,38 @@ impl SnapshotWriter {
             self.check_room()
         })?;
 
-        let kept = self
-            .make_reliable(&block)
-            .and_then(|()| self.shared.snapshot_store.add(&draft, height));
-        if kept.is_ok() {
-            tracing::info!(
-                height = height.0,
-                took_ms = started.elapsed().as_millis(),
-                "saved a snapshot"
-            );
-        } else if draft.exists() {
-            fs::remove_file(&draft)?;
+        match self.seal(&block) {
+            Ok(seal) => self.shared.snapshot_store.add(&draft, seal)?,
+            Err(error) => {
+                fs::remove_file(&draft)?;
+                return Err(error);
+            }
         }
-        kept
+        let took_ms = started.elapsed().as_millis();
+        tracing::info!(height = height.0, took_ms, "saved a snapshot");
+        Ok(())
     }
 
-    /// A restart will take the state on trust, look for its block, and execute only later ones.
-    fn make_reliable(&mut self, block: &ExecutedBlock) -> Result<()> {
-        while !block.is_certified()
-            || *self.shared.history.committed_heights().end() < block.checkpoint.height
-        {
-            self.rest(CERTIFICATE_POLL)?;
-        }
+    /// Waits for the block's certificate, and makes the history up to it durable. Whoever starts from
+    /// the snapshot skips that history, and must be able to get it from those who did not.
+    fn seal(&mut self, executed: &ExecutedBlock) -> Result<Seal> {
+        let height = executed.checkpoint.height;
+        let proof = loop {
+            let stored = *self.shared.history.committed_heights().end() >= height;
+            match executed.proof().now_or_never() {
+                Some(proof) if stored => break proof,
+                _ => self.rest(CERTIFICATE_POLL)?,
+            }
+        };
+        ensure!(proof.links.len() <= MAX_PROOF_LINKS, "its certificate came too late");
+        let (block, _) = self.shared.history.block(height)?.context("its block is not stored")?;
         self.disk.sync()?;
-        Ok(self.results.sync()?)
+        self.results.sync()?;
+        Ok(Seal { proof, block })
     }
 
-    /// The last of the disk is for the chain.
     fn check_room(&self) -> io::Result<()> {
-        let free_mib = self.disk.free_bytes().map_err(io::Error::other)? >> 20;
-        let enough = free_mib >= self.shared.config.admission.min_free_mib;
-        enough.then_some(()).ok_or_else(|| io::Error::other("the disk is nearly full"))
+        self.disk.check_room().map_err(io::Error::other)
     }
 
     fn prune(&self) -> Result<()> {

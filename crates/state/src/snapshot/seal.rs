@@ -1,0 +1,28 @@
+//! What makes a snapshot believable without any other data.
+
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{Block, Checkpoint, CheckpointProof, Committee};
+
+/// Shows that a quorum certified a snapshot's state, and says where ordering goes on from.
+///
+/// It is saved in the snapshot's own file. That file alone is therefore enough to restart from, and
+/// to offer to a peer, whatever else a crash has taken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seal {
+    pub proof: CheckpointProof,
+    /// The block after which the snapshot was taken.
+    pub block: Block,
+}
+
+impl Seal {
+    pub fn checkpoint(&self) -> &Checkpoint {
+        self.proof.checkpoint()
+    }
+
+    pub fn is_genuine(&self, committee: &Committee) -> bool {
+        // A block's id leaves out the signatures of the certificate in it.
+        let mut certificates = self.block.certificate.iter().chain([&self.proof.certificate]);
+        self.proof.verify_links().is_ok_and(|checkpoint| checkpoint.block == self.block.id())
+            && certificates.all(|certificate| certificate.verify(committee).is_ok())
+    }
+}
