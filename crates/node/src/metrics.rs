@@ -1,7 +1,7 @@
 //! What the validator counts and times.
 
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family, histogram::Histogram},
+    metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram},
     registry::Registry,
 };
 use tallyrun_protocol::api::Code;
@@ -15,6 +15,7 @@ pub type Label<V> = [(&'static str, V); 1];
 
 pub struct Metrics {
     pub stages: Stages,
+    pub backfill: BackfillMetrics,
     pub sync_seconds: Histogram,
     pub admitted_envelopes: Counter,
     pub executed_envelopes: Counter,
@@ -41,6 +42,14 @@ pub struct Stages {
     pub certificate: Histogram,
 }
 
+/// Of the history that this validator skipped.
+#[derive(Clone, Default)]
+pub struct BackfillMetrics {
+    pub missing_heights: Gauge,
+    pub filled_heights: Counter,
+    pub failed_requests: Family<Label<&'static str>, Counter>,
+}
+
 impl Default for Metrics {
     fn default() -> Self {
         let histogram: fn() -> Histogram = || Histogram::new(BUCKETS_SECONDS);
@@ -50,6 +59,7 @@ impl Default for Metrics {
             stages.map(|stage| stage_seconds.get_or_create_owned(&[("stage", stage)]));
         Self {
             stages: Stages { lane, proposal, commit, execution, certificate },
+            backfill: BackfillMetrics::default(),
             sync_seconds: histogram(),
             admitted_envelopes: Counter::default(),
             executed_envelopes: Counter::default(),
@@ -86,6 +96,11 @@ impl Metrics {
         page.register("refusals", "Submissions that were refused", self.refusals.clone());
         let help = "Ordered work that no party paid for, by the lane that carried it";
         page.register("unpaid_bytes", help, self.unpaid_bytes.clone());
+        let BackfillMetrics { missing_heights, filled_heights, failed_requests } =
+            self.backfill.clone();
+        page.register("missing_heights", "Heights that are skipped or pruned", missing_heights);
+        page.register("filled_heights", "Heights filled in from peers", filled_heights);
+        page.register("failed_fills", "Requests for history that brought none", failed_requests);
         for (name, help, counter) in [
             ("admitted_envelopes", "Envelopes put into the own lane", &self.admitted_envelopes),
             ("executed_envelopes", "Envelopes that got a result", &self.executed_envelopes),

@@ -26,6 +26,7 @@ use crate::{
     setup::genesis_file,
     shared::Shared,
     sync::{
+        backfill::filler::{self, Filler},
         queries,
         snapshots::{SnapshotStore, state_sync, writer::SnapshotWriter},
     },
@@ -50,6 +51,7 @@ fn store_config(config: &Config, genesis: &Genesis, me: ValidatorId) -> store::C
     let fitting = config.history.retention_bytes().map_or(u64::MAX, |budget| budget / 32);
     store::Config {
         segment_bytes: fitting.clamp(32 << 10, usual.segment_bytes.into()) as u32,
+        stretch_bytes: fitting.saturating_mul(4),
         reserved_bytes: config.admission.min_free_mib.saturating_mul(1 << 20),
         ..usual
     }
@@ -117,7 +119,20 @@ impl Node {
         let snapshot_writer =
             SnapshotWriter::new(shared.clone(), disk.clone(), results.clone(), begun);
         let transfer_disk = disk.clone();
-        let helpers = Helpers { syncs, queries, transfer };
+        let (backfill, replies_of_history) = filler::queue();
+        let filler = Filler {
+            committee: shared.committee.clone(),
+            parameters: shared.genesis.parameters,
+            links: shared.links.clone(),
+            replies: replies_of_history,
+            history: store.reader(),
+            disk: disk.clone(),
+            retention_bytes: shared.config.history.retention_bytes(),
+            // Old history must not bring the validator to the point of refusing new work.
+            min_free_bytes: shared.config.admission.min_free_mib.saturating_mul(2 << 20),
+            metrics: shared.metrics.backfill.clone(),
+        };
+        let helpers = Helpers { syncs, queries, transfer, backfill };
         let ordering = Ordering::new(shared.clone(), keys, opened, helpers, messages);
         let mut crew = Crew { threads: &mut node.threads, shared };
         crew.spawn("ordering", move |shared| {
@@ -133,6 +148,7 @@ impl Node {
         crew.spawn_infallible("transfer", move |shared| {
             state_sync::run(&shared, &transfer_disk, replies)
         })?;
+        crew.spawn_infallible("backfill", |_| filler.run())?;
         crew.spawn("api", |shared| api::serve(&shared, listener, router))?;
         Ok(node)
     }

@@ -139,7 +139,7 @@ pub struct Status {
     pub committed: Height,
     pub executed: Height,
     pub certified: Height,
-    /// The lowest height whose results this validator holds.
+    /// The lowest height from which this validator holds the chain and its results without a gap.
     pub oldest: Height,
     /// The time of the last committed block.
     pub time: Timestamp,

@@ -45,6 +45,9 @@ impl Error {
 }
 
 fn remedy(file: &Path) -> &'static str {
+    if file.ancestors().nth(2).is_some_and(|folder| folder.ends_with(layout::BACKFILL)) {
+        return "stop the validator and delete that folder, which it will fetch again";
+    }
     match file.parent().and_then(Path::file_name).and_then(|name| name.to_str()) {
         Some(layout::IDS) => "stop the validator and delete that folder, which it will rebuild",
         Some(layout::RESULTS) => {

@@ -12,7 +12,7 @@ use crate::{Error, Result, error::At, layout::CHAIN};
 
 const FORMAT: &str = "FORMAT";
 const LOCK: &str = "LOCK";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// The right to write in a data folder. The system takes it back when the process ends.
 #[derive(Debug)]

@@ -2,5 +2,6 @@
 
 pub const CHAIN: &str = "chain";
 pub const RESULTS: &str = "results";
-/// Inside [`RESULTS`], so that it goes when they go.
+/// Inside [`RESULTS`] and each stretch of [`BACKFILL`], so that it goes when they go.
 pub const IDS: &str = "ids";
+pub const BACKFILL: &str = "backfill";

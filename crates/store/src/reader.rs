@@ -1,4 +1,4 @@
-//! Reading both sides of a store, from any thread.
+//! Reading a store, from any thread. It does not show which heights were filled in afterwards.
 //!
 //! Everywhere `None` means "not yet", and [`Error::Pruned`] means "not here any more".
 
@@ -11,17 +11,37 @@ use tallyrun_protocol::{
 };
 
 use crate::{
-    Error, Lookup, Result,
+    Error, Heights, Result,
+    backfill::Backfill,
     chain::{Chain, History},
     folder, layout,
     results::Executed,
 };
+
+/// A certificate further above a height than this makes a long proof: look for a nearer one.
+const NEAR_HEIGHTS: u64 = 8;
+
+/// What became of an envelope, as far as this validator has executed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    Found {
+        height: Height,
+        result: EnvelopeResult,
+    },
+    /// No block from the time asked about up to this checkpoint holds it.
+    Absent {
+        through: Checkpoint,
+    },
+    /// It was not found, but this validator lacks results that it could be among.
+    Unknown,
+}
 
 /// Any call may wait for the disk, though recent heights are usually in the system's cache.
 #[derive(Clone, Debug)]
 pub struct Reader {
     pub(crate) history: Arc<History>,
     pub(crate) executed: Arc<Executed>,
+    pub(crate) backfill: Arc<Backfill>,
 }
 
 impl Reader {
@@ -30,46 +50,90 @@ impl Reader {
     pub fn inspect(dir: &Path, network: Digest) -> Result<Self> {
         folder::inspect(dir, network)?;
         let executed = Arc::new(Executed::inspect(&dir.join(layout::RESULTS))?);
-        Ok(Self { history: Chain::inspect(&dir.join(layout::CHAIN))?, executed })
+        let backfill = Arc::new(Backfill::inspect(&dir.join(layout::BACKFILL))?);
+        Ok(Self { history: Chain::inspect(&dir.join(layout::CHAIN))?, executed, backfill })
     }
 
     /// The heights, up to the last committed, that are all held with their batches. It is empty,
     /// but still ends at the last, at the genesis and straight after a restore.
     pub fn committed_heights(&self) -> RangeInclusive<Height> {
-        let (first, last) = self.history.span();
-        first..=last
+        let (_, last) = self.history.span();
+        self.with_blocks().unbroken_up_to(last)
     }
 
     /// The heights, up to the last executed, whose results are all held.
     pub fn executed_heights(&self) -> RangeInclusive<Height> {
-        let (first, last) = self.executed.span();
-        first..=last
+        let (_, last) = self.executed.span();
+        self.with_results().unbroken_up_to(last)
+    }
+
+    /// The heights whose block, batches and results are all held, on either side of any gap.
+    pub fn whole_heights(&self) -> Heights {
+        self.with_blocks().intersection(&self.with_results())
+    }
+
+    fn with_blocks(&self) -> Heights {
+        self.history.ranges().into_iter().chain(self.backfill.ranges()).collect()
+    }
+
+    fn with_results(&self) -> Heights {
+        self.executed.ranges().into_iter().chain(self.backfill.ranges()).collect()
     }
 
     /// A committed or restored block, with its QC if that is known.
     pub fn block(&self, height: Height) -> Result<Option<(Block, Option<Qc>)>> {
-        self.history.block(height)
+        match self.backfill.holding(height) {
+            Some(stretch) => stretch.block(height).map(Some),
+            None => self.history.block(height),
+        }
     }
 
     pub fn batch(&self, lane: ValidatorId, sequence: u64) -> Result<Option<Batch>> {
-        self.history.batch(lane, sequence)
+        let in_the_chain = self.history.batch(lane, sequence);
+        if let Err(Error::Pruned) = in_the_chain {
+            for stretch in self.backfill.stretches() {
+                if let Some(batch) = stretch.batch(lane, sequence)? {
+                    return Ok(Some(batch));
+                }
+            }
+        }
+        in_the_chain
     }
 
     pub fn committed(&self, height: Height) -> Result<Option<CommittedBlock>> {
-        self.history.committed(height)
+        match self.backfill.holding(height) {
+            Some(stretch) => stretch.committed(height).map(Some),
+            None => self.history.committed(height),
+        }
     }
 
     pub fn checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
-        self.executed.checkpoint(height)
+        match self.backfill.holding(height) {
+            Some(stretch) => stretch.checkpoint(height).map(Some),
+            None => self.executed.checkpoint(height),
+        }
     }
 
     pub fn results(&self, height: Height) -> Result<Option<(Checkpoint, Vec<EnvelopeResult>)>> {
-        self.executed.results(height)
+        match self.backfill.holding(height) {
+            Some(stretch) => stretch.results(height).map(Some),
+            None => self.executed.results(height),
+        }
     }
 
     /// A certificate for `height`, or for a height as little above it as can be found.
     pub fn certificate(&self, height: Height) -> Result<Option<StateCertificate>> {
-        self.history.certificate(height)
+        let Some(recent) = self.history.recent_certificate(height) else { return Ok(None) };
+        if recent.checkpoint.height.since(height) > NEAR_HEIGHTS {
+            for carrier in height.0 + 1..=recent.checkpoint.height.0 {
+                let Some((block, _)) = self.block(Height(carrier))? else { break };
+                let carried = block.certificate.as_ref();
+                if let Some(carried) = carried.filter(|it| it.checkpoint.height >= height) {
+                    return Ok(Some(carried.clone()));
+                }
+            }
+        }
+        Ok(Some(recent))
     }
 
     /// Proves the checkpoint at `height`, once that and all up to a certified one are executed.
@@ -84,13 +148,50 @@ impl Reader {
     /// in earlier ones. The later `since` is, the less there is to read. Damage is an error, never
     /// an absence.
     pub fn find(&self, envelope: &Digest, since: Timestamp) -> Result<Lookup> {
-        self.executed.find(envelope, since)
+        let held_before = self.with_results();
+        for height in self.candidates(envelope, since)? {
+            let results = match self.results(height) {
+                Err(Error::Pruned) => continue,
+                results => results?.into_iter().flat_map(|(_, results)| results),
+            };
+            if let Some(result) = { results }.find(|result| result.envelope == *envelope) {
+                return Ok(Lookup::Found { height, result });
+            }
+        }
+        if !self.executed.is_indexed() {
+            return Ok(Lookup::Unknown);
+        }
+        // Heights are added and pruned meanwhile. Only those held throughout were surely searched.
+        let searched = held_before.intersection(&self.with_results());
+        match self.searched_through(&searched, since) {
+            Ok(Some(through)) => Ok(Lookup::Absent { through }),
+            Ok(None) | Err(Error::Pruned) => Ok(Lookup::Unknown),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The last checkpoint that is reached from the time `since` without leaving `searched`.
+    fn searched_through(&self, searched: &Heights, since: Timestamp) -> Result<Option<Checkpoint>> {
+        for (nth, range) in searched.ranges().rev().enumerate() {
+            // Times rise, so all heights before a range are earlier still.
+            let reaches_back = *range.start() <= Height(1)
+                || self.checkpoint(*range.start())?.is_some_and(|first| first.time <= since);
+            if reaches_back {
+                let last = self.checkpoint(*range.end())?;
+                return Ok(last.filter(|last| nth == 0 || last.time >= since));
+            }
+        }
+        Ok(None)
     }
 
     /// The heights at which [`find`](Self::find) would look, for a caller that has their results at
     /// hand. Nearly always that is the envelope's own height, or none.
     pub fn candidates(&self, envelope: &Digest, since: Timestamp) -> Result<Vec<Height>> {
-        self.executed.candidates(envelope, since)
+        let mut heights = self.executed.candidates(envelope, since)?;
+        for stretch in self.backfill.stretches() {
+            heights.extend(stretch.candidates(envelope, since)?);
+        }
+        Ok(heights)
     }
 
     /// Proofs of equivocation: the first few against each culprit.
@@ -101,11 +202,11 @@ impl Reader {
 
 impl Archive for Reader {
     fn block(&self, height: Height) -> Option<(Block, Option<Qc>)> {
-        for_a_peer(self.history.block(height))
+        for_a_peer(Reader::block(self, height))
     }
 
     fn batch(&self, lane: ValidatorId, sequence: u64) -> Option<Batch> {
-        for_a_peer(self.history.batch(lane, sequence))
+        for_a_peer(Reader::batch(self, lane, sequence))
     }
 }
 

@@ -8,6 +8,7 @@ use tallyrun_protocol::{Digest, Height, ValidatorId};
 
 use crate::{
     Error, Reader, Result, Results,
+    backfill::{Backfill, WholeHeight},
     chain::Chain,
     folder::Folder,
     layout,
@@ -24,6 +25,8 @@ pub struct Config {
     pub segment_bytes: u32,
     /// The most envelope ids to gather in memory before they are written out.
     pub ids_per_run: u64,
+    /// How large a stretch of filled-in history may grow. Retention drops one at a time.
+    pub stretch_bytes: u64,
     /// The last of the disk is for the chain. Work that can wait leaves this much free.
     pub reserved_bytes: u64,
 }
@@ -35,6 +38,7 @@ impl Config {
             validator,
             segment_bytes: 64 << 20,
             ids_per_run: 1 << 17,
+            stretch_bytes: u64::MAX,
             reserved_bytes: 0,
         }
     }
@@ -73,7 +77,15 @@ impl Store {
         let (chain, recovered) = Chain::open(&dir.join(layout::CHAIN), config.segment_bytes)?;
         let executed = Arc::new(Executed::open(&dir.join(layout::RESULTS), &config)?);
         let _upkeep = Upkeep::start(executed.clone(), folder.clone())?;
-        let disk = Disk { chain: chain.log().clone(), executed, pruning: Arc::default(), folder };
+        let backfill = Arc::new(Backfill::open(&dir.join(layout::BACKFILL), &config)?);
+        let disk = Disk {
+            config,
+            chain: chain.log().clone(),
+            executed,
+            backfill,
+            pruning: Arc::default(),
+            folder,
+        };
         Ok((Self { chain, _upkeep, disk }, recovered))
     }
 
@@ -91,20 +103,26 @@ impl Store {
     }
 
     pub fn results(&self) -> Results {
-        let Reader { history, executed } = self.reader();
+        let Reader { history, executed, .. } = self.reader();
         Results { executed, history, _folder: self.disk.folder.clone() }
     }
 
     pub fn reader(&self) -> Reader {
-        Reader { history: self.chain.history().clone(), executed: self.disk.executed.clone() }
+        Reader {
+            history: self.chain.history().clone(),
+            executed: self.disk.executed.clone(),
+            backfill: self.disk.backfill.clone(),
+        }
     }
 }
 
 /// The handle for what blocks.
 #[derive(Clone, Debug)]
 pub struct Disk {
+    config: Config,
     chain: Arc<Log>,
     executed: Arc<Executed>,
+    backfill: Arc<Backfill>,
     pruning: Arc<Mutex<()>>,
     folder: Arc<Folder>,
 }
@@ -126,16 +144,42 @@ impl Disk {
         self.folder.check_room(0)
     }
 
-    /// The size of the chain, the results and their index.
+    /// The size of all history: the chain, the results, what was filled in, and their indexes.
     pub fn used_bytes(&self) -> u64 {
-        self.chain.bytes() + self.executed.bytes()
+        self.chain.bytes() + self.executed.bytes() + self.backfill.bytes_from(Height(0))
+    }
+
+    /// About how much of that is for `height` and later ones.
+    pub fn used_bytes_from(&self, height: Height) -> Result<u64> {
+        let logs = self.chain.bytes_from(height)? + self.executed.bytes_from(height)?;
+        Ok(logs + self.backfill.bytes_from(height))
+    }
+
+    /// Fills in heights that are not held, durably. They must be consecutive, the highest first, and
+    /// verified. Keeping their index in shape can take long: that calls `pause` after each write, and
+    /// is left for next time if `pause` returns false.
+    pub fn fill(&self, heights: &[WholeHeight], pause: impl FnMut() -> bool) -> Result<()> {
+        if heights.is_empty() {
+            return Ok(());
+        }
+        let stretch = self.backfill.add(heights, &self.config)?;
+        stretch.merge(|bytes| self.folder.check_room(bytes).is_ok(), pause)
     }
 
     /// Drops the oldest history until the rest fits the budget, but keeps the height `keep` and
     /// all above it whatever their size. `keep` is the oldest snapshot that a restart may use.
     pub fn prune(&self, budget_bytes: u64, keep: Height) -> Result<()> {
         let _alone = self.pruning.lock();
-        self.chain.prune(self.used_bytes().saturating_sub(budget_bytes), keep)?;
-        self.executed.prune(self.chain.floor())
+        let excess = || self.used_bytes().saturating_sub(budget_bytes);
+        loop {
+            // The logs go as far as the lowest stretch, then that goes, and so on.
+            let stretch = self.backfill.lowest().filter(|stretch| stretch.top() < keep);
+            self.chain.prune(excess(), stretch.as_ref().map_or(keep, |stretch| stretch.top()))?;
+            self.executed.prune(self.chain.floor())?;
+            match stretch {
+                Some(stretch) if excess() > 0 => self.backfill.remove(&stretch)?,
+                _ => return Ok(()),
+            }
+        }
     }
 }

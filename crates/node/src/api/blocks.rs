@@ -96,7 +96,11 @@ fn read(shared: &Shared, params: Params) -> Result<Vec<CertifiedBlock>, Problem>
     let (mut blocks, mut bytes) = (Vec::new(), 0);
     for height in heights.take(params.limit.min(MAX_LIMIT) as usize).map(Height) {
         let index = if height == params.height { params.index } else { 0 };
-        let block = history::certified_block(shared, height, index)?;
+        let block = match history::certified_block(shared, height, index) {
+            // The page ends where a gap in history begins.
+            Err(Problem { code: Code::Pruned, .. }) if !blocks.is_empty() => break,
+            block => block?,
+        };
         bytes += block.envelopes.iter().map(|envelope| envelope.bytes().len()).sum::<usize>();
         blocks.push(block);
         if bytes >= PAGE_BYTES {

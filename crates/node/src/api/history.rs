@@ -10,7 +10,7 @@ use tallyrun_store as store;
 use tokio::task::spawn_blocking;
 
 use crate::{
-    api::problem::{internal, refuse},
+    api::problem::{internal, refuse, retry},
     execution::{
         certification::{ExecutedBlock, Place},
         sigverify,
@@ -118,16 +118,16 @@ pub fn certified_block(
     Ok(CertifiedBlock { envelopes: envelopes.ok_or_else(|| lacks(height))?, results, proof })
 }
 
-/// The lowest height whose block and results are both held.
+/// The lowest height from which blocks and results are held without a gap.
 pub fn oldest(shared: &Shared) -> Height {
     let history = &shared.history;
     *history.committed_heights().start().max(history.executed_heights().start())
 }
 
 pub fn check_held(shared: &Shared, height: Height) -> Result<(), Problem> {
-    let oldest = oldest(shared);
-    if height < oldest {
-        let message = format!("this validator's history begins at height {oldest}; ask another");
+    let held = shared.history.whole_heights();
+    if height < oldest(shared) && !held.contains(height) {
+        let message = format!("of the chain's heights this validator holds {held}; ask another");
         return Err(refuse(Code::Pruned, message));
     }
     Ok(())
@@ -139,7 +139,11 @@ fn proven(
 ) -> Result<(CheckpointProof, Vec<EnvelopeResult>), Problem> {
     let proof = shared.history.proof(height).map_err(unreadable)?;
     let results = shared.history.results(height).map_err(unreadable)?;
-    proof.zip(results.map(|(_, results)| results)).ok_or_else(|| lacks(height))
+    let (_, results) = results.ok_or_else(|| lacks(height))?;
+    // While catching up, the nearest certificate can be for a height that is not executed yet.
+    let unproven =
+        || retry(Code::CatchingUp, format!("height {height} has no proof here yet"), 100);
+    Ok((proof.ok_or_else(unproven)?, results))
 }
 
 fn unreadable(error: store::Error) -> Problem {

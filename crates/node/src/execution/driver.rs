@@ -116,10 +116,7 @@ impl Execution {
     fn execute_from_store(&mut self, height: Height) -> Result<()> {
         match self.shared.history.committed(height) {
             Err(store::Error::Pruned) => {
-                tracing::warn!(
-                    height = height.0,
-                    "a block is pruned; waiting for a snapshot from peers"
-                );
+                // A snapshot or the block will come from peers. Health says so meanwhile.
                 self.shared.execution_queue.wait_for_restoration();
                 Ok(())
             }

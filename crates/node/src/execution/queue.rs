@@ -1,6 +1,10 @@
 //! What the execution thread has to do.
 
-use std::{collections::VecDeque, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::{Condvar, Mutex};
 use tallyrun_protocol::{AccountId, AccountProof, CommittedBlock, Height};
@@ -112,9 +116,10 @@ impl ExecutionQueue {
         None
     }
 
+    /// Returns after a second at most, since the missing block may have been filled in instead.
     pub fn wait_for_restoration(&self) {
         let waiting = |items: &mut Items| items.restoration.is_none() && !items.closed;
-        self.changed.wait_while(&mut self.items.lock(), waiting);
+        self.changed.wait_while_for(&mut self.items.lock(), waiting, Duration::from_secs(1));
     }
 
     pub fn wait_until_closed(&self) {

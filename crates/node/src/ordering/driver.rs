@@ -26,7 +26,7 @@ use crate::{
     },
     runtime::clock,
     shared::Shared,
-    sync::{queries::Query, snapshots::message::Reply},
+    sync::{backfill, queries::Query, snapshots::message::Reply},
 };
 
 /// The longest sleep, whatever the core's deadline.
@@ -39,6 +39,7 @@ pub struct Helpers {
     pub syncs: std_mpsc::Sender<SyncId>,
     pub queries: std_mpsc::SyncSender<Query>,
     pub transfer: std_mpsc::SyncSender<(ValidatorId, Reply)>,
+    pub backfill: std_mpsc::SyncSender<(ValidatorId, backfill::message::Reply)>,
 }
 
 pub struct Ordering {
@@ -206,6 +207,10 @@ impl Ordering {
             Ok(PeerMessage::SnapshotRequest(request)) => self.ask(Query::Snapshot(from, request)),
             Ok(PeerMessage::SnapshotReply(reply)) => {
                 drop(self.helpers.transfer.try_send((from, reply)))
+            }
+            Ok(PeerMessage::BackfillRequest(request)) => self.ask(Query::Backfill(from, request)),
+            Ok(PeerMessage::BackfillReply(reply)) => {
+                drop(self.helpers.backfill.try_send((from, reply)))
             }
             Err(error) => {
                 tracing::debug!(peer = from.0, %error, "a frame holds no message");

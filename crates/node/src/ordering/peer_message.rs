@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use tallyrun_consensus::Message;
 use tallyrun_protocol::codec;
 
-use crate::sync::snapshots::message::{Reply, Request};
+use crate::sync::{
+    backfill,
+    snapshots::message::{Reply, Request},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every frame is of the large kind")]
@@ -14,6 +17,8 @@ pub enum PeerMessage {
     Consensus(Message),
     SnapshotRequest(Request),
     SnapshotReply(Reply),
+    BackfillRequest(backfill::message::Request),
+    BackfillReply(backfill::message::Reply),
 }
 
 impl PeerMessage {

@@ -1,5 +1,7 @@
-//! Helping peers that are behind, and catching up from them: old blocks, and snapshots of the state.
+//! Helping peers that are behind, and catching up from them: old blocks, snapshots of the state,
+//! and the history that a snapshot skips.
 
+pub mod backfill;
 pub mod budget;
 pub mod queries;
 pub mod snapshots;

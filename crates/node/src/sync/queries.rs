@@ -12,7 +12,7 @@ use crate::{
     ordering::peer_message::PeerMessage,
     runtime::clock,
     shared::Shared,
-    sync::{budget::Budget, snapshots::message::Request},
+    sync::{backfill, budget::Budget, snapshots::message::Request},
 };
 
 /// For all peers together.
@@ -27,13 +27,14 @@ const MAX_UNSENT_BYTES: u64 = 8 << 20;
 pub enum Query {
     History(tallyrun_consensus::Query),
     Snapshot(ValidatorId, Request),
+    Backfill(ValidatorId, backfill::message::Request),
 }
 
 impl Query {
     fn asker(&self) -> ValidatorId {
         match self {
             Self::History(query) => query.from,
-            Self::Snapshot(from, _) => *from,
+            Self::Snapshot(from, _) | Self::Backfill(from, _) => *from,
         }
     }
 
@@ -41,6 +42,9 @@ impl Query {
         match self {
             Self::History(query) => (query.answer(&shared.history).into_iter())
                 .map(|(urgency, message)| (urgency, PeerMessage::Consensus(message)))
+                .collect(),
+            Self::Backfill(_, request) => (request.answer(&shared.history).into_iter())
+                .map(|reply| (Urgency::Bulk, PeerMessage::BackfillReply(reply)))
                 .collect(),
             Self::Snapshot(_, request) => {
                 let reply = request.answer(&shared.snapshot_store).unwrap_or_else(|error| {

@@ -3,11 +3,14 @@
 mod answers;
 mod faults;
 mod floods;
+mod gaps;
 mod keys;
 mod limits;
 mod network;
 mod refusals;
+mod seals;
 mod shipped;
+mod sieve;
 mod snapshots;
 mod starting;
 mod transfer;

@@ -143,7 +143,10 @@ async fn a_validator_replays_what_it_missed_unless_that_is_more_than_it_is_willi
             snapshot_above(&mut network, peer, Height(100)).await;
         }
         // Replaying so little would otherwise win the race.
+        let executed = Arc::new(AtomicU64::new(0));
+        let counted = executed.clone();
         let slow = move |block: &Block, _: &mut Vec<Envelope>| {
+            counted.fetch_add((block.height <= Height(100)).into(), Relaxed);
             if skips && block.height < Height(100) {
                 std::thread::sleep(PATIENCE / 100);
             }
@@ -153,7 +156,8 @@ async fn a_validator_replays_what_it_missed_unless_that_is_more_than_it_is_willi
         let status =
             network.until(3, |status| status.health.healthy && status.executed > Height(100)).await;
         network.until(3, |later| later.certified > status.executed).await;
-        assert_eq!(network.until(3, |_| true).await.oldest > Height(1), skips);
+        assert_eq!(executed.load(Relaxed) < 100, skips);
+        network.until(3, |status| status.oldest == Height(1)).await;
         assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);
     }
 }

@@ -165,7 +165,10 @@ async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
     std::fs::remove_dir_all(&network.config(3).data).unwrap();
     network.config(3).history.max_replay_mib = 0;
     let (release, held) = mpsc::channel::<()>();
-    let hold_the_replay = move |_: &Block, _: &mut Vec<Envelope>| _ = held.recv();
+    let (note, executed) = mpsc::channel();
+    let hold_the_replay = move |block: &Block, _: &mut Vec<Envelope>| {
+        let _ = (note.send(block.height), held.recv());
+    };
     network.start(3, Hooks { before_block: Some(Box::new(hold_the_replay)), ..Hooks::default() });
 
     let forgeries: [&dyn Fn(&mut Seal); 4] = [
@@ -197,6 +200,6 @@ async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
 
     // Without validator 0, nothing is certified unless the victim has the true state.
     network.settle(3, &network.payment(1, 100_000)).await;
-    assert!(network.until(3, |_| true).await.oldest > height + 20);
+    assert!(executed.try_iter().all(|it| it == Height(1) || it > height + 20));
     assert_eq!(cash(&network, 3).await, OPENING_CASH - 26);
 }

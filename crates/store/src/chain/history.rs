@@ -15,20 +15,21 @@ use tallyrun_protocol::{Batch, Block, CommittedBlock, Height, Qc, StateCertifica
 use super::{Commit, Label};
 use crate::{
     Error, Result,
+    heights::Range,
     log::{Log, Place},
 };
 
 const CACHED_COMMITS: usize = 128;
 /// Older certificates are found in the blocks that carry them.
 const RECENT_CERTIFICATES: usize = 256;
-/// A certificate further above a height than this makes a long proof: look for a nearer one.
-const NEAR_HEIGHTS: u64 = 8;
 
 #[derive(Debug)]
 pub struct History {
     log: Arc<Log>,
     /// The height from which there is no gap, and the last.
     span: Mutex<(Height, Height)>,
+    /// The ranges that came before a restore.
+    earlier: Mutex<Vec<Range>>,
     /// By height, modulo their number.
     commits: Mutex<[Option<Arc<Commit>>; CACHED_COMMITS]>,
     /// Where the last batch was found. The next is usually in the same block or one nearby.
@@ -42,6 +43,7 @@ impl History {
         Self {
             log,
             span: Mutex::new((Height(1), Height(0))),
+            earlier: Mutex::default(),
             commits: Mutex::new([const { None }; CACHED_COMMITS]),
             hint: AtomicU64::new(u64::MAX),
             certificates: Mutex::default(),
@@ -50,7 +52,12 @@ impl History {
     }
 
     pub(super) fn advance(&self, block: &Block, unbroken_from: Height) {
-        *self.span.lock() = (unbroken_from, block.height);
+        let mut span = self.span.lock();
+        if span.0 != unbroken_from {
+            self.earlier.lock().push(span.0..=span.1);
+        }
+        *span = (unbroken_from, block.height);
+        drop(span);
         block.certificate.iter().for_each(|certificate| self.certify(certificate));
     }
 
@@ -58,6 +65,20 @@ impl History {
     pub fn span(&self) -> (Height, Height) {
         let (unbroken_from, last) = *self.span.lock();
         (unbroken_from.max(self.log.floor()), last)
+    }
+
+    /// Finds the ranges before the last restore, at a start.
+    pub(super) fn recover_earlier(&self) {
+        let begins = |place| Ok(self.log.read::<Label>(place)?.into_commit().unbroken_from);
+        *self.earlier.lock() = self.log.ranges_below(self.span().0, begins);
+    }
+
+    /// All heights that are held with their batches, the latest range first. Some may be empty.
+    pub fn ranges(&self) -> Vec<Range> {
+        let ((first, last), floor) = (self.span(), self.log.floor());
+        let earlier = self.earlier.lock();
+        let earlier = earlier.iter().map(|range| floor.max(*range.start())..=*range.end());
+        [first..=last].into_iter().chain(earlier).collect()
     }
 
     pub fn block(&self, height: Height) -> Result<Option<(Block, Option<Qc>)>> {
@@ -73,12 +94,27 @@ impl History {
         Ok(Some(CommittedBlock { block, qc, batches: batches.collect::<Result<_>>()? }))
     }
 
-    /// Searches the cuts, in steps that double away from the hint and then halve.
     pub fn batch(&self, lane: ValidatorId, sequence: u64) -> Result<Option<Batch>> {
-        let (Height(mut low), Height(mut high)) = self.span();
-        if high == 0 || sequence == 0 || sequence > self.commit(high)?.reached(lane) {
+        let (_, Height(last)) = self.span();
+        if last == 0 || sequence == 0 || sequence > self.commit(last)?.reached(lane) {
             return Ok(None);
         }
+        for range in self.ranges() {
+            if let Some(batch) = self.batch_within(range, lane, sequence)? {
+                return Ok(Some(batch));
+            }
+        }
+        Err(Error::Pruned)
+    }
+
+    /// Searches the cuts, in steps that double away from the hint and then halve.
+    fn batch_within(
+        &self,
+        range: Range,
+        lane: ValidatorId,
+        sequence: u64,
+    ) -> Result<Option<Batch>> {
+        let (Height(mut low), Height(mut high)) = range.into_inner();
         let (mut probe, mut step) = (self.hint.load(Relaxed), 1u64);
         while low <= high {
             probe = probe.clamp(low, high);
@@ -101,7 +137,7 @@ impl History {
             }
             step = step.saturating_mul(2);
         }
-        Err(Error::Pruned)
+        Ok(None)
     }
 
     pub fn certify(&self, certificate: &StateCertificate) {
@@ -112,19 +148,9 @@ impl History {
         }
     }
 
-    pub fn certificate(&self, height: Height) -> Result<Option<StateCertificate>> {
-        let recent = self.certificates.lock().range(height..).next().map(|(_, it)| it.clone());
-        let Some(recent) = recent else { return Ok(None) };
-        if recent.checkpoint.height.since(height) > NEAR_HEIGHTS {
-            for carrier in height.0 + 1..=recent.checkpoint.height.0 {
-                let Some((block, _)) = self.block(Height(carrier))? else { break };
-                let carried = block.certificate.as_ref();
-                if let Some(carried) = carried.filter(|it| it.checkpoint.height >= height) {
-                    return Ok(Some(carried.clone()));
-                }
-            }
-        }
-        Ok(Some(recent))
+    /// The lowest of the recent certificates that is for `height` or above.
+    pub fn recent_certificate(&self, height: Height) -> Option<StateCertificate> {
+        self.certificates.lock().range(height..).next().map(|(_, it)| it.clone())
     }
 
     fn record(&self, height: Height) -> Result<Option<(Commit, Block, Option<Qc>)>> {

@@ -232,6 +232,7 @@ impl Scan {
         if let Some(root) = &chain.root {
             let (_, block): (Label, Block) = log.read(root.place)?;
             chain.history.advance(&block, root.commit.unbroken_from);
+            chain.history.recover_earlier();
             recovered.root = Some(block);
         }
         Ok((chain, recovered))

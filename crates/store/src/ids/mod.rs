@@ -15,7 +15,7 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use tallyrun_protocol::{Checkpoint, Digest, EnvelopeResult, Height, Timestamp};
+use tallyrun_protocol::{Digest, EnvelopeResult, Height, Timestamp};
 
 use self::run::{Draft, Entry, Run, Span};
 use crate::{Error, Result, error::At, folder};
@@ -83,11 +83,11 @@ impl Ids {
         Ok((Self { dir: dir.into(), ids_per_run, parts: parts.into() }, next))
     }
 
-    pub fn add(&self, checkpoint: &Checkpoint, results: &[EnvelopeResult]) {
+    pub fn add(&self, height: Height, time: Timestamp, results: &[EnvelopeResult]) {
         let mut parts = self.parts.write();
-        parts.recent.extend(results.iter().map(|it| (prefix(&it.envelope), checkpoint.height)));
-        parts.recent_span.last = checkpoint.height;
-        parts.recent_span.last_time = checkpoint.time;
+        parts.recent.extend(results.iter().map(|it| (prefix(&it.envelope), height)));
+        parts.recent_span.last = height;
+        parts.recent_span.last_time = parts.recent_span.last_time.max(time);
         parts.recent_weight += HEIGHT_WEIGHT + results.len() as u64;
     }
 
@@ -136,6 +136,7 @@ impl Ids {
         if parts.frozen.is_none() && parts.recent_weight >= self.ids_per_run {
             parts.frozen = Some(Arc::new((parts.recent_span, mem::take(&mut parts.recent))));
             parts.recent_span.first = parts.recent_span.last + 1;
+            parts.recent_span.last_time = Timestamp(0);
             parts.recent_weight = 0;
         }
         parts.frozen.clone()
@@ -161,7 +162,12 @@ impl Ids {
         }
         let (oldest, latest) = (inputs[0].span, inputs[FAN_IN - 1].span);
 
-        let span = Span { first: oldest.first, level: oldest.level + 1, ..latest };
+        let span = Span {
+            first: oldest.first,
+            level: oldest.level + 1,
+            last: latest.last,
+            last_time: oldest.last_time.max(latest.last_time),
+        };
         let mut draft = Draft::new(&self.dir, span)?;
         let mut sources: Vec<_> = inputs.iter().map(|run| run.entries()).collect();
         let mut heads = Vec::new();

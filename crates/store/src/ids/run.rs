@@ -31,6 +31,7 @@ const GUESSES: u32 = 4;
 pub struct Span {
     pub first: Height,
     pub last: Height,
+    /// The latest time of any of these heights.
     pub last_time: Timestamp,
     /// How many times its entries have been merged.
     pub level: u8,

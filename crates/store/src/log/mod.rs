@@ -29,7 +29,7 @@ use self::{
     tail::Tail,
     writer::Writer,
 };
-use crate::{Error, Result, folder};
+use crate::{Error, Result, folder, heights::Range};
 
 /// With this much unwritten, an appender waits for the disk.
 const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
@@ -187,6 +187,35 @@ impl Log {
         search(&opening.previous).map(Some).ok_or(Error::Pruned)
     }
 
+    /// The ranges of heights that were appended without a gap, and end below `height`. `begins` says
+    /// where the range of a record begins. Whatever lies beyond damage is left out.
+    pub fn ranges_below(
+        &self,
+        mut height: Height,
+        begins: impl Fn(Place) -> Result<Height>,
+    ) -> Vec<Range> {
+        let mut ranges = Vec::new();
+        while let Ok(Some((last, place))) = self.last_below(height)
+            && let Ok(first) = begins(place)
+        {
+            ranges.push(first..=last);
+            height = first.min(last);
+        }
+        ranges
+    }
+
+    fn last_below(&self, height: Height) -> Result<Option<(Height, Place)>> {
+        let (mut low, mut high, mut found) = (self.floor().0.max(1), height.0, None);
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.next_held(Height(middle))?.filter(|&(held, _)| held < height) {
+                Some((held, place)) => (low, found) = (held.0 + 1, Some((held, place))),
+                None => high = middle,
+            }
+        }
+        Ok(found)
+    }
+
     /// The last segment that begins at or below `height`.
     fn segment_of(&self, height: Height) -> Result<u32> {
         let (mut low, mut high) = self.segment_range();
@@ -232,6 +261,14 @@ impl Log {
 
     pub fn bytes(&self) -> u64 {
         self.tail.lock().log_bytes()
+    }
+
+    /// What would be left if retention kept only what `height` and later ones need.
+    pub fn bytes_from(&self, height: Height) -> Result<u64> {
+        let opening = self.opening(self.segment_of(height)?)?;
+        let tail = self.tail.lock();
+        let older = opening.bytes_before.saturating_sub(tail.beginning.bytes_before);
+        Ok(tail.log_bytes() - older)
     }
 
     /// Drops the oldest segments until `bytes` are freed, but none that `keep` or a later height

@@ -13,25 +13,11 @@ use crate::{
     Config, Error, Result,
     chain::History,
     folder::{self, Folder},
+    heights::Range,
     ids::Ids,
     layout,
     log::{Log, Place},
 };
-
-/// What became of an envelope, as far as this validator has executed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Lookup {
-    Found {
-        height: Height,
-        result: EnvelopeResult,
-    },
-    /// No block from the time asked about up to this checkpoint holds it.
-    Absent {
-        through: Checkpoint,
-    },
-    /// It was not found, but this validator lacks results that it could be among.
-    Unknown,
-}
 
 /// The execution thread's handle.
 #[derive(Clone, Debug)]
@@ -45,7 +31,7 @@ impl Results {
     /// Records an executed height, which readers see at once and the disk within about a second.
     ///
     /// A height that is already held is only compared. Skipping heights, as after a snapshot from
-    /// a peer, makes them pruned.
+    /// a peer, makes them pruned until they are filled in.
     pub fn append(&self, checkpoint: &Checkpoint, results: &[EnvelopeResult]) -> Result<()> {
         self.executed.append(checkpoint, results)
     }
@@ -76,6 +62,8 @@ pub struct Executed {
     /// Absent in a folder that is only being inspected.
     ids: Option<Ids>,
     last: Mutex<Option<Heading>>,
+    /// The ranges that came before heights were skipped.
+    earlier: Mutex<Vec<Range>>,
     /// Held while appending.
     last_place: Mutex<Option<Place>>,
 }
@@ -105,7 +93,7 @@ impl Executed {
         let mut next = executed.log.next_held(next)?;
         while let Some((height, place)) = next {
             let (heading, results): (Heading, Vec<_>) = executed.log.read(place)?;
-            ids.add(&heading.checkpoint, &results);
+            ids.add(height, heading.checkpoint.time, &results);
             // Opening the log synced it.
             match ids.flush(|| Ok(())) {
                 Ok(()) | Err(Error::Full(_)) => {}
@@ -125,7 +113,15 @@ impl Executed {
 
     fn new(log: Log, last: Option<(Heading, Place)>) -> Self {
         let (last, last_place) = last.unzip();
-        Self { log, ids: None, last: last.into(), last_place: last_place.into() }
+        let begins = |place| Ok(log.read::<Heading>(place)?.unbroken_from);
+        let earlier = last.map_or(Vec::new(), |last| log.ranges_below(last.unbroken_from, begins));
+        Self {
+            log,
+            ids: None,
+            earlier: earlier.into(),
+            last: last.into(),
+            last_place: last_place.into(),
+        }
     }
 
     fn append(&self, checkpoint: &Checkpoint, results: &[EnvelopeResult]) -> Result<()> {
@@ -134,14 +130,18 @@ impl Executed {
         let unbroken_from = match last {
             Some(last) if height <= last.checkpoint.height => return self.compare(checkpoint),
             Some(last) if height == last.checkpoint.height + 1 => last.unbroken_from,
-            _ => height,
+            Some(last) => {
+                self.earlier.lock().push(last.unbroken_from..=last.checkpoint.height);
+                height
+            }
+            None => height,
         };
         if self.log.should_roll() {
             self.log.roll(Vec::from_iter(*last_place));
         }
         let heading = Heading { checkpoint: *checkpoint, unbroken_from };
         *last_place = Some(self.log.append(Some(height), &(heading, results)));
-        self.ids.iter().for_each(|ids| ids.add(checkpoint, results));
+        self.ids.iter().for_each(|ids| ids.add(height, checkpoint.time, results));
         // Only now may a search claim to have covered this height.
         *self.last.lock() = Some(heading);
         match self.log.spill() {
@@ -172,6 +172,14 @@ impl Executed {
         last.map_or((Height(1), Height(0)), |last| (self.first(&last), last.checkpoint.height))
     }
 
+    /// All heights that are held. Some of the ranges may be empty.
+    pub fn ranges(&self) -> Vec<Range> {
+        let ((first, last), floor) = (self.span(), self.log.floor());
+        let earlier = self.earlier.lock();
+        let earlier = earlier.iter().map(|range| floor.max(*range.start())..=*range.end());
+        earlier.chain([first..=last]).collect()
+    }
+
     fn first(&self, last: &Heading) -> Height {
         last.unbroken_from.max(self.log.floor())
     }
@@ -193,28 +201,13 @@ impl Executed {
         self.ids.as_ref().map_or(Ok(Vec::new()), |ids| ids.candidates(id, since))
     }
 
-    pub fn find(&self, id: &Digest, since: Timestamp) -> Result<Lookup> {
-        // What was searched reaches at least as high as it did before the search, and as low as
-        // it does after.
-        let last = *self.last.lock();
-        let (Some(ids), Some(last)) = (&self.ids, last) else { return Ok(Lookup::Unknown) };
-        for height in ids.candidates(id, since)? {
-            let results = match self.results(height) {
-                Err(Error::Pruned) => continue,
-                results => results?.into_iter().flat_map(|(_, results)| results),
-            };
-            if let Some(result) = { results }.find(|result| result.envelope == *id) {
-                return Ok(Lookup::Found { height, result });
-            }
-        }
-        let first = self.first(&last);
-        let complete = first <= Height(1)
-            || match self.checkpoint(first) {
-                Err(Error::Pruned) => false,
-                // Times rise, so all before it are earlier still.
-                oldest => oldest?.is_some_and(|oldest| oldest.time <= since),
-            };
-        Ok(if complete { Lookup::Absent { through: last.checkpoint } } else { Lookup::Unknown })
+    pub fn is_indexed(&self) -> bool {
+        self.ids.is_some()
+    }
+
+    /// The index is counted whole.
+    pub fn bytes_from(&self, height: Height) -> Result<u64> {
+        Ok(self.log.bytes_from(height)? + self.ids.as_ref().map_or(0, Ids::bytes))
     }
 
     pub fn bytes(&self) -> u64 {

@@ -36,7 +36,7 @@ fn another_network_validator_or_format_is_refused() {
     assert!(refused(Config { validator: ValidatorId(1), ..config }));
 
     let format = dir.path().join("FORMAT");
-    fs::write(&format, fs::read_to_string(&format).unwrap().replace("format 2", "format 1"))
+    fs::write(&format, fs::read_to_string(&format).unwrap().replace("format 3", "format 1"))
         .unwrap();
     assert!(refused(config));
 }

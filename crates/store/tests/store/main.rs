@@ -1,5 +1,6 @@
 //! The store through its public interface, on real files.
 
+mod backfill;
 mod crashes;
 mod folder;
 mod model;

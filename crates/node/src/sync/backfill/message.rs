@@ -1,0 +1,92 @@
+//! What validators say to each other about skipped history, and how a request is answered.
+
+use anyhow::Result;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{Batch, Block, Checkpoint, EnvelopeResult, Height, Qc, codec};
+use tallyrun_store::{Error, Reader};
+
+/// A page ends with the height that takes it past either of these.
+pub const PAGE_BYTES: usize = 2 << 20;
+pub const PAGE_HEIGHTS: usize = 256;
+/// A reply ends with the part that takes it past this, so it fits in a frame.
+const REPLY_BYTES: usize = 256 << 10;
+
+/// Asks for a page of the heights from `top` down to `bottom`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Tells the replies from those to an earlier request.
+    pub nonce: u64,
+    pub top: Height,
+    pub bottom: Height,
+}
+
+/// A page comes as several replies, in order. It is empty if the peer does not hold `top`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply {
+    pub nonce: u64,
+    /// [`Part`]s, one after another. They are decoded by the thread that wants them.
+    pub parts: Bytes,
+    pub is_last: bool,
+}
+
+/// A height is sent as its heading, its batches, its results and an end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Part {
+    Heading(Box<Heading>),
+    /// The batches come in the reverse of their order, because each vouches for the one before it.
+    Batch(Batch),
+    Result(EnvelopeResult),
+    End,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heading {
+    pub checkpoint: Checkpoint,
+    pub block: Block,
+    pub qc: Option<Qc>,
+    /// Its cut says where this block's batches begin. The block at height 1 has none.
+    pub parent: Option<Block>,
+}
+
+impl Request {
+    pub(crate) fn answer(self, history: &Reader) -> Vec<Reply> {
+        let (mut replies, mut pending, mut sent) = (Vec::new(), Vec::new(), 0);
+        let reply =
+            |parts: Vec<u8>, is_last| Reply { nonce: self.nonce, parts: parts.into(), is_last };
+        for height in (self.bottom.0.max(1)..=self.top.0).rev().take(PAGE_HEIGHTS) {
+            let parts = match parts_of(Height(height), history) {
+                Ok(Some(parts)) => parts,
+                Ok(None) | Err(Error::Pruned) => break,
+                Err(error) => {
+                    tracing::error!("cannot give a peer history: {error}");
+                    break;
+                }
+            };
+            for part in parts {
+                pending = codec::encode_into(pending, &part);
+                if pending.len() >= REPLY_BYTES {
+                    sent += pending.len();
+                    replies.push(reply(std::mem::take(&mut pending), false));
+                }
+            }
+            if sent + pending.len() >= PAGE_BYTES {
+                break;
+            }
+        }
+        replies.push(reply(pending, true));
+        replies
+    }
+}
+
+fn parts_of(height: Height, history: &Reader) -> Result<Option<Vec<Part>>, Error> {
+    let Some((checkpoint, results)) = history.results(height)? else { return Ok(None) };
+    let Some(committed) = history.committed(height)? else { return Ok(None) };
+    let parent = history.block(Height(height.0 - 1))?.map(|(parent, _)| parent);
+    let heading = Heading { checkpoint, block: committed.block, qc: committed.qc, parent };
+    let mut parts = vec![Part::Heading(heading.into())];
+    parts.extend(committed.batches.into_iter().rev().map(Part::Batch));
+    parts.extend(results.into_iter().map(Part::Result));
+    parts.push(Part::End);
+    Ok(Some(parts))
+}

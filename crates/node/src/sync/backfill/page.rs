@@ -1,0 +1,175 @@
+//! Verifying a page of history as it arrives. It does no I/O.
+//!
+//! Everything hangs from one digest that the validator already trusts: that of the checkpoint at the
+//! top of the gap. A checkpoint names its block, the root of its results, and the checkpoint before
+//! it. A block names its parent and the last batch of each lane, and a batch the one before it. Only
+//! the signatures in a block's QC and certificate are covered by no digest, so those are verified.
+
+use tallyrun_protocol::{
+    Batch, CommittedBlock, Committee, Digest, EnvelopeResult, Parameters, StateCertificate, Tip,
+};
+use tallyrun_store::WholeHeight;
+
+use super::message::{Heading, PAGE_BYTES, PAGE_HEIGHTS, Part};
+
+/// What a peer sent cannot be the history that was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Falsehood {
+    Undecodable,
+    OutOfOrder,
+    Checkpoint,
+    Block,
+    Signatures,
+    Batches,
+    Results,
+}
+
+pub struct Page<'a> {
+    committee: &'a Committee,
+    /// Results cannot be checked until a height ends. A transaction's are shorter than twice the
+    /// transaction, which bounds what a source can make us hold meanwhile.
+    max_result_bytes: u64,
+    /// The id of the checkpoint that is to come next.
+    expected: Digest,
+    /// Many blocks in a row can carry the same certificate.
+    verified: Option<StateCertificate>,
+    partial: Option<Partial>,
+    /// Verified, the highest first, each with the number of bytes in which it came.
+    pub heights: Vec<(WholeHeight, u64)>,
+}
+
+struct Partial {
+    heading: Heading,
+    /// For each lane, the batch that is to come next, and the parent's tip, at which they end.
+    lanes: Vec<(Tip, Tip)>,
+    /// For each lane, the latest first.
+    batches: Vec<Vec<Batch>>,
+    results: Vec<EnvelopeResult>,
+    result_bytes: u64,
+    bytes: u64,
+}
+
+impl<'a> Page<'a> {
+    pub fn new(committee: &'a Committee, parameters: &Parameters, top: Digest) -> Self {
+        Self {
+            committee,
+            max_result_bytes: parameters.max_block_work.saturating_mul(2),
+            expected: top,
+            verified: None,
+            partial: None,
+            heights: Vec::new(),
+        }
+    }
+
+    /// Whether it holds as much as an honest peer would send.
+    pub fn is_full(&self) -> bool {
+        self.heights.len() >= PAGE_HEIGHTS || self.bytes() >= PAGE_BYTES as u64
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.heights.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Takes the next parts. The heights that were complete before a falsehood are still true.
+    pub fn receive(&mut self, mut parts: &[u8]) -> Result<(), Falsehood> {
+        while !parts.is_empty() {
+            let (part, rest) =
+                postcard::take_from_bytes(parts).map_err(|_| Falsehood::Undecodable)?;
+            self.take(part, (parts.len() - rest.len()) as u64)?;
+            parts = rest;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, part: Part, bytes: u64) -> Result<(), Falsehood> {
+        match (part, self.partial.take()) {
+            (Part::Heading(heading), None) => self.partial = Some(self.begin(*heading)?),
+            (Part::Batch(batch), Some(mut partial)) => {
+                partial.add_batch(batch)?;
+                self.partial = Some(partial);
+            }
+            (Part::Result(result), Some(mut partial)) => {
+                partial.result_bytes += bytes;
+                if partial.result_bytes > self.max_result_bytes {
+                    return Err(Falsehood::Results);
+                }
+                partial.results.push(result);
+                self.partial = Some(partial);
+            }
+            (Part::End, Some(partial)) => {
+                let bytes = partial.bytes + bytes;
+                let whole = partial.finish()?;
+                self.expected = whole.checkpoint.previous;
+                self.heights.push((whole, bytes));
+            }
+            _ => return Err(Falsehood::OutOfOrder),
+        }
+        if let Some(partial) = &mut self.partial {
+            partial.bytes += bytes;
+        }
+        Ok(())
+    }
+
+    fn begin(&mut self, heading: Heading) -> Result<Partial, Falsehood> {
+        let Heading { checkpoint, block, qc, parent } = &heading;
+        if checkpoint.id() != self.expected {
+            return Err(Falsehood::Checkpoint);
+        }
+        if block.id() != checkpoint.block {
+            return Err(Falsehood::Block);
+        }
+        let ends = match parent {
+            None if block.height.0 == 1 => vec![Tip::START; block.cut.len()],
+            Some(parent) if parent.id() == block.parent => parent.cut.clone(),
+            _ => return Err(Falsehood::Block),
+        };
+        if let Some(qc) = qc
+            && (qc.block != block.id()
+                || self.committee.verify_quorum(qc.statement(), &qc.quorum).is_err())
+        {
+            return Err(Falsehood::Signatures);
+        }
+        if let Some(certificate) = &block.certificate
+            && self.verified.as_ref() != Some(certificate)
+        {
+            certificate.verify(self.committee).map_err(|_| Falsehood::Signatures)?;
+            self.verified = Some(certificate.clone());
+        }
+        Ok(Partial {
+            lanes: block.cut.iter().copied().zip(ends).collect(),
+            batches: vec![Vec::new(); block.cut.len()],
+            results: Vec::new(),
+            result_bytes: 0,
+            bytes: 0,
+            heading,
+        })
+    }
+}
+
+impl Partial {
+    fn add_batch(&mut self, batch: Batch) -> Result<(), Falsehood> {
+        match self.lanes.get_mut(batch.lane.index()) {
+            Some((next, end)) if next != end && *next == batch.tip() => *next = batch.parent,
+            _ => return Err(Falsehood::Batches),
+        }
+        self.batches[batch.lane.index()].push(batch);
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<WholeHeight, Falsehood> {
+        let Heading { checkpoint, block, qc, .. } = self.heading;
+        if self.lanes.iter().any(|(next, end)| next != end) {
+            return Err(Falsehood::Batches);
+        }
+        if EnvelopeResult::tree(&self.results).root() != checkpoint.results_root {
+            return Err(Falsehood::Results);
+        }
+        let lanes = block.lane_order().map(|lane| std::mem::take(&mut self.batches[lane.index()]));
+        let batches = lanes.flat_map(|lane| lane.into_iter().rev()).collect();
+        let committed = CommittedBlock { block, qc, batches };
+        Ok(WholeHeight { committed, checkpoint, results: self.results })
+    }
+}
+
+#[cfg(test)]
+mod tests;
