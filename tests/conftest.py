@@ -8,6 +8,25 @@ from devnet import PATIENCE, Devnet
 expect.set_options(timeout=PATIENCE * 1000)
 
 
+def pytest_addoption(parser):
+    text = "run attacks at their full size, and the benchmarks too"
+    parser.addoption("--full-size", action="store_true", help=text)
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "benchmark: measures speed, and runs only with --full-size")
+
+
+def pytest_collection_modifyitems(config, items):
+    if not config.getoption("--full-size"):
+        items[:] = [item for item in items if not item.get_closest_marker("benchmark")]
+
+
+@pytest.fixture
+def full_size(request) -> bool:
+    return request.config.getoption("--full-size")
+
+
 @pytest.fixture
 def page():
     """A tab of the system's Chromium, in which no script may fail or reach a second host."""

@@ -26,8 +26,19 @@ pub struct Metrics {
     pub dropped_queries: Counter,
     pub wakeups: Counter,
     unpaid_bytes: Family<Label<u16>, Counter>,
+    pub limited: Limited,
     refusals: Family<Label<String>, Counter>,
     stage_seconds: Family<Label<&'static str>, Histogram>,
+}
+
+/// How often the API has held a client to its limits, by reason.
+#[derive(Clone, Default)]
+pub struct Limited(Family<Label<&'static str>, Counter>);
+
+impl Limited {
+    pub fn counter(&self, reason: &'static str) -> Counter {
+        self.0.get_or_create_owned(&[("reason", reason)])
+    }
 }
 
 /// The stages of the wait for a certified result, in their order.
@@ -70,6 +81,7 @@ impl Default for Metrics {
             dropped_queries: Counter::default(),
             wakeups: Counter::default(),
             unpaid_bytes: Family::default(),
+            limited: Limited::default(),
             refusals: Family::default(),
             stage_seconds,
         }
@@ -93,6 +105,7 @@ impl Metrics {
         let help = "Time in each stage from admission to a certified result";
         page.register("stage_seconds", help, self.stage_seconds.clone());
         page.register("sync_seconds", "Time to sync the log", self.sync_seconds.clone());
+        page.register("api_limited", "Clients held to their limits", self.limited.0.clone());
         page.register("refusals", "Submissions that were refused", self.refusals.clone());
         let help = "Ordered work that no party paid for, by the lane that carried it";
         page.register("unpaid_bytes", help, self.unpaid_bytes.clone());

@@ -79,7 +79,7 @@ pub enum Code {
     Oversized,
     BadSignature,
     WrongNetwork,
-    /// The first signer, who would pay for the envelope, is neither a party nor a governor.
+    /// A signer is neither a party nor a governor.
     UnknownSigner,
     /// The expiry has passed by this validator's clock. That is no proof that it never committed.
     Expired,

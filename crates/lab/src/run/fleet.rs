@@ -15,7 +15,7 @@ use tallyrun_node::{
     devnet::{self, Seat},
     genesis_file,
 };
-use tallyrun_protocol::{Genesis, ValidatorId};
+use tallyrun_protocol::{Genesis, ValidatorId, development};
 use toml::Table;
 
 use super::{
@@ -156,7 +156,11 @@ impl Site {
             delays: if emulated.is_some() { DelayProfile::None } else { network.delays },
             neighbours: ground.own.len(),
         };
-        let (path, config) = seat.furnish(ground.data)?;
+        let (path, mut config) = seat.furnish(ground.data)?;
+        // The members of one machine share its address, so it gets the time of all of theirs.
+        let members = development::MEMBERS.div_ceil(ground.addresses.len() as u64);
+        let time = &mut config.api.limits.address_cpu_ms_per_second;
+        *time = time.saturating_mul(members.try_into()?);
         let mut table = Table::try_from(config)?;
         overlay(&mut table, &network.config);
         let config: Config =

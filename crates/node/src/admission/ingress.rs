@@ -1,8 +1,14 @@
 //! Where submissions enter the own lane: one task, so that they keep their order and share their
 //! signature checks whenever several are waiting.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{
+    collections::HashMap,
+    num::NonZeroU64,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use tallyrun_net::TokenBucket;
 use tallyrun_protocol::{
     BatchBody, Envelope, PublicKey,
     api::{Code, Problem},
@@ -16,9 +22,9 @@ use crate::{
         tickets::{Load, Pending, Ticket},
     },
     api::{
-        address::Address,
+        address::{Address, timed},
+        memory::Held,
         problem::{refuse, retry},
-        rate::Rate,
     },
     ordering::input::Input,
     runtime::clock,
@@ -27,6 +33,10 @@ use crate::{
 
 const MAX_WAITING: usize = 4_096;
 const MAX_GROUP: usize = 256;
+/// About what a good signature takes to check. The sender's address pays it in advance.
+const SIGNATURE_TIME: Duration = Duration::from_micros(25);
+/// An idle party saves up this much of its rate.
+const BURST: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Ingress {
@@ -39,7 +49,9 @@ struct Submission {
     payer: Payer,
     ticket: Arc<Ticket>,
     /// Charged for a forgery here, because its client need not stay for the verdict.
-    address: Option<Arc<Address>>,
+    address: Arc<Address>,
+    /// For the same reason, the envelope's memory is charged while it waits here.
+    _held: Held,
     verdict: oneshot::Sender<Result<(), Problem>>,
 }
 
@@ -56,13 +68,16 @@ impl Ingress {
         &self,
         envelope: Envelope,
         ticket: Arc<Ticket>,
-        address: Option<Arc<Address>>,
+        address: Arc<Address>,
     ) -> Result<(), Problem> {
         let payer = self.inspect(&envelope)?;
         self.shared.node_status.lock().accepting(&self.shared.config.admission)?;
         let (verdict, answer) = oneshot::channel();
         let full = || retry(Code::QueueFull, "too many submissions are being checked", 100);
-        let submission = Submission { envelope, payer, ticket, address, verdict };
+        let entries = &envelope.content().entries;
+        let _held = address.hold(envelope.bytes().len() + size_of_val(entries.as_slice()))?;
+        address.charge(SIGNATURE_TIME * envelope.claims().count() as u32);
+        let submission = Submission { envelope, payer, ticket, address, _held, verdict };
         self.queue.try_send(submission).map_err(|_| full())?;
         answer.await.map_err(|_| full())?
     }
@@ -84,7 +99,14 @@ impl Ingress {
             let message = format!("the expiry may be at most {horizon_ms} ms ahead");
             return Err(refuse(Code::ExpiryTooFar, message));
         }
-        Payer::of(envelope, &registry.lock(), now)
+        // A key that the ledger does not know authorises nothing, and is free to make. Yet every
+        // validator would have to check its signature.
+        let registry = registry.lock();
+        if let Some(stranger) = content.signers.iter().find(|key| !registry.knows(key)) {
+            let message = format!("the signer {stranger} is not a party or a governor");
+            return Err(refuse(Code::UnknownSigner, message));
+        }
+        Payer::of(envelope, &registry, now)
     }
 }
 
@@ -92,29 +114,32 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
     let (mut group, mut admitted_work) = (Vec::new(), 0);
     let (limits, validators) = (&shared.config.admission, shared.committee.size());
     let per_second = shared.config.api.limits.party_transactions_per_second;
-    let mut rates = HashMap::<PublicKey, Rate>::new();
+    let mut rates = HashMap::<PublicKey, TokenBucket>::new();
     let mut today = AdmittedToday::default();
     while waiting.recv_many(&mut group, MAX_GROUP).await > 0 {
         let envelopes = Vec::from_iter(group.iter().map(|submission| &submission.envelope));
-        let well_signed = ed25519::check_envelopes(&envelopes, rand::random());
+        let (well_signed, time) = timed(|| ed25519::check_envelopes(&envelopes, rand::random()));
+        let forgeries = well_signed.iter().filter(|&&good| !good).count() as u32;
         let (node_status, now) = (shared.node_status.lock().clone(), Instant::now());
         if rates.len() == rates.capacity() {
             rates.retain(|_, rate| !rate.is_full(now));
         }
         let mut admitted = Vec::with_capacity(group.len());
         for (submission, well_signed) in group.drain(..).zip(well_signed) {
-            let Submission { envelope, payer, ticket, address, verdict } = submission;
+            let Submission { envelope, payer, ticket, address, _held, verdict } = submission;
             let party = *envelope.payer();
-            if let Some(address) = address.filter(|_| !well_signed) {
-                address.charge_forgery();
+            if !well_signed {
+                // It takes many checks to find a forgery in a group, so the forgers pay for them all.
+                address.charge(time / forgeries);
             }
             let work = BatchBody::envelope_work(envelope.bytes());
             let transactions = envelope.content().entries.len() as u64;
             let (held, total) = shared.tickets.pending(&party);
-            let rate = rates.entry(party).or_insert_with(|| Rate::new(per_second, now));
+            let rate =
+                rates.entry(party).or_insert_with(|| TokenBucket::new(per_second, BURST, now));
             let outcome = match well_signed {
                 true => (today.check(payer, work, clock::wall()))
-                    .and(rate.check(now, "transactions from this party"))
+                    .and(rate.debt(now).map_or(Ok(()), |debt| Err(too_fast(per_second, debt))))
                     .and(node_status.check_lane_room(limits, admitted_work, held.work, work))
                     .and(node_status.check_execution_capacity(
                         limits,
@@ -132,7 +157,7 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
             let pending = Pending { party, load, expiry: envelope.content().expiry };
             if outcome.is_ok() && ticket.admit(pending) {
                 // Only here: neither a forgery nor a repeat uses up the party's rate.
-                rate.charge(envelope.content().entries.len(), now);
+                rate.charge(transactions, now);
                 today.charge(payer, work);
                 admitted_work += work;
                 admitted.push(envelope);
@@ -146,4 +171,9 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
         }
         tokio::task::yield_now().await;
     }
+}
+
+fn too_fast(per_second: NonZeroU64, debt: Duration) -> Problem {
+    let reason = format!("more than {per_second} transactions from this party a second");
+    retry(Code::RateLimited, reason, debt.as_millis() as u64 + 1)
 }

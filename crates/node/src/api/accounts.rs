@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::{Extension, extract::State};
 use serde::Deserialize;
 use tallyrun_protocol::{
     AccountId, CertifiedAccount, Height,
@@ -14,7 +14,10 @@ use super::{
     extract::{Path, Query, TimeoutMs},
     reply::{Format, Reply},
 };
-use crate::{api::problem::retry, shared::Shared};
+use crate::{
+    api::{address::Address, problem::retry},
+    shared::Shared,
+};
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -28,9 +31,11 @@ pub async fn read(
     Path(id): Path<AccountId>,
     Query(Params { min_height, timeout_ms }): Query<Params>,
     format: Format,
+    Extension(address): Extension<Arc<Address>>,
 ) -> Reply {
     shared.answering()?;
-    let account = timeout_at(timeout_ms.deadline(), certified(&shared, id, min_height)).await;
+    let account =
+        timeout_at(timeout_ms.deadline(), certified(&shared, &address, id, min_height)).await;
     shared.answering()?;
     let account = account.map_err(|_| {
         let certified = shared.certification.progress().certified;
@@ -43,11 +48,14 @@ pub async fn read(
 /// Proves the account in the latest executed state, then waits until that state is certified.
 async fn certified(
     shared: &Shared,
+    address: &Address,
     id: AccountId,
     min_height: Height,
 ) -> Result<CertifiedAccount, Problem> {
     shared.certification.wait_for(|progress| progress.executed >= min_height).await;
     let busy = || retry(Code::QueueFull, "too many reads are waiting", 100);
     let (state, block) = shared.execution_queue.read(id).await.ok_or_else(busy)?;
+    let holdings = state.account.as_ref().map_or(0, |it| size_of_val(it.holdings.as_slice()));
+    let _held = address.hold(holdings)?;
     Ok(CertifiedAccount { state, proof: block.proof().await })
 }

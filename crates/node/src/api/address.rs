@@ -1,106 +1,166 @@
-//! What the clients at one address may use, so that they cannot starve the rest.
+//! The account to which everything that the clients at one address cause is charged.
 //!
-//! Anybody can connect, so these limits know nothing of parties. A party's own rate is charged at
-//! the ingress, where its signature is checked.
+//! Anybody can connect, and most requests prove no identity, so the sender is the address. It uses
+//! three things, and there is no way to use one but through its [`Address`]:
+//!
+//! | Resource | Charged by | Past its share |
+//! |---|---|---|
+//! | [memory](super::memory) | a [`Held`], until that is dropped | it is refused, then cut off |
+//! | time on the API's threads | [`Address::pace`], around each of its tasks | its tasks wait |
+//! | time on the threads that read history | [`Address::read_history`] | its jobs wait |
+//!
+//! Time is measured, not priced by the kind of request, so a new or an unexpectedly costly request
+//! needs no rule of its own. The two kinds of time are apart so that a member's export, catching up,
+//! does not delay that member's trades. A party's own rate is charged at the ingress, once its
+//! signature has been checked.
 
 use std::{
     net::{IpAddr, Ipv6Addr},
     num::NonZeroU64,
+    pin::pin,
     sync::Arc,
-    time::Instant,
+    task::Poll,
+    time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
-use tallyrun_protocol::api::{Code, Problem};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use prometheus_client::metrics::counter::Counter;
+use rustix::time::{ClockId, clock_gettime};
+use tallyrun_net::TokenBucket;
+use tallyrun_protocol::api::Problem;
+use tokio::{sync::Semaphore, task::spawn_blocking, time::sleep};
 
-use crate::{
-    api::{problem::retry, rate::Rate},
-    setup::config::Limits,
+use super::{
+    memory::{Held, Share},
+    problem::internal,
 };
 
-/// A busy member has a request open for every envelope that is on its way.
-pub const MAX_OPEN_REQUESTS: usize = 100_000;
-/// Each page or stream of blocks holds megabytes until its client takes them.
-const MAX_OPEN_PAGES: usize = 64;
-const MAX_UPLOADING_BYTES: usize = 64 << 20;
-/// A bad signature takes the validator's time and nobody's budget, so it is charged here.
-const FORGERIES_PER_SECOND: NonZeroU64 = NonZeroU64::new(100).unwrap();
-/// This much of a page counts as one more read.
-const BYTES_PER_READ: usize = 16 << 10;
+/// The threads that read history for clients.
+pub const HISTORY_THREADS: usize = 8;
+/// An idle address saves up this much of its rate. It is short, because everybody else may have to
+/// wait while those savings are spent at once.
+const BURST: Duration = Duration::from_millis(100);
 
 pub struct Address {
-    requests: Arc<Semaphore>,
-    pages: Arc<Semaphore>,
-    uploads: Arc<Semaphore>,
-    rates: Mutex<Rates>,
+    pub memory: Arc<Share>,
+    serving: Arc<Time>,
+    reading: Arc<Time>,
+    /// How many of its jobs may be on the history threads, or in their queue.
+    jobs: Arc<Semaphore>,
 }
 
-struct Rates {
-    reads: Rate,
-    forgeries: Rate,
+/// An allowance of processor time.
+struct Time {
+    /// None if there is no limit.
+    nanoseconds: Option<parking_lot::Mutex<TokenBucket>>,
+    /// Those who wait for a debt to be paid stand in line here, so that only one of them wakes.
+    line: tokio::sync::Mutex<()>,
+    waits: Counter,
 }
-
-/// A part of an address's allowance, which is given back when this is dropped.
-pub type Share = OwnedSemaphorePermit;
 
 impl Address {
-    pub fn new(limits: &Limits) -> Self {
-        let now = Instant::now();
-        Self {
-            requests: Semaphore::new(MAX_OPEN_REQUESTS).into(),
-            pages: Semaphore::new(MAX_OPEN_PAGES).into(),
-            uploads: Semaphore::new(MAX_UPLOADING_BYTES).into(),
-            rates: Mutex::new(Rates {
-                reads: Rate::new(limits.address_reads_per_second, now),
-                forgeries: Rate::new(FORGERIES_PER_SECOND, now),
-            }),
+    /// `waits` counts how often it is made to wait.
+    pub fn new(memory: Arc<Share>, cpu_ms_per_second: Option<NonZeroU64>, waits: &Counter) -> Self {
+        let rate =
+            cpu_ms_per_second.map(|ms| ms.saturating_mul(NonZeroU64::new(1_000_000).unwrap()));
+        let time = || {
+            let nanoseconds = rate.map(|rate| TokenBucket::new(rate, BURST, Instant::now()).into());
+            Arc::new(Time { nanoseconds, line: Default::default(), waits: waits.clone() })
+        };
+        // One job at a time keeps the overdraft to one job, and lets addresses take turns.
+        let jobs = if rate.is_some() { 1 } else { HISTORY_THREADS };
+        Self { memory, serving: time(), reading: time(), jobs: Semaphore::new(jobs).into() }
+    }
+
+    /// Runs a task step by step. Each step is timed and charged, and none begins while the address
+    /// is in debt. It must be a whole task: one paced future inside another could wait for itself.
+    pub async fn pace<F: Future>(&self, task: F) -> F::Output {
+        let mut task = pin!(task);
+        loop {
+            self.serving.wait_until_solvent().await;
+            let step = std::future::poll_fn(|context| {
+                Poll::Ready(self.serving.spend(|| task.as_mut().poll(context)))
+            });
+            match step.await {
+                Poll::Ready(output) => return output,
+                Poll::Pending => futures::pending!(),
+            }
         }
     }
 
-    pub fn open_request(&self, is_read: bool) -> Result<Share, Problem> {
-        self.rates.lock().forgeries.check(Instant::now(), "bad signatures from this address")?;
-        if is_read {
-            self.charge_read()?;
-        }
-        take(&self.requests, 1, "requests")
+    /// Charges time that another task spends, or is about to spend, for this address.
+    pub fn charge(&self, time: Duration) {
+        self.serving.charge(time);
     }
 
-    pub fn charge_read(&self) -> Result<(), Problem> {
-        let (now, mut rates) = (Instant::now(), self.rates.lock());
-        rates.reads.check(now, "reads from this address")?;
-        rates.reads.charge(1, now);
-        Ok(())
+    /// Runs `job` on a history thread. A job that has begun cannot be stopped, so it keeps its place
+    /// and is charged even if its request is cancelled. One that is still waiting goes with its request.
+    pub async fn read_history<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let place = self.jobs.clone().acquire_owned().await.map_err(internal)?;
+        self.reading.wait_until_solvent().await;
+        let reading = self.reading.clone();
+        // The place comes back with the result, so that results cannot pile up uncharged.
+        let (result, _place) =
+            spawn_blocking(move || (reading.spend(job), place)).await.map_err(internal)?;
+        result
     }
 
-    pub fn open_page(&self) -> Result<Share, Problem> {
-        take(&self.pages, 1, "pages and streams")
+    pub fn hold(&self, bytes: usize) -> Result<Held, Problem> {
+        self.memory.hold(bytes)
     }
 
-    pub fn upload(&self, bytes: usize) -> Result<Share, Problem> {
-        take(&self.uploads, bytes, "uploads")
-    }
-
-    pub fn charge_download(&self, bytes: usize) {
-        self.rates.lock().reads.charge(bytes / BYTES_PER_READ, Instant::now());
-    }
-
-    pub fn charge_forgery(&self) {
-        self.rates.lock().forgeries.charge(1, Instant::now());
-    }
-
-    /// An address in debt is remembered, or reconnecting would clear the debt.
-    pub fn is_in_debt(&self, now: Instant) -> bool {
-        let rates = self.rates.lock();
-        !(rates.reads.is_full(now) && rates.forgeries.is_full(now))
+    /// An address that owes anything is remembered, or reconnecting would clear its debt.
+    pub fn owes_anything(&self, now: Instant) -> bool {
+        // Whatever holds memory or runs a job has a reference of its own.
+        Arc::strong_count(&self.memory) > 1
+            || Arc::strong_count(&self.reading) > 1
+            || !(self.serving.is_full(now) && self.reading.is_full(now))
     }
 }
 
-fn take(allowance: &Arc<Semaphore>, count: usize, what: &str) -> Result<Share, Problem> {
-    let share = allowance.clone().try_acquire_many_owned(count.try_into().unwrap_or(u32::MAX));
-    share.map_err(|_| {
-        retry(Code::RateLimited, format!("too many open {what} from this address"), 250)
-    })
+impl Time {
+    fn debt(&self) -> Option<Duration> {
+        self.nanoseconds.as_ref()?.lock().debt(Instant::now())
+    }
+
+    fn is_full(&self, now: Instant) -> bool {
+        self.nanoseconds.as_ref().is_none_or(|bucket| bucket.lock().is_full(now))
+    }
+
+    async fn wait_until_solvent(&self) {
+        // Whoever finds no debt still stands in line, or it could starve those who are waiting.
+        if self.nanoseconds.is_some() {
+            let _first_in_line = self.line.lock().await;
+            while let Some(debt) = self.debt() {
+                self.waits.inc();
+                sleep(debt).await;
+            }
+        }
+    }
+
+    fn spend<T>(&self, work: impl FnOnce() -> T) -> T {
+        if self.nanoseconds.is_none() {
+            return work();
+        }
+        let (output, time) = timed(work);
+        self.charge(time);
+        output
+    }
+
+    fn charge(&self, time: Duration) {
+        if let Some(bucket) = &self.nanoseconds {
+            bucket.lock().charge(time.as_nanos() as u64, Instant::now());
+        }
+    }
+}
+
+/// By the thread's own clock, so that nobody is charged for the time that other programs take.
+pub fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let before = clock();
+    (work(), clock().saturating_sub(before))
 }
 
 /// One host has a whole /64 of IPv6 addresses to choose from.
@@ -108,5 +168,38 @@ pub fn host_of(address: IpAddr) -> IpAddr {
     match address {
         IpAddr::V4(_) => address,
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::api::memory::Memory;
+
+    fn address() -> Address {
+        Address::new(Memory::new(1 << 20).share(), NonZeroU64::new(1), &Counter::default())
+    }
+
+    #[tokio::test]
+    async fn the_step_after_a_costly_one_waits_whatever_it_is() {
+        let address = address();
+        let costly =
+            async { while timed(|| (0..1 << 20).map(std::hint::black_box).max()).1.is_zero() {} };
+        assert!(address.pace(costly).now_or_never().is_some());
+        assert!(address.pace(async {}).now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn a_cancelled_job_keeps_its_place_until_it_ends_and_one_that_waited_never_runs() {
+        let (address, (finish, finished)) = (address(), std::sync::mpsc::channel::<()>());
+        assert!(address.read_history(move || Ok(finished.recv())).now_or_never().is_none());
+        let ran = Counter::<u64>::default();
+        let job = |ran: Counter| move || Ok(ran.inc());
+        assert!(address.read_history(job(ran.clone())).now_or_never().is_none());
+        assert!(address.owes_anything(Instant::now() + Duration::from_secs(3_600)));
+        drop(finish);
+        assert_eq!(address.read_history(job(ran)).await, Ok(0));
     }
 }

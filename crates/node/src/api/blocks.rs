@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::{body::Body, extract::State, http::header, response::IntoResponse};
+use axum::{Extension, body::Body, extract::State, http::header, response::IntoResponse};
 use futures::stream;
 use serde::Deserialize;
 use tallyrun_protocol::{
@@ -17,7 +17,7 @@ use super::{
     reply::{Format, Reply},
 };
 use crate::{
-    api::{history, problem::refuse},
+    api::{address::Address, history, problem::refuse},
     shared::Shared,
 };
 
@@ -46,11 +46,12 @@ pub async fn page(
     State(shared): State<Arc<Shared>>,
     Query(params): Query<Params>,
     format: Format,
+    Extension(address): Extension<Arc<Address>>,
 ) -> Reply {
     check(&shared, &params)?;
     let _ = timeout_at(params.timeout_ms.deadline(), certified(&shared, params.height)).await;
     let page = move |shared: &Shared| Ok(format.reply(&read(shared, params)?));
-    Ok(history::off_thread(&shared, page).await?)
+    Ok(history::off_thread(&shared, &address, page).await?)
 }
 
 /// The stream breaks off rather than skip a block.
@@ -58,10 +59,11 @@ pub async fn stream(
     State(shared): State<Arc<Shared>>,
     Query(params): Query<Params>,
     format: Format,
+    Extension(address): Extension<Arc<Address>>,
 ) -> Reply {
     check(&shared, &params)?;
     let pages = stream::try_unfold(params, move |params| {
-        let shared = shared.clone();
+        let (shared, address) = (shared.clone(), address.clone());
         async move {
             certified(&shared, params.height).await;
             let next = move |shared: &Shared| {
@@ -71,7 +73,7 @@ pub async fn stream(
                 let bytes = blocks.iter().fold(Vec::new(), |out, block| append(out, block, format));
                 Ok(Some((bytes, rest)))
             };
-            history::off_thread(&shared, next).await
+            history::off_thread(&shared, &address, next).await
         }
     });
     let content_type = if format == Format::Binary { BINARY } else { "application/x-ndjson" };

@@ -3,21 +3,28 @@
 use std::{
     collections::HashMap,
     net::IpAddr,
+    num::NonZeroU64,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::sleep_until};
+use tokio::{sync::SetOnce, time::sleep_until};
 
 use crate::{
-    api::address::{Address, host_of},
+    api::{
+        address::{Address, host_of},
+        memory::{Held, Memory, Overdrawn},
+    },
+    metrics::Limited,
     setup::config::Limits,
 };
 
 /// Belongs to the task that accepts. A connection ends when the last reference to it is dropped.
 pub struct Connections {
     limits: Arc<Limits>,
+    pub memory: Arc<Memory>,
+    limited: Limited,
     open: Vec<Weak<Connection>>,
     hosts: HashMap<IpAddr, Host>,
     /// Hosts are forgotten when there are this many, which keeps the cost of that constant.
@@ -32,10 +39,11 @@ struct Host {
 
 pub struct Connection {
     pub limits: Arc<Limits>,
-    /// None for a shared address, which has no limits of its own.
-    pub address: Option<Arc<Address>>,
+    /// Each connection from a shared address has one to itself, with no limit on time.
+    pub address: Arc<Address>,
+    limited: Limited,
     activity: Mutex<Activity>,
-    evicted: Notify,
+    evicted: SetOnce<()>,
     _counted: Option<Arc<()>>,
 }
 
@@ -49,27 +57,31 @@ struct Activity {
 pub struct Owed<'a>(&'a Connection);
 
 impl Connections {
-    pub fn new(limits: Limits) -> Self {
-        Self { limits: limits.into(), open: Vec::new(), hosts: HashMap::new(), sweep_at: 0 }
+    pub fn new(limits: Limits, limited: Limited) -> Self {
+        let memory = Memory::new(limits.memory_mib.get().saturating_mul(1 << 20));
+        let (open, hosts) = Default::default();
+        Self { limits: limits.into(), memory, limited, open, hosts, sweep_at: 0 }
     }
 
     pub fn admit(&mut self, from: IpAddr) -> Option<Arc<Connection>> {
         let (from, limits) = (from.to_canonical(), self.limits.clone());
-        let (mut address, mut counted) = (None, None);
-        if !limits.shared_addresses.contains(&from) {
+        let (address, counted) = if limits.shared_addresses.contains(&from) {
+            (self.new_address(None), None)
+        } else {
             let host = self.host(from);
             if Arc::strong_count(&host.count) > limits.address_connections {
                 return None;
             }
-            (address, counted) = (Some(host.address.clone()), Some(host.count.clone()));
-        }
+            (host.address.clone(), Some(host.count.clone()))
+        };
         self.make_room()?;
         let activity = Mutex::new(Activity { owed: 0, last: Instant::now() });
         let connection = Arc::new(Connection {
             limits,
             address,
+            limited: self.limited.clone(),
             activity,
-            evicted: Notify::new(),
+            evicted: SetOnce::new(),
             _counted: counted,
         });
         self.open.push(Arc::downgrade(&connection));
@@ -80,11 +92,27 @@ impl Connections {
         if self.hosts.len() >= self.sweep_at {
             let now = Instant::now();
             self.hosts
-                .retain(|_, it| Arc::strong_count(&it.count) > 1 || it.address.is_in_debt(now));
+                .retain(|_, it| Arc::strong_count(&it.count) > 1 || it.address.owes_anything(now));
             self.sweep_at = 2 * self.hosts.len() + 1;
         }
-        let new = || Host { address: Address::new(&self.limits).into(), count: Arc::default() };
-        self.hosts.entry(host_of(address)).or_insert_with(new)
+        let host = host_of(address);
+        if !self.hosts.contains_key(&host) {
+            let address = self.new_address(Some(self.limits.address_cpu_ms_per_second));
+            self.hosts.insert(host, Host { address, count: Arc::default() });
+        }
+        &self.hosts[&host]
+    }
+
+    fn new_address(&self, cpu_ms_per_second: Option<NonZeroU64>) -> Arc<Address> {
+        let waits = self.limited.counter("time_waited");
+        Address::new(self.memory.share(), cpu_ms_per_second, &waits).into()
+    }
+
+    /// Those who filled their shares of memory while it was plentiful give way, so that coming first
+    /// locks nobody out.
+    pub fn cut_off_the_overdrawn(&self) {
+        let open = self.open.iter().filter_map(Weak::upgrade);
+        open.filter(|it| it.address.memory.is_overdrawn()).for_each(|it| it.cut_off());
     }
 
     /// Idle connections give way, so that holding sockets open locks nobody out.
@@ -96,7 +124,7 @@ impl Connections {
             let idle = (self.open.iter().enumerate())
                 .filter_map(|(place, open)| Some((open.upgrade()?.idle_since()?, place)));
             if let Some(idlest) = self.open.swap_remove(idle.min()?.1).upgrade() {
-                idlest.evicted.notify_one();
+                let _ = idlest.evicted.set(());
             }
         }
         Some(())
@@ -107,6 +135,25 @@ impl Connection {
     pub fn owe(&self) -> Owed<'_> {
         self.activity.lock().owed += 1;
         Owed(self)
+    }
+
+    /// Holds memory that cannot be refused, or else closes the connection.
+    pub fn overdraw(&self, bytes: usize) -> Result<Held, Overdrawn> {
+        self.address.memory.overdraw(bytes).inspect_err(|_| self.cut_off())
+    }
+
+    fn cut_off(&self) {
+        if self.evicted.set(()).is_ok() {
+            self.count("memory_cut_off");
+        }
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.evicted.initialized()
+    }
+
+    pub fn count(&self, reason: &'static str) {
+        self.limited.counter(reason).inc();
     }
 
     /// The client has taken a part of a long answer.
@@ -123,7 +170,7 @@ impl Connection {
                 sleep_until(end.into()).await;
             }
         };
-        tokio::select! { () = idle => {}, () = self.evicted.notified() => {} }
+        tokio::select! { () = idle => {}, _ = self.evicted.wait() => {} }
     }
 
     fn patience_ends(&self, patience: Duration) -> Option<Instant> {
@@ -156,7 +203,10 @@ mod tests {
 
     #[test]
     fn a_host_has_its_share_of_connections_under_all_its_addresses() {
-        let mut all = Connections::new(Limits { address_connections: 1, ..Limits::default() });
+        let mut all = Connections::new(
+            Limits { address_connections: 1, ..Limits::default() },
+            Limited::default(),
+        );
         let first = [all.admit(ip("192.0.2.1")).unwrap(), all.admit(ip("2001:db8::1")).unwrap()];
         assert!(all.admit(ip("::ffff:192.0.2.1")).is_none());
         assert!(all.admit(ip("2001:db8::2")).is_none());
@@ -167,24 +217,36 @@ mod tests {
 
     #[test]
     fn an_idle_connection_gives_way_and_a_busy_one_does_not() {
-        let mut all = Connections::new(Limits { connections: 2, ..Limits::default() });
+        let mut all =
+            Connections::new(Limits { connections: 2, ..Limits::default() }, Limited::default());
         let [busy, idle] = [(); 2].map(|()| all.admit(ip("127.0.0.1")).unwrap());
         let _owed = busy.owe();
         let third = all.admit(ip("127.0.0.1")).unwrap();
-        assert!(idle.evicted.notified().now_or_never().is_some());
-        assert!(busy.evicted.notified().now_or_never().is_none());
+        assert!(idle.is_evicted());
+        assert!(!busy.is_evicted());
         let _owed = third.owe();
         assert!(all.admit(ip("127.0.0.1")).is_none());
     }
 
     #[test]
-    fn reconnecting_does_not_clear_a_debt() {
-        let mut all = Connections::new(Limits::default());
-        let mut address = |text| all.admit(ip(text)).unwrap().address.clone().unwrap();
-        let forger = address("192.0.2.1");
-        (0..100_000).for_each(|_| forger.charge_forgery());
-        drop(forger);
-        assert!(address("192.0.2.2").open_request(false).is_ok());
-        assert!(address("192.0.2.1").open_request(false).is_err());
+    fn the_first_to_fill_its_share_of_memory_gives_way_to_later_ones() {
+        let mut all = Connections::new(Limits::default(), Limited::default());
+        let open = ["192.0.2.1", "192.0.2.2", "192.0.2.3"].map(|it| all.admit(ip(it)).unwrap());
+        let fill = |it: &Arc<Connection>| {
+            Vec::from_iter((0..).map_while(|_| it.address.hold(1 << 20).ok()))
+        };
+        let _held = open.each_ref().map(fill);
+        all.cut_off_the_overdrawn();
+        let evicted = open.each_ref().map(|it| it.is_evicted());
+        assert_eq!(evicted, [true, false, false]);
+    }
+
+    #[tokio::test]
+    async fn reconnecting_does_not_clear_a_debt() {
+        let mut all = Connections::new(Limits::default(), Limited::default());
+        let mut address = |text| all.admit(ip(text)).unwrap().address.clone();
+        address("192.0.2.1").charge(Duration::from_secs(3_600));
+        assert!(address("192.0.2.2").pace(async {}).now_or_never().is_some());
+        assert!(address("192.0.2.1").pace(async {}).now_or_never().is_none());
     }
 }

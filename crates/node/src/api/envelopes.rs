@@ -37,12 +37,14 @@ pub async fn submit(
     State((shared, ingress)): State<(Arc<Shared>, Ingress)>,
     Query(params): Query<Params>,
     format: Format,
-    address: Option<Extension<Arc<Address>>>,
+    Extension(address): Extension<Arc<Address>>,
     Submitted(envelope): Submitted,
 ) -> Reply {
-    let (expiry, address) = (Some(envelope.content().expiry), address.map(|it| it.0));
-    let inquiry = Inquiry::new(&shared, envelope.id(), Params { expiry, ..params });
-    let fate = inquiry.submit(&ingress, envelope, address).await;
+    // Parsed, an envelope takes many times the room of its bytes.
+    let _parsed = address.hold(size_of_val(envelope.content().entries.as_slice()))?;
+    let expiry = Some(envelope.content().expiry);
+    let inquiry = Inquiry::new(&shared, &address, envelope.id(), Params { expiry, ..params });
+    let fate = inquiry.submit(&ingress, envelope).await;
     Ok(format.reply(&fate.inspect_err(|problem| shared.metrics.refused(problem.code))?))
 }
 
@@ -51,14 +53,16 @@ pub async fn fate(
     Path(id): Path<Digest>,
     Query(params): Query<Params>,
     format: Format,
+    Extension(address): Extension<Arc<Address>>,
 ) -> Reply {
-    let inquiry = Inquiry::new(&shared, id, params);
+    let inquiry = Inquiry::new(&shared, &address, id, params);
     let search = inquiry.look_up().await?;
     Ok(format.reply(&inquiry.follow(search).await?))
 }
 
 struct Inquiry<'a> {
     shared: &'a Arc<Shared>,
+    address: &'a Arc<Address>,
     id: Digest,
     ticket: Arc<Ticket>,
     wait: Wait,
@@ -67,28 +71,17 @@ struct Inquiry<'a> {
 }
 
 impl<'a> Inquiry<'a> {
-    fn new(shared: &'a Arc<Shared>, id: Digest, params: Params) -> Self {
+    fn new(shared: &'a Arc<Shared>, address: &'a Arc<Address>, id: Digest, params: Params) -> Self {
         let Params { wait, timeout_ms, expiry } = params;
         let ticket = Arc::new(shared.tickets.take(id));
-        Self { shared, id, ticket, wait, deadline: timeout_ms.deadline(), expiry }
+        Self { shared, address, id, ticket, wait, deadline: timeout_ms.deadline(), expiry }
     }
 
     /// An envelope that is already known never reaches the ingress, so it is never refused there.
-    async fn submit(
-        &self,
-        ingress: &Ingress,
-        envelope: Envelope,
-        address: Option<Arc<Address>>,
-    ) -> Result<Fate, Problem> {
-        // An expired one can only be looked for, on the disk, and it takes no key to send one.
-        if let Some(address) = &address
-            && envelope.content().expiry < clock::wall()
-        {
-            address.charge_read()?;
-        }
+    async fn submit(&self, ingress: &Ingress, envelope: Envelope) -> Result<Fate, Problem> {
         if self.wait != Wait::None
             && let Some(height) = self.shared.nearly_answering()
-            && self.admit_early(ingress, &envelope, address.clone()).await
+            && self.admit_early(ingress, &envelope).await
         {
             // It is taken, so it may not be refused; and nothing may be said yet.
             self.shared.certification.wait_for(|it| it.executed >= height || it.diverged).await;
@@ -96,20 +89,18 @@ impl<'a> Inquiry<'a> {
         }
         let search = self.look_up().await?;
         if let Search::NotFound = search {
-            ingress.admit(envelope, self.ticket.clone(), address).await?;
+            ingress.admit(envelope, self.ticket.clone(), self.address.clone()).await?;
         }
         self.follow(search).await
     }
 
     /// Whether it went into the lane. A refusal now might rest on an old state, so none is given.
-    async fn admit_early(
-        &self,
-        ingress: &Ingress,
-        envelope: &Envelope,
-        address: Option<Arc<Address>>,
-    ) -> bool {
+    async fn admit_early(&self, ingress: &Ingress, envelope: &Envelope) -> bool {
         matches!(self.search().await, Ok(Search::NotFound))
-            && ingress.admit(envelope.clone(), self.ticket.clone(), address).await.is_ok()
+            && ingress
+                .admit(envelope.clone(), self.ticket.clone(), self.address.clone())
+                .await
+                .is_ok()
     }
 
     async fn look_up(&self) -> Result<Search, Problem> {
@@ -123,7 +114,7 @@ impl<'a> Inquiry<'a> {
         }
         match self.ticket.place.get() {
             Some(place) => Ok(Search::Found(place.clone())),
-            None => history::search(self.shared, self.id, self.expiry).await,
+            None => history::search(self.shared, self.address, self.id, self.expiry).await,
         }
     }
 
@@ -158,7 +149,7 @@ impl<'a> Inquiry<'a> {
     async fn fate_without_place(&self) -> Result<Fate, Problem> {
         let Shared { certification, committee, identity, me, .. } = &**self.shared;
         if let Some(expiry) = self.expiry.filter(|&at| at < certification.progress().certified_time)
-            && history::is_absent(self.shared, self.id, expiry).await?
+            && history::is_absent(self.shared, self.address, self.id, expiry).await?
         {
             let statement = ExpiryStatement::sign(committee, identity, *me, self.id, expiry);
             return Ok(Fate::Expired(statement));

@@ -1,74 +1,80 @@
-//! Holds each request to the limits of its connection and its address, on its way to the router.
+//! Charges the memory of each request to its address, from its arrival until the last byte of its
+//! reply has left. Every request passes here on its way to the router, and every reply on its way back.
 
 use std::sync::Arc;
 
 use axum::{
-    Router,
-    body::{Body, Bytes, HttpBody},
+    BoxError, Router,
+    body::{Body, Bytes, HttpBody, to_bytes},
     extract::Request,
-    http::{Method, Uri},
-    response::Response,
+    response::{IntoResponse, Response},
 };
-use futures::{StreamExt, TryStreamExt};
-use tallyrun_protocol::{
-    Timestamp,
-    api::{Code, Problem},
-};
+use futures::StreamExt;
+use tallyrun_protocol::api::{Code, Problem};
 use tokio::time::timeout;
 use tower_service::Service;
 
-use super::{connections::Connection, reply::Reply};
-use crate::{
-    api::{
-        address::Share,
-        problem::{refuse, retry},
-    },
-    runtime::clock,
+use super::{
+    connections::Connection,
+    memory::{Held, Overdrawn},
+    problem::{refuse, retry},
+    reply::{Refusal, Reply},
 };
 
-pub async fn serve(mut router: Router, connection: Arc<Connection>, request: Request) -> Reply {
-    let (address, (mut head, body)) = (connection.address.as_deref(), request.into_parts());
-    let is_read = head.method != Method::POST && !asks_after_live_envelope(&head.uri);
-    let is_page = head.uri.path().starts_with("/v1/blocks");
-    let _request = address.map(|address| address.open_request(is_read)).transpose()?;
-    let page = address.filter(|_| is_page).map(|address| address.open_page()).transpose()?;
+/// What an open request takes apart from its head and body: a task, a stream and a timer.
+pub const REQUEST_BYTES: usize = 8 << 10;
+/// What a header takes in a map apart from its text. HTTP/2 can send one in a single byte.
+const HEADER_BYTES: usize = 256;
 
-    let body = if body.is_end_stream() { body } else { receive(body, &connection).await?.into() };
-    if let Some(address) = &connection.address {
-        head.extensions.insert(address.clone());
+/// The request is charged by this call, and not only once the future gets its turn to run. An error
+/// means that there will be no answer at all, which a client does not take for a refusal.
+pub fn serve(
+    router: Router,
+    connection: Arc<Connection>,
+    request: Request,
+) -> impl Future<Output = Result<Response, BoxError>> {
+    let headers = request.headers().iter();
+    let headers = headers.map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
+    let uri = request.uri().path_and_query().map_or(0, |it| it.as_str().len());
+    let held = connection.overdraw(REQUEST_BYTES + uri + headers.sum::<usize>());
+    async move {
+        let mut held = held?;
+        let reply = answer(router, &connection, request, &mut held).await;
+        send(reply.into_response(), connection, held).await
     }
-    let owed = connection.owe();
+}
+
+async fn answer(
+    mut router: Router,
+    connection: &Connection,
+    request: Request,
+    held: &mut Held,
+) -> Reply {
+    // Its head was taken on credit. To be worked on, it must be within the address's share.
+    held.grow(0).inspect_err(|_| connection.count("memory_refused"))?;
+    let (mut head, mut body) = request.into_parts();
+    if !body.is_end_stream() {
+        body = receive(body, connection, held).await.map_err(Refusal)?.into();
+    }
+    head.extensions.insert(connection.address.clone());
+    let _owed = connection.owe();
     let Ok(response) = router.call(Request::from_parts(head, body)).await;
-    drop(owed);
-
-    let bad_pass = response.extensions().get() == Some(&Code::Forbidden);
-    if let Some(address) = address.filter(|_| bad_pass) {
-        address.charge_forgery();
-    }
-    Ok(if is_page { meter(response, connection, page) } else { response })
+    Ok(response)
 }
 
-/// That is the second half of a submission, and its search is short.
-fn asks_after_live_envelope(uri: &Uri) -> bool {
-    let mut pairs = uri.query().unwrap_or_default().split('&');
-    let expiry = pairs.find_map(|pair| pair.strip_prefix("expiry=")?.parse::<Timestamp>().ok());
-    uri.path().starts_with("/v1/envelopes/") && expiry.is_some_and(|it| it >= clock::wall())
-}
-
-async fn receive(body: Body, connection: &Connection) -> Result<Vec<u8>, Problem> {
+async fn receive(body: Body, connection: &Connection, held: &mut Held) -> Result<Vec<u8>, Problem> {
     let max_bytes = connection.limits.body_bytes;
     let oversized =
         || refuse(Code::Oversized, format!("a body may have at most {max_bytes} bytes"));
     let whole = async {
-        let (mut chunks, mut bytes, mut shares) = (body.into_data_stream(), Vec::new(), Vec::new());
+        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|error| refuse(Code::BadRequest, error))?;
             if bytes.len() + chunk.len() > max_bytes {
                 return Err(oversized());
             }
-            if let Some(address) = connection.address.as_ref().filter(|_| !chunk.is_empty()) {
-                shares.push(address.upload(chunk.len())?);
-            }
+            // A vector that grows may have as much room again as it has bytes.
+            held.grow(2 * chunk.len()).inspect_err(|_| connection.count("memory_refused"))?;
             bytes.extend_from_slice(&chunk);
         }
         Ok(bytes)
@@ -77,10 +83,10 @@ async fn receive(body: Body, connection: &Connection) -> Result<Vec<u8>, Problem
     timeout(connection.limits.patience(), whole).await.map_err(late)?
 }
 
-/// A part of a page, which keeps the page open for as long as it waits in a buffer.
+/// Bytes of a reply, which keep their charge and their request's for as long as they wait in a buffer.
 struct Unsent {
     bytes: Bytes,
-    _page: Arc<Option<Share>>,
+    _held: (Held, Arc<Held>),
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -89,14 +95,23 @@ impl AsRef<[u8]> for Unsent {
     }
 }
 
-fn meter(response: Response, connection: Arc<Connection>, page: Option<Share>) -> Response {
-    let page = Arc::new(page);
-    let send = move |bytes: Bytes| {
+async fn send(
+    response: Response,
+    connection: Arc<Connection>,
+    request: Held,
+) -> Result<Response, BoxError> {
+    let ((head, body), request) = (response.into_parts(), Arc::new(request));
+    let charged = move |bytes: Bytes| -> Result<Bytes, Overdrawn> {
         connection.touch();
-        if let Some(address) = &connection.address {
-            address.charge_download(bytes.len());
-        }
-        Bytes::from_owner(Unsent { bytes, _page: page.clone() })
+        let _held = (connection.overdraw(bytes.len())?, request.clone());
+        Ok(Bytes::from_owner(Unsent { bytes, _held }))
     };
-    response.map(|body| Body::from_stream(body.into_data_stream().map_ok(send)))
+    // A whole reply is in memory already, whether or not the client ever asks for its first byte.
+    let body = if body.size_hint().exact().is_some() {
+        charged(to_bytes(body, usize::MAX).await?)?.into()
+    } else {
+        let parts = body.into_data_stream();
+        Body::from_stream(parts.map(move |part| Ok::<_, BoxError>(charged(part?)?)))
+    };
+    Ok(Response::from_parts(head, body))
 }

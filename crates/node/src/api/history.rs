@@ -7,10 +7,12 @@ use tallyrun_protocol::{
     api::{Code, Problem},
 };
 use tallyrun_store as store;
-use tokio::task::spawn_blocking;
 
 use crate::{
-    api::problem::{internal, refuse, retry},
+    api::{
+        address::Address,
+        problem::{internal, refuse, retry},
+    },
     execution::{
         certification::{ExecutedBlock, Place},
         sigverify,
@@ -30,6 +32,7 @@ pub enum Search {
 /// Looks through the envelope's window or, without its expiry, through all history.
 pub async fn search(
     shared: &Arc<Shared>,
+    address: &Address,
     id: Digest,
     expiry: Option<Timestamp>,
 ) -> Result<Search, Problem> {
@@ -37,13 +40,14 @@ pub async fn search(
     let consult = move |shared: &Shared| shared.history.candidates(&id, since).map_err(unreadable);
     // Every submission comes this way, and the index of the live windows is small and cached.
     let live = expiry.is_some_and(|expiry| expiry >= clock::wall());
-    let mut heights = if live { consult(shared)? } else { off_thread(shared, consult).await? };
+    let mut heights =
+        if live { consult(shared)? } else { off_thread(shared, address, consult).await? };
     heights.sort_unstable();
     for height in heights {
         if height > shared.certification.progress().executed {
             return Ok(Search::Coming);
         }
-        let block = match executed_block(shared, height).await {
+        let block = match executed_block(shared, address, height).await {
             Err(Problem { code: Code::Pruned, .. }) => continue,
             block => block?,
         };
@@ -58,13 +62,14 @@ pub async fn search(
 /// and it is in none of them.
 pub async fn is_absent(
     shared: &Arc<Shared>,
+    address: &Address,
     id: Digest,
     expiry: Timestamp,
 ) -> Result<bool, Problem> {
     let since = window_start(shared, expiry);
     let find = move |shared: &Shared| shared.history.find(&id, since).map_err(unreadable);
     // Straight after a snapshot from peers, the results end before the state does.
-    let lookup = off_thread(shared, find).await?;
+    let lookup = off_thread(shared, address, find).await?;
     Ok(matches!(lookup, store::Lookup::Absent { through } if through.time > expiry))
 }
 
@@ -74,25 +79,32 @@ fn window_start(shared: &Shared, expiry: Timestamp) -> Timestamp {
 
 async fn executed_block(
     shared: &Arc<Shared>,
+    address: &Address,
     height: Height,
 ) -> Result<Arc<ExecutedBlock>, Problem> {
     // The block at which a snapshot was loaded may be in memory without its results.
     if let Some(recent) = shared.certification.block(height).filter(|it| !it.results.is_empty()) {
         return Ok(recent);
     }
-    let load = off_thread(shared, move |shared| {
-        let (proof, results) = proven(shared, height)?;
-        Ok(Arc::new(ExecutedBlock::proven(proof, results)))
-    });
-    shared.old_blocks.get(height, load).await
+    if let Some(old) = shared.old_blocks.get(height) {
+        return Ok(old);
+    }
+    let load = move |shared: &Shared| {
+        shared.old_blocks.get_or_load(height, || {
+            let (proof, results) = proven(shared, height)?;
+            Ok(Arc::new(ExecutedBlock::proven(proof, results)))
+        })
+    };
+    off_thread(shared, address, load).await
 }
 
 pub async fn off_thread<T: Send + 'static>(
     shared: &Arc<Shared>,
+    address: &Address,
     read: impl FnOnce(&Shared) -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
     let shared = shared.clone();
-    spawn_blocking(move || read(&shared)).await.map_err(internal)?
+    address.read_history(move || read(&shared)).await
 }
 
 /// A certified height, with the envelopes that reach `index` or beyond.

@@ -10,15 +10,16 @@ mod extract;
 mod guard;
 mod history;
 pub mod latest;
+pub mod memory;
 mod metrics;
 mod network;
 pub mod old_blocks;
 mod openapi;
 pub mod problem;
-pub mod rate;
 mod readers;
 mod reply;
 mod server;
+mod socket;
 mod tls;
 
 use std::sync::Arc;

@@ -30,12 +30,17 @@ impl Default for OldBlocks {
 }
 
 impl OldBlocks {
-    /// Of all who ask for one height at once, one loads it.
-    pub async fn get(
+    pub fn get(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
+        self.0.get(&height)
+    }
+
+    /// Of all who ask for one height at once, one loads it. This blocks a history thread and not a
+    /// task, or everybody would wait for a loader whose address is made to wait.
+    pub fn get_or_load(
         &self,
         height: Height,
-        load: impl Future<Output = Result<Arc<ExecutedBlock>, Problem>>,
+        load: impl FnOnce() -> Result<Arc<ExecutedBlock>, Problem>,
     ) -> Result<Arc<ExecutedBlock>, Problem> {
-        self.0.get_or_insert_async(&height, load).await
+        self.0.get_or_insert_with(&height, load)
     }
 }

@@ -2,9 +2,13 @@
 
 use tallyrun_protocol::api::{Code, Problem};
 
+/// A parser's error quotes what it could not read, and that can be megabytes.
+const MAX_MESSAGE_CHARS: usize = 400;
+
 /// The same request will not succeed here.
 pub fn refuse(code: Code, message: impl ToString) -> Problem {
-    Problem { code, message: message.to_string(), retry_after_ms: None }
+    let message = message.to_string().chars().take(MAX_MESSAGE_CHARS).collect();
+    Problem { code, message, retry_after_ms: None }
 }
 
 /// The same request may succeed here later, or elsewhere now.

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use axum::{
-    Extension, Json,
+    Json,
     extract::FromRequestParts,
     http::{HeaderMap, HeaderName, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
@@ -59,7 +59,7 @@ impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let Self(problem) = self;
         let retry = problem.retry_after_ms.map(|ms| [(header::RETRY_AFTER, ms.div_ceil(1_000))]);
-        (status_of(problem.code), retry, Extension(problem.code), Json(problem)).into_response()
+        (status_of(problem.code), retry, Json(problem)).into_response()
     }
 }
 

@@ -1,33 +1,37 @@
 //! Accepts clients' connections and serves them.
 
-use std::{
-    convert::Infallible, error::Error, io::ErrorKind, net::TcpListener, sync::Arc, time::Duration,
-};
+use std::{error::Error, io::ErrorKind, net::TcpListener, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
-use axum::{Router, body::Body, http::Request, response::IntoResponse};
-use futures::FutureExt;
-use hyper::{body::Incoming, service::service_fn};
+use axum::{Router, body::Body, http::Request};
+use hyper::{body::Incoming, rt::Executor, service::service_fn};
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto::Builder,
 };
-use tokio::{net::TcpStream, runtime};
+use tokio::{
+    net::TcpStream,
+    runtime,
+    time::{Instant, sleep_until},
+};
 use tokio_rustls::TlsAcceptor;
 
 use super::{
+    address::HISTORY_THREADS,
     connections::{Connection, Connections},
-    guard, tls,
+    guard,
+    socket::Socket,
+    tls,
 };
-use crate::{Hook, api::address::MAX_OPEN_REQUESTS, setup::config, shared::Shared};
+use crate::{Hook, setup::config, shared::Shared};
 
 /// Far more than any client of this API needs for a request's line and headers.
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const WINDOW_BYTES: u32 = 8 << 20;
 const PING_PERIOD: Duration = Duration::from_secs(30);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-/// The threads that read history for clients.
-const MAX_READERS: usize = 8;
+/// Looking for those who hold too much memory visits every connection, so it is not done more often.
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Listener {
     socket: TcpListener,
@@ -35,7 +39,6 @@ pub struct Listener {
 }
 
 struct Server {
-    http: Builder<TokioExecutor>,
     tls: Option<TlsAcceptor>,
     router: Router,
 }
@@ -64,36 +67,67 @@ pub fn serve(
         runtime.worker_threads(shared.config.api.threads.get());
     }
     let runtime =
-        runtime.enable_all().thread_name("api").max_blocking_threads(MAX_READERS).build()?;
+        runtime.enable_all().thread_name("api").max_blocking_threads(HISTORY_THREADS).build()?;
     runtime.block_on(async {
         let mut router = super::router(shared.clone());
         if let Some(wrap) = wrap {
             router = wrap(router);
         }
-        let server = Arc::new(Server { http: http(), tls, router });
-        let connections = Connections::new(shared.config.api.limits.clone());
+        let server = Arc::new(Server { tls, router });
+        let connections =
+            Connections::new(shared.config.api.limits.clone(), shared.metrics.limited.clone());
         tokio::spawn(accept(tokio::net::TcpListener::from_std(socket)?, server, connections));
         shared.stop.requested().await;
         Ok(())
     })
 }
 
-fn http() -> Builder<TokioExecutor> {
-    let mut http = Builder::new(TokioExecutor::new());
+/// HTTP/2 gives each request a task, and those too run at their address's pace.
+#[derive(Clone)]
+struct Paced(Arc<Connection>);
+
+impl<F: Future<Output: Send> + Send + 'static> Executor<F> for Paced {
+    fn execute(&self, task: F) {
+        // Requests that arrive as their connection is cut off are charged to nobody, so they go at once.
+        if self.0.is_evicted() {
+            return;
+        }
+        let (address, task) = (self.0.address.clone(), Box::pin(task));
+        tokio::spawn(async move { address.pace(task).await });
+    }
+}
+
+fn http(connection: &Arc<Connection>) -> Builder<Paced> {
+    // Memory is what limits requests. A client that is told so queues the rest itself.
+    let max_requests = (connection.limits.memory_mib.get() << 20) / 2 / guard::REQUEST_BYTES;
+    let mut http = Builder::new(Paced(connection.clone()));
     http.http1().header_read_timeout(None).max_buf_size(4 * MAX_HEAD_BYTES);
     http.http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_PERIOD)
         .max_header_list_size(MAX_HEAD_BYTES as u32)
-        .max_concurrent_streams(MAX_OPEN_REQUESTS as u32)
-        .max_pending_accept_reset_streams(MAX_OPEN_REQUESTS)
+        .max_concurrent_streams(u32::try_from(max_requests).unwrap_or(u32::MAX))
+        .max_pending_accept_reset_streams(max_requests)
         .initial_connection_window_size(WINDOW_BYTES);
     http
 }
 
 async fn accept(listener: tokio::net::TcpListener, server: Arc<Server>, mut open: Connections) {
+    let (memory, mut next_check) = (open.memory.clone(), Instant::now());
     loop {
-        let (socket, from) = match listener.accept().await {
+        let shortage = async {
+            sleep_until(next_check).await;
+            memory.shortage.notified().await;
+        };
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            () = shortage => {
+                open.cut_off_the_overdrawn();
+                next_check = Instant::now() + SHORTAGE_PAUSE;
+                continue;
+            }
+        };
+        let (socket, from) = match accepted {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client's connection");
@@ -107,11 +141,12 @@ async fn accept(listener: tokio::net::TcpListener, server: Arc<Server>, mut open
         };
         let server = server.clone();
         tokio::spawn(async move {
+            let serving = connection.address.pace(server.serve(socket, connection.clone()));
             tokio::select! {
-                served = server.serve(socket, connection.clone()) => if let Err(error) = served {
+                served = serving => if let Err(error) = served {
                     tracing::debug!(%from, %error, "a client's connection failed");
                 },
-                () = connection.outstayed() => tracing::debug!(%from, "closing an idle connection"),
+                () = connection.outstayed() => tracing::debug!(%from, "closing a connection that is idle or takes no replies"),
             }
         });
     }
@@ -124,17 +159,16 @@ impl Server {
         connection: Arc<Connection>,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         socket.set_nodelay(true)?;
-        let router = self.router.clone();
+        let (socket, http, router) = (Socket::new(socket), http(&connection), self.router.clone());
         let service = service_fn(move |request: Request<Incoming>| {
             guard::serve(router.clone(), connection.clone(), request.map(Body::new))
-                .map(|reply| Ok::<_, Infallible>(reply.into_response()))
         });
         match &self.tls {
             Some(tls) => {
                 let socket = tls.accept(socket).await?;
-                self.http.serve_connection(TokioIo::new(socket), service).await
+                http.serve_connection(TokioIo::new(socket), service).await
             }
-            None => self.http.serve_connection(TokioIo::new(socket), service).await,
+            None => http.serve_connection(TokioIo::new(socket), service).await,
         }
     }
 }

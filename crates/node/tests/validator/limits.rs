@@ -52,46 +52,70 @@ async fn a_party_alone_can_use_up_its_rate() {
     network.settle(0, &bulk(&network, AccountId(102))).await;
 }
 
-#[tokio::test]
-async fn an_address_that_reads_too_fast_can_still_settle() {
-    let network = running_with(|api| {
+/// A network in which loopback is an address like any other, with a fiftieth of a core.
+async fn running_with_little_time() -> Network {
+    running_with(|api| {
         api.limits.shared_addresses.clear();
-        api.limits.address_reads_per_second = NonZeroU64::new(5).unwrap();
+        api.limits.address_cpu_ms_per_second = NonZeroU64::new(20).unwrap();
+    })
+    .await
+}
+
+/// Sends requests in bursts until the validator says that it made this address wait for one.
+async fn flood_until_paced<F: Future>(network: &Network, request: impl Fn() -> F) {
+    let waits = async || {
+        let page = network.exchange(0, "GET /metrics HTTP/1.0", &[]).await.1;
+        let name = "tallyrun_api_limited_total{reason=\"time_waited\"} ";
+        page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok()).unwrap()
+    };
+    let before = waits().await;
+    eventually(async || {
+        futures::future::join_all((0..50).map(|_| request())).await;
+        (waits().await > before + 20).then_some(())
     })
     .await;
-    let limited = async || {
-        let answer = network.get::<serde_json::Value>(0, "/v1/blocks?limit=1").await;
-        (answer == Err(Code::RateLimited)).then_some(())
-    };
-    eventually(limited).await;
+}
+
+#[tokio::test]
+async fn an_address_that_reads_too_fast_is_slowed_and_can_still_settle() {
+    let network = running_with_little_time().await;
+    flood_until_paced(&network, || network.get::<serde_json::Value>(0, "/v1/blocks?limit=1")).await;
     network.settle(0, &network.payment(1, 60_000)).await;
 }
 
 #[tokio::test]
-async fn submitting_what_has_expired_counts_as_reading() {
-    let network = running_with(|api| {
-        api.limits.shared_addresses.clear();
-        api.limits.address_reads_per_second = NonZeroU64::new(5).unwrap();
-    })
-    .await;
+async fn an_address_that_submits_what_has_expired_is_slowed() {
+    let network = running_with_little_time().await;
     let content = Content { expiry: Timestamp(1), ..network.payment(1, 0).content().clone() };
     let stale = Envelope::new(content, vec![Signature([1; 64])]).unwrap();
-    let limited = async || {
-        (network.submit(0, "none", stale.bytes()).await == Err(Code::RateLimited)).then_some(())
-    };
-    eventually(limited).await;
+    flood_until_paced(&network, || network.submit(0, "none", stale.bytes())).await;
 }
 
 #[tokio::test]
-async fn an_address_that_forges_is_turned_away() {
-    let network = running_with(|api| api.limits.shared_addresses.clear()).await;
+async fn an_address_that_forges_is_slowed() {
+    let network = running_with_little_time().await;
     let content = network.payment(1, 100_000).content().clone();
     let forged = Envelope::new(content, vec![Signature([1; 64])]).unwrap();
-    let flood = async || {
-        let attempts = (0..200).map(|_| network.submit(0, "none", forged.bytes()));
-        futures::future::join_all(attempts).await.contains(&Err(Code::RateLimited)).then_some(())
-    };
-    eventually(flood).await;
+    flood_until_paced(&network, || network.submit(0, "none", forged.bytes())).await;
+}
+
+#[tokio::test]
+async fn a_party_cannot_make_every_validator_check_the_signatures_of_strangers() {
+    let network = running_with(|_| {}).await;
+    let entries = network.payment(1, 60_000).content().entries.clone();
+    let keys =
+        [development::party_key(development::member_of(PAYER)), SecretKey::from_seed([9; 32])];
+    let padded = network.client(0).sign(entries, &keys.each_ref()).unwrap();
+    assert_eq!(network.submit(0, "none", padded.bytes()).await, Err(Code::UnknownSigner));
+}
+
+#[tokio::test]
+async fn an_error_does_not_echo_the_body() {
+    let network = running_with(|_| {}).await;
+    let body = format!("{{\"content\": \"{}\"}}", "\u{7f}".repeat(100_000));
+    let head = "POST /v1/envelopes HTTP/1.0";
+    let (_, reply) = network.exchange(0, head, body.as_bytes()).await;
+    assert!(reply.contains("malformed") && reply.len() < 2_000);
 }
 
 #[tokio::test]

@@ -56,6 +56,8 @@ pub struct Tls {
 pub struct Limits {
     /// JSON takes about ten times the room of an envelope's canonical bytes.
     pub body_bytes: usize,
+    /// For all clients' open requests and untaken replies. An address may hold as much as is left free.
+    pub memory_mib: NonZeroUsize,
     /// At this many, a new connection takes the place of the one that has been idle longest.
     pub connections: usize,
     /// How long a client may take to send a request or to take an answer, and may stay idle.
@@ -63,9 +65,11 @@ pub struct Limits {
     /// Charged to the first signer that is a party, once every signature has been checked.
     pub party_transactions_per_second: NonZeroU64,
     pub address_connections: usize,
-    /// Asking after an envelope that has not expired is free, and a large page counts as many.
-    pub address_reads_per_second: NonZeroU64,
-    /// Addresses that stand for many clients, as a proxy's does, and have no limits of their own.
+    /// The processor time that one address may use on the API's threads, and as much again on those
+    /// that read history.
+    pub address_cpu_ms_per_second: NonZeroU64,
+    /// Addresses that stand for many clients, as a proxy's does, and have no limit on time or
+    /// connections. Each of their connections has its own share of memory.
     pub shared_addresses: Vec<IpAddr>,
 }
 
@@ -73,11 +77,12 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             body_bytes: 4 << 20,
+            memory_mib: const { NonZeroUsize::new(256).unwrap() },
             connections: 4_096,
             slow_client_ms: 30_000,
             party_transactions_per_second: const { NonZeroU64::new(500_000).unwrap() },
             address_connections: 512,
-            address_reads_per_second: const { NonZeroU64::new(10_000).unwrap() },
+            address_cpu_ms_per_second: const { NonZeroU64::new(250).unwrap() },
             shared_addresses: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
         }
     }

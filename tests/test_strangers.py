@@ -1,0 +1,128 @@
+"""One stranger can take only its share of a validator's memory and time, whatever it asks for.
+
+The tests judge what the validator spent, which a busy machine does not inflate. With ``--full-size``
+the attacks last longer, and a benchmark also times an honest member while all of them run at once.
+"""
+
+import asyncio
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+import strangers
+import tallyrun as t
+from devnet import Devnet
+from strangers import attacking
+
+MAX_GROWTH_MIB = 512
+
+
+@pytest.fixture
+def seconds(full_size) -> int:
+    return 30 if full_size else 3
+
+
+@pytest.fixture
+def lone(tmp_path):
+    with Devnet(tmp_path, "--validators", "1") as network:
+        yield network
+
+
+def peak_mib(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
+
+
+def cores_used(pid: int, seconds: float) -> float:
+    def spent() -> float:
+        fields = Path(f"/proc/{pid}/stat").read_text().split()
+        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+    before, began = spent(), time.monotonic()
+    time.sleep(seconds)
+    return (spent() - before) / (time.monotonic() - began)
+
+
+def watch_memory(pids: list[int], idle: list[int], seconds: float) -> int:
+    """The most that a validator grew. It gives up at the limit, to spare the machine."""
+    end, growth = time.monotonic() + seconds, 0
+    while time.monotonic() < end and growth < MAX_GROWTH_MIB:
+        time.sleep(0.05)
+        growth = max(peak_mib(pid) - before for pid, before in zip(pids, idle, strict=True))
+    return growth
+
+
+def make_history(network: Devnet, envelopes: int) -> None:
+    member = [t.SecretKey.development(0)]
+    with t.BlockingClient(t.Client.open(network.folder)) as client:
+        for _ in range(envelopes):
+            envelope = client.sign([t.Transfer(0, 1, 0, 1)] * 10_000, member)
+            assert isinstance(client.submit(envelope), t.Certified)
+
+
+@pytest.mark.parametrize(
+    "attack",
+    [(strangers.take_no_replies, "/v1/genesis"), (strangers.read_nothing,)],
+    ids=lambda attack: attack[0].__name__,
+)
+def test_replies_that_nobody_takes_hold_little_memory(lone, seconds, attack):
+    function, *arguments = attack
+    idle = [peak_mib(lone.pids[0])]
+    with attacking(function, lone.urls * 8, "127.0.0.2", *arguments):
+        assert watch_memory(lone.pids, idle, seconds) < MAX_GROWTH_MIB
+        assert lone.get(0, "/v1/status")["health"]["healthy"]
+
+
+def test_cancelled_pages_take_a_share_of_a_core_and_leave_no_work_behind(lone, seconds):
+    make_history(lone, 5)
+    idle = cores_used(lone.pids[0], 0.5)
+    with attacking(strangers.cancel_pages, lone.urls, "127.0.0.3", 1):
+        assert cores_used(lone.pids[0], seconds) - idle < 0.7
+    assert cores_used(lone.pids[0], 1) - idle < 0.3
+    assert lone.get(0, "/v1/blocks?limit=1")
+
+
+def test_forgeries_with_many_signers_take_a_share_of_a_core(lone, seconds):
+    idle = cores_used(lone.pids[0], 0.5)
+    with attacking(strangers.forge, lone.urls * 4, "127.0.0.4", lone.genesis):
+        assert cores_used(lone.pids[0], seconds) - idle < 0.45
+    assert 'tallyrun_refusals_total{code="bad_signature"}' in lone.text(0, "/metrics")
+
+
+async def honest_waits(network: Devnet, seconds: int) -> list[float]:
+    """A member sends 20 envelopes a second, whatever became of the last."""
+
+    async def wait(client: t.Client, due: float) -> float:
+        await asyncio.sleep(due - time.monotonic())
+        envelope = client.sign([t.Transfer(1, 2, 0, 1)] * 20, [t.SecretKey.development(1)])
+        verdict = await client.submit(envelope, timeout=15)
+        return time.monotonic() - due if isinstance(verdict, t.Certified) else float("inf")
+
+    async with t.Client.open(network.folder, home=1) as client:
+        start = time.monotonic()
+        dues = [start + count / 20 for count in range(20 * seconds)]
+        return sorted(await asyncio.gather(*(wait(client, due) for due in dues)))
+
+
+@pytest.mark.benchmark
+@pytest.mark.parametrize("delays", ["continents", "none"])
+@pytest.mark.parametrize("addresses", [1, 3])
+def test_all_at_once_against_every_validator(tmp_path, seconds, delays, addresses):
+    """Prints the honest member's wait. Only the limit on memory is asserted."""
+    with Devnet(tmp_path, "--delays", delays) as network, contextlib.ExitStack() as attacks:
+        make_history(network, 20)
+        calm = asyncio.run(honest_waits(network, seconds))
+        idle, urls = [peak_mib(pid) for pid in network.pids], network.urls
+        first, second, third = (f"127.0.0.{2 + count % addresses}" for count in range(3))
+        attacks.enter_context(attacking(strangers.take_no_replies, urls * 8, first))
+        attacks.enter_context(attacking(strangers.cancel_pages, urls, second, 1))
+        attacks.enter_context(attacking(strangers.forge, urls * 8, third, network.genesis))
+        attacked = asyncio.run(honest_waits(network, seconds))
+        growth = watch_memory(network.pids, idle, 0.1)
+    for name, waits in [("calm", calm), ("attacked", attacked)]:
+        p50, p99 = (waits[len(waits) * percent // 100] * 1e3 for percent in (50, 99))
+        print(f"\n{delays}, {addresses} addresses, {name}: p50 {p50:.0f} ms, p99 {p99:.0f} ms")
+    print(f"the validator that grew most: {growth} MiB")
+    assert growth < MAX_GROWTH_MIB
