@@ -38,7 +38,7 @@ impl Default for Config {
             batch_period_ms: None,
             tips: Tips::Optimistic,
             lazy_endorsements: false,
-            execute_on: ExecuteOn::Commit,
+            execute_on: ExecuteOn::Vote,
         }
     }
 }

@@ -18,7 +18,7 @@ pub struct Hooks {
     pub black_holes: Hook<dyn FnOnce(BlackHoles) + Send>,
 }
 
-/// Runs on the execution thread before each block. It can slow execution by sleeping, and corrupt
+/// Runs on the execution thread before each block, also one that is then abandoned. It can slow execution by sleeping, and corrupt
 /// the state by changing the envelopes that are about to be executed.
 pub type BeforeBlock = dyn FnMut(&Block, &mut Vec<Envelope>) + Send;
 

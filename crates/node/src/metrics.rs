@@ -28,6 +28,7 @@ pub struct Metrics {
     unpaid_bytes: Family<Label<u16>, Counter>,
     pub limited: Limited,
     refusals: Family<Label<String>, Counter>,
+    undone_blocks: Family<Label<&'static str>, Counter>,
     stage_seconds: Family<Label<&'static str>, Histogram>,
 }
 
@@ -83,6 +84,7 @@ impl Default for Metrics {
             unpaid_bytes: Family::default(),
             limited: Limited::default(),
             refusals: Family::default(),
+            undone_blocks: Family::default(),
             stage_seconds,
         }
     }
@@ -101,6 +103,10 @@ impl Metrics {
         }
     }
 
+    pub fn undone(&self, reason: &'static str, blocks: usize) {
+        self.undone_blocks.get_or_create(&[("reason", reason)]).inc_by(blocks as u64);
+    }
+
     pub fn register(&self, page: &mut Registry) {
         let help = "Time in each stage from admission to a certified result";
         page.register("stage_seconds", help, self.stage_seconds.clone());
@@ -114,6 +120,8 @@ impl Metrics {
         page.register("missing_heights", "Heights that are skipped or pruned", missing_heights);
         page.register("filled_heights", "Heights filled in from peers", filled_heights);
         page.register("failed_fills", "Requests for history that brought none", failed_requests);
+        let help = "Blocks that were executed ahead of their commit, and taken back";
+        page.register("undone_blocks", help, self.undone_blocks.clone());
         for (name, help, counter) in [
             ("admitted_envelopes", "Envelopes put into the own lane", &self.admitted_envelopes),
             ("executed_envelopes", "Envelopes that got a result", &self.executed_envelopes),

@@ -45,7 +45,7 @@ pub async fn read(
     Ok(format.reply(&account))
 }
 
-/// Proves the account in the latest executed state, then waits until that state is certified.
+/// Proves the account in the latest state that commits, then waits until that state is certified.
 async fn certified(
     shared: &Shared,
     address: &Address,

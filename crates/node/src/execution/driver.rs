@@ -1,4 +1,7 @@
-//! The execution thread: runs committed blocks in order, and proves accounts between two of them.
+//! The execution thread: runs blocks in order, and proves accounts between two of them.
+//!
+//! A block is usually executed before it commits. Whatever others can see of it, be it results, reads,
+//! snapshots or metrics, comes from [`Execution::show`], which runs for committed blocks alone.
 
 use std::{
     sync::{Arc, mpsc},
@@ -7,9 +10,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use tallyrun_executor::Executor;
-use tallyrun_protocol::{BatchBody, Block, CommittedBlock, Envelope, EnvelopeResult, Height};
-use tallyrun_state::{Executed, Seal, State};
+use tallyrun_protocol::{
+    Batch, BatchBody, Block, CommittedBlock, Envelope, EnvelopeResult, Height,
+};
+use tallyrun_state::{Executed, Seal, Snapshot, State};
 use tallyrun_store::{self as store, Results};
+use tokio::sync::watch;
 
 use crate::{
     execution::{
@@ -17,6 +23,7 @@ use crate::{
         certification::{Divergence, ExecutedBlock},
         queue::{Read, Restoration, Task},
         replay::Replay,
+        tentative::{Attempt, Tentative, UndoReason},
     },
     hooks::{BeforeBlock, Hook},
     ordering::input::Input,
@@ -38,8 +45,8 @@ pub struct Execution {
     replay: Replay,
     schedule: Schedule,
     snapshots: mpsc::Sender<Job>,
-    state: State,
-    /// The block that `state` comes after.
+    state: Tentative,
+    /// The last committed block in `state`.
     last: Arc<ExecutedBlock>,
 }
 
@@ -73,7 +80,7 @@ impl Execution {
             replay,
             schedule,
             snapshots,
-            state,
+            state: Tentative::new(state),
             last,
         })
     }
@@ -81,7 +88,7 @@ impl Execution {
     pub fn run(mut self) -> Result<()> {
         let mut may_read = true;
         while let Some(task) =
-            self.shared.execution_queue.next(self.last.checkpoint.height + 1, may_read)
+            self.shared.execution_queue.next(&self.last.checkpoint, &self.state.blocks(), may_read)
         {
             if let Some(divergence) = self.shared.certification.divergence() {
                 drop(task);
@@ -92,6 +99,11 @@ impl Execution {
             match task {
                 Task::Prove(reads) => self.prove(reads),
                 Task::Execute(committed, at) => self.execute(&committed, Some(at))?,
+                Task::ExecuteTentatively(block, batches) => {
+                    self.attempt(&block, &batches);
+                    let checkpoint = self.state.tip().checkpoint();
+                    self.shared.tell_ordering(Input::ExecutedTentatively(checkpoint));
+                }
                 Task::ExecuteFromStore(height) => self.execute_from_store(height)?,
                 Task::Restore(restoration) => self.restore(*restoration),
             }
@@ -100,13 +112,22 @@ impl Execution {
     }
 
     /// Reads that do not fit the turn are dropped, which refuses them.
-    fn prove(&self, reads: Vec<Read>) {
+    fn prove(&mut self, reads: Vec<Read>) {
+        if reads.iter().any(|read| read.committed_only) {
+            self.undo_beyond(0, UndoReason::Read);
+        }
+        let is_committed =
+            self.state.tip().checkpoint().state_root == self.last.checkpoint.state_root;
+        let block = match self.state.first_with_this_state() {
+            Some(attempt) if !is_committed => attempt.shown.subscribe(),
+            _ => watch::channel(Some(self.last.clone())).1,
+        };
         let mut holdings = 0;
-        for (id, reply) in reads {
-            let proof = self.state.prove(id);
+        for Read { id, reply, .. } in reads {
+            let proof = self.state.tip().prove(id);
             holdings += proof.account.as_ref().map_or(0, |account| account.holdings.len());
             // The client may have gone.
-            let _ = reply.send((proof, self.last.clone()));
+            let _ = reply.send((proof, block.clone()));
             if holdings >= MAX_HOLDINGS_PER_TURN {
                 break;
             }
@@ -128,28 +149,64 @@ impl Execution {
         if state.checkpoint().height <= self.last.checkpoint.height {
             return;
         }
-        self.state = state;
+        self.state = Tentative::new(state);
         announce(&self.shared, &self.results, seal);
-        (self.last, self.schedule) = begin_at(&self.shared, &self.state);
+        (self.last, self.schedule) = begin_at(&self.shared, self.state.tip());
     }
 
     fn take_snapshot(&mut self) {
-        if let Some(snapshot) = self.state.snapshot() {
+        if let Some(snapshot) = self.begin_snapshot() {
             // The keeper is gone only when the validator is stopping.
             let _ = self.snapshots.send((snapshot, self.last.clone()));
         }
     }
 
-    fn execute(&mut self, committed: &CommittedBlock, committed_at: Option<Instant>) -> Result<()> {
-        let Shared { sigverify, certification, tickets, registry, metrics, .. } = &*self.shared;
-        let (started, work) = (Instant::now(), committed.block.work - self.last.checkpoint.work);
-        let mut envelopes =
-            self.replay.envelopes(committed).unwrap_or_else(|| sigverify.take(committed));
-        if let Some(hook) = &mut self.before_block {
-            hook(&committed.block, &mut envelopes);
+    /// Of the state after `last`. The blocks that this undoes are executed again.
+    fn begin_snapshot(&mut self) -> Option<Snapshot> {
+        self.undo_beyond(0, UndoReason::Snapshot);
+        self.state.committed()?.snapshot()
+    }
+
+    fn undo_beyond(&mut self, kept: usize, reason: UndoReason) {
+        let blocks = self.state.undo_beyond(kept, &self.executor);
+        if blocks > 0 {
+            let height = self.state.tip().checkpoint().height.0;
+            tracing::debug!(blocks, height, reason = reason.name(), "undid uncommitted blocks");
+            self.shared.metrics.undone(reason.name(), blocks);
         }
-        let executed = self.state.execute(&committed.block, &envelopes, &self.executor);
-        let (took, kept) = (started.elapsed(), kept_share(committed, &envelopes, &executed));
+    }
+
+    /// Executes a block whose parent is in the state, in place of any that came after that parent.
+    fn attempt(&mut self, block: &Block, batches: &[Batch]) {
+        let ancestors = block.height.0 - self.last.checkpoint.height.0 - 1;
+        self.undo_beyond(ancestors as usize, UndoReason::Replaced);
+        let started = Instant::now();
+        let replayed = self.replay.envelopes(block, batches);
+        let mut envelopes = replayed.unwrap_or_else(|| self.shared.sigverify.envelopes(batches));
+        if let Some(hook) = &mut self.before_block {
+            hook(block, &mut envelopes);
+        }
+        self.state.execute(block, envelopes, started.elapsed(), &self.executor);
+    }
+
+    fn execute(&mut self, committed: &CommittedBlock, committed_at: Option<Instant>) -> Result<()> {
+        if self.state.blocks().first() != Some(&committed.block.id()) {
+            self.attempt(&committed.block, &committed.batches);
+        }
+        let attempt = self.state.confirm();
+        self.show(committed, attempt, committed_at)
+    }
+
+    fn show(
+        &mut self,
+        committed: &CommittedBlock,
+        attempt: Attempt,
+        committed_at: Option<Instant>,
+    ) -> Result<()> {
+        let Shared { sigverify, certification, tickets, registry, metrics, .. } = &*self.shared;
+        let Attempt { executed, envelopes, took, shown, .. } = attempt;
+        let work = committed.block.work - self.last.checkpoint.work;
+        let kept = kept_share(committed, &envelopes, &executed);
         self.shared.node_status.lock().overload.executed(work, kept, executed.transactions, took);
         metrics.unpaid(&executed.unpaid_work(
             self.shared.committee.size(),
@@ -163,10 +220,12 @@ impl Execution {
         // In this order: whoever sees the height as executed must find its results in the store.
         self.results.append(&checkpoint, &results)?;
         self.last = Arc::new(ExecutedBlock::new(checkpoint, results, tree));
-        *registry.lock() = self.state.registry().clone();
+        *registry.lock() = attempt.registry;
         certification.executed(self.last.clone());
         tickets.resolve(&self.last);
         self.adopt_certificate(&committed.block);
+        shown.send_replace(Some(self.last.clone()));
+        sigverify.forget(&committed.block.cut);
 
         let ordered: usize = committed.batches.iter().map(|batch| batch.envelopes.len()).sum();
         metrics.filtered_envelopes.inc_by(ordered.saturating_sub(self.last.results.len()) as u64);
@@ -205,7 +264,7 @@ impl Execution {
         let path = self.shared.config.data.join(DIVERGED_STATE);
         // There is one snapshot at a time, and the keeper may still be writing its own.
         let snapshot = loop {
-            match self.state.snapshot() {
+            match self.begin_snapshot() {
                 Some(snapshot) => break snapshot,
                 None => std::thread::sleep(SNAPSHOT_POLL),
             }

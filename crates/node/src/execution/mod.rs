@@ -6,3 +6,4 @@ pub mod driver;
 pub mod queue;
 pub mod replay;
 pub mod sigverify;
+pub mod tentative;

@@ -7,9 +7,14 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use tallyrun_protocol::{AccountId, AccountProof, CommittedBlock, Height};
+use tallyrun_protocol::{
+    AccountId, AccountProof, Batch, Block, Checkpoint, CommittedBlock, Digest, Height,
+};
 use tallyrun_state::{Seal, State};
-use tokio::sync::oneshot;
+use tokio::{
+    sync::{oneshot, watch},
+    time::timeout,
+};
 
 use crate::execution::certification::ExecutedBlock;
 
@@ -17,8 +22,19 @@ use crate::execution::certification::ExecutedBlock;
 const MAX_QUEUED_WORK: u64 = 32 << 20;
 const MAX_QUEUED_BLOCKS: usize = 1_024;
 const MAX_QUEUED_READS: usize = 4_096;
+/// A block commits within two message delays of its execution, unless the chain has stalled. Taking a
+/// slow chain for a stalled one costs only a second execution.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
 
-pub type Read = (AccountId, oneshot::Sender<(AccountProof, Arc<ExecutedBlock>)>);
+pub struct Read {
+    pub id: AccountId,
+    /// Whether tentative blocks must be undone for it.
+    pub committed_only: bool,
+    pub reply: oneshot::Sender<Proven>,
+}
+
+/// A proof, and the block that it is for, which comes only if that block commits.
+type Proven = (AccountProof, watch::Receiver<Option<Arc<ExecutedBlock>>>);
 
 /// A state from peers, which has been saved with its seal.
 pub struct Restoration {
@@ -37,6 +53,11 @@ struct Items {
     committed: Height,
     /// In rising order, with gaps where there was no room, each with the time of its commit.
     blocks: VecDeque<(CommittedBlock, Instant)>,
+    /// The blocks that will most likely commit next, in rising order. They stay until they do, since
+    /// they may have to be executed more than once.
+    candidates: Vec<(Block, Vec<Batch>)>,
+    /// A read has had the candidates undone, and they rest until there is a new one.
+    stalled: bool,
     reads: Vec<Read>,
     restoration: Option<Box<Restoration>>,
     closed: bool,
@@ -45,6 +66,7 @@ struct Items {
 pub enum Task {
     Prove(Vec<Read>),
     Execute(CommittedBlock, Instant),
+    ExecuteTentatively(Block, Vec<Batch>),
     ExecuteFromStore(Height),
     Restore(Box<Restoration>),
 }
@@ -61,6 +83,7 @@ impl ExecutionQueue {
     pub fn commit(&self, committed: CommittedBlock) {
         let mut items = self.items.lock();
         items.committed = committed.block.height;
+        items.candidates.retain(|(block, _)| block.height > committed.block.height);
         let span = |(first, _): &(CommittedBlock, _)| committed.block.work - first.block.work;
         if items.blocks.front().map_or(0, span) <= MAX_QUEUED_WORK
             && items.blocks.len() < MAX_QUEUED_BLOCKS
@@ -70,21 +93,44 @@ impl ExecutionQueue {
         self.changed.notify_one();
     }
 
+    /// Hands over a block that may yet be abandoned, in place of any at its height or above.
+    pub fn offer(&self, block: Block, batches: Vec<Batch>) {
+        let mut items = self.items.lock();
+        items.candidates.retain(|(earlier, _)| earlier.height < block.height);
+        items.candidates.push((block, batches));
+        items.stalled = false;
+        self.changed.notify_one();
+    }
+
     /// Hands over a certified state, to go on from if it is ahead.
     pub fn restore(&self, restoration: Restoration) {
         self.items.lock().restoration = Some(restoration.into());
         self.changed.notify_one();
     }
 
-    /// The account in the latest executed state, unless too many are waiting.
+    /// The account in the state after a committed block, the latest executed one or a later one,
+    /// unless too many are waiting.
+    ///
+    /// It is proven in the state as it is, and the proof stays here until its block has committed. If
+    /// that block is undone or takes too long, the account is proven again without tentative blocks.
     pub async fn read(&self, id: AccountId) -> Option<(AccountProof, Arc<ExecutedBlock>)> {
+        let (proof, mut block) = self.prove(id, false).await?;
+        if let Ok(Ok(block)) = timeout(READ_PATIENCE, block.wait_for(Option::is_some)).await {
+            return Some((proof, block.clone()?));
+        }
+        let (proof, block) = self.prove(id, true).await?;
+        Some((proof, block.borrow().clone()?))
+    }
+
+    async fn prove(&self, id: AccountId, committed_only: bool) -> Option<Proven> {
         let (reply, answer) = oneshot::channel();
         {
             let mut items = self.items.lock();
             if items.reads.len() >= MAX_QUEUED_READS {
                 return None;
             }
-            items.reads.push((id, reply));
+            items.reads.push(Read { id, committed_only, reply });
+            items.stalled |= committed_only;
         }
         self.changed.notify_one();
         answer.await.ok()
@@ -96,15 +142,21 @@ impl ExecutionQueue {
     }
 
     /// Reads and blocks take turns, so that neither can starve the other.
-    pub fn next(&self, height: Height, may_read: bool) -> Option<Task> {
-        let mut items = self.items.lock();
+    ///
+    /// The state holds the committed chain up to `last`, and then the `tentative` blocks.
+    pub fn next(&self, last: &Checkpoint, tentative: &[Digest], may_read: bool) -> Option<Task> {
+        let (mut items, height) = (self.items.lock(), last.height + 1);
         while !items.closed {
             if let Some(restoration) = items.restoration.take() {
                 return Some(Task::Restore(restoration));
             }
             let behind = height <= items.committed;
-            if !items.reads.is_empty() && (may_read || !behind) {
+            let candidate = items.next_candidate(last, tentative).filter(|_| !behind);
+            if !items.reads.is_empty() && (may_read || !behind && candidate.is_none()) {
                 return Some(Task::Prove(std::mem::take(&mut items.reads)));
+            }
+            if let Some((block, batches)) = candidate.cloned() {
+                return Some(Task::ExecuteTentatively(block, batches));
             }
             items.blocks.retain(|(queued, _)| queued.block.height >= height);
             match items.blocks.pop_front_if(|(first, _)| first.block.height == height) {
@@ -124,5 +176,20 @@ impl ExecutionQueue {
 
     pub fn wait_until_closed(&self) {
         self.changed.wait_while(&mut self.items.lock(), |items| !items.closed);
+    }
+}
+
+impl Items {
+    /// The first candidate that is not in the state, if its parent is.
+    fn next_candidate(
+        &self,
+        last: &Checkpoint,
+        tentative: &[Digest],
+    ) -> Option<&(Block, Vec<Batch>)> {
+        let is_new = |block: &Block| block.height > last.height && !tentative.contains(&block.id());
+        let next @ (block, _) = self.candidates.iter().find(|(block, _)| is_new(block))?;
+        // The genesis checkpoint names the network, and not the genesis block.
+        let follows_last = block.parent == last.block || block.height == Height(1);
+        (!self.stalled && (follows_last || tentative.contains(&block.parent))).then_some(next)
     }
 }

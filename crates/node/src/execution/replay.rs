@@ -6,7 +6,7 @@
 
 use std::{collections::HashMap, ops::RangeInclusive};
 
-use tallyrun_protocol::{CommittedBlock, Envelope, EnvelopeResult, Height};
+use tallyrun_protocol::{Batch, Block, Envelope, EnvelopeResult, Height};
 use tallyrun_store::{Reader, Result};
 
 use crate::execution::sigverify;
@@ -27,11 +27,10 @@ impl Replay {
     }
 
     /// The envelopes that the block executed before, in order, if that is known for certain.
-    pub fn envelopes(&self, committed: &CommittedBlock) -> Option<Vec<Envelope>> {
-        let block = &committed.block;
+    pub fn envelopes(&self, block: &Block, batches: &[Batch]) -> Option<Vec<Envelope>> {
         self.certified.as_ref().filter(|heights| heights.contains(&block.height))?;
         let (checkpoint, results) = self.history.results(block.height).ok()??;
-        let ordered = committed.batches.iter().flat_map(sigverify::parse);
+        let ordered = batches.iter().flat_map(sigverify::parse);
         (checkpoint.block == block.id()).then(|| select(ordered, &results))?
     }
 }

@@ -1,19 +1,20 @@
 //! Parses the envelopes of batches and checks their signatures, between arrival and commit.
 //!
-//! A large group of signatures costs a fraction as much for each as single checks do. Consensus hands
-//! over a proposal's batches together, two message delays before it can commit, so two blocks can
-//! make one group. This is only a head start: execution screens whatever is not ready, with the same
-//! result.
+//! A large group of signatures costs a fraction as much for each as single checks do, so a proposal's
+//! batches are checked together, as soon as it is here. This is only a head start: execution screens
+//! whatever is not ready, with the same result. The verdicts are kept until the batches commit, so a
+//! block that replaces another costs no second check.
 
 use std::{
     collections::{BTreeMap, HashMap},
     num::NonZeroUsize,
+    sync::Arc,
 };
 
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
-use tallyrun_protocol::{Batch, CommittedBlock, Envelope, Genesis, ed25519};
+use tallyrun_protocol::{Batch, Envelope, Genesis, Tip, ed25519};
 
 /// The fewest envelopes that are worth another thread, and the most that are checked as one.
 const SHARE: std::ops::RangeInclusive<usize> = 64..=2048;
@@ -30,10 +31,8 @@ struct Table {
     lanes: Vec<Lane>,
     /// Whether a group may be waiting to be checked.
     waiting: bool,
-    /// How many envelopes were offered since the last flush.
-    offered: usize,
-    /// Whether a small group is waiting for the next one.
-    held_over: bool,
+    /// Whether a batch has been offered since the last flush.
+    offered: bool,
     closed: bool,
 }
 
@@ -48,7 +47,7 @@ struct Lane {
 enum Stage {
     Waiting,
     Checking,
-    Done(Vec<Envelope>),
+    Done(Arc<Vec<Envelope>>),
 }
 
 impl SigVerify {
@@ -57,9 +56,7 @@ impl SigVerify {
         let helpers = (threads.get() > 1)
             .then(|| pool.thread_name(|number| format!("signatures-{number}")).build());
         let lanes = genesis.validators.iter().map(|_| Lane::default()).collect();
-        // Validators that share a machine should not all check in the same views.
-        let held_over = rand::random();
-        let table = Table { lanes, offered: 0, held_over, waiting: false, closed: false };
+        let table = Table { lanes, offered: false, waiting: false, closed: false };
         Ok(Self {
             table: Mutex::new(table),
             arrived: Condvar::new(),
@@ -79,21 +76,18 @@ impl SigVerify {
             return;
         }
         let waits = admitted.is_none();
-        lane.slots.insert(sequence, (batch.clone(), admitted.map_or(Stage::Waiting, Stage::Done)));
+        lane.slots.insert(
+            sequence,
+            (batch.clone(), admitted.map(Arc::new).map_or(Stage::Waiting, Stage::Done)),
+        );
         lane.work += work;
-        table.offered += if waits { batch.envelopes.len() } else { 0 };
+        table.offered |= waits;
     }
 
-    /// Sets the batches offered so far on their way, as one group. A small one waits, once, for the
-    /// next.
+    /// Sets the batches offered so far on their way, as one group.
     pub fn flush(&self) {
         let mut table = self.table.lock();
-        let offered = std::mem::take(&mut table.offered);
-        if offered == 0 {
-            return;
-        }
-        table.held_over = !table.held_over && offered < *SHARE.end();
-        if !table.held_over {
+        if std::mem::take(&mut table.offered) {
             table.waiting = true;
             self.arrived.notify_one();
         }
@@ -105,9 +99,7 @@ impl SigVerify {
             let screened = self.screen(&group);
             let mut table = self.table.lock();
             for (batch, envelopes) in group.iter().zip(screened) {
-                if let Some(stage) = table.stage(batch) {
-                    *stage = Stage::Done(envelopes);
-                }
+                table.finish(batch, Arc::new(envelopes));
             }
             self.checked.notify_all();
         }
@@ -118,34 +110,40 @@ impl SigVerify {
         self.arrived.notify_all();
     }
 
-    /// The block's well-formed, well-signed envelopes, in order.
-    pub fn take(&self, committed: &CommittedBlock) -> Vec<Envelope> {
-        let batches = &committed.batches;
+    /// The well-formed, well-signed envelopes of a block's batches, in order.
+    pub fn envelopes(&self, batches: &[Batch]) -> Vec<Envelope> {
         let mut table = self.table.lock();
         let claimed: Vec<bool> = batches.iter().map(|batch| table.claim(batch)).collect();
         drop(table);
         let mine = batches.iter().zip(&claimed).filter(|(_, claimed)| **claimed);
         let mine: Vec<Batch> = mine.map(|(batch, _)| batch.clone()).collect();
-        let mut screened = self.screen(&mine).into_iter();
+        let mut screened = self.screen(&mine).into_iter().map(Arc::new);
 
         let mut table = self.table.lock();
-        let mut envelopes = Vec::with_capacity(batches.iter().map(|it| it.envelopes.len()).sum());
+        let mut lists = Vec::with_capacity(batches.len());
         for (batch, claimed) in batches.iter().zip(claimed) {
             if claimed {
-                envelopes.extend(screened.next().expect("each claimed batch was screened"));
+                let list = screened.next().expect("each claimed batch was screened");
+                table.finish(batch, list.clone());
+                lists.push(list);
                 continue;
             }
             loop {
                 match table.stage(batch).expect("only this thread removes a slot") {
-                    Stage::Done(done) => break envelopes.append(done),
+                    Stage::Done(list) => break lists.push(list.clone()),
                     _ => self.checked.wait(&mut table),
                 }
             }
         }
-        for (lane, tip) in table.lanes.iter_mut().zip(&committed.block.cut) {
+        drop(table);
+        lists.iter().flat_map(|list| list.iter().cloned()).collect()
+    }
+
+    /// Drops the verdicts up to a committed cut. Only the thread that asks for envelopes may.
+    pub fn forget(&self, cut: &[Tip]) {
+        for (lane, tip) in self.table.lock().lanes.iter_mut().zip(cut) {
             lane.forget_up_to(tip.sequence);
         }
-        envelopes
     }
 
     fn next_group(&self) -> Option<Vec<Batch>> {
@@ -222,6 +220,12 @@ impl Table {
         (held.id() == batch.id()).then_some(stage)
     }
 
+    fn finish(&mut self, batch: &Batch, envelopes: Arc<Vec<Envelope>>) {
+        if let Some(stage) = self.stage(batch) {
+            *stage = Stage::Done(envelopes);
+        }
+    }
+
     /// Whether it falls to the caller to screen the batch.
     fn claim(&mut self, batch: &Batch) -> bool {
         match self.stage(batch) {
@@ -251,10 +255,9 @@ pub fn parse(batch: &Batch) -> Vec<Envelope> {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use tallyrun_consensus::genesis_block;
     use tallyrun_protocol::{
-        AccountId, BatchBody, Block, BlockBody, Digest, Entry, PartyId, Signature, Timestamp, Tip,
-        Transaction, ValidatorId, development,
+        AccountId, BatchBody, Digest, Entry, PartyId, Signature, Timestamp, Transaction,
+        ValidatorId, development,
     };
 
     use super::*;
@@ -282,21 +285,6 @@ mod tests {
     }
 
     #[test]
-    fn small_groups_go_in_twos_and_a_full_one_at_once() {
-        let genesis = development::genesis(5, 1, Timestamp(0));
-        let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
-        sigverify.table.lock().held_over = false;
-        let full = *SHARE.end();
-        for (lane, (envelopes, batches)) in (0..).zip([(1, 0), (1, 2), (full, 1), (1, 0), (1, 2)]) {
-            sigverify.offer(&batch(lane, &vec![envelope(0); envelopes]), None);
-            sigverify.flush();
-            sigverify.flush();
-            let waiting = sigverify.table.lock().waiting;
-            assert_eq!(if waiting { sigverify.next_group().unwrap().len() } else { 0 }, batches);
-        }
-    }
-
-    #[test]
     fn a_copy_shares_a_verdict_only_if_its_signatures_are_the_same() {
         let genesis = development::genesis(1, 1, Timestamp(0));
         let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
@@ -311,10 +299,7 @@ mod tests {
         let genesis = development::genesis(3, 1, Timestamp(0));
         let good = Vec::from_iter((0..300).map(envelope));
         let batches = Vec::from_iter((0..).zip(good.chunks(100)).map(|(lane, it)| batch(lane, it)));
-        let cut = batches.iter().map(Batch::tip).collect();
-        let first = genesis_block(&genesis, &tallyrun_protocol::Committee::new(&genesis).unwrap());
-        let block = Block::new(BlockBody { cut, ..BlockBody::clone(&first) });
-        let committed = CommittedBlock { block, qc: None, batches: batches.clone() };
+        let cut = Vec::from_iter(batches.iter().map(Batch::tip));
         let fork = batch(1, &[envelope(1_000)]);
 
         for threads in [1, 3] {
@@ -325,7 +310,10 @@ mod tests {
                 {
                     ahead.iter().for_each(|batch| sigverify.offer(batch, None));
                     sigverify.flush();
-                    assert_eq!(sigverify.take(&committed), good);
+                    assert_eq!(sigverify.envelopes(&batches), good);
+                    // As for a block that replaces the first.
+                    assert_eq!(sigverify.envelopes(&batches), good);
+                    sigverify.forget(&cut);
                     assert!(sigverify.table.lock().lanes.iter().all(|lane| lane.work == 0));
                 }
                 sigverify.close();

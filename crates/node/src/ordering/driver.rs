@@ -169,6 +169,11 @@ impl Ordering {
                     self.core.handle(now, Event::Executed(checkpoint));
                 }
             }
+            Input::ExecutedTentatively(checkpoint) => {
+                if !self.shared.certification.progress().diverged {
+                    self.core.handle(now, Event::ExecutedTentatively(checkpoint));
+                }
+            }
             Input::Restored(block) => self.core.handle(now, Event::Restore(block)),
             // The client may have gone.
             Input::Standings(reply) => drop(reply.send(self.core.standings(now))),
@@ -237,7 +242,9 @@ impl Ordering {
                     self.results.certify(&certificate);
                     self.shared.certification.certified(certificate);
                 }
-                Action::ExecuteTentatively(..) => {}
+                Action::ExecuteTentatively(block, batches) => {
+                    self.shared.execution_queue.offer(block, batches);
+                }
                 Action::Query(query) => self.ask(Query::History(query)),
             }
         }

@@ -10,7 +10,9 @@ pub enum Input {
     /// Envelopes that the ingress admitted, and when.
     Submit(Vec<Envelope>, Instant),
     Synced(SyncId),
+    /// Of a committed block.
     Executed(Checkpoint),
+    ExecutedTentatively(Checkpoint),
     /// The state now comes from a snapshot taken after this block.
     Restored(Block),
     Standings(oneshot::Sender<Vec<Standing>>),

@@ -127,11 +127,13 @@ async fn a_restart_executes_only_what_the_certified_results_name() {
 async fn an_envelope_taken_before_the_first_commit_is_not_refused_when_it_expires() {
     let mut network = Network::lay_out(4);
     network.config(0).admission.max_commit_gap_ms = PATIENCE.as_millis() as u64;
-    let lost = Arc::new(AtomicBool::new(false));
+    // Without endorsements, no state certificate commits the block of the highest QC.
+    let (lost, unendorsed) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(true)));
     // A bare quorum, so that nobody turns up later with the proof of another commit.
     let start = |network: &mut Network| {
         for validator in 0..3 {
-            let messages: Hook<dyn Interceptor> = Some(Box::new(VotesLost(lost.clone())));
+            let messages: Hook<dyn Interceptor> =
+                Some(Box::new(Lost { votes: lost.clone(), endorsements: unendorsed.clone() }));
             network.start(validator, Hooks { messages, ..Hooks::default() });
         }
     };
@@ -151,20 +153,28 @@ async fn an_envelope_taken_before_the_first_commit_is_not_refused_when_it_expire
         let read = network.get::<CertifiedAccount>(0, "/v1/accounts/100").await;
         assert_eq!(read.err(), Some(Code::CatchingUp));
         lost.store(false, Relaxed);
+        unendorsed.store(false, Relaxed);
         Some(answer.await)
     });
     let answer = answer.await;
     assert!(matches!(answer, Ok(Fate::Certified(_) | Fate::Expired(_))), "{answer:?}");
 }
 
-/// Sends no votes while it is set.
-struct VotesLost(Arc<AtomicBool>);
+/// Sends none of each kind while its flag is set.
+struct Lost {
+    votes: Arc<AtomicBool>,
+    endorsements: Arc<AtomicBool>,
+}
 
-impl Interceptor for VotesLost {
+impl Interceptor for Lost {
     fn received(&mut self, _: Now, _: ValidatorId, _: &Message) {}
 
     fn send(&mut self, _: Now, mut outgoing: Vec<Outgoing>) -> Vec<Outgoing> {
-        outgoing.retain(|it| !(self.0.load(Relaxed) && matches!(it.message, Message::Vote(_))));
+        outgoing.retain(|it| match it.message {
+            Message::Vote(_) => !self.votes.load(Relaxed),
+            Message::Endorsement(_) => !self.endorsements.load(Relaxed),
+            _ => true,
+        });
         outgoing
     }
 

@@ -13,4 +13,5 @@ mod shipped;
 mod sieve;
 mod snapshots;
 mod starting;
+mod tentative;
 mod transfer;

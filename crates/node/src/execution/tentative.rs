@@ -1,0 +1,113 @@
+//! The blocks that have been executed ahead of their commit.
+//!
+//! All that such a block came to is kept here, where no other thread can see it, until the block
+//! commits. Only its checkpoint leaves, for consensus to endorse when the rules allow.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tallyrun_executor::{Engine, Executor};
+use tallyrun_ledger::Registry;
+use tallyrun_protocol::{Block, Digest, Envelope};
+use tallyrun_state::{Executed, State};
+use tokio::sync::watch;
+
+use crate::execution::certification::ExecutedBlock;
+
+/// What executing a block came to.
+pub struct Attempt {
+    pub executed: Executed,
+    /// Those that were given to be executed.
+    pub envelopes: Vec<Envelope>,
+    pub registry: Arc<Registry>,
+    pub took: Duration,
+    /// Is set once the block is committed and its results are stored, and is dropped if it is undone.
+    pub shown: watch::Sender<Option<Arc<ExecutedBlock>>>,
+}
+
+/// Why blocks that were executed ahead are taken back.
+#[derive(Clone, Copy, Debug)]
+pub enum UndoReason {
+    /// Another block has taken their place.
+    Replaced,
+    /// A read has waited too long for them to commit.
+    Read,
+    /// A snapshot is due of the state before them.
+    Snapshot,
+}
+
+impl UndoReason {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Replaced => "replaced",
+            Self::Read => "read",
+            Self::Snapshot => "snapshot",
+        }
+    }
+}
+
+/// A state, with an attempt for each of its last blocks that is still tentative.
+pub struct Tentative {
+    state: State,
+    attempts: VecDeque<Attempt>,
+}
+
+impl Tentative {
+    pub fn new(state: State) -> Self {
+        Self { state, attempts: VecDeque::new() }
+    }
+
+    /// The state after the last tentative block.
+    pub fn tip(&self) -> &State {
+        &self.state
+    }
+
+    /// The state, if it holds committed blocks alone.
+    pub fn committed(&mut self) -> Option<&mut State> {
+        self.attempts.is_empty().then_some(&mut self.state)
+    }
+
+    /// The ids of the tentative blocks, the oldest first.
+    pub fn blocks(&self) -> Vec<Digest> {
+        self.attempts.iter().map(|attempt| attempt.executed.checkpoint.block).collect()
+    }
+
+    /// The oldest tentative block after which the state was what it is now.
+    pub fn first_with_this_state(&self) -> Option<&Attempt> {
+        let root = self.state.checkpoint().state_root;
+        self.attempts.iter().find(|attempt| attempt.executed.checkpoint.state_root == root)
+    }
+
+    /// `screening` is how long it took to get the envelopes.
+    pub fn execute(
+        &mut self,
+        block: &Block,
+        envelopes: Vec<Envelope>,
+        screening: Duration,
+        executor: &Executor,
+    ) {
+        let started = Instant::now();
+        let executed = self.state.execute_tentatively(block, &envelopes, executor);
+        let (registry, took) = (self.state.registry().clone(), screening + started.elapsed());
+        let shown = watch::Sender::default();
+        self.attempts.push_back(Attempt { executed, envelopes, registry, took, shown });
+    }
+
+    /// The oldest tentative block has committed.
+    pub fn confirm(&mut self) -> Attempt {
+        self.state.confirm();
+        self.attempts.pop_front().expect("the state had a tentative block")
+    }
+
+    /// Undoes all but the first `kept` tentative blocks, and returns how many that were.
+    pub fn undo_beyond(&mut self, kept: usize, executor: &Executor) -> usize {
+        let undone = self.attempts.split_off(kept.min(self.attempts.len()));
+        for attempt in undone.iter().rev() {
+            self.state.undo(executor.team(attempt.executed.transactions));
+        }
+        undone.len()
+    }
+}
