@@ -1,0 +1,123 @@
+//! Short names for all the blocks and certificates that a few views can hold, and the real ones that
+//! they stand for. Signatures are blank: the rules see only certificates that were verified.
+
+use std::fmt;
+
+use tallyrun_consensus::{Tc, Verified};
+use tallyrun_protocol::{
+    Aggregate, Block, BlockBody, Checkpoint, Digest, Height, Qc, Schedule, Signers, Timestamp,
+    ValidatorId, View, bls,
+};
+
+/// Views are counted from the root's, which is 0, and a set of them fits a byte.
+pub const MAX_VIEWS: u8 = 7;
+/// The root's real view: the last that the start-up rule closes in a new network.
+const ROOT_VIEW: u64 = 2;
+
+pub fn real_view(view: u8) -> View {
+    View(ROOT_VIEW + u64::from(view))
+}
+
+pub fn short_view(view: View) -> u8 {
+    view.0.saturating_sub(ROOT_VIEW) as u8
+}
+
+/// A block, named by the set of views in which it and its ancestors were proposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Chain(u8);
+
+impl Chain {
+    pub const ROOT: Self = Self(1);
+
+    pub fn all(views: u8) -> impl Iterator<Item = Self> + Clone {
+        (0..1 << views).map(|index: u8| Self(index << 1 | 1))
+    }
+
+    /// Its position in [`Chain::all`].
+    pub fn index(self) -> usize {
+        usize::from(self.0 >> 1)
+    }
+
+    pub fn view(self) -> u8 {
+        self.0.ilog2() as u8
+    }
+
+    pub fn child(self, view: u8) -> Self {
+        Self(self.0 | 1 << view)
+    }
+
+    pub fn parent(self) -> Option<Self> {
+        (self != Self::ROOT).then(|| Self(self.0 ^ 1 << self.view()))
+    }
+
+    pub fn descends_from(self, ancestor: Self) -> bool {
+        self.0 & u8::MAX >> (7 - ancestor.view()) == ancestor.0
+    }
+
+    pub fn block(self) -> Block {
+        Block::new(BlockBody {
+            height: Height(self.0.count_ones().into()),
+            view: real_view(self.view()),
+            author: ValidatorId(0),
+            parent: self.parent().map_or(Digest::ZERO, |parent| parent.block().id()),
+            time: Timestamp(self.view().into()),
+            cut: Vec::new(),
+            work: 0,
+            schedule: Schedule::default(),
+            certificate: None,
+        })
+    }
+}
+
+impl fmt::Display for Chain {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.parent() {
+            Some(parent) => write!(f, "{parent}-{}", self.view()),
+            None => write!(f, "0"),
+        }
+    }
+}
+
+/// A TC, named by its view and the view of the highest QC in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TimedOut {
+    pub view: u8,
+    pub high_qc: u8,
+}
+
+impl TimedOut {
+    /// A TC for the last view would lead nowhere.
+    pub fn all(views: u8) -> impl Iterator<Item = Self> + Clone {
+        (1..views).flat_map(|view| (0..view).map(move |high_qc| Self { view, high_qc }))
+    }
+
+    /// Its position in [`TimedOut::all`].
+    pub fn index(self) -> usize {
+        usize::from(self.view * (self.view - 1) / 2 + self.high_qc)
+    }
+
+    pub fn tc(self) -> Verified<Tc> {
+        let groups = vec![(real_view(self.high_qc), blank())];
+        Verified::earlier(Tc { view: real_view(self.view), groups })
+    }
+}
+
+pub fn qc(block: &Block) -> Verified<Qc> {
+    Verified::earlier(Qc { view: block.view, block: block.id(), quorum: blank() })
+}
+
+pub fn checkpoint(block: &Block) -> Checkpoint {
+    Checkpoint {
+        height: block.height,
+        block: block.id(),
+        time: block.time,
+        work: block.work,
+        results_root: Digest::ZERO,
+        state_root: Digest::ZERO,
+        previous: Digest::ZERO,
+    }
+}
+
+fn blank() -> Aggregate {
+    Aggregate { signers: Signers::default(), signature: bls::Signature([0; 96]) }
+}

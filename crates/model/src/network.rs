@@ -1,0 +1,375 @@
+//! Four validators, and an adversary who leads every view and delivers every message.
+//!
+//! There are no messages as such. Whatever has been signed stays available for ever, a liar has
+//! signed everything, and any validator may be shown any certificate that those signatures make.
+//!
+//! The search leaves out only steps that cannot help the adversary:
+//!
+//! - A validator is shown certificates just before it signs, since they change nothing until then.
+//! - A signature that can add to no new certificate only binds its signer, and is not asked for. Of the
+//!   TCs for a view, the one that names the lowest QC allows all that the others do.
+//! - One block in each view gets votes. Two could be certified only if an honest validator voted twice,
+//!   and that is reported by itself.
+//! - One block gets endorsements before its commit, since one commit is enough to be contradicted.
+//!   Endorsing a committed block commits nothing new.
+//! - A validator that starts is answered at once, and with what is on its peers' disks. Later answers
+//!   could only be higher, and close more views.
+
+use std::fmt;
+
+use stateright::{Model, Property, Representative};
+
+use crate::{
+    blocks::{Chain, MAX_VIEWS, TimedOut},
+    table::{Mind, Signed, Table},
+};
+
+const VALIDATORS: usize = 4;
+const QUORUM: usize = 3;
+/// The length of a list with an entry for each view and the root.
+const SLOTS: usize = MAX_VIEWS as usize + 1;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Faults {
+    /// How many validators sign anything at all. The rules bear one liar or one lost disk at a time.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(0..=2))]
+    pub liars: u8,
+    /// How often a validator restarts with its disk intact, all of them together [default: no limit]
+    #[arg(long)]
+    pub restarts: Option<u8>,
+    /// How often a disk is lost, each time after the last loser has signed beyond the closed views.
+    #[arg(long, default_value_t = 0)]
+    pub lost_disks: u8,
+}
+
+pub struct Network {
+    views: u8,
+    faults: Faults,
+    table: Table,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    /// The liars come last, and never change.
+    validators: [Validator; VALIDATORS],
+    honest: u8,
+    /// By view: the block that gets votes, and whether it has a QC.
+    blocks: [Option<(Chain, bool)>; SLOTS],
+    /// By view: the lowest that the highest QC in a TC can be.
+    tcs: [Option<u8>; SLOTS],
+    /// The block that gets endorsements, and whether it has a state certificate.
+    endorsed: Option<(Chain, bool)>,
+    /// How many of each are left.
+    restarts: Option<u8>,
+    lost_disks: u8,
+    voted_twice: bool,
+}
+
+/// Its signatures are dropped once the certificate that they are for exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Validator {
+    memory: Mind,
+    disk: Mind,
+    is_probing: bool,
+    /// While it recovers from a lost disk: the last view that the start-up rule closed.
+    recovering: Option<u8>,
+    last_voted: u8,
+    /// By view.
+    votes: [bool; SLOTS],
+    /// By view: the lowest QC that it has named.
+    timeouts: [Option<u8>; SLOTS],
+    has_endorsed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    validator: usize,
+    /// What it is shown first.
+    qc: Option<Chain>,
+    tc: Option<TimedOut>,
+    act: Act,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Act {
+    Vote(Chain),
+    TimeOut(TimedOut),
+    Endorse(Chain),
+    Restart,
+    LoseDisk,
+    /// Its probe is answered by the liars, and by these honest validators.
+    Join([bool; VALIDATORS]),
+}
+
+impl Network {
+    pub fn new(views: u8, faults: Faults) -> Self {
+        Self { views, faults, table: Table::new(views) }
+    }
+
+    /// How many honest signatures make a quorum with the liars'.
+    fn enough(&self) -> usize {
+        QUORUM - usize::from(self.faults.liars)
+    }
+
+    fn shown(&self, mind: Mind, qc: Option<Chain>, tc: Option<TimedOut>) -> Mind {
+        let mind = qc.map_or(mind, |qc| self.table[mind].after_qc[qc.index()]);
+        tc.map_or(mind, |tc| self.table[mind].after_tc[tc.index()])
+    }
+
+    /// What a validator in this state of mind could be asked to sign.
+    fn requests(&self, state: &State, me: &Validator, mind: Mind, mut ask: impl FnMut(Act)) {
+        let row = &self.table[mind];
+        let open = |&block: &Chain| state.endorsed.is_none_or(|it| it == (block, false));
+        let endorsable = state.certified().skip(1).filter(open).filter(|_| !me.has_endorsed);
+        endorsable.for_each(|block| ask(Act::Endorse(block)));
+        if me.is_probing {
+            return;
+        }
+        let timeout @ TimedOut { view, high_qc } = row.time_out.1;
+        let is_lower = |known: Option<u8>| known.is_none_or(|known| high_qc < known);
+        if (1..self.views).contains(&view)
+            && is_lower(state.tcs[usize::from(view)])
+            && is_lower(me.timeouts[usize::from(view)])
+        {
+            ask(Act::TimeOut(timeout));
+        }
+        for view in 1..=self.views {
+            // Whoever knows that the parent is certified has seen a QC at least as high.
+            let is_known = |parent: &Chain| {
+                parent.view() < view && row.qc.is_some_and(|qc| qc.view() >= parent.view())
+            };
+            let is_wanted = |&block: &Chain| {
+                view <= me.last_voted
+                    || state.blocks[usize::from(view)].is_none_or(|it| it == (block, false))
+            };
+            let blocks = state.certified().filter(is_known).map(|parent| parent.child(view));
+            blocks.filter(is_wanted).for_each(|block| ask(Act::Vote(block)));
+        }
+    }
+
+    /// What the rules answer, if they allow it.
+    fn permit(&self, state: &State, mind: Mind, act: Act) -> Option<Signed> {
+        let row = &self.table[mind];
+        match act {
+            Act::Vote(block) => {
+                let (answers, tc) =
+                    (&row.vote[block.index()], state.tcs[usize::from(block.view() - 1)]);
+                answers[0].or_else(|| answers[usize::from(tc?) + 1])
+            }
+            Act::TimeOut(_) => Some(row.time_out.0),
+            Act::Endorse(block) => row.endorse[block.index()],
+            Act::Restart | Act::LoseDisk | Act::Join(_) => None,
+        }
+    }
+
+    /// Makes the certificate that the last signature was for, if there are now enough.
+    fn certify(&self, state: &mut State, act: Act) {
+        let (validators, enough) = (&mut state.validators, self.enough());
+        match act {
+            Act::Vote(block) => {
+                let view = usize::from(block.view());
+                let done = validators.iter().filter(|it| it.votes[view]).count() >= enough;
+                validators.iter_mut().for_each(|it| it.votes[view] &= !done);
+                state.blocks[view] = Some((block, done));
+            }
+            Act::TimeOut(TimedOut { view, .. }) => {
+                let view = usize::from(view);
+                let mut named = validators.map(|it| it.timeouts[view].unwrap_or(u8::MAX));
+                named.sort_unstable();
+                let high_qc = named[enough - 1];
+                if high_qc < u8::MAX {
+                    state.tcs[view] = Some(high_qc);
+                    validators
+                        .iter_mut()
+                        .for_each(|it| _ = it.timeouts[view].take_if(|it| *it >= high_qc));
+                }
+            }
+            Act::Endorse(block) => {
+                let done = validators.iter().filter(|it| it.has_endorsed).count() >= enough;
+                validators.iter_mut().for_each(|it| it.has_endorsed &= !done);
+                state.endorsed = Some((block, done));
+            }
+            Act::Restart | Act::LoseDisk | Act::Join(_) => {}
+        }
+    }
+
+    /// The claim on which safety rests. It implies that any two committed blocks are on one chain.
+    fn later_blocks_descend_from_committed_ones(&self, state: &State) -> bool {
+        let children = state.certified().filter(|child| self.table.commits_parent[child.index()]);
+        let by_state = state.endorsed.and_then(|(block, done)| done.then_some(block));
+        children.filter_map(Chain::parent).chain(by_state).all(|committed| {
+            state.certified().all(|it| it.view() < committed.view() || it.descends_from(committed))
+        })
+    }
+}
+
+impl Model for Network {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let validator = Validator {
+            memory: self.table.first.memory,
+            disk: self.table.first.disk.expect("the root's QC is on every disk"),
+            is_probing: false,
+            recovering: None,
+            last_voted: 0,
+            votes: [false; SLOTS],
+            timeouts: [None; SLOTS],
+            has_endorsed: false,
+        };
+        vec![State {
+            validators: [validator; VALIDATORS],
+            honest: VALIDATORS as u8 - self.faults.liars,
+            blocks: std::array::from_fn(|view| (view == 0).then_some((Chain::ROOT, true))),
+            tcs: [None; SLOTS],
+            endorsed: None,
+            restarts: self.faults.restarts,
+            lost_disks: self.faults.lost_disks,
+            voted_twice: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let honest = &state.validators[..state.honest.into()];
+        let someone_probes = honest.iter().any(|it| it.is_probing);
+        let may_lose_disk = state.lost_disks > 0 && honest.iter().all(|it| it.recovering.is_none());
+        for (validator, me) in
+            honest.iter().enumerate().filter(|(_, it)| it.is_probing || !someone_probes)
+        {
+            let unprompted = |act| Step { validator, qc: None, tc: None, act };
+            if me.is_probing {
+                let sets = (0..1_u8 << honest.len()).filter(|set| set >> validator & 1 == 0);
+                let sets = sets.filter(|set| set.count_ones() as usize + 1 == self.enough());
+                steps.extend(sets.map(|set| {
+                    unprompted(Act::Join(std::array::from_fn(|at| set >> at & 1 == 1)))
+                }));
+            } else {
+                steps.extend((state.restarts != Some(0)).then(|| unprompted(Act::Restart)));
+                steps.extend(may_lose_disk.then(|| unprompted(Act::LoseDisk)));
+            }
+            let mut minds = Vec::new();
+            for qc in [None].into_iter().chain(state.certified().map(Some)) {
+                for tc in [None].into_iter().chain(state.timed_out().map(Some)) {
+                    let mind = self.shown(me.memory, qc, tc);
+                    if !minds.contains(&mind) {
+                        minds.push(mind);
+                        self.requests(state, me, mind, |act| {
+                            steps.extend(self.permit(state, mind, act).map(|_| Step {
+                                validator,
+                                qc,
+                                tc,
+                                act,
+                            }));
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, before: &State, Step { validator, qc, tc, act }: Step) -> Option<State> {
+        let mut state = *before;
+        let me = &mut state.validators[validator];
+        me.memory = self.shown(me.memory, qc, tc);
+        if let Some(Signed { memory, disk }) = self.permit(before, me.memory, act) {
+            me.recovering.take_if(|closed| self.table[memory].view > *closed);
+            (me.memory, me.disk) = (memory, disk.unwrap_or(me.disk));
+        }
+        match act {
+            Act::Vote(block) => {
+                state.voted_twice |= block.view() <= me.last_voted;
+                (me.last_voted, me.votes[usize::from(block.view())]) = (block.view(), true);
+            }
+            Act::TimeOut(TimedOut { view, high_qc }) => {
+                me.timeouts[usize::from(view)] = Some(high_qc)
+            }
+            Act::Endorse(_) => me.has_endorsed = true,
+            Act::Restart => {
+                (me.memory, me.is_probing) = (me.disk, true);
+                state.restarts = state.restarts.map(|left| left - 1);
+            }
+            Act::LoseDisk => {
+                (me.memory, me.disk) = (self.table.empty_disk, self.table.empty_disk);
+                (me.is_probing, me.recovering) = (true, Some(u8::MAX));
+                state.lost_disks -= 1;
+            }
+            Act::Join(answering) => {
+                for (peer, _) in
+                    before.validators.iter().zip(answering).filter(|&(_, answers)| answers)
+                {
+                    me.memory =
+                        self.shown(me.memory, self.table[peer.disk].qc, self.table[peer.disk].tc);
+                }
+                let (memory, closed) = self.table[me.memory].joined;
+                (me.memory, me.is_probing, me.recovering) =
+                    (memory, false, me.recovering.and(Some(closed)));
+            }
+        }
+        self.certify(&mut state, act);
+        // States that differ only in what nothing will read again are one state.
+        if state.lost_disks == 0 {
+            let disks_matter =
+                state.restarts != Some(0) || state.validators.iter().any(|it| it.is_probing);
+            for it in &mut state.validators {
+                (it.recovering, it.disk) =
+                    (None, if disks_matter { it.disk } else { self.table.empty_disk });
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(
+                "a committed block is never abandoned",
+                Self::later_blocks_descend_from_committed_ones,
+            ),
+            Property::always("nobody votes twice in a view", |_, state: &State| !state.voted_twice),
+        ]
+    }
+}
+
+impl State {
+    /// The root first.
+    fn certified(&self) -> impl Iterator<Item = Chain> {
+        self.blocks.iter().flatten().filter_map(|&(block, has_qc)| has_qc.then_some(block))
+    }
+
+    fn timed_out(&self) -> impl Iterator<Item = TimedOut> {
+        (0..).zip(self.tcs).filter_map(|(view, high_qc)| Some(TimedOut { view, high_qc: high_qc? }))
+    }
+}
+
+/// Honest validators differ in nothing but their states.
+impl Representative for State {
+    fn representative(&self) -> Self {
+        let mut state = *self;
+        state.validators[..self.honest.into()].sort_unstable();
+        state
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "validator {}", self.validator)?;
+        self.qc.iter().try_for_each(|block| write!(f, " sees the QC of block {block} and"))?;
+        self.tc.iter().try_for_each(|tc| write!(f, " sees a TC for view {} and", tc.view))?;
+        match self.act {
+            Act::Vote(block) => write!(f, " votes for block {block}"),
+            Act::TimeOut(it) => {
+                write!(f, " times out in view {}, naming the QC of view {}", it.view, it.high_qc)
+            }
+            Act::Endorse(block) => write!(f, " endorses block {block}"),
+            Act::Restart => write!(f, " restarts"),
+            Act::LoseDisk => write!(f, " restarts with an empty disk"),
+            Act::Join(answering) => {
+                write!(
+                    f,
+                    " is answered by {:?}",
+                    Vec::from_iter((0..VALIDATORS).filter(|&it| answering[it]))
+                )
+            }
+        }
+    }
+}
