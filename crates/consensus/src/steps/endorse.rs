@@ -53,7 +53,7 @@ impl Consensus {
         }
     }
 
-    /// Comes after the vote that the same QC sets off, so that the two share a sync and a write.
+    /// Comes before the vote that the same QC sets off, which then takes the endorsement along.
     pub(super) fn endorse(&mut self) {
         let root = self.chain.root().height;
         self.tentative.retain(|&height, _| height + RECENT_HEIGHTS > root);

@@ -181,8 +181,8 @@ impl Consensus {
         self.rejoin_lane();
         self.seal_batches();
         self.lead_this_view();
-        self.vote();
         self.endorse();
+        self.vote();
         self.execute_ahead();
         self.lead_early();
         self.time_out();

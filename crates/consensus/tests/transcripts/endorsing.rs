@@ -82,8 +82,8 @@ fn rule_7_an_endorsement_waits_for_the_qc_and_its_sync_and_leaves_with_the_next_
     assert!(matches!(
         &s.actions[..],
         [
+            Action::Send { message: Message::Endorsement(_), urgency: Urgency::Lazy, .. },
             Action::Send { message: Message::Vote(_), .. },
-            Action::Send { message: Message::Endorsement(_), urgency: Urgency::Urgent, .. },
             ..
         ]
     ));
