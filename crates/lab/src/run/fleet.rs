@@ -163,6 +163,9 @@ impl Site {
         *time = time.saturating_mul(members.try_into()?);
         let mut table = Table::try_from(config)?;
         overlay(&mut table, &network.config);
+        if let Some(variant) = network.variants.iter().cycle().nth(id.index()) {
+            overlay(&mut table, variant);
+        }
         let config: Config =
             table.try_into().map_err(one_line).context("the validators' configuration")?;
         config.write(&path)?;

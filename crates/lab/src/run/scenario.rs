@@ -45,6 +45,9 @@ pub struct Network {
     /// Laid over every validator's configuration.
     #[serde(default)]
     pub config: Table,
+    /// Laid over that in turn: the first for validator 0, the second for validator 1, and round again.
+    #[serde(default)]
+    pub variants: Vec<Table>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
