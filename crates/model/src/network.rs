@@ -193,7 +193,7 @@ impl Network {
         }
     }
 
-    /// The claim on which safety rests. It implies that any two committed blocks are on one chain.
+    /// The claim of the proof, about directly committed blocks. It implies that there is no fork.
     fn later_blocks_descend_from_committed_ones(&self, state: &State) -> bool {
         let children = state.certified().filter(|child| self.table.commits_parent[child.index()]);
         let by_state = state.endorsed.and_then(|(block, done)| done.then_some(block));
