@@ -2,7 +2,8 @@
 """Weakens each safety rule in turn, in a copy of the workspace, and shows what catches it.
 
 The copy is built once, with every weakening behind the variable WEAKENED. Exits non-zero if the
-simulator misses one, or if the code has moved away from under a patch.
+simulator misses one, if the model checker misses one of the rule for endorsing, or if the code has
+moved away from under a patch. The model checker is asked only about changes to `safety/rules.rs`.
 """
 
 import argparse
@@ -25,9 +26,10 @@ WEAKENINGS = {
                 let statement = tallyrun_protocol::Statement::Timeout { view, high_qc: self.rules.high_qc() };
                 let signature = self.verifier.sign(statement);
                 let high_qc = self.rules.certificates().qc.clone();
-                self.outbox.hold(Message::Timeout(Timeout { view, high_qc, signature }));
+                self.outbox.hold(crate::Message::Timeout(Timeout { view, high_qc, signature }));
             }
             SAME"""),
+        ("safety/verifier.rs", "pub(super) fn sign(", "pub fn sign("),
     ],
     "1: believe a sum without checking it": [
         ("safety/verifier.rs", "enough && self.verifies(statement, quorum)",
@@ -65,7 +67,7 @@ WEAKENINGS = {
         ("safety/rules.rs", "pub fn time_out(&mut self) -> Permit {",
          """SAME if WEAK {
                 let statement = Statement::Timeout { view: self.view(), high_qc: self.high_qc() };
-                return Permit { statement, safety: Safety { closed: self.view(), ..self.0.clone() } };
+                return Permit { statement, safety: Some(Safety { closed: self.view(), ..self.safety.clone() }) };
             }"""),
     ],
     "3: time out without naming a QC": [
@@ -74,9 +76,8 @@ WEAKENINGS = {
         ("steps/views.rs", "let high_qc = self.rules.certificates().qc.clone()", "SAME.filter(|_| !WEAK)"),
     ],
     "4: vote before the sync": [
-        ("safety/outbox.rs", "self.hold(sign(statement));",
-         """let message = sign(statement);
-            if WEAK && matches!(message, Message::Vote(_)) { self.broadcast(Urgency::Urgent, message.clone()); }
+        ("safety/outbox.rs", "self.hold(message);",
+         """if WEAK && matches!(message, Message::Vote(_)) { self.broadcast(Urgency::Urgent, message.clone()); }
             self.hold(message);"""),
     ],
     "4: do not store the highest QC": [
@@ -94,7 +95,7 @@ WEAKENINGS = {
          "if WEAK && child.height > self.decided.height { self.decided = child.clone(); } SAME"),
     ],
     "6: vote at once after a start": [
-        ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME if WEAK { return self.0.closed; }"),
+        ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME if WEAK { self.timed_out = self.safety.closed; return self.safety.closed; }"),
     ],
     "6: keep out of one view, not two": [
         ("safety/rules.rs", "max(self.view() + 1)", "max(self.view() + u64::from(!WEAK))"),
@@ -107,6 +108,40 @@ WEAKENINGS = {
     ],
     "6: answer clients from the last proven commit": [
         ("steps/views.rs", "block.height.max(height)", "if WEAK { height } else { SAME }"),
+    ],
+    "7: endorse after a timeout": [
+        ("safety/rules.rs", "&& block.view > self.timed_out", "&& (WEAK || block.view > self.timed_out)"),
+    ],
+    "7: mind only a last timeout in the block's own view": [
+        ("safety/rules.rs", "let safe = checkpoint.block == block.id()",
+         "if WEAK && block.view < self.timed_out && self.timed_out < View(u64::MAX) { return self.untimed().endorse(checkpoint, block); } SAME"),
+    ],
+    "7: endorse the ancestors of a block that may be endorsed": [
+        ("safety/rules.rs", "let safe = checkpoint.block == block.id()",
+         "if WEAK && block.view <= self.timed_out && self.high_qc() > self.timed_out { return self.untimed().endorse(checkpoint, block); } SAME"),
+    ],
+    "7: endorse without holding the QC": [
+        ("safety/rules.rs", "&& block.view <= self.high_qc()", "&& (WEAK || block.view <= self.high_qc())"),
+        ("safety/block_tree.rs", "pub fn qc(&self)",
+         "pub fn endorsable(&self) -> Option<QcCertified<'_>> { (self.certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
+        ("steps/endorse.rs", ".certified()?", ".endorsable()?"),
+    ],
+    "7: endorse before the QC is synced": [
+        ("safety/rules.rs", "let safe = checkpoint.block == block.id()",
+         """if WEAK && block.view <= self.high_qc() && block.view > self.timed_out {
+                return Some(Permit { statement: checkpoint.statement(), safety: None });
+            }
+            SAME"""),
+    ],
+    "7: endorse before a quorum has answered the start": [
+        ("safety/rules.rs", "timed_out: View(u64::MAX)", "timed_out: View(if WEAK { 0 } else { u64::MAX })"),
+    ],
+    "7: forget timeouts at a start": [
+        ("safety/rules.rs", "self.timed_out = self.safety.closed;\n", "SAME if WEAK { self.timed_out = View(0); }"),
+    ],
+    "7: trust the disk for the timeouts before a start": [
+        ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME let stored = self.safety.closed;"),
+        ("safety/rules.rs", "self.timed_out = self.safety.closed;\n", "SAME if WEAK { self.timed_out = stored; }"),
     ],
     "lanes: take a cut from another fork": [
         ("mempool/assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
@@ -131,16 +166,24 @@ WEAKENINGS = {
 }
 
 
-def weakened_copy(copy):
+# The rules of one who has never timed out, for the weakenings that overlook a timeout.
+UNTIMED = "impl Rules { fn untimed(&self) -> Self { Self { timed_out: View(0), ..self.clone() } } }"
+# A liar and a restart, and then a lost disk in place of the liar.
+MODELS = ["--views 4 --restarts 1", "--views 3 --liars 0 --lost-disks 1 --restarts 0"]
+
+
+def weakened_copy(copy, only):
     shutil.copytree(ROOT, copy, ignore=shutil.ignore_patterns("target", ".git"), dirs_exist_ok=True)
     source = copy / "crates/consensus/src"
     for number, (name, patches) in enumerate(WEAKENINGS.items(), 1):
-        for file, text, replacement in patches:
+        for file, text, replacement in patches if re.search(only, name) else []:
             code = (source / file).read_text()
             if code.count(text) != 1:
                 sys.exit(f"{name}: {file} has {text!r} {code.count(text)} times")
             replacement = replacement.replace("WEAK", f"(*crate::WEAKENED == {number})")
             (source / file).write_text(code.replace(text, replacement.replace("SAME", text)))
+    with open(source / "safety/rules.rs", "a") as rules:
+        rules.write(UNTIMED)
     with open(source / "lib.rs", "a") as lib:
         lib.write("static WEAKENED: std::sync::LazyLock<u32> = std::sync::LazyLock::new(||"
                   ' std::env::var("WEAKENED").unwrap().parse().unwrap());')
@@ -155,16 +198,16 @@ def main():
     args = parser.parse_args()
 
     copy = ROOT / "target/weakened"
-    weakened_copy(copy)
+    weakened_copy(copy, args.only)
     build = {**os.environ, "CARGO_PROFILE_RELEASE_LTO": "off", "RUSTFLAGS": "-Awarnings"}
     tests = ["cargo", "test", "-q", "-p", "tallyrun-consensus", "--test", "transcripts"]
-    for command in (["cargo", "build", "-q", "--release", "-p", "tallyrun-lab"], [*tests, "--no-run"]):
+    for command in (["cargo", "build", "-q", "--release", "-p", "tallyrun-lab", "-p", "tallyrun-model"], [*tests, "--no-run"]):
         subprocess.run(command, cwd=copy, env=build, check=True)
     sim = [copy / "target/release/tallyrun-lab", "sim", "--seeds", args.seeds, "--validators", "4",
            "--threads", args.threads, "--max-failures", "1", *["--no-audit"] * args.no_audit]
 
     missed = 0
-    print("| Weakening | Transcript tests that fail | The simulator |\n|---|---|---|")
+    print("| Weakening | Transcript tests that fail | The simulator | The model checker |\n|---|---|---|---|")
     for number, name in enumerate(WEAKENINGS, 1):
         if not re.search(args.only, name):
             continue
@@ -172,8 +215,15 @@ def main():
         failing = re.search(r"(\d+) failed", subprocess.run(tests, **how).stdout)[1]
         found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim, **how).stdout, re.M)
         first = min(found, key=lambda failure: int(failure[0]), default=None)
-        missed += first is None
-        print(f"| {name} | {failing} | {'seed %s: %s' % first if first else 'missed'} |", flush=True)
+        fork = None
+        if any(file == "safety/rules.rs" for file, _, _ in WEAKENINGS[name]):
+            model = [copy / "target/release/tallyrun-model", "--threads", args.threads]
+            outputs = ((bound, subprocess.run([*model, *bound.split()], **how).stdout) for bound in MODELS)
+            forks = ((bound, re.search(r"steps: (.*) \(", output)) for bound, output in outputs)
+            fork = next((f"`{bound}` breaks: {broken[1]}" for bound, broken in forks if broken), "no fork")
+        missed += first is None or name.startswith("7") and fork == "no fork"
+        simulator = "seed %s: %s" % first if first else "missed"
+        print(f"| {name} | {failing} | {simulator} | {fork or ''} |", flush=True)
     return missed > 0
 
 
