@@ -1,9 +1,9 @@
 //! A command's connection to a network.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use tallyrun_client::{Client, Config, Verifier};
+use tallyrun_client::{Client, Config, Signer, Verifier};
 use tallyrun_node::KeyFile;
 use tallyrun_protocol::{AccountId, CertifiedAccount, Genesis, Height};
 
@@ -53,7 +53,7 @@ impl Connection {
         let config = Config {
             home: self.validator,
             authorities: self.ca.clone(),
-            reader: reader.as_ref().map(KeyFile::reader_key),
+            reader: reader.map(|file| Arc::new(file.reader_key()) as Arc<dyn Signer>),
             ..Config::new(urls)
         };
         let client = Client::new(Verifier::new(&genesis)?, config)?;

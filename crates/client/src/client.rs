@@ -9,17 +9,22 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use rand::seq::IteratorRandom;
-use tallyrun_protocol::{Committee, Entry, Envelope, Height, Malformed, SecretKey, Timestamp};
-use tokio::sync::Semaphore;
-
-use crate::{
-    Connector, Observer, Verifier, link::Link, pace::Pace, roster::Roster, window::Window,
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use tallyrun_protocol::{
+    Committee, Content, Entry, Envelope, Height, Malformed, SecretKey, Timestamp,
 };
+use tokio::{sync::Semaphore, time::Instant};
+
+use crate::{Connector, Observer, SignError, Signer, Verifier, link::Link, policy::Roster, signer};
 
 const MAX_INQUIRIES: usize = 64;
-/// Of so many validators, several are near if the network spans a few regions.
-const SURVEYED: usize = 32;
+/// Further envelopes wait in line, where they cost nothing.
+const MAX_DELIVERIES: usize = 16_384;
+/// The guess at a round trip that has not been measured.
+const UNMEASURED_MS: u64 = 250;
+/// Each client adds up to this to each round trip, so that a dead validator's members spread out.
+const SPREAD_MS: u64 = 20;
 
 #[derive(Clone)]
 pub struct Config {
@@ -36,7 +41,7 @@ pub struct Config {
     /// A PEM file of the authorities to trust for `https`, in place of the system's.
     pub authorities: Option<PathBuf>,
     /// An admitted key, for validators that answer reads from parties only.
-    pub reader: Option<SecretKey>,
+    pub reader: Option<Arc<dyn Signer>>,
     /// In place of plain TCP to the URL's host, as through a proxy. TLS goes on top of it.
     pub connector: Option<Connector>,
     pub observer: Option<Observer>,
@@ -74,9 +79,8 @@ pub struct Client(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub verifier: Arc<Verifier>,
     pub links: Vec<Link>,
-    pub roster: Arc<Roster>,
-    pub pace: Pace,
-    pub window: Window,
+    pub roster: Mutex<Roster>,
+    pub deliveries: Semaphore,
     /// After an outage, a backlog of envelopes expires together.
     pub inquiries: Semaphore,
     pub observer: Option<Observer>,
@@ -84,6 +88,7 @@ pub(crate) struct Shared {
     lifetime: Duration,
     min_height: AtomicU64,
     submissions: AtomicU64,
+    started: Instant,
 }
 
 impl Client {
@@ -92,21 +97,21 @@ impl Client {
         if config.home >= config.urls.len() {
             return Err(ConfigError::Home);
         }
-        let roster = Arc::new(Roster::new(config.urls.len(), config.home));
+        let guesses = config.urls.iter().map(|_| UNMEASURED_MS + rand::random_range(0..SPREAD_MS));
         // Block time trails the clock, so an expiry at the very horizon would be too far ahead.
         let longest = Duration::from_millis(verifier.parameters().horizon_ms / 4 * 3);
         Ok(Self(Arc::new(Shared {
-            links: Link::to_all(&config, verifier.committee().network(), &roster)?,
+            links: Link::to_all(&config, verifier.committee().network())?,
             verifier,
-            roster,
-            pace: Pace::new(config.urls.len()),
-            window: Window::new(),
+            roster: Mutex::new(Roster::new(config.home, guesses)),
+            deliveries: Semaphore::new(MAX_DELIVERIES),
             inquiries: Semaphore::new(MAX_INQUIRIES),
             observer: config.observer,
             patience: config.patience,
             lifetime: config.lifetime.min(longest),
             min_height: AtomicU64::new(0),
             submissions: AtomicU64::new(0),
+            started: Instant::now(),
         })))
     }
 
@@ -115,6 +120,24 @@ impl Client {
     pub fn sign(&self, entries: Vec<Entry>, keys: &[&SecretKey]) -> Result<Envelope, Malformed> {
         let expiry = now() + self.0.lifetime.as_millis() as u64;
         Envelope::sign(self.committee().network(), expiry, rand::random(), entries, keys)
+    }
+
+    /// The same with keys that are kept elsewhere.
+    pub async fn sign_with(
+        &self,
+        entries: Vec<Entry>,
+        signers: &[&dyn Signer],
+    ) -> Result<Envelope, SignError> {
+        let content = Content {
+            network: self.committee().network(),
+            expiry: now() + self.0.lifetime.as_millis() as u64,
+            nonce: rand::random(),
+            signers: signers.iter().map(|signer| signer.public()).collect(),
+            entries,
+        };
+        let id = content.id();
+        let signatures = try_join_all(signers.iter().map(|&it| signer::checked(it, id))).await?;
+        Ok(Envelope::new(content, signatures)?)
     }
 
     pub fn committee(&self) -> &Committee {
@@ -131,17 +154,33 @@ impl Client {
         self.0.min_height.fetch_max(height.0, Ordering::AcqRel);
     }
 
-    /// Finds out which validators are near, once the client turns out to have more than one
-    /// envelope to send. When the home fails there is no time for that.
-    pub(crate) fn survey(&self) {
-        if self.0.submissions.fetch_add(1, Ordering::Relaxed) == 1 {
-            for validator in (0..self.0.links.len()).sample(&mut rand::rng(), SURVEYED) {
-                let shared = self.0.clone();
-                tokio::spawn(async move {
-                    shared.links[validator].connect().await.ok();
-                });
+    /// Finds out which validators are near, by timing a connection to each. A client does this by
+    /// itself at its second envelope. One that does it beforehand has near standbys from the first.
+    pub async fn survey(&self) {
+        self.0.submissions.fetch_add(2, Ordering::Relaxed);
+        let measure = |(validator, link): (usize, _)| async move {
+            let began = self.0.ms();
+            if Link::connect(link).await.is_ok() {
+                let round_trip_ms = self.0.ms() - began + rand::random_range(0..SPREAD_MS);
+                self.0.roster.lock().measure(validator, round_trip_ms);
             }
+        };
+        join_all(self.0.links.iter().enumerate().map(measure)).await;
+    }
+
+    /// A command that sends one envelope and exits has no use for a survey.
+    pub(crate) fn count_submission(&self) {
+        if self.0.submissions.fetch_add(1, Ordering::Relaxed) == 1 {
+            let client = self.clone();
+            tokio::spawn(async move { client.survey().await });
         }
+    }
+}
+
+impl Shared {
+    /// The time on the policy's clock.
+    pub fn ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
     }
 }
 

@@ -11,10 +11,10 @@ use tallyrun_protocol::{
 };
 use tokio::time::{Instant, timeout};
 
-use crate::{Client, link::AnyError, roster::Fault};
+use crate::{Client, link::AnyError};
 
-/// How long a validator is asked to hold a request before it says how far things have got.
-const HOLD: Duration = Duration::from_secs(5);
+/// How long a validator is asked to keep a request before it says how far things have got.
+const WAIT: Duration = Duration::from_secs(5);
 /// How much longer the answer may take. A page of blocks can be large.
 const TRANSFER: Duration = Duration::from_secs(25);
 const MAX_ANSWER_BYTES: usize = 8 << 20;
@@ -25,9 +25,21 @@ const MAX_MESSAGE_CHARS: usize = 300;
 #[derive(Clone, Copy, Debug)]
 pub enum Question<'a> {
     Submit(&'a Envelope),
-    Fate { envelope: Digest, expiry: Option<Timestamp>, wait: Wait },
-    Account { id: AccountId, min_height: Height },
-    Blocks { height: Height, index: u32 },
+    /// Asks the validator to be a standby for it.
+    Hold(&'a Envelope),
+    Fate {
+        envelope: Digest,
+        expiry: Option<Timestamp>,
+        wait: Wait,
+    },
+    Account {
+        id: AccountId,
+        min_height: Height,
+    },
+    Blocks {
+        height: Height,
+        index: u32,
+    },
     Status,
 }
 
@@ -67,9 +79,10 @@ pub type Observer = Arc<dyn Fn(Observation) + Send + Sync>;
 
 impl Question<'_> {
     fn path(&self) -> String {
-        let hold = HOLD.as_millis();
+        let wait_ms = WAIT.as_millis();
         match *self {
-            Self::Submit(_) => format!("/v1/envelopes?wait=committed&timeout_ms={hold}"),
+            Self::Submit(_) => format!("/v1/envelopes?wait=committed&timeout_ms={wait_ms}"),
+            Self::Hold(_) => format!("/v1/envelopes?hold=true&timeout_ms={wait_ms}"),
             Self::Fate { envelope, expiry, wait } => {
                 let wait = match wait {
                     Wait::None => "none",
@@ -77,13 +90,13 @@ impl Question<'_> {
                     Wait::Certified => "certified",
                 };
                 let expiry = expiry.map(|expiry| format!("&expiry={expiry}")).unwrap_or_default();
-                format!("/v1/envelopes/{envelope}?wait={wait}&timeout_ms={hold}{expiry}")
+                format!("/v1/envelopes/{envelope}?wait={wait}&timeout_ms={wait_ms}{expiry}")
             }
             Self::Account { id, min_height } => {
-                format!("/v1/accounts/{id}?min_height={min_height}&timeout_ms={hold}")
+                format!("/v1/accounts/{id}?min_height={min_height}&timeout_ms={wait_ms}")
             }
             Self::Blocks { height, index } => format!(
-                "/v1/blocks?height={height}&index={index}&limit={PAGE_BLOCKS}&timeout_ms={hold}"
+                "/v1/blocks?height={height}&index={index}&limit={PAGE_BLOCKS}&timeout_ms={wait_ms}"
             ),
             Self::Status => "/v1/status".into(),
         }
@@ -180,12 +193,14 @@ struct Exchange<'a> {
 impl Exchange<'_> {
     async fn fetch<T: Serialize + DeserializeOwned>(&self) -> Result<T, Failure> {
         let (body, max_bytes) = match self.question {
-            Question::Submit(envelope) => (Some(envelope.bytes().clone()), MAX_ANSWER_BYTES),
+            Question::Submit(envelope) | Question::Hold(envelope) => {
+                (Some(envelope.bytes().clone()), MAX_ANSWER_BYTES)
+            }
             Question::Blocks { .. } => (None, MAX_PAGE_BYTES),
             _ => (None, MAX_ANSWER_BYTES),
         };
         let (link, path) = (&self.client.0.links[self.validator], self.question.path());
-        let answer = body_of(HOLD + TRANSFER, link.request(&path, BINARY, body, max_bytes)).await;
+        let answer = body_of(WAIT + TRANSFER, link.request(&path, BINARY, body, max_bytes)).await;
         let answer =
             answer.and_then(|bytes| codec::decode(&bytes).map_err(|_| Failure::Garbled(200)));
         answer.inspect_err(|failure| self.record(None, Some(failure)))
@@ -210,16 +225,6 @@ impl Exchange<'_> {
         let Self { client: Client(shared), validator, question, asked } = *self;
         if let Some(observer) = &shared.observer {
             observer(Observation { validator, asked: asked.into_std(), question, answer, failure });
-        }
-        match failure {
-            Some(Failure::Refused(Problem { retry_after_ms: Some(pause), .. })) => {
-                shared.roster.rest(validator, Duration::from_millis(*pause));
-            }
-            Some(Failure::Unreachable(_) | Failure::Garbled(_)) => {
-                shared.roster.blame(validator, Fault::Silent);
-            }
-            Some(Failure::Forged(_)) => shared.roster.blame(validator, Fault::Forgery),
-            Some(Failure::Refused(_)) | None => {}
         }
     }
 }

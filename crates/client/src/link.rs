@@ -15,21 +15,15 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use crate::{
-    Config, ConfigError,
-    latest::Latest,
-    passes::Passes,
-    roster::{Fault, REDIAL_PAUSE, Roster},
-};
+use crate::{Config, ConfigError, latest::Latest, passes::Passes};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const TLS_TIMEOUT: Duration = Duration::from_secs(3);
-const PING_PERIOD: Duration = Duration::from_millis(250);
-/// A ping that takes this much longer than the last one sends the work to other validators.
-const SILENCE: Duration = Duration::from_millis(600);
-const TICK: Duration = Duration::from_millis(100);
-/// After this the connection is dropped: TCP is slow to notice that a partition is over.
-const HOPELESS: Duration = Duration::from_secs(4);
+const REDIAL_PAUSE: Duration = Duration::from_millis(250);
+const PING_PERIOD: Duration = Duration::from_secs(1);
+/// A connection whose ping takes this long is dropped: TCP is slow to notice that a partition is over.
+const SILENCE: Duration = Duration::from_secs(3);
+const TICK: Duration = Duration::from_millis(250);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const WINDOW_BYTES: u32 = 16 << 20;
 
@@ -51,7 +45,6 @@ pub(crate) struct Link {
     tls: Option<TlsConnector>,
     passes: Option<Arc<Passes>>,
     validator: usize,
-    roster: Arc<Roster>,
     connection: Latest<Result<Connection, FailedDial>>,
 }
 
@@ -69,11 +62,7 @@ struct Connection {
 }
 
 impl Link {
-    pub fn to_all(
-        config: &Config,
-        network: Digest,
-        roster: &Arc<Roster>,
-    ) -> Result<Vec<Self>, ConfigError> {
+    pub fn to_all(config: &Config, network: Digest) -> Result<Vec<Self>, ConfigError> {
         let secure = config.urls.iter().any(|url| url.starts_with("https:"));
         let tls = secure.then(|| tls_connector(config.authorities.as_deref())).transpose();
         let tls = tls.map_err(|error| ConfigError::Authorities(error.to_string()))?;
@@ -93,7 +82,6 @@ impl Link {
                 tls,
                 passes: passes.clone(),
                 validator,
-                roster: roster.clone(),
                 connection: Latest::new(),
             })
         };
@@ -117,7 +105,7 @@ impl Link {
         if body.is_some() {
             request = request.method(Method::POST).header(header::CONTENT_TYPE, BINARY);
         } else if let Some(passes) = &self.passes {
-            request = request.header(header::AUTHORIZATION, passes.current());
+            request = request.header(header::AUTHORIZATION, passes.current().await?);
         }
         let Connection { sender, users: _in_flight } = self.connection().await?;
         let (response, mut upload) =
@@ -155,12 +143,8 @@ impl Link {
         self.open(timeout(TLS_TIMEOUT, tls.connect(name, socket)).await??).await
     }
 
-    /// Also tells the roster how far away the validator is.
     pub async fn connect(&self) -> io::Result<Box<dyn Socket>> {
-        let began = Instant::now();
-        let socket = timeout(CONNECT_TIMEOUT, self.socket()).await??;
-        self.roster.measure(self.validator, began.elapsed());
-        Ok(socket)
+        timeout(CONNECT_TIMEOUT, self.socket()).await?
     }
 
     async fn socket(&self) -> io::Result<Box<dyn Socket>> {
@@ -181,7 +165,7 @@ impl Link {
             .await?;
         let pings = driver.ping_pong().expect("nobody else has taken it");
         let users = Arc::new(());
-        let watch = watch(pings, users.clone(), self.roster.clone(), self.validator);
+        let watch = watch(pings, users.clone());
         tokio::spawn(async move {
             tokio::select! { biased; _ = driver => {}, () = watch => {} }
         });
@@ -191,8 +175,8 @@ impl Link {
 
 /// Tells a paused or unreachable validator from one that is waiting for a block. Returns when the
 /// connection should be dropped.
-async fn watch(mut pings: PingPong, users: Arc<()>, roster: Arc<Roster>, validator: usize) {
-    let (mut round_trip, mut last_used) = (PING_PERIOD, Instant::now());
+async fn watch(mut pings: PingPong, users: Arc<()>) {
+    let mut last_used = Instant::now();
     loop {
         if Arc::strong_count(&users) > 2 {
             last_used = Instant::now();
@@ -201,13 +185,10 @@ async fn watch(mut pings: PingPong, users: Arc<()>, roster: Arc<Roster>, validat
             let mut silence = Duration::ZERO;
             while timeout(TICK, &mut pong).await.is_err() {
                 silence += TICK;
-                if silence >= HOPELESS {
+                if silence >= SILENCE {
                     return;
-                } else if silence >= round_trip + SILENCE {
-                    roster.blame(validator, Fault::Silent);
                 }
             }
-            round_trip = last_used.elapsed().min(SILENCE);
         } else if last_used.elapsed() > IDLE_TIMEOUT {
             return;
         }

@@ -1,33 +1,38 @@
 //! Keeps a fresh read pass at hand.
 
-use http::HeaderValue;
-use parking_lot::Mutex;
-use tallyrun_protocol::{Digest, ReadPass, SecretKey, Timestamp};
+use std::sync::Arc;
 
-use crate::now;
+use http::HeaderValue;
+use tallyrun_protocol::{Digest, ReadPass, Timestamp};
+
+use crate::{Signer, latest::Latest, now, signer};
 
 /// A pass is replaced at half of this, which leaves room for clocks that disagree.
 const LIFETIME_MS: u64 = 600_000;
 
 pub(crate) struct Passes {
     network: Digest,
-    key: SecretKey,
-    current: Mutex<Option<(Timestamp, HeaderValue)>>,
+    signer: Arc<dyn Signer>,
+    current: Latest<Result<(Timestamp, HeaderValue), String>>,
 }
 
 impl Passes {
-    pub fn new(network: Digest, key: SecretKey) -> Self {
-        Self { network, key, current: Mutex::default() }
+    pub fn new(network: Digest, signer: Arc<dyn Signer>) -> Self {
+        Self { network, signer, current: Latest::new() }
     }
 
     /// The value for `Authorization`.
-    pub fn current(&self) -> HeaderValue {
-        let (now, mut current) = (now(), self.current.lock());
-        current.take_if(|(expiry, _)| expiry.since(now) < LIFETIME_MS / 2);
-        let sign = || {
-            let pass = ReadPass::sign(self.network, &self.key, now + LIFETIME_MS);
-            (pass.expiry, format!("Bearer {pass}").try_into().expect("a pass is hexadecimal"))
+    pub async fn current(&self) -> Result<HeaderValue, String> {
+        let is_fresh = |last: &Result<(Timestamp, _), _>| {
+            last.as_ref().is_ok_and(|(expiry, _)| expiry.since(now()) >= LIFETIME_MS / 2)
         };
-        current.get_or_insert_with(sign).1.clone()
+        let sign = || async {
+            let (key, expiry) = (self.signer.public(), now() + LIFETIME_MS);
+            let claim = ReadPass::claim(self.network, key, expiry);
+            let signed = signer::checked(&*self.signer, claim).await;
+            let pass = ReadPass { key, expiry, signature: signed.map_err(|it| it.to_string())? };
+            Ok((expiry, format!("Bearer {pass}").try_into().expect("a pass is hexadecimal")))
+        };
+        Ok(self.current.get(is_fresh, sign).await?.1)
     }
 }

@@ -3,13 +3,17 @@
 use std::{collections::VecDeque, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use rand::seq::IteratorRandom;
 use tallyrun_protocol::{
     AccountId, CertifiedAccount, CertifiedBlock, Height,
     api::{Code, Problem},
 };
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Client, Failure, now, pace::backoff, roster::Fault};
+use crate::{
+    Client, Failure, now,
+    policy::{Fault, backoff_ms},
+};
 
 /// How long a read waits for one validator before it also asks another.
 const PATIENCE: Duration = Duration::from_millis(1_200);
@@ -115,7 +119,7 @@ impl Client {
         within: Duration,
         ask: impl Fn(usize) -> F,
     ) -> Result<T, ReadError> {
-        let roster = &self.0.roster;
+        let shared = &*self.0;
         let mut deadline = std::pin::pin!(tokio::time::sleep(within));
         let mut questions = FuturesUnordered::new();
         let (mut open, mut refusers) = (Vec::new(), Vec::new());
@@ -124,21 +128,17 @@ impl Client {
         let mut tried = Vec::new();
         let mut next_question = Instant::now();
         let put = |validator| {
-            let (asked, answer) = (Instant::now(), ask(validator));
+            let (asked, answer) = (shared.ms(), ask(validator));
             async move { (validator, asked, answer.await) }
         };
-        if let Some((suspect, _)) = roster.trial(Fault::Silent) {
-            questions.push(put(suspect));
-            open.push(suspect);
-        }
         loop {
             if Instant::now() >= next_question {
                 let free = |validator| !open.contains(&validator) && !refusers.contains(&validator);
                 let fresh = |validator| free(validator) && !tried.contains(&validator);
-                let chosen = if anywhere { roster.draw(fresh) } else { roster.choose(fresh) };
+                let chosen = self.source(anywhere, fresh);
                 next_question = Instant::now() + PATIENCE / 8;
                 if let Some(validator) =
-                    chosen.or_else(|| roster.choose(free).inspect(|_| tried.clear()))
+                    chosen.or_else(|| self.source(false, free).inspect(|_| tried.clear()))
                 {
                     questions.push(put(validator));
                     next_question = Instant::now() + PATIENCE;
@@ -150,21 +150,21 @@ impl Client {
                 () = sleep_until(next_question) => continue,
                 () = &mut deadline => return Err(ReadError::TimedOut(last_failure)),
             };
+            let (mut roster, now) = (shared.roster.lock(), shared.ms());
+            match &answer {
+                // Those asked earlier have been overtaken.
+                Ok(_) => (open.iter().take_while(|&&earlier| earlier != validator))
+                    .for_each(|&slow| roster.blame(slow, Fault::Slow, asked, now)),
+                Err(Failure::Refused(problem)) => match problem.retry_after_ms {
+                    Some(pause_ms) => roster.rest(validator, pause_ms, now),
+                    None => refusers.push(validator),
+                },
+                Err(_) => roster.blame(validator, Fault::Failed, asked, now),
+            }
             match answer {
-                Ok(answer) => {
-                    // Those asked earlier have been overtaken.
-                    for &slow in open.iter().take_while(|&&earlier| earlier != validator) {
-                        roster.suspect(slow, Fault::Silent);
-                    }
-                    roster.answered(validator, asked);
-                    return Ok(answer);
-                }
-                Err(Failure::Refused(problem)) if problem.retry_after_ms.is_none() => {
-                    refusers.push(validator);
-                    if refusers.len() == self.0.links.len() {
-                        return Err(ReadError::Refused(problem));
-                    }
-                    last_failure = Some(Failure::Refused(problem));
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Refused(problem)) if refusers.len() == shared.links.len() => {
+                    return Err(ReadError::Refused(problem));
                 }
                 Err(failure) => last_failure = Some(failure),
             }
@@ -173,7 +173,15 @@ impl Client {
                 tried.push(validator);
             }
             failures += 1;
-            next_question = Instant::now() + backoff(failures);
+            next_question = Instant::now() + Duration::from_millis(backoff_ms(failures));
         }
+    }
+
+    /// The best of the `eligible` validators, or any that is not being avoided.
+    fn source(&self, anywhere: bool, eligible: impl Fn(usize) -> bool) -> Option<usize> {
+        let (roster, now) = (self.0.roster.lock(), self.0.ms());
+        let ranked = || roster.ranked(now).filter(|&it| eligible(it));
+        let trusted = ranked().take_while(|&it| anywhere && !roster.is_avoided(it, now));
+        trusted.choose(&mut rand::rng()).or_else(|| ranked().next())
     }
 }

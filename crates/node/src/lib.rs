@@ -29,6 +29,10 @@ mod setup;
 mod shared;
 mod sync;
 
+pub use admission::{
+    holds::{Hold, Holds},
+    rescues::RescueBudget,
+};
 pub use devnet::ports;
 pub use execution::audit::{Audit, audit};
 pub use hooks::{BeforeBlock, Hook, Hooks, Interceptor, Outgoing};

@@ -29,6 +29,7 @@ pub struct Metrics {
     pub limited: Limited,
     refusals: Family<Label<String>, Counter>,
     undone_blocks: Family<Label<&'static str>, Counter>,
+    holds: Family<Label<&'static str>, Counter>,
     stage_seconds: Family<Label<&'static str>, Histogram>,
 }
 
@@ -85,6 +86,7 @@ impl Default for Metrics {
             limited: Limited::default(),
             refusals: Family::default(),
             undone_blocks: Family::default(),
+            holds: Family::default(),
             stage_seconds,
         }
     }
@@ -107,6 +109,10 @@ impl Metrics {
         self.undone_blocks.get_or_create(&[("reason", reason)]).inc_by(blocks as u64);
     }
 
+    pub fn hold_ended(&self, end: &'static str) {
+        self.holds.get_or_create(&[("end", end)]).inc();
+    }
+
     pub fn register(&self, page: &mut Registry) {
         let help = "Time in each stage from admission to a certified result";
         page.register("stage_seconds", help, self.stage_seconds.clone());
@@ -122,6 +128,11 @@ impl Metrics {
         page.register("failed_fills", "Requests for history that brought none", failed_requests);
         let help = "Blocks that were executed ahead of their commit, and taken back";
         page.register("undone_blocks", help, self.undone_blocks.clone());
+        page.register(
+            "holds",
+            "Envelopes held as a standby, by how that ended",
+            self.holds.clone(),
+        );
         for (name, help, counter) in [
             ("admitted_envelopes", "Envelopes put into the own lane", &self.admitted_envelopes),
             ("executed_envelopes", "Envelopes that got a result", &self.executed_envelopes),

@@ -12,7 +12,9 @@ use tallyrun_store::{self as store, Store};
 use tokio::{runtime, sync::mpsc};
 
 use crate::{
-    Config, Hooks, KeyFile, api,
+    Config, Hooks, KeyFile,
+    admission::{holds::Holds, rescues::RescueBudget},
+    api,
     execution::{certification::Certification, driver::Execution, sigverify::SigVerify},
     metrics::Metrics,
     ordering::{
@@ -104,6 +106,8 @@ impl Node {
             snapshot_search: Mutex::default(),
             old_blocks: Default::default(),
             tickets: Default::default(),
+            holds: Holds::new(me, genesis.validators.len()),
+            rescues: Mutex::new(RescueBudget::new(genesis.validators.len())),
             latest: Default::default(),
             stop: node.threads.stop.clone(),
             metrics,

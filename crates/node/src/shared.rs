@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     Config,
-    admission::{rules::NodeStatus, tickets::Tickets},
+    admission::{holds::Holds, rescues::RescueBudget, rules::NodeStatus, tickets::Tickets},
     api::{latest::Latest, old_blocks::OldBlocks},
     execution::{certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
     metrics::Metrics,
@@ -45,6 +45,8 @@ pub struct Shared {
     pub snapshot_search: Mutex<Option<Search>>,
     pub old_blocks: OldBlocks,
     pub tickets: Tickets,
+    pub holds: Holds,
+    pub rescues: Mutex<RescueBudget>,
     pub latest: Latest,
     pub metrics: Metrics,
     pub stop: Stop,

@@ -4,7 +4,7 @@
 //!
 //! | Request | Query | Answer |
 //! |---|---|---|
-//! | `POST /v1/envelopes` | `wait`, `timeout_ms` | [`Fate`] |
+//! | `POST /v1/envelopes` | `wait`, `timeout_ms`, `hold` | [`Fate`] |
 //! | `GET /v1/envelopes/{id}` | `wait`, `timeout_ms`, `expiry` | [`Fate`] |
 //! | `GET /v1/accounts/{id}` | `min_height`, `timeout_ms` | [`CertifiedAccount`](crate::CertifiedAccount) |
 //! | `GET /v1/blocks` | `height`, `index`, `limit`, `timeout_ms` | a list of [`CertifiedBlock`](crate::CertifiedBlock) |
@@ -27,6 +27,10 @@ use crate::{
 };
 
 pub const BINARY: &str = "application/octet-stream";
+
+/// A standby admits no envelope that it has held for less than this. So a client can tell from the
+/// certified time of an envelope's block whether a standby can have been needed.
+pub const SHORTEST_HOLD_MS: u64 = 600;
 
 /// How far a request waits for an envelope to get. When its time is up, the answer is how far the
 /// envelope has got.
@@ -105,6 +109,8 @@ pub enum Code {
     BytesQuota,
     /// The governors have suspended the first signer.
     Suspended,
+    /// A standby no longer holds the envelope, and has not admitted it.
+    HoldEnded,
 }
 
 /// A party as it stands in one validator's latest state.

@@ -19,21 +19,22 @@ impl ReadPass {
     pub const MAX_LIFETIME_MS: u64 = 24 * 3_600_000;
 
     pub fn sign(network: Digest, key: &SecretKey, expiry: Timestamp) -> Self {
-        let signature = key.sign(&claim(network, key.public(), expiry));
+        let signature = key.sign(&Self::claim(network, key.public(), expiry));
         Self { key: key.public(), expiry, signature }
     }
 
     pub fn is_authentic(&self, network: Digest) -> bool {
-        self.key.verifies(&claim(network, self.key, self.expiry), &self.signature)
+        self.key.verifies(&Self::claim(network, self.key, self.expiry), &self.signature)
     }
 
     pub fn is_live_at(&self, now: Timestamp) -> bool {
         (now..=now + Self::MAX_LIFETIME_MS).contains(&self.expiry)
     }
-}
 
-fn claim(network: Digest, key: PublicKey, expiry: Timestamp) -> Digest {
-    Digest::of("read-pass", &(network, key, expiry))
+    /// What a pass's signature is on.
+    pub fn claim(network: Digest, key: PublicKey, expiry: Timestamp) -> Digest {
+        Digest::of("read-pass", &(network, key, expiry))
+    }
 }
 
 impl fmt::Display for ReadPass {

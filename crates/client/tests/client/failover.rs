@@ -4,11 +4,7 @@ use futures::future::join_all;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use tallyrun_client::{Client, Socket, Verdict};
 use tallyrun_protocol::{AccountId, api::Code};
-use tokio::{
-    net::TcpStream,
-    sync::Semaphore,
-    time::{Instant, sleep},
-};
+use tokio::{net::TcpStream, time::sleep};
 
 use crate::stage::{AMPLE, Act, Stage, envelope, listen};
 
@@ -35,15 +31,15 @@ async fn a_paused_home_is_passed_over() {
 }
 
 #[tokio::test]
-async fn a_censor_is_remembered_and_everybody_gets_the_same_bytes() {
-    let stage = Stage::with_home(Act::Censor).await;
-    let client = stage.client();
-    settle(&client).await;
-    let sent = BTreeSet::from_iter(stage.script.lock().submitted.iter().map(|(_, b)| b.clone()));
-    assert_eq!((sent.len(), stage.submissions_to(0)), (1, 1));
-
-    join_all((0..20).map(|_| settle(&client))).await;
-    assert!(stage.submissions_to(0) <= 2, "at most one trial");
+async fn a_standby_rescues_the_same_bytes_from_a_censor_which_is_then_left() {
+    for act in [Act::Censor, Act::FreeRide, Act::FalseReceipt] {
+        let stage = Stage::with_home(act).await;
+        let client = stage.client();
+        settle(&client).await;
+        let script = stage.script.lock().submitted.clone();
+        assert_eq!(BTreeSet::from_iter(script.iter().map(|(_, bytes)| bytes)).len(), 1);
+        assert!(share_of(&stage, &client, 0).await <= 1, "at most one trial");
+    }
 }
 
 #[tokio::test]
@@ -53,86 +49,29 @@ async fn the_last_honest_validator_is_found() {
     settle(&stage.client()).await;
 }
 
-/// Sends an envelope at a time until validator 0 has had `count` in all.
-async fn settle_until_home_has_had(stage: &Stage, client: &Client, count: usize) {
-    while stage.submissions_to(0) < count {
-        settle(client).await;
-        sleep(Duration::from_millis(100)).await;
-    }
-}
-
-/// How many of ten envelopes go to this validator.
+/// How many of eight envelopes go to this validator.
 async fn share_of(stage: &Stage, client: &Client, validator: usize) -> usize {
     let before = stage.submissions_to(validator);
-    join_all((0..10).map(|_| settle(client))).await;
+    join_all((0..8).map(|_| settle(client))).await;
     stage.submissions_to(validator) - before
-}
-
-#[tokio::test]
-async fn the_client_returns_home_after_four_trials() {
-    let stage = Stage::with_home(Act::Censor).await;
-    let client = stage.client();
-    settle(&client).await;
-    stage.script.lock().acts[0] = Act::Honest;
-    settle_until_home_has_had(&stage, &client, 1 + 3).await;
-    assert!(share_of(&stage, &client, 0).await <= 1, "at most the last trial");
-    settle_until_home_has_had(&stage, &client, 1 + 4).await;
-    assert_eq!(share_of(&stage, &client, 0).await, 10);
-}
-
-#[tokio::test]
-async fn a_false_receipt_does_not_hold_back_the_copy_of_a_trial() {
-    let stage = Stage::with_home(Act::Censor).await;
-    let client = stage.client();
-    settle(&client).await;
-    stage.script.lock().acts[0] = Act::FalseReceipt;
-    // No witness will speak, and without one nobody is given up on within 5 s.
-    stage.script.lock().stalled_ms = 60_000;
-    while stage.submissions_to(0) == 1 {
-        let verdict = client.submit(&envelope(&client), Duration::from_secs(5)).await;
-        assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
-        sleep(Duration::from_millis(100)).await;
-    }
-}
-
-#[tokio::test]
-async fn a_validator_is_not_cleared_by_reads_or_by_reporting_the_work_of_others() {
-    let stage = Stage::with_home(Act::FreeRide).await;
-    let client = stage.client();
-    for trials in 0..2 {
-        settle_until_home_has_had(&stage, &client, 1 + trials).await;
-        client.account(AccountId(1), AMPLE).await.unwrap();
-        assert_eq!(share_of(&stage, &client, 0).await, 0);
-    }
-}
-
-#[tokio::test]
-async fn a_home_that_keeps_refusing_slowly_is_left() {
-    let stage = Stage::with_home(Act::RefuseSlowly).await;
-    let client = stage.client();
-    settle_until_home_has_had(&stage, &client, 3).await;
-    assert!(share_of(&stage, &client, 0).await <= 1, "at most a trial");
 }
 
 #[tokio::test]
 async fn the_nearest_validator_takes_over() {
     let mut stage = Stage::with_home(Act::Honest).await;
-    let (urls, dialled) = (stage.config.urls.clone(), Arc::new(Semaphore::new(0)));
-    let dials = dialled.clone();
+    let urls = stage.config.urls.clone();
     stage.config.connector = Some(Arc::new(move |validator| {
-        let (address, dials) = (urls[validator].replace("http://", ""), dials.clone());
+        let address = urls[validator].replace("http://", "");
         Box::pin(async move {
             sleep(Duration::from_millis([0, 700, 0, 700][validator])).await;
             let socket: Box<dyn Socket> = Box::new(TcpStream::connect(address).await?);
-            dials.add_permits(usize::from(validator != 0));
             Ok(socket)
         })
     }));
     let client = stage.client();
-    share_of(&stage, &client, 0).await;
-    let _surveyed = dialled.acquire_many(3).await;
+    client.survey().await;
     stage.script.lock().acts[0] = Act::Refuse(Code::DiskFull, Some(20_000));
-    assert_eq!(share_of(&stage, &client, 2).await, 10);
+    assert_eq!(share_of(&stage, &client, 2).await, 8);
 }
 
 #[tokio::test]
@@ -142,64 +81,6 @@ async fn the_members_of_a_failed_validator_spread_out() {
         settle(&stage.client()).await;
     }
     assert!((1..4).all(|validator| stage.submissions_to(validator) > 0));
-}
-
-#[tokio::test]
-async fn a_stalled_chain_is_not_sent_more_copies() {
-    let stage = Stage::new([Act::Censor; 4]).await;
-    stage.script.lock().stalled_ms = 60_000;
-    let client = stage.client();
-    client.submit(&envelope(&client), Duration::from_secs(3)).await;
-    assert_eq!(stage.script.lock().submitted.len(), 1);
-}
-
-#[tokio::test]
-async fn a_chain_that_is_slow_to_execute_is_not_sent_more_copies() {
-    let stage = Stage::new([Act::Censor; 4]).await;
-    stage.script.lock().unexecuted = 1;
-    let client = stage.client();
-    client.submit(&envelope(&client), Duration::from_secs(3)).await;
-    assert_eq!(stage.script.lock().submitted.len(), 1);
-}
-
-#[tokio::test]
-async fn under_overload_each_envelope_waits_longer_and_moves_only_when_it_is_overdue_itself() {
-    let stage = Stage::new([Act::Honest; 4]).await;
-    stage.script.lock().fate_ms = 1_400;
-    let client = stage.client();
-    for _ in 0..4 {
-        join_all((0..20).map(|_| settle(&client))).await;
-    }
-
-    stage.script.lock().acts = [Act::Censor; 4];
-    let time_until_copied = async |after_ms| {
-        sleep(Duration::from_millis(after_ms)).await;
-        let (envelope, sent) = (envelope(&client), Instant::now());
-        let copies = || {
-            stage.script.lock().submitted.iter().filter(|(_, it)| it == envelope.bytes()).count()
-        };
-        let copied = async {
-            while copies() < 2 {
-                sleep(Duration::from_millis(10)).await;
-            }
-        };
-        tokio::select! {
-            verdict = client.submit(&envelope, AMPLE) => panic!("{verdict:?}"),
-            () = copied => sent.elapsed(),
-        }
-    };
-    let (first, second) = tokio::join!(time_until_copied(0), time_until_copied(1_000));
-    assert!(first.min(second) > Duration::from_millis(1_400), "{first:?}, {second:?}");
-}
-
-#[tokio::test]
-async fn a_validator_is_left_alone_for_as_long_as_it_asks() {
-    let stage = Stage::new([Act::Refuse(Code::Backlog, Some(20_000)); 4]).await;
-    let client = stage.client();
-    for _ in 0..3 {
-        client.submit(&envelope(&client), Duration::from_secs(1)).await;
-    }
-    assert!((0..4).all(|validator| stage.submissions_to(validator) <= 1));
 }
 
 #[tokio::test]

@@ -3,5 +3,7 @@
 mod chain;
 mod failover;
 mod forgeries;
+mod signers;
 mod stage;
+mod transcripts;
 mod verdicts;

@@ -16,7 +16,7 @@ use tallyrun_client::{Client, Config, Failure, Observation, Question, Verifier, 
 use tallyrun_protocol::{
     AccountId, CertifiedAccount, CertifiedBlock, CertifiedResult, Digest, Entry, Envelope,
     ExpiryStatement, Genesis, Height, PartyId, Timestamp, Transaction, ValidatorId, View,
-    api::{Code, Fate, Health, Problem, Receipt, Status},
+    api::{Code, Fate, Health, Problem, Receipt, SHORTEST_HOLD_MS, Status},
     codec, development,
 };
 use tokio::{net::TcpListener, time::sleep};
@@ -30,8 +30,6 @@ pub const AMPLE: Duration = Duration::from_secs(60);
 pub enum Act {
     Honest,
     Refuse(Code, Option<u64>),
-    /// Holds an envelope for a while, and then asks for it to be sent again.
-    RefuseSlowly,
     /// Takes envelopes, and never gets them ordered.
     Censor,
     /// The same, but reports on them when another validator has, and is the first to do so.
@@ -47,14 +45,8 @@ pub enum Act {
 pub struct Script {
     pub chain: Chain,
     pub acts: [Act; 4],
-    /// What each validator was sent.
+    /// What each validator was sent to order, or has rescued.
     pub submitted: Vec<(usize, Bytes)>,
-    /// How far the last block's time trails the clock.
-    pub stalled_ms: u64,
-    /// How many blocks are committed on top of the chain.
-    pub unexecuted: u64,
-    /// How long a question about an envelope's fate is held.
-    pub fate_ms: u64,
 }
 
 pub struct Stage {
@@ -71,14 +63,7 @@ type Params = Query<HashMap<String, String>>;
 impl Stage {
     pub async fn new(acts: [Act; 4]) -> Self {
         let genesis = development::genesis(4, 100, Timestamp(0));
-        let script = Script {
-            chain: Chain::new(&genesis),
-            acts,
-            submitted: vec![],
-            stalled_ms: 0,
-            unexecuted: 0,
-            fate_ms: 0,
-        };
+        let script = Script { chain: Chain::new(&genesis), acts, submitted: vec![] };
         let script = Arc::new(Mutex::new(script));
         let mut urls = Vec::new();
         for me in 0..acts.len() {
@@ -149,13 +134,16 @@ fn refuse(code: Code, retry_after_ms: Option<u64>) -> Response {
     (StatusCode::SERVICE_UNAVAILABLE, Json(problem)).into_response()
 }
 
-async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
+async fn submit(State((script, me)): Actor, query: Params, bytes: Bytes) -> Response {
     let envelope = Envelope::parse(bytes.clone()).unwrap();
+    if query.contains_key("hold") {
+        return stand_by(&script, me, &envelope).await;
+    }
     let answer = {
         let Script { chain, acts, submitted, .. } = &mut *script.lock();
         submitted.push((me, bytes));
         match acts[me] {
-            Act::Censor | Act::FreeRide | Act::RefuseSlowly => None,
+            Act::Censor | Act::FreeRide => None,
             Act::FalseReceipt => {
                 Some(reply(&Fate::Committed(Receipt { height: Height(1), first_index: 0 })))
             }
@@ -178,10 +166,6 @@ async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
             }
             sleep(Duration::from_millis(5)).await;
         },
-        (None, Act::RefuseSlowly) => {
-            sleep(Duration::from_millis(560)).await;
-            refuse(Code::Backlog, Some(0))
-        }
         (None, _) => pending().await,
         (Some(answer), _) => {
             if acts.iter().any(|act| matches!(act, Act::FreeRide)) {
@@ -192,9 +176,25 @@ async fn submit(State((script, me)): Actor, bytes: Bytes) -> Response {
     }
 }
 
+async fn stand_by(script: &Mutex<Script>, me: usize, envelope: &Envelope) -> Response {
+    let act = script.lock().acts[me];
+    match act {
+        Act::Honest => sleep(Duration::from_millis(SHORTEST_HOLD_MS + 50)).await,
+        Act::Refuse(code, retry_after_ms) => return refuse(code, retry_after_ms),
+        _ => pending().await,
+    }
+    let Script { chain, submitted, .. } = &mut *script.lock();
+    reply(&chain.result(envelope.id()).map_or_else(
+        || {
+            submitted.push((me, envelope.bytes().clone()));
+            chain.commit(envelope);
+            Fate::Pending
+        },
+        |result| Fate::Certified(result.into()),
+    ))
+}
+
 async fn fate(State((script, me)): Actor, Path(id): Path<Digest>, query: Params) -> Response {
-    let held = Duration::from_millis(script.lock().fate_ms);
-    sleep(held).await;
     let Script { chain, acts, .. } = &*script.lock();
     let expiry = query.get("expiry").map(|expiry| expiry.parse::<Timestamp>().unwrap());
     reply(&match (acts[me], chain.result(id), expiry) {
@@ -241,11 +241,11 @@ async fn status(State((script, me)): Actor) -> Response {
         leaders: Vec::new(),
         timeouts: 0,
         proposed: height,
-        committed: height + script.unexecuted,
+        committed: height,
         executed: height,
         certified: height,
         oldest: Height(1),
-        time: Timestamp(now().0 - script.stalled_ms),
+        time: now(),
         lag_work: 0,
     })
 }

@@ -38,7 +38,11 @@ async fn lie(State(forger): State<Shared>, request: Request, next: Next) -> Resp
     let sent = to_bytes(body, BODY_LIMIT).await.unwrap_or_default();
     let subject = subject(&head.method, &head.uri, &head.headers, &sent);
     let path = head.uri.path().to_owned();
-    // The request always goes through: the worst lie is to order an envelope and then deny it.
+    // It takes some envelopes only to sit on them.
+    if head.method == Method::POST && with(&forger, |it| it.rogue.dice.random_ratio(1, 8)) {
+        return std::future::pending().await;
+    }
+    // Any other request goes through: the worst lie is to order an envelope and then deny it.
     let response = next.run(Request::from_parts(head, sent.into())).await;
     if !["/v1/envelopes", "/v1/accounts", "/v1/blocks"].iter().any(|it| path.starts_with(it)) {
         return response;

@@ -9,6 +9,7 @@ mod client_liar;
 mod double_voter;
 mod equivocator;
 mod false_root;
+mod false_standby;
 mod flooder;
 mod junk;
 mod lane_forker;
@@ -119,10 +120,14 @@ pub fn hooks(
     Ok(match kind {
         Kind::ClientLiar => {
             let rogue = Rogue::new(means);
-            let wrap = move |router| client_liar::wrap(router, rogue);
+            let wrap = move |router| false_standby::wrap(client_liar::wrap(router, rogue), true);
             Hooks { router: Some(Box::new(wrap)), ..Hooks::default() }
         }
-        _ => Hooks { messages: Some(Box::new(Liar::new(kind, means))), ..Hooks::default() },
+        _ => Hooks {
+            messages: Some(Box::new(Liar::new(kind, means))),
+            router: Some(Box::new(move |router| false_standby::wrap(router, me.0 % 4 == 1))),
+            ..Hooks::default()
+        },
     })
 }
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     findings::Findings,
-    watch::{STAGE_COUNT, STAGE_SUM, THREAD_CPU},
+    watch::{HOLDS, STAGE_COUNT, STAGE_SUM, THREAD_CPU},
 };
 
 /// In their order, after the members' gathering.
@@ -36,6 +36,12 @@ pub fn cores_by_use(findings: &Findings, seconds: u64) -> Vec<Slice> {
     let mut slices = Vec::from_iter(uses.map(slice));
     slices.sort_by(|one, other| other.value.total_cmp(&one.value));
     slices
+}
+
+/// How honest standbys' holds ended, unless the client hung up first. `admitted` ones are copies.
+pub fn holds(findings: &Findings) -> Vec<Slice> {
+    let ends = by_label(findings, HOLDS).into_iter();
+    ends.map(|(name, value)| Slice { name: name.into(), value }).collect()
 }
 
 /// The sum over all validators of a metric that has one label, by that label's value.

@@ -32,6 +32,8 @@ use super::{
     watch::Watch,
 };
 
+/// Members find out which validators are near before they begin to send, as one that runs all day has.
+const SURVEY: Duration = Duration::from_secs(1);
 /// For all validators to be healthy at the start, and to have caught up at the end.
 const READY_WITHIN: Duration = Duration::from_secs(120);
 
@@ -63,7 +65,7 @@ pub fn play(
         let mut run = Run::new(plan, genesis, urls, emulated)?;
         fleet.sites.iter().try_for_each(|site| site.process.lock().start())?;
         let ready_ms = if fleet.resumed { None } else { ready(&run, fleet, part.start).await? };
-        run.clock = part.start.map_or_else(Clock::starting_now, Clock::starting_at);
+        run.clock = Clock::starting_at(part.start.unwrap_or_else(|| SystemTime::now() + SURVEY));
         anyhow::Ok(Findings { cores, ready_ms, ..conduct(Arc::new(run), fleet, part).await? })
     });
     fleet.stop();
@@ -101,6 +103,8 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     let (mut members, mut sending) = (Vec::new(), Vec::new());
     for (id, arrivals) in part.members {
         let member = Member::new(id, run.clone())?;
+        let client = member.client.clone();
+        tokio::spawn(async move { client.survey().await });
         sending.push(tokio::spawn(member.clone().send_all(arrivals)));
         members.push(member);
     }

@@ -226,13 +226,15 @@ fn note(heard: &Mutex<HashMap<Digest, Heard>>, plan: &Plan, observation: Observa
     if honest && let Some(Answer::Fate(Fate::Expired(statement))) = observation.answer {
         heard.lock().entry(statement.envelope).or_default().expired = true;
     }
-    let Question::Submit(envelope) = observation.question else { return };
+    let (Question::Submit(envelope) | Question::Hold(envelope)) = observation.question else {
+        return;
+    };
     let refused = matches!(observation.failure, Some(Failure::Refused(_)));
     let pending = honest && matches!(observation.answer, Some(Answer::Fate(Fate::Pending)));
     if refused || pending {
         let mut heard = heard.lock();
         let heard = heard.entry(envelope.id()).or_default();
-        heard.refused |= refused;
+        heard.refused |= refused && matches!(observation.question, Question::Submit(_));
         heard.pending |= pending;
         heard.reached_a_liar |= !honest;
     }

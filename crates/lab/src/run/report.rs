@@ -61,6 +61,7 @@ pub struct Report {
     pub ready_ms: Option<u64>,
     pub stages_ms: Vec<Slice>,
     pub cores_by_use: Vec<Slice>,
+    pub holds: Vec<Slice>,
     pub liars: BTreeMap<ValidatorId, Kind>,
     pub returns: Vec<Return>,
     pub rivalries: Vec<Rivalry>,
@@ -190,6 +191,7 @@ impl Report {
             ready_ms: findings.ready_ms,
             stages_ms: breakdown::stages_ms(findings),
             cores_by_use: breakdown::cores_by_use(findings, seconds),
+            holds: breakdown::holds(findings),
             liars: plan.liars.clone(),
             returns: findings.returns.clone(),
             rivalries: findings.rivalries.clone(),
@@ -260,6 +262,7 @@ impl fmt::Display for Report {
         )?;
         writeln!(f, "mean ms: {}", slices(&self.stages_ms))?;
         writeln!(f, "cores of a validator: {}", slices(&self.cores_by_use))?;
+        writeln!(f, "holds: {}", slices(&self.holds))?;
         writeln!(
             f,
             "busiest validator {:.1} us/tx, {:.0} MiB; the lab {:.2} cores",

@@ -11,6 +11,7 @@ use super::{context::Run, fleet::Fleet};
 
 pub const STAGE_SUM: &str = "tallyrun_stage_seconds_sum";
 pub const STAGE_COUNT: &str = "tallyrun_stage_seconds_count";
+pub const HOLDS: &str = "tallyrun_holds_total";
 pub const THREAD_CPU: &str = "tallyrun_thread_cpu_seconds_total";
 
 /// Between two requests for a status, among all the machine's validators together.
@@ -147,7 +148,12 @@ impl Watch {
             let Ok(page) = self.run.metrics(validator).await else { continue };
             let samples = page.lines().filter(|line| is_wanted(line));
             for (name, value) in samples.filter_map(|line| line.rsplit_once(' ')) {
-                counters.entry(name.into()).or_default().sample(value.parse().unwrap_or(0.0));
+                // A hold's end appears when it is first counted, and has risen from nothing.
+                let first = || Rise { last: name.starts_with(HOLDS).then_some(0.0), total: 0.0 };
+                counters
+                    .entry(name.into())
+                    .or_insert_with(first)
+                    .sample(value.parse().unwrap_or(0.0));
             }
         }
         counters.into_iter().map(|(name, rise)| (name, rise.total)).collect()
@@ -156,7 +162,7 @@ impl Watch {
 
 /// Whether a line of a validator's metrics is one of those that the report uses.
 fn is_wanted(line: &str) -> bool {
-    [STAGE_SUM, STAGE_COUNT, THREAD_CPU].iter().any(|name| line.starts_with(name))
+    [STAGE_SUM, STAGE_COUNT, THREAD_CPU, HOLDS].iter().any(|name| line.starts_with(name))
 }
 
 /// How much a counter has risen since its first sample. A restart takes it back to zero.

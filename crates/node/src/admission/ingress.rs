@@ -83,7 +83,7 @@ impl Ingress {
     }
 
     /// The checks that cost nothing. The payer is also whose share of the lane the envelope uses.
-    fn inspect(&self, envelope: &Envelope) -> Result<Payer, Problem> {
+    pub fn inspect(&self, envelope: &Envelope) -> Result<Payer, Problem> {
         let Shared { genesis, committee, registry, .. } = &*self.shared;
         let (content, now, horizon_ms) =
             (envelope.content(), clock::wall(), genesis.parameters.horizon_ms);

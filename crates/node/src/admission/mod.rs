@@ -1,8 +1,10 @@
 //! The first stage of a trade: the validator takes the envelope, or refuses it with a reason.
 
+pub mod holds;
 pub mod ingress;
 pub mod lag;
 pub mod overload;
-mod payers;
+pub mod payers;
+pub mod rescues;
 pub mod rules;
 pub mod tickets;

@@ -99,6 +99,19 @@ impl NodeStatus {
         }
     }
 
+    /// Refuses to be a standby, also while execution is only strained. Then envelopes are overdue
+    /// because their leads have refused them, and each would get in through several standbys.
+    pub fn standing_by(&self, limits: &config::Admission) -> Result<(), Problem> {
+        let strained = self.overload.capacity(limits.max_lag_ms, Instant::now()).is_some();
+        let refusal = match self.accepting(limits) {
+            Ok(()) if !strained => return Ok(()),
+            Ok(()) => retry(Code::Backlog, "execution lags, so this validator is no standby", 0),
+            Err(refusal) => refusal,
+        };
+        // A client can do without one standby, so it may as well stay away for longer.
+        Err(Problem { retry_after_ms: Some(1_000), ..refusal })
+    }
+
     /// Refuses an envelope of `work` that does not fit in the lane, or in its party's share of it.
     /// The room also shrinks as the lag nears its bound, so the heaviest parties are slowed before
     /// everybody has to be refused.

@@ -1,5 +1,7 @@
 //! Submitting an envelope, and asking what became of one.
 
+mod standby;
+
 use std::{future::pending, sync::Arc, time::Duration};
 
 use axum::{Extension, extract::State};
@@ -31,6 +33,7 @@ pub struct Params {
     wait: Wait,
     timeout_ms: TimeoutMs,
     expiry: Option<Timestamp>,
+    hold: bool,
 }
 
 pub async fn submit(
@@ -44,6 +47,9 @@ pub async fn submit(
     let _parsed = address.hold(size_of_val(envelope.content().entries.as_slice()))?;
     let expiry = Some(envelope.content().expiry);
     let inquiry = Inquiry::new(&shared, &address, envelope.id(), Params { expiry, ..params });
+    if params.hold {
+        return Ok(format.reply(&inquiry.stand_by(&ingress, envelope).await?));
+    }
     let fate = inquiry.submit(&ingress, envelope).await;
     Ok(format.reply(&fate.inspect_err(|problem| shared.metrics.refused(problem.code))?))
 }
@@ -72,7 +78,7 @@ struct Inquiry<'a> {
 
 impl<'a> Inquiry<'a> {
     fn new(shared: &'a Arc<Shared>, address: &'a Arc<Address>, id: Digest, params: Params) -> Self {
-        let Params { wait, timeout_ms, expiry } = params;
+        let Params { wait, timeout_ms, expiry, .. } = params;
         let ticket = Arc::new(shared.tickets.take(id));
         Self { shared, address, id, ticket, wait, deadline: timeout_ms.deadline(), expiry }
     }

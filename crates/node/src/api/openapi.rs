@@ -36,7 +36,7 @@ const REFUSALS: [(&str, &str); 8] = [
         "`unknown_signer`, `suspended`, `bytes_quota`, or `forbidden` for a read without a good pass",
     ),
     ("404", "`not_found`: there is no such path"),
-    ("409", "`behind`: the validator did not reach the height in time"),
+    ("409", "`behind`: the validator did not reach the height in time; or `hold_ended`"),
     ("410", "`pruned`: the validator no longer holds that part of history"),
     ("413", "`oversized`"),
     ("429", "`rate_limited` or `queue_full`"),
@@ -103,10 +103,14 @@ fn submit(types: &mut Components) -> Value {
         "Sending the same envelope again, to any validator, is safe and returns the first result. \
          A refusal is no proof that the envelope will not commit."
     );
-    submit["parameters"] = json!([wait(), timeout()]);
+    let hold = "Be a standby: only hold the envelope, and admit it if the chain leaves it out. The \
+        answer ends the hold. It is `pending` if the envelope was admitted here, and a refusal if \
+        this validator will not order it.";
+    submit["parameters"] =
+        json!([wait(), timeout(), query("hold", json!({ "type": "boolean" }), hold)]);
     submit["requestBody"] =
         json!({ "required": true, "content": both_forms(types.of::<Envelope>()) });
-    refusing(submit, &["400", "403", "410", "413", "503"])
+    refusing(submit, &["400", "403", "409", "410", "413", "503"])
 }
 
 fn fate(types: &mut Components) -> Value {

@@ -76,7 +76,7 @@ fn status_of(code: Code) -> StatusCode {
         }
         UnknownSigner | Forbidden | BytesQuota | Suspended => StatusCode::FORBIDDEN,
         NotFound => StatusCode::NOT_FOUND,
-        Behind => StatusCode::CONFLICT,
+        Behind | HoldEnded => StatusCode::CONFLICT,
         Pruned => StatusCode::GONE,
         Oversized => StatusCode::PAYLOAD_TOO_LARGE,
         RateLimited | QueueFull => StatusCode::TOO_MANY_REQUESTS,

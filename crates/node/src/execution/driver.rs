@@ -223,6 +223,8 @@ impl Execution {
         *registry.lock() = attempt.registry;
         certification.executed(self.last.clone());
         tickets.resolve(&self.last);
+        self.shared.holds.executed(checkpoint.height);
+        self.shared.rescues.lock().executed(checkpoint.work);
         self.adopt_certificate(&committed.block);
         shown.send_replace(Some(self.last.clone()));
         sigverify.forget(&committed.block.cut);

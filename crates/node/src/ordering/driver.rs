@@ -283,6 +283,7 @@ impl Ordering {
             }
             appended => appended?,
         }
+        self.shared.holds.observe(&record, clock::wall());
         let me = self.shared.me;
         match record {
             Record::Batch(batch) => {

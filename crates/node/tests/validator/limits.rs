@@ -200,7 +200,7 @@ async fn a_party_settles_and_reads_over_tls() {
     fs::write(&tls.key, made.signing_key.serialize_pem()).unwrap();
     let config = client::Config {
         authorities: Some(tls.certificate.clone()),
-        reader: Some(development::party_key(PartyId(0))),
+        reader: Some(std::sync::Arc::new(development::party_key(PartyId(0)))),
         ..client::Config::new([url])
     };
     let api = &mut network.config(0).api;

@@ -12,6 +12,7 @@ mod seals;
 mod shipped;
 mod sieve;
 mod snapshots;
+mod standbys;
 mod starting;
 mod tentative;
 mod transfer;

@@ -1,0 +1,29 @@
+use futures::future::BoxFuture;
+use tallyrun_client::{SignError, Signer};
+use tallyrun_protocol::{Digest, PartyId, PublicKey, SecretKey, Signature, development};
+
+use crate::stage::{Act, Stage, envelope};
+
+#[tokio::test]
+async fn a_signer_is_asked_for_its_signature_and_a_wrong_one_is_caught() {
+    struct Device {
+        claims: PublicKey,
+        key: SecretKey,
+    }
+    impl Signer for Device {
+        fn public(&self) -> PublicKey {
+            self.claims
+        }
+
+        fn sign(&self, digest: Digest) -> BoxFuture<'_, Result<Signature, SignError>> {
+            Box::pin(async move { Ok(self.key.sign(&digest)) })
+        }
+    }
+    let client = Stage::with_home(Act::Honest).await.client();
+    let entries = envelope(&client).content().entries.clone();
+    let [key, other] = [0, 1].map(|party| development::party_key(PartyId(party)));
+    let mut device = Device { claims: key.public(), key };
+    assert!(client.sign_with(entries.clone(), &[&device]).await.unwrap().is_well_signed());
+    device.key = other;
+    assert!(matches!(client.sign_with(entries, &[&device]).await, Err(SignError::BadSignature(_))));
+}

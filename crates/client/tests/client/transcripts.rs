@@ -1,0 +1,147 @@
+//! Replays the transcripts that this policy shares with the Python SDK's.
+
+use std::collections::HashMap;
+
+use tallyrun_client::policy::{Attempt, Delivery, Reply, Role, Roster, Terms};
+use tallyrun_protocol::api::Problem;
+
+struct Replay {
+    validators: usize,
+    roster: Roster,
+    named: HashMap<String, (Delivery, Vec<Attempt>)>,
+    unnamed: Vec<Delivery>,
+}
+
+fn number(word: &str) -> u64 {
+    word.parse().unwrap()
+}
+
+fn name_of(attempt: &Attempt) -> String {
+    let role = if attempt.role == Role::Lead { "lead" } else { "standby" };
+    format!("{role} {}", attempt.validator)
+}
+
+impl Replay {
+    fn new(validators: usize) -> Self {
+        let roster = Roster::new(0, (100..).take(validators));
+        Self { validators, roster, named: HashMap::new(), unnamed: Vec::new() }
+    }
+
+    fn run(&mut self, now: u64, command: &[&str]) -> String {
+        let max_faulty = (self.validators - 1) / 3;
+        let terms = Terms { bytes: 100, max_faulty, expires: 60_000, gives_up: u64::MAX };
+        match *command {
+            ["network", validators] => {
+                *self = Self::new(number(validators) as usize);
+                String::new()
+            }
+            ["send", name, ref patience @ ..] => {
+                let gives_up = patience.first().map_or(u64::MAX, |ms| now + number(ms));
+                let delivery = Delivery::new(Terms { gives_up, ..terms }, now);
+                self.named.insert(name.into(), (delivery, Vec::new()));
+                self.poll(name, None, now)
+            }
+            ["tick", name] => self.poll(name, None, now),
+            ["reply", name, role, validator, ref answer @ ..] => {
+                let (delivery, asked) = self.named.get_mut(name).unwrap();
+                let attempt = asked.iter().rfind(|it| name_of(it) == format!("{role} {validator}"));
+                let next =
+                    delivery.replied(&mut self.roster, *attempt.unwrap(), reply(answer), now);
+                self.poll(name, next, now)
+            }
+            ["deadline", name] => self.verdict(name),
+            ["certified", name, ordered] => {
+                let (delivery, _) = self.named.remove(name).unwrap();
+                self.settle(vec![delivery], number(ordered), now)
+            }
+            ["leads", count, bytes] => {
+                let leads = (0..number(count)).map(|_| {
+                    let mut delivery = Delivery::new(Terms { bytes: number(bytes), ..terms }, now);
+                    let lead = delivery.poll(&mut self.roster, now)[0].validator;
+                    self.unnamed.push(delivery);
+                    lead.to_string()
+                });
+                Vec::from_iter(leads).join(" ")
+            }
+            ["rounds"] => {
+                let polls = self.unnamed.iter_mut().map(|it| it.poll(&mut self.roster, now));
+                polls.filter(|begun| !begun.is_empty()).count().to_string()
+            }
+            ["settle", ordered] => {
+                let unnamed = std::mem::take(&mut self.unnamed);
+                self.settle(unnamed, number(ordered), now)
+            }
+            _ => panic!("{command:?} is no command"),
+        }
+    }
+
+    fn poll(&mut self, name: &str, next: Option<Attempt>, now: u64) -> String {
+        let (delivery, asked) = self.named.get_mut(name).unwrap();
+        if delivery.is_over(&self.roster, now) {
+            return self.verdict(name);
+        }
+        let requests = Vec::from_iter(next.into_iter().chain(delivery.poll(&mut self.roster, now)));
+        assert!(delivery.deadline() > now, "it would spin");
+        asked.extend(&requests);
+        let show =
+            |it: &Attempt| if it.taken { format!("ask {}", it.validator) } else { name_of(it) };
+        Vec::from_iter(requests.iter().map(show)).join(", ")
+    }
+
+    fn verdict(&self, name: &str) -> String {
+        let code = |problem: &Problem| serde_json::json!(problem.code).to_string().replace('"', "");
+        let refusal = self.named[name].0.refusal(&self.roster);
+        refusal.map_or("unknown".into(), |problem| format!("refused {}", code(problem)))
+    }
+
+    fn settle(&mut self, deliveries: Vec<Delivery>, ordered: u64, now: u64) -> String {
+        for mut delivery in deliveries {
+            delivery.certified(&mut self.roster, ordered, now);
+            delivery.close(&mut self.roster);
+        }
+        let avoided = (0..self.validators).filter(|&it| self.roster.is_avoided(it, now));
+        Vec::from_iter(avoided.map(|it| it.to_string())).join(" ")
+    }
+}
+
+fn reply(answer: &[&str]) -> Reply {
+    match *answer {
+        ["pending"] => Reply::Pending,
+        ["receipt"] => Reply::Receipt,
+        ["failed"] => Reply::Failed,
+        [code, pause] => Reply::Refused(Problem {
+            code: serde_json::from_value(code.into()).unwrap(),
+            message: String::new(),
+            retry_after_ms: pause.parse().ok(),
+        }),
+        _ => panic!("{answer:?} is no answer"),
+    }
+}
+
+fn replay(transcript: &str) {
+    let (mut replay, mut differences) = (Replay::new(1), Vec::new());
+    for line in transcript.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        let (command, expected) = line.split_once("->").unwrap_or((line, ""));
+        let words = Vec::from_iter(command.split_whitespace());
+        let got = replay.run(number(words[0]), &words[1..]);
+        if got != expected.trim() {
+            differences.push(format!("{line}\n    but got: {got}"));
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[test]
+fn liars_are_left_and_the_honest_are_not() {
+    replay(include_str!("../transcripts/liars.txt"));
+}
+
+#[test]
+fn a_refusal_is_reported_only_when_no_hold_remains() {
+    replay(include_str!("../transcripts/refusals.txt"));
+}
+
+#[test]
+fn load_is_spread_over_near_validators() {
+    replay(include_str!("../transcripts/load.txt"));
+}

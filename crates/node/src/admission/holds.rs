@@ -1,0 +1,291 @@
+//! The envelopes that this validator holds as a *standby*, and when each is overdue.
+//!
+//! A client gives its envelope to one validator to order, and to a few standbys in case that one
+//! lies or dies. A second copy in the chain costs every validator as much as the first, so a standby
+//! must tell an envelope that was left out from a chain that is slow for everybody. A clock cannot
+//! do that. An envelope is therefore overdue only when the chain has *overtaken* it: a block was made
+//! well after it arrived here, and orders all that this validator itself sealed by then. A chain that
+//! is stalled, or slow to order any lane, overtakes nothing.
+//!
+//! To appear in a proposal only postpones that until the proposal's height is executed, because the
+//! block may be abandoned, or the envelope filtered out of it.
+//!
+//! This module has no clock and does no I/O, so the simulator runs it too.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tallyrun_consensus::Record;
+use tallyrun_protocol::{Batch, Block, Height, Timestamp, ValidatorId};
+use tokio::sync::SetOnce;
+
+/// An honest validator's batch is with any leader on earth this long after it took an envelope.
+const REACH_MS: u64 = 350;
+/// Two near validators that take an envelope at one moment may seal it this far apart.
+const SEALING_MS: u64 = 100;
+
+#[derive(Clone)]
+pub struct Holds(Arc<Mutex<Table>>);
+
+/// One client's hold on an envelope, which ends when this is dropped.
+pub struct Hold {
+    holds: Holds,
+    envelope: Bytes,
+    overdue: Arc<SetOnce<()>>,
+}
+
+struct Table {
+    me: ValidatorId,
+    /// By the envelope's bytes and not its id, so that a copy with spoilt signatures does not pass
+    /// for it, and batches need not be parsed.
+    held: HashMap<Bytes, Held>,
+    /// For each lane, the highest sequence whose batch has been looked through.
+    scanned: Vec<u64>,
+    /// The sequence of each own batch that has not committed, and when it was sealed.
+    sealed: VecDeque<(u64, Timestamp)>,
+    /// Proposals whose batches are not all here, so that it is not known what they leave out.
+    incomplete: VecDeque<Block>,
+    proposed: Height,
+    executed: Height,
+}
+
+struct Held {
+    since: Timestamp,
+    /// The lane and sequence of a batch that has it.
+    seen: Option<(ValidatorId, u64)>,
+    overtaken: bool,
+    /// The highest height that may have it. At first that is whatever was proposed before the hold
+    /// began, since earlier batches were not looked through for it.
+    awaits: Height,
+    holders: usize,
+    overdue: Arc<SetOnce<()>>,
+}
+
+impl Holds {
+    pub fn new(me: ValidatorId, validators: usize) -> Self {
+        Self(Arc::new(Mutex::new(Table {
+            me,
+            held: HashMap::default(),
+            scanned: vec![0; validators],
+            sealed: VecDeque::new(),
+            incomplete: VecDeque::new(),
+            proposed: Height(0),
+            executed: Height(0),
+        })))
+    }
+
+    pub fn begin(&self, envelope: Bytes, now: Timestamp) -> Hold {
+        let mut table = self.0.lock();
+        let awaits = table.proposed;
+        let held = table.held.entry(envelope.clone()).or_insert_with(|| Held {
+            since: now,
+            seen: None,
+            overtaken: false,
+            awaits,
+            holders: 0,
+            overdue: Arc::default(),
+        });
+        held.holders += 1;
+        Hold { holds: self.clone(), envelope, overdue: held.overdue.clone() }
+    }
+
+    /// Follows the chain by what consensus appends to the log.
+    pub fn observe(&self, record: &Record, now: Timestamp) {
+        let mut table = self.0.lock();
+        match record {
+            Record::Batch(batch) => table.scan(batch, now),
+            Record::Block(block) => {
+                table.proposed = table.proposed.max(block.height);
+                table.incomplete.push_back(block.clone());
+            }
+            Record::Commit(committed) => table.reach(&committed.block),
+            Record::Restore(block) => table.reach(block),
+            _ => return,
+        }
+        if let Some(last) = table.incomplete.iter().rposition(|block| table.is_complete(block)) {
+            let block = table.incomplete[last].clone();
+            table.incomplete.drain(..=last);
+            table.review(&block, now);
+        }
+    }
+
+    /// Call it after the block's results can be found, so that its envelopes are not admitted again.
+    pub fn executed(&self, height: Height) {
+        let mut table = self.0.lock();
+        table.executed = height;
+        table.held.values().for_each(|held| held.ring(height));
+    }
+}
+
+impl Table {
+    fn scan(&mut self, batch: &Batch, now: Timestamp) {
+        let (lane, sequence) = (batch.lane, batch.tip().sequence);
+        self.scanned[lane.index()] = self.scanned[lane.index()].max(sequence);
+        if lane == self.me {
+            self.sealed.push_back((sequence, now));
+        }
+        for envelope in &batch.envelopes {
+            if let Some(held) = self.held.get_mut(envelope) {
+                held.seen = Some((lane, sequence));
+            }
+        }
+    }
+
+    fn reach(&mut self, committed: &Block) {
+        for (scanned, tip) in self.scanned.iter_mut().zip(&committed.cut) {
+            *scanned = tip.sequence.max(*scanned);
+        }
+        self.sealed.retain(|&(sequence, _)| sequence > committed.cut[self.me.index()].sequence);
+        self.incomplete.retain(|block| block.height >= committed.height);
+    }
+
+    fn is_complete(&self, block: &Block) -> bool {
+        block.cut.iter().zip(&self.scanned).all(|(tip, &scanned)| tip.sequence <= scanned)
+    }
+
+    fn review(&mut self, block: &Block, now: Timestamp) {
+        let orders =
+            |(lane, sequence): (ValidatorId, _)| sequence <= block.cut[lane.index()].sequence;
+        let own_left_out = self.sealed.iter().find(|&&(sequence, _)| !orders((self.me, sequence)));
+        // A leader can claim a time that has not come yet.
+        let made = block.time.min(now);
+        for held in self.held.values_mut().filter(|held| !held.overtaken) {
+            if held.seen.take_if(|seen| orders(*seen)).is_some() {
+                held.awaits = held.awaits.max(block.height);
+            }
+            held.overtaken = made >= held.since + REACH_MS
+                && own_left_out.is_none_or(|&(_, sealed)| sealed > held.since + SEALING_MS);
+            held.ring(self.executed);
+        }
+    }
+}
+
+impl Held {
+    fn ring(&self, executed: Height) {
+        if self.overtaken && executed >= self.awaits {
+            // It may have rung before.
+            let _ = self.overdue.set(());
+        }
+    }
+}
+
+impl Hold {
+    /// Set once the envelope should have been executed, whether or not it has been.
+    pub fn overdue(&self) -> &SetOnce<()> {
+        &self.overdue
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let mut table = self.holds.0.lock();
+        let held = table.held.get_mut(&self.envelope).expect("an entry outlives its holds");
+        held.holders -= 1;
+        if held.holders == 0 {
+            table.held.remove(&self.envelope);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_consensus::genesis_block;
+    use tallyrun_protocol::{BatchBody, BlockBody, Committee, Signature, Tip, development};
+
+    use super::*;
+
+    const ME: u16 = 0;
+    const HOME: u16 = 1;
+    const ENVELOPE: Bytes = Bytes::from_static(b"envelope");
+
+    /// An envelope that has been held since time 0.
+    fn holding() -> (Holds, Hold) {
+        let holds = Holds::new(ValidatorId(ME), 2);
+        let hold = holds.begin(ENVELOPE, Timestamp(0));
+        (holds, hold)
+    }
+
+    fn first_batch(holds: &Holds, lane: u16, envelope: Bytes, at: u64) {
+        let (lane, envelopes, signature) = (ValidatorId(lane), vec![envelope], Signature([0; 64]));
+        let batch = Batch::new(BatchBody { lane, parent: Tip::START, envelopes, signature });
+        holds.observe(&Record::Batch(batch), Timestamp(at));
+    }
+
+    fn propose(holds: &Holds, height: u64, cut: [u64; 2], (made, seen): (u64, u64)) {
+        let genesis = development::genesis(2, 1, Timestamp(0));
+        let first = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
+        let block = Block::new(BlockBody {
+            height: Height(height),
+            time: Timestamp(made),
+            cut: cut.map(|sequence| Tip { sequence, ..Tip::START }).into(),
+            ..BlockBody::clone(&first)
+        });
+        holds.observe(&Record::Block(block), Timestamp(seen));
+    }
+
+    fn is_overdue(hold: &Hold) -> bool {
+        hold.overdue().initialized()
+    }
+
+    #[test]
+    fn only_a_block_that_was_really_made_late_enough_overtakes() {
+        let (holds, hold) = holding();
+        propose(&holds, 1, [0, 0], (REACH_MS - 1, 60_000));
+        propose(&holds, 2, [0, 0], (u64::MAX, REACH_MS - 1));
+        assert!(!is_overdue(&hold));
+        propose(&holds, 3, [0, 0], (REACH_MS, REACH_MS));
+        assert!(is_overdue(&hold));
+    }
+
+    #[test]
+    fn a_chain_that_is_as_slow_to_order_the_own_lane_overtakes_nothing() {
+        let (holds, hold) = holding();
+        first_batch(&holds, ME, "another".into(), SEALING_MS);
+        propose(&holds, 1, [0, 0], (9_000, 9_000));
+        assert!(!is_overdue(&hold));
+        propose(&holds, 2, [1, 0], (9_200, 9_200));
+        assert!(is_overdue(&hold));
+    }
+
+    #[test]
+    fn a_batch_that_no_block_orders_postpones_nothing() {
+        let (holds, hold) = holding();
+        first_batch(&holds, HOME, ENVELOPE, 50);
+        propose(&holds, 1, [0, 0], (500, 500));
+        assert!(is_overdue(&hold));
+    }
+
+    #[test]
+    fn a_proposal_postpones_until_its_height_is_executed_even_if_its_batches_come_after_it() {
+        let (holds, hold) = holding();
+        propose(&holds, 1, [0, 1], (500, 500));
+        first_batch(&holds, HOME, ENVELOPE, 550);
+        propose(&holds, 2, [0, 1], (700, 700));
+        assert!(!is_overdue(&hold));
+        holds.executed(Height(1));
+        assert!(is_overdue(&hold));
+    }
+
+    #[test]
+    fn a_hold_that_begins_late_waits_for_what_was_proposed_before_it() {
+        let holds = Holds::new(ValidatorId(ME), 2);
+        propose(&holds, 1, [0, 0], (0, 0));
+        let hold = holds.begin(ENVELOPE, Timestamp(0));
+        propose(&holds, 2, [0, 0], (500, 500));
+        assert!(!is_overdue(&hold));
+        holds.executed(Height(1));
+        assert!(is_overdue(&hold));
+    }
+
+    #[test]
+    fn a_stranger_who_holds_the_same_envelope_cannot_end_the_hold() {
+        let (holds, hold) = holding();
+        drop(holds.begin(ENVELOPE, Timestamp(400)));
+        propose(&holds, 1, [0, 0], (500, 500));
+        assert!(is_overdue(&hold));
+        drop(hold);
+        assert!(holds.0.lock().held.is_empty());
+    }
+}

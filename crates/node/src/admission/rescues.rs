@@ -1,0 +1,91 @@
+//! The budget for *rescues*: the envelopes that this validator admits as a standby.
+//!
+//! If many envelopes are overdue by mistake, their copies slow the chain, which makes more of them
+//! overdue. So all validators' rescues together may add only a quarter to the chain's recent work.
+
+use std::collections::HashMap;
+
+use tallyrun_protocol::PublicKey;
+
+/// Each block makes the sums forget this part of themselves, so they cover some ten seconds.
+const MEMORY_BLOCKS: u64 = 64;
+/// Rescues may be one in this many of the chain's bytes.
+const SHARE: u64 = 4;
+/// What is allowed beside that, so that a chain with little work still has room for a member.
+const FLOOR_WORK: u64 = 128 << 10;
+
+pub struct RescueBudget {
+    validators: u64,
+    /// The chain's running total at the last executed block.
+    executed_work: Option<u64>,
+    recent_work: u64,
+    spent: u64,
+    spent_by: HashMap<PublicKey, u64>,
+}
+
+impl RescueBudget {
+    pub fn new(validators: usize) -> Self {
+        let (validators, spent_by) = (validators as u64, HashMap::new());
+        Self { validators, executed_work: None, recent_work: 0, spent: 0, spent_by }
+    }
+
+    pub fn executed(&mut self, total_work: u64) {
+        let fade = |sum: u64| sum - sum.div_ceil(MEMORY_BLOCKS);
+        let before = self.executed_work.replace(total_work).unwrap_or(total_work);
+        self.recent_work = fade(self.recent_work) + total_work.saturating_sub(before);
+        self.spent_by.retain(|_, spent| {
+            *spent = fade(*spent);
+            *spent > 0
+        });
+        self.spent = self.spent_by.values().sum();
+    }
+
+    /// A party may have spent as much as is left, and no more. So one that has everything rescued
+    /// stops at half of the budget, and does not take the standbys away from the others.
+    pub fn spend(&mut self, party: PublicKey, work: u64) -> bool {
+        let budget = FLOOR_WORK + self.recent_work / self.validators / SHARE;
+        let allowed = self.spent + self.spent_by.get(&party).unwrap_or(&0) < budget;
+        if allowed {
+            self.spent += work;
+            *self.spent_by.entry(party).or_default() += work;
+        }
+        allowed
+    }
+
+    /// The envelope was not admitted after all. It may have been forged in the party's name.
+    pub fn refund(&mut self, party: PublicKey, work: u64) {
+        if let Some(spent) = self.spent_by.get_mut(&party) {
+            let work = work.min(*spent);
+            (*spent, self.spent) = (*spent - work, self.spent - work);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn exhaust(budget: &mut RescueBudget, party: u8) -> u64 {
+        let spent = std::iter::repeat_with(|| budget.spend(PublicKey([party; 32]), 1_024));
+        1_024 * spent.take_while(|&allowed| allowed).count() as u64
+    }
+
+    #[test]
+    fn a_party_gets_half_of_what_the_others_leave() {
+        let mut budget = RescueBudget::new(4);
+        assert_eq!([0, 1].map(|party| exhaust(&mut budget, party)), [64 << 10, 32 << 10]);
+        budget.refund(PublicKey([1; 32]), 32 << 10);
+        assert_eq!(exhaust(&mut budget, 2), 32 << 10);
+    }
+
+    #[test]
+    fn rescues_without_end_add_a_quarter_to_a_validators_share_of_the_chain() {
+        const BLOCK_WORK: u64 = 40 << 20;
+        let (mut budget, mut rescued) = (RescueBudget::new(100), 0);
+        for height in 0..500 {
+            budget.executed(height * BLOCK_WORK);
+            rescued += (0..50).map(|party| exhaust(&mut budget, party)).sum::<u64>();
+        }
+        assert!((20..=29).contains(&(100 * rescued / (500 * BLOCK_WORK / 100))), "{rescued}");
+    }
+}

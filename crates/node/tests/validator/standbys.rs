@@ -1,0 +1,66 @@
+//! Each way in which a hold ends.
+
+use tallyrun_protocol::{
+    Envelope, Signature,
+    api::{Code, Fate},
+};
+
+use crate::network::{Network, eventually};
+
+async fn hold(network: &Network, envelope: &Envelope, timeout_ms: u64) -> Result<Fate, Code> {
+    let query = format!("certified&hold=true&timeout_ms={timeout_ms}");
+    network.submit(1, &query, envelope.bytes()).await
+}
+
+async fn standby_reports(network: &Network, line: &str) -> bool {
+    network.exchange(1, "GET /metrics HTTP/1.0", &[]).await.1.lines().any(|it| it == line)
+}
+
+#[tokio::test]
+async fn an_envelope_that_another_has_ordered_is_reported_and_not_admitted() {
+    let network = Network::running(4).await;
+    let envelope = network.payment(1, 100_000);
+    let result = network.settle(0, &envelope).await;
+    let Ok(Fate::Certified(reported)) = hold(&network, &envelope, 60_000).await else { panic!() };
+    assert_eq!(reported.result, result.result);
+    assert!(standby_reports(&network, "tallyrun_admitted_envelopes_total 0").await);
+}
+
+#[tokio::test]
+async fn an_envelope_that_the_chain_leaves_out_is_admitted_through_the_usual_checks() {
+    let network = Network::running(4).await;
+    let envelope = network.payment(1, 100_000);
+    let forged = Envelope::new(envelope.content().clone(), vec![Signature([1; 64])]).unwrap();
+    assert_eq!(hold(&network, &forged, 60_000).await, Err(Code::BadSignature));
+    assert_eq!(hold(&network, &envelope, 60_000).await, Ok(Fate::Pending));
+    let path = format!("/v1/envelopes/{}", envelope.id());
+    eventually(async || {
+        matches!(network.get(2, &path).await, Ok(Fate::Certified(_))).then_some(())
+    })
+    .await;
+    assert!(standby_reports(&network, r#"tallyrun_holds_total{end="admitted"} 1"#).await);
+}
+
+#[tokio::test]
+async fn a_hold_that_has_ended_in_a_refusal_orders_nothing() {
+    let network = Network::running(4).await;
+    let (released, later) = (network.payment(1, 100_000), network.payment(2, 100_000));
+    assert_eq!(hold(&network, &released, 100).await, Err(Code::HoldEnded));
+    assert_eq!(hold(&network, &later, 60_000).await, Ok(Fate::Pending));
+    network.settle(1, &later).await;
+    let path = format!("/v1/envelopes/{}?wait=none", released.id());
+    assert_eq!(network.get(1, &path).await, Ok(Fate::Unknown));
+}
+
+#[tokio::test]
+async fn a_stalled_chain_gets_no_copies() {
+    let mut network = Network::running(4).await;
+    network.stop(2);
+    network.stop(3);
+    let refused = async || {
+        let answer = hold(&network, &network.payment(1, 100_000), 1_000).await;
+        (answer == Err(Code::NoQuorum)).then_some(())
+    };
+    eventually(refused).await;
+    assert!(standby_reports(&network, "tallyrun_admitted_envelopes_total 0").await);
+}
