@@ -14,7 +14,7 @@ from .errors import (
     TallyrunError,
 )
 from .genesis import Genesis
-from .keys import SecretKey
+from .keys import SecretKey, Signer
 from .parties import (
     AdmitParty,
     Decision,
@@ -101,6 +101,7 @@ __all__ = [
     "SecretKey",
     "SetQuotas",
     "SetRecoveryKey",
+    "Signer",
     "Suspend",
     "Sweep",
     "TallyrunError",

@@ -1,21 +1,31 @@
-"""One validator's API, and how it has been serving this client."""
+"""One validator's API."""
 
+import asyncio
 import json
+import logging
 import time
 from collections.abc import Mapping
+from urllib.parse import urlsplit
 
 import aiohttp
 
-from .errors import MalformedError, Problem, RefusedError, UnreachableError
+from .errors import (
+    ForgeryError,
+    MalformedError,
+    Problem,
+    RefusedError,
+    TallyrunError,
+    UnreachableError,
+)
 
-HOLD_MS = 5_000
-"""How long a validator is asked to hold a request before it says how far things have got."""
+_log = logging.getLogger("tallyrun")
+
+_WAIT_MS = 5_000
+"""How long a validator is asked to keep a request before it says how far things have got."""
 
 _BINARY = "application/octet-stream"
-_TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=2, sock_read=HOLD_MS / 1e3 + 3)
+_TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=2, sock_read=_WAIT_MS / 1e3 + 3)
 _MAX_ANSWER_BYTES = 32 << 20
-# A liar could name any time.
-_LONGEST_REST_S = 5.0
 _MAX_MESSAGE_CHARS = 300
 
 
@@ -24,13 +34,20 @@ class Link:
         if not url.startswith(("http://", "https://")):
             raise ValueError(f"{url!r} is not a validator's URL, such as http://127.0.0.1:8640")
         self.url = url.rstrip("/")
-        self.rests_until = 0.0
-        """It is asked nothing before this."""
-        self.suspect_until = 0.0
-        """It is asked only after the others before this."""
 
-    def suspect(self, seconds: float) -> None:
-        self.suspect_until = max(self.suspect_until, time.monotonic() + seconds)
+    async def round_trip_ms(self) -> int | None:
+        """The time to open a connection, if one opens within a second."""
+        url, loop = urlsplit(self.url), asyncio.get_running_loop()
+        port, began = url.port or (443 if url.scheme == "https" else 80), clock_ms()
+        try:
+            async with asyncio.timeout(1):
+                transport, _ = await loop.create_connection(
+                    asyncio.Protocol, url.hostname or "", port
+                )
+        except OSError:
+            return None
+        transport.close()
+        return clock_ms() - began
 
     async def request(
         self,
@@ -46,7 +63,7 @@ class Link:
             async with session.request(
                 "GET" if body is None else "POST",
                 self.url + path,
-                params={**query, "timeout_ms": HOLD_MS},
+                params={**query, "timeout_ms": _WAIT_MS},
                 headers={"Accept": _BINARY, "Content-Type": _BINARY, **headers},
                 data=body,
                 allow_redirects=False,
@@ -60,11 +77,19 @@ class Link:
             raise UnreachableError(str(error) or type(error).__name__) from error
         if response.status == 200:
             return bytes(answer)
-        problem = _problem(response.status, answer)
-        if problem.retry_after_ms is not None:
-            rest_ms = min(problem.retry_after_ms, _LONGEST_REST_S * 1e3)
-            self.rests_until = time.monotonic() + rest_ms / 1e3
-        raise RefusedError(problem)
+        raise RefusedError(_problem(response.status, answer))
+
+
+def clock_ms() -> int:
+    """The time on the policy's clock."""
+    return time.monotonic_ns() // 1_000_000
+
+
+def describe(validator: int, failure: TallyrunError) -> str:
+    """Also logs a false answer."""
+    if isinstance(failure, ForgeryError | MalformedError):
+        _log.warning("validator %d of the list gave a false answer: %s", validator, failure)
+    return f"validator {validator} of the list: {failure}"
 
 
 def _problem(status: int, body: bytearray) -> Problem:

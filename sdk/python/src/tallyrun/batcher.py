@@ -9,7 +9,7 @@ from . import transactions
 from ._codec import encode
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
-from .keys import SecretKey
+from .keys import Signer
 from .proofs import Certified, Outcome
 from .transactions import Transaction
 from .verdicts import Verdict
@@ -43,7 +43,7 @@ class Batcher:
     def __init__(
         self,
         client: Client,
-        keys: Sequence[SecretKey],
+        keys: Sequence[Signer],
         *,
         linger: float = 0.025,
         timeout: float = DEFAULT_TIMEOUT,
@@ -92,7 +92,9 @@ class Batcher:
 
     async def _send(self, gathered: list[tuple[Entry, asyncio.Future[Batched]]]) -> None:
         try:
-            envelope = self._client.sign([entry for entry, _ in gathered], self._keys)
+            # A signer may have to wait for a device.
+            entries = [entry for entry, _ in gathered]
+            envelope = await asyncio.to_thread(self._client.sign, entries, self._keys)
             if self._save:
                 self._save(envelope)
             verdict = await self._client.submit(envelope, timeout=self._timeout)

@@ -8,7 +8,7 @@ from typing import Any, Self, TypeVar
 from .accounts import CertifiedAccount
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
-from .keys import SecretKey
+from .keys import Signer
 from .proofs import Executed
 from .transactions import Transaction
 from .verdicts import Verdict
@@ -48,7 +48,7 @@ class BlockingClient:
     def min_height(self) -> int:
         return self._client.min_height
 
-    def sign(self, entries: Iterable[Entry | Transaction], keys: Sequence[SecretKey]) -> Envelope:
+    def sign(self, entries: Iterable[Entry | Transaction], keys: Sequence[Signer]) -> Envelope:
         return self._client.sign(entries, keys)
 
     def submit(self, envelope: Envelope, *, timeout: float = DEFAULT_TIMEOUT) -> Verdict:

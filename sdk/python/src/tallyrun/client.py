@@ -13,25 +13,30 @@ from typing import Any, Self, TypeVar
 
 import aiohttp
 
-from ._canvass import Canvass
 from ._codec import U64, decode_as, encode
-from ._link import Link
+from ._courier import Courier, on_clock
+from ._delivery import Attempt, Delivery, Terms
+from ._hedged_read import HedgedRead
+from ._link import Link, clock_ms
+from ._roster import Roster
 from .accounts import CertifiedAccount
 from .envelope import Entry, Envelope
 from .errors import DeadlineError, MalformedError, RefusedError
 from .genesis import Genesis
-from .keys import SecretKey
+from .keys import Signer, read_pass
 from .proofs import Certified, CertifiedBlock, Executed, ExpiryStatement, Fate
 from .transactions import Transaction
-from .verdicts import Expired, Refused, Unknown, Verdict
+from .verdicts import Expired, Unknown, Verdict
 from .verifier import Verifier
 
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT = 30.0
 
-# How long to wait for one validator before also asking another.
-_PATIENCE_S = 2.5
+# The guess at a round trip that has not been measured.
+_UNMEASURED_MS = 250
+# Each client adds up to this to each round trip, so that a dead validator's members spread out.
+_SPREAD_MS = 20
 # A follower whose last block is older than this is catching up.
 _BEHIND_MS = 5_000
 _SHORT_ANSWER_BYTES = 8 << 10
@@ -59,12 +64,15 @@ class Client:
         *,
         lifetime: float = 60.0,
         min_height: int = 0,
-        reader: SecretKey | None = None,
+        reader: Signer | None = None,
         tls: ssl.SSLContext | None = None,
     ) -> None:
         self._links = [Link(url) for url in dict.fromkeys(urls)]
         if not self._links:
             raise ValueError("give at least one validator's URL")
+        self._roster = Roster(0, (_UNMEASURED_MS + _spread() for _ in self._links))
+        self._submissions = 0
+        self._background: set[asyncio.Task[Any]] = set()
         self.genesis = genesis
         self.verifier = Verifier(genesis)
         # Block time trails the clock, so an expiry at the very horizon would be too far ahead.
@@ -94,6 +102,9 @@ class Client:
         await self.close()
 
     async def close(self) -> None:
+        for task in self._background:
+            task.cancel()
+        await asyncio.gather(*self._background, return_exceptions=True)
         if self._session:
             await self._session.close()
 
@@ -102,7 +113,7 @@ class Client:
         """The highest height that this client has verified. No read is answered from below it."""
         return self._min_height
 
-    def sign(self, entries: Iterable[Entry | Transaction], keys: Sequence[SecretKey]) -> Envelope:
+    def sign(self, entries: Iterable[Entry | Transaction], keys: Sequence[Signer]) -> Envelope:
         """Makes a new envelope. To retry, submit it again: signing twice pays twice."""
         whole = [it if isinstance(it, Entry) else Entry(0, False, it) for it in entries]
         expiry = _now_ms() + self._lifetime_ms
@@ -113,7 +124,46 @@ class Client:
 
         It is safe to call any number of times with one envelope, from any process, and to cancel.
         """
-        return await self._pursue(envelope.id, envelope.content.expiry, bytes(envelope), timeout)
+        self._submissions += 1
+        if self._submissions == 2:
+            self._leave_running(asyncio.create_task(self.survey()))
+        expiry, path = envelope.content.expiry, f"/v1/envelopes/{envelope.id.hex()}"
+
+        async def ask(attempt: Attempt) -> bytes:
+            if attempt.taken:
+                return await self._request(attempt.validator, path, {"expiry": expiry})
+            query = {"hold": "true"} if attempt.role == "standby" else {}
+            return await self._request(attempt.validator, "/v1/envelopes", query, bytes(envelope))
+
+        async def inquire_once_expired() -> Verdict:
+            await asyncio.sleep((expiry - _now_ms()) / 1e3)
+            return await self.lookup(envelope, timeout=timeout)
+
+        terms = Terms(len(bytes(envelope)), self.verifier.max_faulty, on_clock(expiry))
+        delivery = Delivery(self._roster, terms, clock_ms())
+        courier = Courier(delivery, ask, lambda answer: self._fate(answer, envelope.id, expiry))
+        ways: list[asyncio.Task[Verdict]]
+        ways = [asyncio.create_task(courier.run()), asyncio.create_task(inquire_once_expired())]
+        verdict = None
+        try:
+            done, _ = await asyncio.wait(ways, timeout=timeout, return_when="FIRST_COMPLETED")
+            verdict = done.pop().result() if done else courier.inconclusive()
+            return verdict
+        finally:
+            delivery.close()
+            for task in [*ways, *courier.requests]:
+                # Hanging up costs the connection, and standbys are about to answer anyway.
+                if task in ways or not isinstance(verdict, Certified):
+                    task.cancel()
+                self._leave_running(task)
+
+    async def survey(self) -> None:
+        """Finds out which validators are near. A client does so itself at its second envelope."""
+        self._submissions += 2
+        round_trips = await asyncio.gather(*(link.round_trip_ms() for link in self._links))
+        for validator, round_trip_ms in enumerate(round_trips):
+            if round_trip_ms is not None:
+                self._roster.measure(validator, round_trip_ms + _spread())
 
     async def lookup(
         self, envelope: Envelope | bytes, *, timeout: float = DEFAULT_TIMEOUT
@@ -123,11 +173,26 @@ class Client:
         An id alone gives ``Certified`` or ``Unknown``: validators attest to whatever expiry they
         are asked about, and only the envelope shows the true one.
         """
-        if isinstance(envelope, Envelope):
-            verdict = await self._pursue(envelope.id, envelope.content.expiry, None, timeout)
-        else:
-            verdict = await self._pursue(envelope, None, None, timeout)
-        return Unknown(verdict.problem.message) if isinstance(verdict, Refused) else verdict
+        known = envelope if isinstance(envelope, Envelope) else None
+        id_ = envelope.id if isinstance(envelope, Envelope) else envelope
+        expiry = known.content.expiry if known else None
+        query = {} if expiry is None else {"expiry": expiry}
+        statements: dict[int, ExpiryStatement] = {}
+
+        async def ask(validator: int) -> Verdict | None:
+            answer = await self._request(validator, f"/v1/envelopes/{id_.hex()}", query)
+            fate = await self._fate(answer, id_, expiry)
+            if isinstance(fate, Certified):
+                return fate
+            if isinstance(fate, ExpiryStatement):
+                statements[fate.validator] = fate
+            proven = len(statements) > self.verifier.max_faulty
+            return Expired(tuple(statements.values())) if proven else None
+
+        try:
+            return await self._read(ask, timeout)
+        except (RefusedError, DeadlineError) as failure:
+            return Unknown(str(failure))
 
     async def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:
         """The account, or proof that there is none, at or above ``min_height``."""
@@ -139,21 +204,21 @@ class Client:
             self.verifier.account(read, account, min_height)
             return read
 
-        async def ask(link: Link) -> CertifiedAccount:
+        async def ask(validator: int) -> CertifiedAccount:
             answer = await self._request(
-                link, f"/v1/accounts/{account}", {"min_height": min_height}
+                validator, f"/v1/accounts/{account}", {"min_height": min_height}
             )
             read = await _examine(check, answer)
             self._saw(read.height)
             return read
 
-        return await self._read(self._links, ask, timeout)
+        return await self._read(ask, timeout)
 
     async def blocks(
         self, height: int, index: int = 0, *, timeout: float = DEFAULT_TIMEOUT
     ) -> tuple[CertifiedBlock, ...]:
         """One or more consecutive blocks, with every transaction from this place on."""
-        return await self._page(self._links, height, index, timeout)
+        return await self._page(height, index, timeout)
 
     async def follow(
         self, height: int = 1, index: int = 0, *, timeout: float = DEFAULT_TIMEOUT
@@ -163,102 +228,73 @@ class Client:
         Raises ``DeadlineError`` if no block, not even an empty one, arrives for ``timeout``.
         To resume, pass the height of the last transaction that you handled, and its index plus 1.
         """
-        links = self._links
+        behind = False
         while True:
-            page = await self._page(links, height, index, timeout)
+            page = await self._page(height, index, timeout, anywhere=behind)
             for block in page:
                 for executed in block.transactions(index):
                     yield executed
                 height, index = height + 1, 0
             # Changing the source keeps a liar from holding us back by trickling true blocks.
             behind = _now_ms() - page[-1].proof.checkpoint.time > _BEHIND_MS
-            links = random.sample(links, len(links)) if behind else self._links
 
-    async def _pursue(
-        self, envelope: bytes, expiry: int | None, body: bytes | None, timeout: float
-    ) -> Verdict:
-        statements: dict[int, ExpiryStatement] = {}
-
-        def check(answer: bytes) -> object:
-            fate = decode_as(Fate, answer)
+    async def _fate(self, answer: bytes, envelope: bytes, expiry: int | None) -> Fate:
+        def check(answer: bytes) -> Fate:
+            fate: Fate = decode_as(Fate, answer)
             if isinstance(fate, Certified):
                 self.verifier.result(fate, envelope)
             elif isinstance(fate, ExpiryStatement):
                 self.verifier.expiry(fate, envelope, expiry)
             return fate
 
-        async def ask(link: Link) -> Verdict | None:
-            fate = await _examine(check, await self._fate(link, envelope, expiry, body))
-            if isinstance(fate, Certified):
-                self._saw(fate.height)
-                return fate
-            if isinstance(fate, ExpiryStatement):
-                statements[fate.validator] = fate
-            proven = len(statements) > self.verifier.max_faulty
-            return Expired(tuple(statements.values())) if proven else None
+        fate = await _examine(check, answer)
+        self._saw(fate.height if isinstance(fate, Certified) else 0)
+        return fate
 
-        # A refusal counts only if an honest validator is among those that gave it.
-        enough = self.verifier.max_faulty + 1 if body else len(self._links)
-        canvass = Canvass(self._links, ask, _PATIENCE_S, enough)
-        try:
-            async with asyncio.timeout(timeout):
-                return await canvass.run()
-        except RefusedError as refused:
-            problem = refused.problem
-        except TimeoutError:
-            if not (refusal := canvass.refusal()):
-                return Unknown(canvass.last_failure)
-            problem = refusal
-        # Past its expiry an envelope is only asked about, and may well have committed before.
-        late = expiry is not None and _now_ms() > expiry
-        return Unknown(canvass.last_failure) if late else Refused(problem)
+    def _leave_running(self, task: asyncio.Task[Any]) -> None:
+        def forget(_: object) -> None:
+            self._background.discard(task)
+            # Nobody waits for it, so its failure is of no interest.
+            if not task.cancelled():
+                task.exception()
 
-    async def _fate(
-        self, link: Link, envelope: bytes, expiry: int | None, body: bytes | None
-    ) -> bytes:
-        query: dict[str, int | str] = {"wait": "certified"}
-        if expiry is not None:
-            if body and _now_ms() <= expiry:
-                try:
-                    return await self._request(link, "/v1/envelopes", query, body)
-                except RefusedError as refused:
-                    if refused.problem.code != "expired":
-                        raise
-            query["expiry"] = expiry
-        return await self._request(link, f"/v1/envelopes/{envelope.hex()}", query)
+        self._background.add(task)
+        task.add_done_callback(forget)
 
     async def _page(
-        self, links: Sequence[Link], height: int, index: int, timeout: float
+        self, height: int, index: int, timeout: float, anywhere: bool = False
     ) -> tuple[CertifiedBlock, ...]:
         def check(answer: bytes) -> tuple[CertifiedBlock, ...]:
             page: tuple[CertifiedBlock, ...] = decode_as(tuple[CertifiedBlock, ...], answer)
             self.verifier.blocks(page, height, index)
             return page
 
-        async def ask(link: Link) -> tuple[CertifiedBlock, ...] | None:
-            answer = await self._request(link, "/v1/blocks", {"height": height, "index": index})
+        async def ask(validator: int) -> tuple[CertifiedBlock, ...] | None:
+            answer = await self._request(
+                validator, "/v1/blocks", {"height": height, "index": index}
+            )
             page = await _examine(check, answer)
             self._saw(page[-1].height if page else 0)
             return page or None
 
-        return await self._read(links, ask, timeout)
+        return await self._read(ask, timeout, anywhere)
 
     async def _read(
         self,
-        links: Sequence[Link],
-        ask: Callable[[Link], Coroutine[Any, Any, T | None]],
+        ask: Callable[[int], Coroutine[Any, Any, T | None]],
         timeout: float,
+        anywhere: bool = False,
     ) -> T:
-        canvass = Canvass(links, ask, _PATIENCE_S, len(links))
+        read = HedgedRead(self._roster, ask, anywhere)
         try:
             async with asyncio.timeout(timeout):
-                return await canvass.run()
+                return await read.run()
         except TimeoutError:
-            message = f"no verified answer in {timeout} s (last failure: {canvass.last_failure})"
+            message = f"no verified answer in {timeout} s (last failure: {read.last_failure})"
             raise DeadlineError(message) from None
 
     async def _request(
-        self, link: Link, path: str, query: Mapping[str, int | str], body: bytes | None = None
+        self, validator: int, path: str, query: Mapping[str, int | str], body: bytes | None = None
     ) -> bytes:
         if self._session is None:
             connector = aiohttp.TCPConnector(
@@ -267,14 +303,16 @@ class Client:
             self._session = aiohttp.ClientSession(
                 connector=connector, auto_decompress=False, skip_auto_headers=["Accept-Encoding"]
             )
-        return await link.request(self._session, path, query, self._authorization(), body)
+        return await self._links[validator].request(
+            self._session, path, query, self._authorization(), body
+        )
 
     def _authorization(self) -> dict[str, str]:
         if self._reader is None:
             return {}
         if self._pass[0] - _now_ms() < _PASS_LIFETIME_MS / 2:
             expiry = _now_ms() + _PASS_LIFETIME_MS
-            self._pass = (expiry, self._reader.read_pass(self.genesis.network, expiry))
+            self._pass = (expiry, read_pass(self._reader, self.genesis.network, expiry))
         return {"Authorization": f"Bearer {self._pass[1]}"}
 
     def _saw(self, height: int) -> None:
@@ -290,3 +328,7 @@ async def _examine(check: Callable[[bytes], T], answer: bytes) -> T:
 
 def _now_ms() -> int:
     return time.time_ns() // 1_000_000
+
+
+def _spread() -> int:
+    return random.randrange(_SPREAD_MS)

@@ -9,7 +9,7 @@ from . import transactions
 from ._codec import U64, Bytes32, Bytes64, Canonical, encode
 from ._hashing import digest
 from .errors import MalformedError
-from .keys import SecretKey
+from .keys import Signer, checked_signature
 from .transactions import Transaction
 
 MAX_BYTES = 256 << 10
@@ -70,10 +70,10 @@ class Envelope(Canonical):
         expiry: int,
         nonce: int,
         entries: Sequence[Entry],
-        keys: Sequence[SecretKey],
+        keys: Sequence[Signer],
     ) -> Self:
         content = Content(network, expiry, nonce, tuple(key.public for key in keys), tuple(entries))
-        envelope = cls(content, tuple(key.sign(content.id) for key in keys))
+        envelope = cls(content, tuple(checked_signature(key, content.id) for key in keys))
         if len(bytes(envelope)) > MAX_BYTES:
             raise MalformedError(f"an envelope may have at most {MAX_BYTES} bytes")
         return envelope

@@ -3,7 +3,7 @@
 import os
 import tomllib
 from pathlib import Path
-from typing import Self
+from typing import Protocol, Self
 
 from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
@@ -22,6 +22,29 @@ def verifies(key: bytes, signed: bytes, signature: bytes) -> bool:
     except BadSignatureError:
         return False
     return True
+
+
+class Signer(Protocol):
+    """Whatever can sign for a party: a ``SecretKey``, or a key in an HSM or a signing service."""
+
+    @property
+    def public(self) -> bytes: ...
+
+    def sign(self, signed: bytes, /) -> bytes:
+        """A plain Ed25519 signature on 41 bytes: the byte 8, ``tallyrun``, and this digest."""
+
+
+def checked_signature(signer: Signer, signed: bytes) -> bytes:
+    """A device that is set to another key or scheme is found out here, not by f+1 validators."""
+    signature = signer.sign(signed)
+    if not isinstance(signer, SecretKey) and not verifies(signer.public, signed, signature):
+        raise MalformedError(f"the signature made for {signer.public.hex()} does not verify")
+    return signature
+
+
+def read_pass(signer: Signer, network: bytes, expiry: int) -> str:
+    claim = signer.public + encode(expiry, U64)
+    return (claim + checked_signature(signer, digest("read-pass", network + claim))).hex()
 
 
 class SecretKey:
@@ -65,5 +88,4 @@ class SecretKey:
 
     def read_pass(self, network: bytes, expiry: int) -> str:
         """The bearer token that lets its holder read as this party until ``expiry``."""
-        claim = self.public + encode(expiry, U64)
-        return (claim + self.sign(digest("read-pass", network + claim))).hex()
+        return read_pass(self, network, expiry)

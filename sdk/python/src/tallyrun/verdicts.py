@@ -18,7 +18,7 @@ class Expired:
 
 @dataclass(frozen=True)
 class Refused:
-    """At least f+1 validators turned it down, for good or until the time was up.
+    """At least f+1 validators turned it down, for good or until the time was up, and none holds it.
 
     A liar may have kept a copy all the same, so submit the same envelope again or see it expire.
     """

@@ -1,0 +1,90 @@
+"""Asks one validator after another, without hanging up on the slow ones, until one concludes."""
+
+import asyncio
+import random
+from collections import Counter
+from collections.abc import Callable, Coroutine
+from typing import Any, Generic, TypeVar
+
+from ._delivery import commonest
+from ._link import clock_ms, describe
+from ._roster import Roster
+from .errors import Problem, RefusedError, TallyrunError
+
+T = TypeVar("T")
+
+# How long to wait for one validator before also asking another.
+_PATIENCE_S = 2.5
+_PAUSE_STEP_S = 0.01
+_LONGEST_PAUSE_S = 0.25
+
+
+class HedgedRead(Generic[T]):
+    """``ask`` returns the conclusion, or ``None`` for an answer that does not settle the matter.
+
+    With ``anywhere`` it takes validators at random, and otherwise the nearest first.
+    """
+
+    def __init__(
+        self, roster: Roster, ask: Callable[[int], Coroutine[Any, Any, T | None]], anywhere: bool
+    ) -> None:
+        self._roster = roster
+        self._ask = ask
+        self._anywhere = anywhere
+        self._open: dict[asyncio.Task[T | None], int] = {}
+        self._asked: Counter[int] = Counter()
+        self._refusals: dict[int, Problem] = {}
+        self.last_failure: str | None = None
+
+    async def run(self) -> T:
+        """Raises ``RefusedError`` once all have refused for good. The caller sets a deadline."""
+        try:
+            while True:
+                if (validator := self._choose()) is not None:
+                    self._asked[validator] += 1
+                    self._open[asyncio.create_task(self._hear(validator))] = validator
+                seconds = _LONGEST_PAUSE_S if validator is None else _PATIENCE_S
+                if (conclusion := await self._wait(seconds)) is not None:
+                    return conclusion
+                if len(self._refusals) == len(self._roster):
+                    raise RefusedError(commonest(self._refusals.values()))
+                await asyncio.sleep(min(_PAUSE_STEP_S * self._asked.total(), _LONGEST_PAUSE_S))
+        finally:
+            for task in self._open:
+                task.cancel()
+
+    def _choose(self) -> int | None:
+        now, busy = clock_ms(), {*self._open.values(), *self._refusals}
+        ready = [it for it in self._roster.ranked(now) if it not in busy]
+        if self._anywhere:
+            random.shuffle(ready)
+        return min(
+            ready, key=lambda it: (self._asked[it], self._roster.is_avoided(it, now)), default=None
+        )
+
+    async def _wait(self, seconds: float) -> T | None:
+        if not self._open:
+            return None
+        done, _ = await asyncio.wait(self._open, timeout=seconds, return_when="FIRST_COMPLETED")
+        for task in done:
+            if (conclusion := task.result()) is not None:
+                # Those asked earlier have been overtaken.
+                for slow in list(self._open.values())[: list(self._open).index(task)]:
+                    self._roster.blame(slow, "slow", clock_ms(), clock_ms())
+                return conclusion
+            del self._open[task]
+        return None
+
+    async def _hear(self, validator: int) -> T | None:
+        asked = clock_ms()
+        try:
+            return await self._ask(validator)
+        except TallyrunError as failure:
+            self.last_failure = describe(validator, failure)
+            if not isinstance(failure, RefusedError):
+                self._roster.blame(validator, "failed", asked, clock_ms())
+            elif failure.problem.retry_after_ms is None:
+                self._refusals[validator] = failure.problem
+            else:
+                self._roster.rest(validator, failure.problem.retry_after_ms, clock_ms())
+            return None

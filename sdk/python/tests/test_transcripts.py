@@ -1,0 +1,80 @@
+"""Replays the transcripts that this policy shares with the Rust SDK's."""
+
+from pathlib import Path
+
+import pytest
+
+from tallyrun import Problem
+from tallyrun._delivery import Attempt, Delivery, Terms
+from tallyrun._roster import Roster
+
+TRANSCRIPTS = Path(__file__).parents[3] / "crates/client/tests/transcripts"
+
+
+class Replay:
+    """Has a method for each command."""
+
+    def network(self, _now, validators):
+        self.roster = Roster(0, range(100, 100 + int(validators)))
+        self.named, self.unnamed = {}, []
+        return ""
+
+    def send(self, now, name, patience=None):
+        self.named[name] = (self._begin(100, now, patience and now + int(patience)), {})
+        return self.tick(now, name)
+
+    def tick(self, now, name, *going_on):
+        delivery, asked = self.named[name]
+        if delivery.is_over(now):
+            return self.deadline(now, name)
+        requests: list[Attempt] = [*going_on, *delivery.poll(now)]
+        assert delivery.deadline() > now, "it would spin"
+        asked.update({(it.role, it.validator): it for it in requests})
+        return ", ".join(f"{'ask' if it.taken else it.role} {it.validator}" for it in requests)
+
+    def reply(self, now, name, role, validator, answer, pause=None):
+        delivery, asked = self.named[name]
+        attempt = asked[role, int(validator)]
+        if pause:
+            answer = Problem(answer, "", None if pause == "never" else int(pause))
+        return self.tick(now, name, *([attempt] if delivery.replied(attempt, answer, now) else []))
+
+    def deadline(self, _now, name):
+        problem = self.named[name][0].refusal()
+        return f"refused {problem.code}" if problem else "unknown"
+
+    def certified(self, now, name, ordered):
+        return self._settle([self.named.pop(name)[0]], int(ordered), now)
+
+    def leads(self, now, count, size):
+        deliveries = [self._begin(int(size), now, None) for _ in range(int(count))]
+        self.unnamed += deliveries
+        return " ".join(str(delivery.poll(now)[0].validator) for delivery in deliveries)
+
+    def rounds(self, now):
+        return str(sum(bool(delivery.poll(now)) for delivery in self.unnamed))
+
+    def settle(self, now, ordered):
+        unnamed, self.unnamed = self.unnamed, []
+        return self._settle(unnamed, int(ordered), now)
+
+    def _begin(self, size, now, gives_up):
+        terms = Terms(size, (len(self.roster) - 1) // 3, 60_000, gives_up)
+        return Delivery(self.roster, terms, now)
+
+    def _settle(self, deliveries, ordered, now):
+        for delivery in deliveries:
+            delivery.certified(ordered, now)
+            delivery.close()
+        everybody = range(len(self.roster))
+        return " ".join(str(it) for it in everybody if self.roster.is_avoided(it, now))
+
+
+@pytest.mark.parametrize("name", ["liars", "refusals", "load"])
+def test_the_policy_is_that_of_the_rust_sdk(name):
+    replay = Replay()
+    for line in (TRANSCRIPTS / f"{name}.txt").read_text().splitlines():
+        if line and not line.startswith("#"):
+            command, _, expected = line.partition("->")
+            now, verb, *words = command.split()
+            assert getattr(replay, verb)(int(now), *words) == expected.strip(), line
