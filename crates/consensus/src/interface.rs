@@ -10,7 +10,7 @@ use tallyrun_protocol::{
     Urgency, ValidatorId, View,
 };
 
-use crate::{Certificates, Evidence, Message};
+use crate::{Certificates, Evidence, Message, Misbehaviour, Notice, SkipReason};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -26,7 +26,9 @@ pub struct Now {
 pub struct Config {
     /// The least time between this validator's batches. By default it grows with the network.
     pub batch_period_ms: Option<u64>,
-    pub tips: Tips,
+    /// Δ: the longest that a message between honest validators should take, with the time to sync and
+    /// to handle it. Every timer follows from it. Too short a value costs views, never safety.
+    pub max_delay_ms: u64,
     /// Whether checkpoint signatures may wait to ride with another message.
     pub lazy_endorsements: bool,
     pub execute_on: ExecuteOn,
@@ -36,7 +38,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             batch_period_ms: None,
-            tips: Tips::Optimistic,
+            max_delay_ms: 240,
             lazy_endorsements: false,
             execute_on: ExecuteOn::Vote,
         }
@@ -53,16 +55,6 @@ pub enum ExecuteOn {
     Qc,
     /// Once this validator has voted for it, so that the endorsement is ready when the QC forms.
     Vote,
-}
-
-/// Which batches a leader orders.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Tips {
-    /// Those that a quorum has marked as held.
-    Acknowledged,
-    /// All that it holds itself, unless their author has been withholding.
-    Optimistic,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,6 +78,8 @@ pub enum Event {
     /// The state now comes from a certified snapshot, taken after this block. Commits go on from
     /// there; nothing changes if they are past it already.
     Restore(Block),
+    /// The round trip to each validator in ms, so that near ones can be asked first.
+    RoundTrips(Vec<u64>),
 }
 
 #[derive(Clone, Debug)]
@@ -106,6 +100,7 @@ pub enum Action {
     ExecuteTentatively(Block, Vec<Batch>),
     /// A peer wants history: answer it from the [`Archive`], on any thread, or drop it if busy.
     Query(crate::Query),
+    Notice(Notice),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -181,14 +176,16 @@ pub struct Status {
 }
 
 /// How a validator looks from here.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Standing {
-    /// It is taking part in recent views.
+    /// It has been heard from lately.
     pub active: bool,
-    /// The schedule passes it over.
-    pub benched: bool,
-    /// It sent something that no honest validator sends.
-    pub shunned: bool,
+    /// Why the committed chain passes it over as leader.
+    pub skipped: Option<SkipReason>,
+    /// Why its signatures are checked apart.
+    pub misbehaviour: Option<Misbehaviour>,
+    /// Its batches have held up our votes, so we ask leaders to wait until we have them.
+    pub late_batches: bool,
     pub turns_led: u64,
     pub turns_missed: u64,
 }

@@ -10,6 +10,7 @@ mod interface;
 mod liveness;
 mod mempool;
 mod message;
+mod notice;
 mod query;
 mod safety;
 mod steps;
@@ -17,12 +18,13 @@ mod votes;
 
 pub use interface::{
     Action, Archive, Config, Event, ExecuteOn, Now, Record, Recovered, Safety, Standing, Status,
-    SyncId, Tips,
+    SyncId,
 };
 pub use liveness::leader_election;
 pub use message::{
     BatchRange, Certificates, Endorsement, Evidence, LaneAcks, Message, Proposal, Tc, Timeout, Vote,
 };
+pub use notice::{Misbehaviour, Notice, SkipReason, TimeoutReason};
 pub use query::Query;
 pub use safety::block_tree::genesis_block;
 pub use safety::scheme::{Bls, SignatureScheme};

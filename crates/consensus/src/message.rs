@@ -11,15 +11,16 @@ use crate::query::BLOCKS_MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
+    /// From its leader, or from a voter whom we asked for it.
     Proposal(Proposal),
     Vote(Vote),
     Timeout(Timeout),
-    /// From a leader entering its view, and from anyone whose view drags on.
+    /// From anyone who enters a view, or whose view drags on.
     Certificates(Certificates),
     Endorsement(Endorsement),
     /// The latest batch of the sender's own lane.
     Batch(Batch),
-    /// How far the sender holds each lane, for those who lead next.
+    /// For those who lead next.
     LaneAcks(LaneAcks),
     /// A starting validator asks how far the others have got.
     Probe {
@@ -29,7 +30,7 @@ pub enum Message {
         nonce: u64,
         certificates: Certificates,
     },
-    /// Asks for the chain above `after`, towards the certified block `toward`.
+    /// Asks for the chain above `after`, towards the block `toward`, certified or proposed.
     FetchBlocks {
         after: Height,
         toward: Digest,
@@ -116,11 +117,16 @@ pub struct Endorsement {
     pub signature: bls::Signature,
 }
 
+/// How far the sender holds the lanes that it does not vouch for in advance, sorted by lane.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneAcks {
-    pub tips: Vec<Tip>,
-    /// Whether the sender has lately had to wait for batches in order to vote.
-    pub withheld: bool,
+    pub tips: Vec<(ValidatorId, Tip)>,
+}
+
+impl LaneAcks {
+    pub fn tip(&self, lane: ValidatorId) -> Option<Tip> {
+        self.tips.binary_search_by_key(&lane, |&(lane, _)| lane).ok().map(|at| self.tips[at].1)
+    }
 }
 
 /// The batches of a lane from `tip` back to, and without, the sequence `after`.

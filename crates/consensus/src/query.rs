@@ -2,7 +2,7 @@
 
 use tallyrun_protocol::{Batch, Block, Height, Qc, Tip, Urgency, ValidatorId};
 
-use crate::{Archive, BatchRange, Message};
+use crate::{Archive, BatchRange, Message, Proposal};
 
 /// A reply to a validator that is far behind stops at the first commit past this many blocks.
 const BLOCKS_WANTED: usize = 128;
@@ -20,9 +20,18 @@ pub struct Query {
 #[derive(Clone, Debug)]
 pub(crate) enum Subject {
     /// The committed blocks above `after` up to `committed`, and then the uncommitted `tail`.
-    Blocks { after: Height, committed: Height, tail: Vec<(Block, Option<Qc>)> },
+    Blocks {
+        after: Height,
+        committed: Height,
+        tail: Vec<(Block, Option<Qc>)>,
+    },
+    Proposal(Box<Proposal>),
     /// The uncommitted batches at hand, and then at most `room` work from the committed `ranges`.
-    Batches { held: Vec<Batch>, ranges: Vec<BatchRange>, room: u64 },
+    Batches {
+        held: Vec<Batch>,
+        ranges: Vec<BatchRange>,
+        room: u64,
+    },
 }
 
 impl Query {
@@ -34,6 +43,7 @@ impl Query {
                 let chain = archived.chain(tail.iter().cloned().map(Some));
                 Vec::from_iter(blocks(chain.map_while(|block| block)))
             }
+            Subject::Proposal(proposal) => vec![Message::Proposal(Proposal::clone(proposal))],
             Subject::Batches { held, ranges, room } => {
                 let mut room = Some(*room);
                 let archived = ranges

@@ -8,12 +8,15 @@ const NAMED = 3;
 
 export const quorumOf = (size) => size - Math.floor((size - 1) / 3);
 
+export const inWords = (reason) => reason.replaceAll("_", " ");
+
 /** How one validator looks from here. */
-export function judge({ shunned, connected, active, benched }) {
-  if (shunned) return { level: "bad", state: "caught lying" };
+export function judge({ misbehaviour, connected, active, skipped, late_batches }) {
+  if (misbehaviour) return { level: "bad", state: `caught lying (${inWords(misbehaviour)})` };
   if (!connected) return { level: "bad", state: "down" };
   if (!active) return { level: "bad", state: "silent" };
-  if (benched) return { level: "warning", state: "passed over as leader" };
+  if (skipped) return { level: "warning", state: `passed over as leader (${inWords(skipped)})` };
+  if (late_batches) return { level: "warning", state: "late with its batches" };
   return { level: "good", state: "active" };
 }
 
@@ -21,7 +24,7 @@ export function diagnose({ status, validators, metrics, stalledS }) {
   const { health } = status;
   const bad = (title, detail) => ({ level: "bad", title, detail });
   const at = (level) => validators.filter((validator) => judge(validator).level === level);
-  const [failed, benched] = [at("bad"), at("warning")];
+  const [failed, benched] = [at("bad"), at("warning").filter(({ skipped }) => skipped)];
   const [up, quorum] = [validators.length - failed.length, quorumOf(validators.length)];
   const connected = validators.filter((validator) => validator.connected).length;
 
@@ -75,7 +78,7 @@ export function diagnose({ status, validators, metrics, stalledS }) {
   }
   const resting =
     benched.length > 0
-      ? ` ${names(benched)} passed over as leader for now, after late or missed turns.`
+      ? ` ${names(benched)} passed over as leader for now, after an absence or a missed turn.`
       : "";
   return {
     level: "good",

@@ -6,6 +6,8 @@ use prometheus_client::{
 };
 use tallyrun_protocol::api::Code;
 
+use crate::ordering::notices::Notices;
+
 const BUCKETS_SECONDS: [f64; 18] = [
     0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 1.5,
     2.0, 5.0,
@@ -16,6 +18,7 @@ pub type Label<V> = [(&'static str, V); 1];
 pub struct Metrics {
     pub stages: Stages,
     pub backfill: BackfillMetrics,
+    pub notices: Notices,
     pub sync_seconds: Histogram,
     pub admitted_envelopes: Counter,
     pub executed_envelopes: Counter,
@@ -73,6 +76,7 @@ impl Default for Metrics {
         Self {
             stages: Stages { lane, proposal, commit, execution, certificate },
             backfill: BackfillMetrics::default(),
+            notices: Notices::default(),
             sync_seconds: histogram(),
             admitted_envelopes: Counter::default(),
             executed_envelopes: Counter::default(),
@@ -114,6 +118,7 @@ impl Metrics {
     }
 
     pub fn register(&self, page: &mut Registry) {
+        self.notices.register(page);
         let help = "Time in each stage from admission to a certified result";
         page.register("stage_seconds", help, self.stage_seconds.clone());
         page.register("sync_seconds", "Time to sync the log", self.sync_seconds.clone());

@@ -159,12 +159,14 @@ pub struct ValidatorStatus {
     pub id: ValidatorId,
     pub name: String,
     pub connected: bool,
-    /// It is taking part in recent views.
+    /// It has been heard from lately.
     pub active: bool,
-    /// The schedule of leaders passes it over.
-    pub benched: bool,
-    /// It sent something that no honest validator sends.
-    pub shunned: bool,
+    /// Why it is passed over as leader, if it is: `absent` or `missed_turn`.
+    pub skipped: Option<String>,
+    /// What it lately did that no honest validator does, such as `bad_signature` or `double_vote`.
+    pub misbehaviour: Option<String>,
+    /// Its batches have held up votes, so its lane is ordered only as far as it is acknowledged.
+    pub late_batches: bool,
     pub turns_led: u64,
     pub turns_missed: u64,
 }

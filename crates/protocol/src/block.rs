@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aggregate, Batch, Digest, Hashed, Height, Identify, StateCertificate, Statement, Timestamp,
-    Tip, ValidatorId, View, json::Count,
+    Aggregate, Batch, Digest, Hashed, Height, Identify, Signers, StateCertificate, Statement,
+    Timestamp, Tip, ValidatorId, View, json::Count,
 };
 
 pub type Block = Hashed<BlockBody>;
@@ -31,12 +31,16 @@ pub struct BlockBody {
 pub struct Schedule {
     /// The leaders of the next views, which are already fixed.
     pub next: [ValidatorId; 2],
-    /// The last f validators to have joined the authors, less those who then missed a turn.
-    pub recent: Vec<ValidatorId>,
-    /// For each validator, how persistently recent leaders have doubted it.
-    pub doubt: Vec<u8>,
-    /// For each validator, how persistently its votes have reached recent leaders after a quorum's.
-    pub lateness: Vec<u8>,
+    /// The last validator that got its turn by the rotation, which goes on from there.
+    pub cursor: ValidatorId,
+    /// The last proven validator that was put between two that are not. These have a rotation of their own.
+    pub spacer: ValidatorId,
+    /// Those whose last turn gave the chain a block.
+    pub proven: Signers,
+    /// Up to f that have missed a turn, the latest last.
+    pub benched: Vec<ValidatorId>,
+    /// For each validator, how many blocks in a row have said that it is not voting.
+    pub absences: Vec<u8>,
 }
 
 impl Identify for BlockBody {

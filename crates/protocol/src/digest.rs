@@ -8,6 +8,12 @@ use crate::codec::{self, byte_array};
 
 byte_array!(Digest, 32);
 
+impl Default for Digest {
+    fn default() -> Self {
+        Self::ZERO
+    }
+}
+
 impl Digest {
     pub const ZERO: Self = Self([0; 32]);
 

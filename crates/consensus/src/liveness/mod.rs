@@ -1,5 +1,6 @@
-//! What keeps the chain growing: the timers of a view, and the choice of its leader.
+//! What keeps the chain growing: who leads, how long a leader is waited for, and what time it is.
 
+pub mod clock;
 pub mod leader_election;
 pub mod pacemaker;
 pub mod peers;

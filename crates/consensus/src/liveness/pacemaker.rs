@@ -1,105 +1,103 @@
-//! The timers of a view. They follow how long a round of votes really takes.
+//! The timers of a view. Each is a multiple of Δ, the longest that a message between honest validators
+//! is expected to take, and is just long enough that an honest leader's turn cannot be made to fail.
+//! `docs/protocol.md` derives them.
 
-use tallyrun_protocol::View;
+use tallyrun_protocol::{Digest, View};
 
-const FIRST_GUESS_MS: u64 = 200;
-/// Leaves room for a leader that waits for work on an idle network.
-const MIN_PATIENCE_MS: u64 = 450;
-const MAX_PATIENCE_MS: u64 = 30_000;
-const MIN_RESEND_MS: u64 = 250;
-const MAX_RESEND_MS: u64 = 500;
+/// Δ is never less than the shortest of this many rounds of votes. Liars can drag out their own
+/// views, but seldom all of these.
+const ROUNDS: usize = 8;
 /// Liars and lost messages explain this many failed views in a row better than slowness does.
 const FREE_FAILURES: u64 = 3;
+const MAX_DELAY_MS: u64 = 15_000;
 
+#[derive(Default)]
 pub struct Pacemaker {
-    pub view: View,
-    pub entered_ms: u64,
-    pub entered_by_qc: bool,
-    /// When a justified proposal for this view was first at hand.
-    pub proposal_ms: Option<u64>,
-    pub voted_ms: Option<u64>,
+    pub turn: Turn,
     /// The last view in which we timed out.
     pub timed_out: Option<View>,
     /// When the others last heard from us, or we from a certificate.
     pub spoke_ms: u64,
-    /// From our vote to the QC.
-    round_ms: u64,
-    /// Views since the last commit that timed out though proposals were coming, which suggests that
-    /// the timers are too short. An outage brings none, and so leaves the timers alone.
+    configured_delay_ms: u64,
+    /// The last times from our vote to the QC.
+    rounds_ms: [u64; ROUNDS],
+    /// Views since the last commit that timed out although proposals were coming, which suggests
+    /// that Δ is too short. An outage brings none, and so leaves the timers alone.
     fruitless: u64,
-    proposals_came: bool,
+}
+
+/// How far the current view has got.
+#[derive(Clone, Copy, Default)]
+pub struct Turn {
+    pub view: View,
+    pub entered_ms: u64,
+    pub entered_by_qc: bool,
+    /// The highest QC that we have passed on in this view.
+    pub passed_on: Option<View>,
+    /// The highest QC whose block we have seen to it that the leader has, and when. Timers run from then.
+    pub started: Option<(View, u64)>,
+    /// Whether a new block has come, for whichever view.
+    pub saw_proposal: bool,
+    /// The block that gets our vote as soon as we have its batches.
+    pub chosen: Option<Digest>,
+    pub voted_ms: Option<u64>,
 }
 
 impl Pacemaker {
-    pub fn new(view: View, now_ms: u64) -> Self {
-        Self {
-            view,
-            entered_ms: now_ms,
-            entered_by_qc: false,
-            proposal_ms: None,
-            voted_ms: None,
-            timed_out: None,
-            spoke_ms: now_ms,
-            round_ms: FIRST_GUESS_MS,
-            fruitless: 0,
-            proposals_came: false,
+    pub fn new(view: View, configured_delay_ms: u64, now_ms: u64) -> Self {
+        let turn = Turn { view, entered_ms: now_ms, ..Turn::default() };
+        Self { turn, spoke_ms: now_ms, configured_delay_ms, ..Self::default() }
+    }
+
+    pub fn enter(&mut self, view: View, entered_by_qc: bool, now_ms: u64) {
+        if let Some(voted_ms) = self.turn.voted_ms.filter(|_| entered_by_qc) {
+            self.rounds_ms.rotate_left(1);
+            self.rounds_ms[ROUNDS - 1] = now_ms - voted_ms;
         }
-    }
-
-    pub fn enter(&mut self, view: View, by_qc: bool, now_ms: u64) {
-        if let Some(voted_ms) = self.voted_ms.filter(|_| by_qc) {
-            // The cap keeps one outage from passing for a slow network.
-            let sample = (now_ms - voted_ms).min(2 * self.round_ms.max(FIRST_GUESS_MS));
-            let slowness_passed = sample < self.round_ms / 2;
-            self.round_ms =
-                if slowness_passed { self.round_ms / 2 } else { (3 * self.round_ms + sample) / 4 };
-        }
-        self.fruitless += u64::from(!by_qc && self.proposals_came);
-        let Self { round_ms, fruitless, timed_out, .. } = *self;
-        *self = Self {
-            entered_by_qc: by_qc,
-            round_ms,
-            fruitless,
-            timed_out,
-            ..Self::new(view, now_ms)
-        };
-    }
-
-    pub fn round_ms(&self) -> u64 {
-        self.round_ms
-    }
-
-    pub fn saw_proposal(&mut self) {
-        self.proposals_came = true;
+        self.fruitless += u64::from(!entered_by_qc && self.turn.saw_proposal);
+        self.turn = Turn { view, entered_ms: now_ms, entered_by_qc, ..Turn::default() };
+        self.spoke_ms = now_ms;
     }
 
     pub fn saw_commit(&mut self) {
         self.fruitless = 0;
     }
 
-    /// How long to wait for a proposal, or for any other answer: a round trip and some slack.
-    pub fn patience_ms(&self) -> u64 {
-        let measured = (2 * self.round_ms + 100).max(MIN_PATIENCE_MS);
-        let stretch = self.fruitless.saturating_sub(FREE_FAILURES).pow(2);
-        (measured + measured * stretch / 32).min(MAX_PATIENCE_MS)
+    /// The median time from our vote to the QC.
+    pub fn round_ms(&self) -> u64 {
+        *self.rounds_ms.clone().select_nth_unstable(ROUNDS / 2).1
     }
 
-    /// The limit on a view with a proposal, whose data may have to be fetched before the votes.
+    /// Δ: as configured, or longer while the network is evidently slower.
+    pub fn delay_ms(&self) -> u64 {
+        let least = self.rounds_ms.into_iter().min().unwrap_or(0).max(self.configured_delay_ms);
+        let stretch = self.fruitless.saturating_sub(FREE_FAILURES).saturating_pow(2);
+        (least + least.saturating_mul(stretch) / 32).min(MAX_DELAY_MS)
+    }
+
+    pub fn round_trip_ms(&self) -> u64 {
+        2 * self.delay_ms()
+    }
+
+    /// How long a batch may trail the proposal that orders it before we ask for it.
+    pub fn grace_ms(&self) -> u64 {
+        self.delay_ms() / 2
+    }
+
+    /// The limit on a view: a round trip for the proposal, the grace and a round trip for its
+    /// batches, and a delay for the votes.
     pub fn timeout_ms(&self) -> u64 {
-        2 * self.patience_ms()
+        2 * self.round_trip_ms() + self.grace_ms() + self.delay_ms()
     }
 
-    pub fn deadline_ms(&self) -> u64 {
-        self.entered_ms + self.proposal_ms.map_or(self.patience_ms(), |_| self.timeout_ms())
-    }
-
-    /// Longer than a healthy view, so that nothing is sent twice in one.
+    /// Longer than a healthy view, so that nothing is sent twice in one. Others rely on it to tell
+    /// that we are alive, so it does not grow with our own Δ.
     pub fn resend_ms(&self) -> u64 {
-        (self.round_ms * 3 / 2).clamp(MIN_RESEND_MS, MAX_RESEND_MS)
+        self.configured_delay_ms * 3 / 2
     }
 
-    /// A live validator votes or resends at least twice in this time.
+    /// An honest validator is heard from at least this often.
     pub fn silence_ms(&self) -> u64 {
-        2 * self.resend_ms().max(self.round_ms * 3 / 2) + 100
+        self.resend_ms() + self.delay_ms() * 3 / 2
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Only a batch whose id is already known is taken, so it does not matter who sends it.
 
+use std::collections::BTreeSet;
+
 use tallyrun_protocol::{Batch, BatchBody, Block, Tip, ValidatorId};
 
 use crate::{BatchRange, mempool::lanes::Lanes};
@@ -16,10 +18,15 @@ pub struct Assembly {
     /// How much of the block's work is not yet accounted for; `None` once the block proved false.
     room: Option<u64>,
     /// The lanes for which somebody other than the author had to supply a batch.
-    pub second_hand: Vec<ValidatorId>,
+    pub second_hand: BTreeSet<ValidatorId>,
+    /// The lanes of which a batch came after `late_ms`, from whomever.
+    pub late: BTreeSet<ValidatorId>,
+    pub late_ms: u64,
     /// When to ask for what is missing, and how often we have.
     pub ask_ms: u64,
     pub asked: u64,
+    /// When an honest leader will have answered our first request, or sent more of its answer.
+    pub due_ms: u64,
 }
 
 pub enum Progress {
@@ -34,9 +41,12 @@ impl Assembly {
             frontier: block.cut.clone(),
             found: vec![Vec::new(); block.cut.len()],
             room: block.work.checked_sub(parent.work),
-            second_hand: Vec::new(),
+            second_hand: BTreeSet::new(),
+            late: BTreeSet::new(),
+            late_ms: u64::MAX,
             ask_ms: 0,
             asked: 0,
+            due_ms: u64::MAX,
             block,
             parent,
         };
@@ -47,19 +57,18 @@ impl Assembly {
     }
 
     /// Takes whatever of this lane we hold already.
-    pub fn fill(&mut self, lane: ValidatorId, lanes: &Lanes) {
+    fn fill(&mut self, lane: ValidatorId, lanes: &Lanes) {
         while let Some(batch) = self.wanted(lane).and_then(|tip| lanes.get(lane, tip)) {
             self.take(batch);
         }
     }
 
     /// Takes a fetched batch if it is the one needed next, and says whether it was.
-    pub fn offer(&mut self, batch: &Batch, from: ValidatorId, lanes: &Lanes) -> bool {
+    pub fn offer(&mut self, batch: &Batch, from: ValidatorId, lanes: &Lanes, now_ms: u64) -> bool {
         let wanted = self.wanted(batch.lane) == Some(batch.tip());
         if wanted {
-            if from != batch.lane && !self.second_hand.contains(&batch.lane) {
-                self.second_hand.push(batch.lane);
-            }
+            self.second_hand.extend((from != batch.lane).then_some(batch.lane));
+            self.late.extend((now_ms > self.late_ms).then_some(batch.lane));
             self.take(batch);
             self.fill(batch.lane, lanes);
         }

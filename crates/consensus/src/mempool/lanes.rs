@@ -71,10 +71,11 @@ impl Lanes {
         self.lanes[lane.index()].latest.is_some()
     }
 
-    /// Whether its author has skipped or forked something on the way to this batch.
-    pub fn is_out_of_line(&self, batch: &Batch) -> bool {
-        let latest = self.lanes[batch.lane.index()].latest;
-        latest.is_some_and(|latest| ![batch.parent, batch.tip()].contains(&latest))
+    /// Whether a batch that we hold names this one as its parent, and so vouches for it.
+    pub fn awaits(&self, batch: &Batch) -> bool {
+        let first = Tip { sequence: batch.tip().sequence.saturating_add(1), batch: Digest::ZERO };
+        let later = self.lanes.get(batch.lane.index()).and_then(|it| it.held.range(first..).next());
+        later.is_some_and(|(_, child)| child.batch.parent == batch.tip())
     }
 
     /// Holds the batch by which its author says that the lane now ends.
@@ -112,7 +113,8 @@ impl Lanes {
         (run.first()?.parent == base).then_some(run)
     }
 
-    /// The run that goes on from `base`: to the author's latest batch, or else the longest.
+    /// The run that goes on from `base`: the longest through the author's latest batch, or else the
+    /// longest of all. Batches can overtake each other, so the latest to arrive need not be the last.
     pub fn extension(&self, lane: ValidatorId, base: Tip) -> Vec<Batch> {
         self.run(lane, base, self.reach(lane, base)).unwrap_or_default()
     }
@@ -127,7 +129,7 @@ impl Lanes {
                 break;
             } else if reached.binary_search(&batch.parent).is_ok() {
                 if Some(tip) == *latest {
-                    return tip;
+                    reached.clear();
                 }
                 reached.push(tip);
             }
@@ -135,18 +137,18 @@ impl Lanes {
         reached[reached.len() - 1]
     }
 
-    /// Cuts the runs down to fit `room` together. The lane that has had least goes next, so a heavy
-    /// lane cannot starve a light one. Among equals the smaller batch goes first, but a batch counts
-    /// for half with each block that has passed it over, so that a large one gets its turn.
+    /// Cuts the runs down to fit `room` together. Every lane first gets an equal share. The rest goes
+    /// to whichever lane would then have least, but a batch counts for half with each block that has
+    /// passed it over, so that one larger than a share gets its turn.
     pub fn share(&self, runs: &mut [Vec<Batch>], mut room: u64) {
-        let mut taken = vec![0; runs.len()];
+        let (mut taken, equal_share) = (vec![0; runs.len()], room / self.lanes.len() as u64);
         let bid = |had: u64, run: usize, nth: usize| {
             let batch = runs[run].get(nth)?;
             let weight = batch.work() >> self.lanes[batch.lane.index()].passed_over;
-            Some(Reverse((had, weight, run, batch.work())))
+            Some(Reverse((had + batch.work() > equal_share, had + weight, run, had, batch.work())))
         };
         let mut bids: BinaryHeap<_> = (0..runs.len()).filter_map(|run| bid(0, run, 0)).collect();
-        while let Some(Reverse((had, _, run, work))) = bids.pop() {
+        while let Some(Reverse((.., run, had, work))) = bids.pop() {
             if work <= room {
                 room -= work;
                 taken[run] += 1;
@@ -243,7 +245,7 @@ mod tests {
     #[test]
     fn a_large_batch_is_not_passed_over_for_ever() {
         let mut lanes = Lanes::new(&[Tip::START; 3], 1 << 20);
-        let runs = vec![run(0, &[30_000]), run(1, &[30_000]), run(2, &[80_000])];
+        let runs = vec![run(0, &[40_000]), run(1, &[40_000]), run(2, &[80_000])];
         lanes.receive(&runs[2][0]);
         assert_eq!(shares(&lanes, runs.clone(), 100_000), [1, 1, 0]);
         (0..2).for_each(|_| lanes.commit(&[Tip::START; 3]));

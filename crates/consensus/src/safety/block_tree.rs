@@ -1,6 +1,6 @@
 //! The tree of blocks that grows from the last committed one, and the commit rule applied to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tallyrun_protocol::{
     Batch, Block, BlockBody, CommittedBlock, Committee, Digest, Genesis, Height, Parameters, Qc,
@@ -16,6 +16,9 @@ use crate::{
     },
     votes::certifier::certified_work,
 };
+
+/// How many committed blocks stay in memory, for peers that are only a little behind.
+pub const REMEMBERED_BLOCKS: usize = 12;
 
 /// The block at height 0, from which every chain of this network starts.
 pub fn genesis_block(genesis: &Genesis, committee: &Committee) -> Block {
@@ -93,11 +96,18 @@ pub struct BlockTree {
     root: Block,
     /// The highest block that rule 5 has committed.
     decided: Block,
+    /// The root and the blocks before it, the latest first.
+    past: VecDeque<Block>,
 }
 
 impl BlockTree {
     pub fn new(root: Block, now_ms: u64) -> Self {
-        let mut chain = Self { nodes: BTreeMap::new(), root: root.clone(), decided: root.clone() };
+        let mut chain = Self {
+            nodes: BTreeMap::new(),
+            root: root.clone(),
+            decided: root.clone(),
+            past: VecDeque::new(),
+        };
         chain.restore(root, now_ms);
         chain
     }
@@ -133,6 +143,15 @@ impl BlockTree {
     pub fn ancestry(&self, id: Digest) -> impl Iterator<Item = &Node> {
         std::iter::successors(self.get(id), |node| self.get(node.block.parent))
             .take_while(|node| node.block.height > self.root.height)
+    }
+
+    /// The block and its ancestors, as far back as they are remembered.
+    pub fn history(&self, id: Digest) -> impl Iterator<Item = &Block> {
+        self.ancestry(id).map(|node| &node.block).chain(&self.past)
+    }
+
+    pub fn has_batches(&self, id: Digest) -> bool {
+        self.get(id).is_some_and(|node| matches!(node.payload, Payload::Whole(_)))
     }
 
     /// Whether we hold all the data that this block and its ancestors order.
@@ -204,6 +223,7 @@ impl BlockTree {
         let node =
             Node { block: block.clone(), payload, seen_ms: now_ms, qc: None, certified: true };
         self.nodes.insert(block.id(), node);
+        self.past.clear();
         self.reroot(block);
         if !self.nodes.contains_key(&self.decided.id()) {
             self.decided = self.root.clone();
@@ -218,6 +238,8 @@ impl BlockTree {
                 self.nodes.insert(node.block.id(), node);
             }
         }
+        self.past.truncate(REMEMBERED_BLOCKS - 1);
+        self.past.push_front(root.clone());
         self.root = root;
     }
 }

@@ -7,7 +7,7 @@ use tallyrun_protocol::{
     bls,
 };
 
-use crate::{SignatureScheme, Tc, votes::tally::Signed};
+use crate::{Misbehaviour, SignatureScheme, Tc, votes::tally::Signed};
 
 #[derive(Clone, Debug)]
 pub struct Verified<T>(T);
@@ -26,10 +26,6 @@ impl<T> Deref for Verified<T> {
         &self.0
     }
 }
-
-/// The sender did something that no honest validator does.
-#[derive(Debug)]
-pub struct Misbehaviour;
 
 /// Those whose signatures spoiled a sum: at least one.
 pub type Culprits = Vec<ValidatorId>;
@@ -50,7 +46,7 @@ impl Verifier {
     }
 
     pub fn signature(&self, statement: Statement, signed: Signed) -> Result<(), Misbehaviour> {
-        self.sum(statement, &[signed]).map(drop).map_err(|_| Misbehaviour)
+        self.sum(statement, &[signed]).map(drop).map_err(|_| Misbehaviour::BadSignature)
     }
 
     pub fn qc(&self, qc: &Qc) -> Result<Verified<Qc>, Misbehaviour> {
@@ -78,7 +74,7 @@ impl Verifier {
             && tc.groups.iter().all(|&(high_qc, ref group)| {
                 self.verifies(Statement::Timeout { view: tc.view, high_qc }, group)
             });
-        valid.then(|| Verified(tc.clone())).ok_or(Misbehaviour)
+        valid.then(|| Verified(tc.clone())).ok_or(Misbehaviour::BadCertificate)
     }
 
     pub fn form_qc(
@@ -138,7 +134,9 @@ impl Verifier {
 
     fn quorum(&self, statement: Statement, quorum: &Aggregate) -> Result<(), Misbehaviour> {
         let enough = quorum.signers.count() >= self.committee.quorum();
-        (enough && self.verifies(statement, quorum)).then_some(()).ok_or(Misbehaviour)
+        (enough && self.verifies(statement, quorum))
+            .then_some(())
+            .ok_or(Misbehaviour::BadCertificate)
     }
 
     fn verifies(&self, statement: Statement, aggregate: &Aggregate) -> bool {

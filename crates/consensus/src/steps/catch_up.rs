@@ -4,11 +4,12 @@ use tallyrun_protocol::{Block, Digest, Height, Qc, Urgency, ValidatorId};
 
 use super::Consensus;
 use crate::{
-    Action, BatchRange, Message, Query, Record, Vote,
+    Action, BatchRange, Message, Misbehaviour, Query, Record, Vote,
+    liveness::{leader_election::ABSENT_AFTER_BLOCKS, peers::Peer},
     query::Subject,
     safety::{
-        block_tree::Node,
-        verifier::{Misbehaviour, Verified},
+        block_tree::{Node, REMEMBERED_BLOCKS},
+        verifier::Verified,
     },
 };
 
@@ -19,6 +20,18 @@ const BLOCK_SOURCES: usize = 2;
 /// A peer that wants nothing older than this many blocks is about to vote, not catching up.
 const RECENT_BLOCKS: u64 = 4;
 
+// A voter may lack the batches of its last few committed blocks, and must still be given those.
+const _: () = assert!(REMEMBERED_BLOCKS > ABSENT_AFTER_BLOCKS + 2);
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// When we may next ask for certified blocks, and for a proposal.
+    blocks_ms: u64,
+    proposal_ms: u64,
+    /// Whether there may be a vote in this view or the next for a block that we lack.
+    pub saw_unknown_block: bool,
+}
+
 impl Consensus {
     pub(super) fn lacks_high_block(&self) -> bool {
         self.high_block().is_none() && self.rules.high_qc() > self.chain.root().view
@@ -27,23 +40,40 @@ impl Consensus {
     pub(super) fn fetch_blocks(&mut self) {
         let after = self.chain.decided().height;
         if !self.lacks_high_block() {
-            self.fetch_blocks_ms = 0;
+            self.catch_up.blocks_ms = 0;
         } else if after <= self.chain.root().height + BLOCKS_AHEAD
-            && self.is_due(self.fetch_blocks_ms)
+            && self.is_due(self.catch_up.blocks_ms)
             && let Some(qc) = &self.rules.certificates().qc
         {
-            let since_ms = self.active_since_ms();
             let sources = (0..BLOCK_SOURCES).filter_map(|_| {
-                self.peers.source(|peers, id| {
-                    qc.quorum.signers.contains(id) && peers.is_active(id, since_ms)
-                })
+                self.peers.source(|id, _| qc.quorum.signers.contains(id), self.now.ms)
             });
             self.outbox.send(
                 sources,
                 Urgency::Urgent,
                 Message::FetchBlocks { after, toward: qc.block },
             );
-            self.fetch_blocks_ms = self.now.ms + self.pacemaker.patience_ms();
+            self.catch_up.blocks_ms = self.now.ms + self.pacemaker.round_trip_ms();
+        }
+    }
+
+    /// A vote for a block that we lack shows that its proposal was lost on the way or kept from us, or
+    /// that its leader made two. The nearest of its voters can send it sooner than the leader could.
+    pub(super) fn fetch_proposal(&mut self) {
+        if !self.catch_up.saw_unknown_block || !self.is_due(self.catch_up.proposal_ms) {
+            return;
+        }
+        let views = self.rules.view()..=self.rules.view() + 1;
+        let shows_one = |_, peer: &Peer| {
+            views.contains(&peer.voted.0) && self.chain.get(peer.voted.1).is_none()
+        };
+        self.catch_up.saw_unknown_block = self.peers.active().any(|(id, peer)| shows_one(id, peer));
+        if self.catch_up.saw_unknown_block
+            && let Some(voter) = self.peers.source(shows_one, self.now.ms)
+        {
+            let (after, toward) = (self.chain.decided().height, self.peers[voter].voted.1);
+            self.outbox.send([voter], Urgency::Urgent, Message::FetchBlocks { after, toward });
+            self.catch_up.proposal_ms = self.now.ms + self.pacemaker.grace_ms();
         }
     }
 
@@ -55,8 +85,9 @@ impl Consensus {
         qc: Option<Qc>,
     ) -> Result<(), Misbehaviour> {
         if !blocks.is_sorted_by(|parent, child| child.parent == parent.id()) {
-            return Err(Misbehaviour);
+            return Err(Misbehaviour::Malformed);
         }
+        self.awaited = blocks.last().map_or(self.awaited, |last| last.view + 1);
         let root = self.chain.root().height;
         // A block that we hold may still need the QC, as a restart keeps only the highest.
         let is_certified =
@@ -73,7 +104,7 @@ impl Consensus {
         let qc = match (ours, qc) {
             (Some(ours), _) => Verified::earlier(ours),
             (None, Some(qc)) if qc.block == last.id() => self.verifier.qc(&qc)?,
-            (None, Some(_)) => return Err(Misbehaviour),
+            (None, Some(_)) => return Err(Misbehaviour::Malformed),
             (None, None) => return Ok(()),
         };
         for block in blocks {
@@ -82,40 +113,45 @@ impl Consensus {
                 self.outbox.append(Record::Block(parent.clone()));
             }
         }
-        self.peers[from].unanswered = 0;
+        self.peers[from].unanswered_ms = 0;
         self.observe_qc(&qc);
         self.chain_grew();
-        self.fetch_blocks_ms = 0;
+        self.catch_up.blocks_ms = 0;
         Ok(())
     }
 
-    /// A voter holds the block's ancestors and their batches, and is not sent them again. A block that
-    /// we lack has our root among them too, if it comes after the view that committed the root.
+    /// A voter holds the block's ancestors and all but their last batches, and is not sent them again.
+    /// A block that we lack has our root among them too, if it comes after the view that committed the root.
     pub(super) fn note_holder(&mut self, voter: ValidatorId, vote: &Vote) {
         if self.chain.get(vote.block).is_some() || vote.view > self.chain.root().view + 1 {
-            self.peers[voter].holds = Some((self.chain.root().clone(), self.now.ms));
+            let root = self.chain.root();
+            let older = self.chain.history(root.id()).last().unwrap_or(root).clone();
+            self.peers[voter].holds = Some((root.height, older, self.now.ms));
         }
     }
 
     /// Once its votes stop it may have lost its disk. A probe shows nothing, as a liar can send one.
-    fn held_by(&self, peer: ValidatorId) -> Option<&Block> {
-        let (block, shown_ms) = self.peers[peer].holds.as_ref()?;
-        (*shown_ms >= self.active_since_ms()).then_some(block)
+    fn held_by(&self, peer: ValidatorId) -> Option<&(Height, Block, u64)> {
+        self.peers[peer].holds.as_ref().filter(|&&(.., shown_ms)| shown_ms >= self.peers.since_ms)
     }
 
-    pub(super) fn on_fetch_blocks(
-        &mut self,
-        from: ValidatorId,
-        after: Height,
-        toward: Digest,
-    ) -> Result<(), Misbehaviour> {
+    pub(super) fn on_fetch_blocks(&mut self, from: ValidatorId, after: Height, toward: Digest) {
+        // Our own proposal must not leave before it is synced, and its voters can pass it on anyway.
+        let proposed = self
+            .candidates
+            .values()
+            .find(|it| it.block.id() == toward && it.block.author != self.me);
+        let is_certified = self.chain.ancestry(toward).next().and_then(Node::certified).is_some();
+        if let Some(proposed) = proposed.filter(|it| it.block.view > self.rules.high_qc()) {
+            let subject = Subject::Proposal(Box::new(self.to_proposal(proposed)));
+            self.outbox.push(Action::Query(Query { from, urgency: Urgency::Urgent, subject }));
+        }
         // It may not know that what it holds is committed, so it still gets the rest.
-        let after = self.held_by(from).map_or(after, |held| held.height.max(after));
+        let after = self.held_by(from).map_or(after, |&(held, ..)| held.max(after));
         let best = self.high_block().unwrap_or(self.chain.decided()).id();
         // Going as far as we can brings the asker level with the proposals that it has parked.
         let beyond = self.chain.ancestry(best).any(|node| node.block.id() == toward);
-        let tip =
-            if beyond || self.chain.ancestry(toward).next().is_none() { best } else { toward };
+        let tip = if beyond || !is_certified { best } else { toward };
         let tail = self.chain.ancestry(tip).take_while(|node| node.block.height > after);
         let mut tail: Vec<_> = tail.map(|node| (node.block.clone(), node.qc().cloned())).collect();
         tail.reverse();
@@ -124,7 +160,6 @@ impl Consensus {
             if after + RECENT_BLOCKS >= committed { Urgency::Prompt } else { Urgency::Bulk };
         let subject = Subject::Blocks { after, committed, tail };
         self.outbox.push(Action::Query(Query { from, urgency, subject }));
-        Ok(())
     }
 
     pub(super) fn on_fetch_batches(
@@ -134,10 +169,12 @@ impl Consensus {
     ) -> Result<(), Misbehaviour> {
         let lanes = self.committee.size();
         if ranges.len() > lanes || ranges.iter().any(|range| range.lane.index() >= lanes) {
-            return Err(Misbehaviour);
+            return Err(Misbehaviour::Malformed);
         }
-        let is_needless =
-            |held: &Block| ranges.iter().any(|it| it.after < held.cut[it.lane.index()].sequence);
+        let is_needless = |(height, older, _): &(Height, Block, u64)| {
+            height.since(older.height) + 1 == REMEMBERED_BLOCKS as u64
+                && ranges.iter().any(|it| it.after < older.cut[it.lane.index()].sequence)
+        };
         if self.held_by(from).is_some_and(is_needless) {
             return Ok(());
         }

@@ -2,24 +2,27 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_protocol::{Qc, StateCertificate, ValidatorId, View};
+use tallyrun_protocol::{Qc, StateCertificate, Statement, ValidatorId, View};
 
 use super::Consensus;
 use crate::{
-    Action, Certificates, Endorsement, Evidence, Record, Timeout, Vote,
+    Action, Certificates, Endorsement, Evidence, Message, Misbehaviour, Record, Timeout, Vote,
     message::view_of,
-    safety::verifier::{Culprits, Misbehaviour, Verified},
+    safety::verifier::{Culprits, Verified},
 };
 
-/// A validator further behind than this is no use as a leader. Votes are kept as long, to catch a
-/// second one.
+/// Votes are kept for this many views after their QC, to catch a second one.
 const RECENT_VIEWS: u64 = 4;
 
 impl Consensus {
     pub(super) fn on_vote(&mut self, from: ValidatorId, vote: Vote) -> Result<(), Misbehaviour> {
         let Vote { view, block, signature } = vote;
-        if !self.heard(from, view) && view <= self.rules.high_qc() {
+        if view + RECENT_VIEWS < self.rules.high_qc() {
             return Ok(());
+        }
+        self.peers[from].voted = self.peers[from].voted.max((view, block));
+        if view >= self.rules.view() && self.chain.get(block).is_none() {
+            self.catch_up.saw_unknown_block = true;
         }
         match self.votes.add(view, block, (from, signature)) {
             Some((other, signature)) if other != block => {
@@ -29,7 +32,7 @@ impl Consensus {
                 }
                 let evidence = Evidence::DoubleVote { culprit: from, votes: Box::new(votes) };
                 self.outbox.append(Record::Evidence(evidence));
-                return Err(Misbehaviour);
+                return Err(Misbehaviour::DoubleVote);
             }
             Some(_) => return Ok(()),
             None => {}
@@ -52,10 +55,10 @@ impl Consensus {
     ) -> Result<(), Misbehaviour> {
         let (view, high_qc) = (timeout.view, view_of(&timeout.high_qc));
         if high_qc >= view {
-            return Err(Misbehaviour);
+            return Err(Misbehaviour::Malformed);
         }
         self.consider_qc(&timeout.high_qc)?;
-        self.heard(from, view);
+        self.peers[from].timed_out = self.peers[from].timed_out.max(view);
         if view < self.rules.view()
             || self.timeouts.add(view, high_qc, (from, timeout.signature)).is_some()
         {
@@ -82,12 +85,10 @@ impl Consensus {
         Certificates { qc, tc }: &Certificates,
     ) -> Result<(), Misbehaviour> {
         self.consider_qc(qc)?;
-        if let Some(qc) = qc {
-            self.peers[from].announced = Some(qc.block);
-        }
+        self.peers[from].shown_qc = self.peers[from].shown_qc.max(view_of(qc));
         if let Some(tc) = tc.as_ref().filter(|tc| tc.view >= self.rules.view()) {
             if tc.high_qc() > view_of(qc) {
-                return Err(Misbehaviour);
+                return Err(Misbehaviour::Malformed);
             }
             self.rules.observe_tc(&self.verifier.tc(tc)?);
             self.follow_view();
@@ -153,17 +154,36 @@ impl Consensus {
         loop {
             match attempt(self)? {
                 Ok(certificate) => return Some(certificate),
-                Err(culprits) => culprits.into_iter().for_each(|culprit| self.shun(culprit)),
+                Err(culprits) => culprits
+                    .into_iter()
+                    .for_each(|culprit| self.suspect(culprit, Misbehaviour::BadSignature)),
             }
         }
     }
 
-    /// Notes that a validator is taking part, and returns whether it is, in a recent view.
-    fn heard(&mut self, from: ValidatorId, view: View) -> bool {
-        let recent = view + RECENT_VIEWS >= self.rules.view();
-        if recent {
-            self.peers[from].heard_ms = self.now.ms;
+    /// The honest make a quorum by themselves, so a suspect's signatures are checked only once a view
+    /// has outlasted its limit. One that is good counts, and clears its signer, who is evidently needed.
+    pub(super) fn count_deferred(&mut self) {
+        let overdue_ms = self.pacemaker.turn.entered_ms + self.pacemaker.timeout_ms();
+        if self.now.ms < overdue_ms.max(self.deferred_ms) {
+            return;
         }
-        recent
+        self.deferred_ms = self.now.ms + self.pacemaker.resend_ms();
+        for from in self.committee.validators() {
+            for message in std::mem::take(&mut self.peers[from].deferred) {
+                let (statement, signature) = match &message {
+                    Message::Vote(vote) => (vote.statement(), vote.signature),
+                    Message::Timeout(Timeout { view, high_qc, signature }) => {
+                        (Statement::Timeout { view: *view, high_qc: view_of(high_qc) }, *signature)
+                    }
+                    Message::Endorsement(it) => (it.checkpoint.statement(), it.signature),
+                    _ => unreachable!("only signatures are deferred"),
+                };
+                if self.verifier.signature(statement, (from, signature)).is_ok() {
+                    self.peers[from].set_misbehaviour(None, self.now.ms);
+                    self.receive(from, message);
+                }
+            }
+        }
     }
 }

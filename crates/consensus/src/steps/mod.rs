@@ -1,27 +1,27 @@
 //! The core: its state, and the order of its steps. Each step has a module of its own below.
 
+mod availability;
 mod catch_up;
 mod certificates;
 mod commit;
 mod endorse;
 mod own_lane;
 mod propose;
+mod start_up;
 mod views;
 mod vote;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use tallyrun_protocol::{
     Block, Committee, Digest, Genesis, Height, Parameters, SecretKey, Urgency, ValidatorId, View,
 };
 
 use crate::{
-    Action, Config, Event, Message, Now, Proposal, Recovered, SignatureScheme, Standing, Status,
-    SyncId, Timeout, Vote,
+    Action, Certificates, Config, Event, Message, Misbehaviour, Notice, Now, Proposal, Recovered,
+    SignatureScheme, Standing, Status, SyncId, Timeout, Vote,
     liveness::{
-        leader_election,
-        pacemaker::Pacemaker,
-        peers::{Peer, Peers},
+        clock::Clock, leader_election::ABSENT_AFTER_BLOCKS, pacemaker::Pacemaker, peers::Peers,
     },
     mempool::{author::Author, lanes::Lanes},
     safety::{
@@ -29,7 +29,7 @@ use crate::{
         outbox::Outbox,
         rules::Rules,
         startup::Startup,
-        verifier::{Misbehaviour, Verified, Verifier},
+        verifier::{Verified, Verifier},
     },
     votes::{
         certifier::{Certifier, certified_work},
@@ -58,6 +58,7 @@ pub struct Consensus {
     me: ValidatorId,
     identity: SecretKey,
     now: Now,
+    clock: Clock,
 
     rules: Rules,
     startup: Startup,
@@ -73,10 +74,10 @@ pub struct Consensus {
     votes: Tally<View, Digest>,
     /// The claim is the view of the signer's highest QC.
     timeouts: Tally<View, View>,
-    /// Each sender's last proposal, while its parent or its view is yet to come.
-    parked: BTreeMap<ValidatorId, Proposal>,
-    /// The last valid proposal of each leader in each view. On different forks leaders can differ.
-    candidates: BTreeMap<(View, ValidatorId), vote::Candidate>,
+    /// Each sender's last proposals, while their parent or their view is yet to come.
+    parked: BTreeMap<(ValidatorId, vote::Kind), Proposal>,
+    /// The valid proposals of each view. On different forks its leader can differ.
+    candidates: BTreeMap<(View, Digest), vote::Candidate>,
     /// The last blocks that were handed to execution before their commit, each the parent of the next.
     tentative: BTreeMap<Height, endorse::Tentative>,
     /// The last block that we voted for.
@@ -89,8 +90,12 @@ pub struct Consensus {
     /// The last view in which we told the others what to vote on.
     led: View,
     lane_clock: own_lane::LaneClock,
-    /// When we may next ask for blocks.
-    fetch_blocks_ms: u64,
+    /// The view after the last block that a peer supplied.
+    awaited: View,
+    survey: availability::Survey,
+    catch_up: catch_up::CatchUp,
+    /// When the signatures of suspects may next be checked.
+    deferred_ms: u64,
     timeouts_seen: u64,
 }
 
@@ -112,7 +117,6 @@ impl Consensus {
             lanes.keep(batch);
         }
         let own_tip = root.cut[me.index()];
-        let benched = leader_election::benched(&committee, &root.schedule);
 
         let mut core = Self {
             parameters: genesis.parameters,
@@ -120,15 +124,16 @@ impl Consensus {
             me,
             identity,
             now,
+            clock: Clock::default(),
             startup,
-            pacemaker: Pacemaker::new(rules.view(), now.ms),
+            pacemaker: Pacemaker::new(rules.view(), config.max_delay_ms.max(1), now.ms),
             rules,
             verifier: Verifier::new(committee.clone(), scheme),
             chain,
             author: Author::new(me, own_tip, lanes.extension(me, own_tip)),
             lanes,
             certifier: Certifier::new(committee.size()),
-            peers: Peers::new(me, &committee, &benched, now.ms),
+            peers: Peers::new(me, committee.size(), now.ms),
             outbox: Outbox::new(me, committee.validators()),
             votes: Tally::new(committee.size(), TALLY_DEPTH),
             timeouts: Tally::new(committee.size(), TALLY_DEPTH),
@@ -141,7 +146,10 @@ impl Consensus {
             leaders: Vec::new(),
             led: View(0),
             lane_clock: own_lane::LaneClock::default(),
-            fetch_blocks_ms: 0,
+            awaited: View(0),
+            survey: availability::Survey::default(),
+            catch_up: catch_up::CatchUp::default(),
+            deferred_ms: 0,
             timeouts_seen: 0,
             committee,
         };
@@ -149,12 +157,13 @@ impl Consensus {
             core.observe_state(&Verified::earlier(certificate));
         }
         core.chain_grew();
+        core.note_turns();
         core
     }
 
     /// Takes note of an event. Call [`Self::poll`] after the last of those at hand.
     pub fn handle(&mut self, now: Now, event: Event) {
-        self.now = now;
+        self.set_time(now);
         match event {
             Event::Message { from, message } => {
                 if from.index() < self.committee.size() && from != self.me {
@@ -166,20 +175,28 @@ impl Consensus {
             Event::Executed(checkpoint) => self.on_executed(checkpoint),
             Event::ExecutedTentatively(checkpoint) => self.on_executed_tentatively(checkpoint),
             Event::Restore(block) => self.restore(block),
+            Event::RoundTrips(round_trips_ms) => {
+                for (id, ms) in self.committee.validators().zip(round_trips_ms) {
+                    self.peers[id].round_trip_ms = ms;
+                }
+            }
         }
     }
 
     /// Does all that can now be done.
     pub fn poll(&mut self, now: Now) -> Vec<Action> {
-        self.now = now;
+        self.set_time(now);
         self.outbox.reset_alarm(now.ms + self.pacemaker.resend_ms());
+        self.count_deferred();
         self.admit_proposals();
         self.fetch_blocks();
+        self.fetch_proposal();
         self.assemble_payloads();
         self.commit();
         self.start_up();
         self.rejoin_lane();
         self.seal_batches();
+        self.start_view();
         self.lead_this_view();
         self.endorse();
         self.vote();
@@ -188,8 +205,7 @@ impl Consensus {
         self.time_out();
         self.resend();
         self.resend_batch();
-        self.fill_gaps();
-        self.send_lane_acks();
+        self.survey_lanes();
         self.outbox.take()
     }
 
@@ -208,9 +224,7 @@ impl Consensus {
             decided: decided.height,
             committed: root.height,
             answer_from: self.startup.answer_from(),
-            voting: self.startup.has_recovered()
-                && self.high_block().is_some()
-                && decided.height <= root.height + 1,
+            voting: self.is_voting() && decided.height <= root.height + 1,
             lane_room: if self.has_caught_up() { self.lane_room(waiting_work) } else { 0 },
             uncertified_work: waiting_work
                 + decided.work.saturating_sub(certified_work(self.certifier.highest())),
@@ -219,48 +233,70 @@ impl Consensus {
         }
     }
 
-    pub fn standings(&self, now: Now) -> Vec<Standing> {
-        let benched = leader_election::benched(&self.committee, &self.head().schedule);
-        let since_ms = now.ms.saturating_sub(self.pacemaker.silence_ms());
-        let standing = |(id, peer): (ValidatorId, &Peer)| Standing {
-            active: self.peers.is_active(id, since_ms),
-            benched: benched.contains(id),
-            shunned: peer.as_signer.is_held(now.ms),
-            turns_led: peer.turns_led,
-            turns_missed: peer.turns_missed,
+    pub fn standings(&self) -> Vec<Standing> {
+        let standing = |id| Standing {
+            active: !self.peers.is_silent(id),
+            skipped: self.peers[id].skipped,
+            misbehaviour: self.peers[id].misbehaviour(self.now.ms),
+            late_batches: self.peers[id].is_late(self.now.ms),
+            turns_led: self.peers[id].turns_led,
+            turns_missed: self.peers[id].turns_missed,
         };
-        self.peers.iter().map(standing).collect()
+        self.committee.validators().map(standing).collect()
     }
 
-    fn receive(&mut self, from: ValidatorId, message: Message) {
-        let shunned = self.is_shunned(from);
+    fn set_time(&mut self, now: Now) {
+        self.now = now;
+        self.peers.since_ms = now.ms.saturating_sub(self.pacemaker.silence_ms());
+        if let Some(ms) = self.clock.correct(&mut self.now, self.parameters.max_skew_ms) {
+            self.notify(Notice::ClockJumped { ms });
+        }
+    }
+
+    fn receive(&mut self, from: ValidatorId, mut message: Message) {
         if let Message::Vote(vote) = &message {
             self.note_holder(from, vote);
         }
-        let outcome = match message {
-            // These cost no pairing, and a liar's lane may be ordered by those who do not know it.
-            Message::Batch(batch) => self.on_batch(from, &batch),
-            Message::Batches(batches) => self.on_batches(from, &batches),
-            Message::Probe { nonce } => self.on_probe(from, nonce),
-            Message::FetchBlocks { after, toward } => self.on_fetch_blocks(from, after, toward),
-            Message::FetchBatches(ranges) => self.on_fetch_batches(from, ranges),
-            // Those who do not know it for a liar may certify its block, and then we need it too.
-            Message::Proposal(proposal) if shunned => self.on_shunned_proposal(from, proposal),
-            _ if shunned => Ok(()),
-            Message::Proposal(proposal) => self.on_proposal(from, proposal),
-            Message::Vote(vote) => self.on_vote(from, vote),
-            Message::Timeout(timeout) => self.on_timeout(from, &timeout),
-            Message::Certificates(certificates) => self.on_certificates(from, &certificates),
-            Message::Endorsement(endorsement) => self.on_endorsement(from, &endorsement),
-            Message::LaneAcks(marks) => self.on_lane_acks(from, marks),
-            Message::ProbeReply { nonce, certificates } => {
-                self.on_probe_reply(from, nonce, &certificates)
+        let peer = &mut self.peers[from];
+        peer.heard_ms = self.now.ms;
+        // A suspect must not cost us pairings at will. Any certificate of its we also get from others.
+        if peer.misbehaviour(self.now.ms).is_some() {
+            match &mut message {
+                Message::Vote(_) | Message::Timeout(_) | Message::Endorsement(_) => {
+                    peer.deferred.retain(|it| mem::discriminant(it) != mem::discriminant(&message));
+                    return peer.deferred.push(message);
+                }
+                Message::Certificates(_) | Message::ProbeReply { .. } | Message::Blocks { .. } => {
+                    return;
+                }
+                Message::Proposal(proposal) => proposal.certificates = Certificates::default(),
+                _ => {}
             }
-            Message::Blocks { blocks, qc } => self.on_blocks(from, blocks, qc),
-        };
-        if let Err(Misbehaviour) = outcome {
-            self.shun(from);
         }
+        if let Err(misbehaviour) = self.dispatch(from, message) {
+            self.suspect(from, misbehaviour);
+        }
+    }
+
+    fn dispatch(&mut self, from: ValidatorId, message: Message) -> Result<(), Misbehaviour> {
+        match message {
+            Message::Proposal(proposal) => self.on_proposal(from, proposal)?,
+            Message::Vote(vote) => self.on_vote(from, vote)?,
+            Message::Timeout(timeout) => self.on_timeout(from, &timeout)?,
+            Message::Certificates(certificates) => self.on_certificates(from, &certificates)?,
+            Message::Endorsement(endorsement) => self.on_endorsement(from, &endorsement)?,
+            Message::Batch(batch) => self.on_batch(from, &batch)?,
+            Message::LaneAcks(acks) => self.on_lane_acks(from, acks)?,
+            Message::Probe { nonce } => self.on_probe(from, nonce),
+            Message::ProbeReply { nonce, certificates } => {
+                self.on_probe_reply(from, nonce, &certificates)?
+            }
+            Message::FetchBlocks { after, toward } => self.on_fetch_blocks(from, after, toward),
+            Message::Blocks { blocks, qc } => self.on_blocks(from, blocks, qc)?,
+            Message::FetchBatches(ranges) => self.on_fetch_batches(from, ranges)?,
+            Message::Batches(batches) => self.on_batches(from, &batches),
+        }
+        Ok(())
     }
 
     /// Sends what a sync has set free. Only now does our own signature count, even with us.
@@ -289,18 +325,19 @@ impl Consensus {
         self.receive(self.me, message);
     }
 
-    fn is_shunned(&self, validator: ValidatorId) -> bool {
-        self.peers[validator].as_signer.is_held(self.now.ms)
+    /// Its signatures are kept out of sums from now on, so that they cannot spoil one again.
+    fn suspect(&mut self, peer: ValidatorId, reason: Misbehaviour) {
+        if self.peers[peer].misbehaviour(self.now.ms).is_none() {
+            self.peers[peer].set_misbehaviour(Some(reason), self.now.ms);
+            self.notify(Notice::Misbehaved { peer, reason });
+        }
+        self.votes.expel(peer);
+        self.timeouts.expel(peer);
+        self.certifier.endorsements.expel(peer);
     }
 
-    fn shun(&mut self, liar: ValidatorId) {
-        let grudge = &mut self.peers[liar].as_signer;
-        if !grudge.is_held(self.now.ms) {
-            grudge.add(1, self.now.ms);
-        }
-        self.votes.expel(liar);
-        self.timeouts.expel(liar);
-        self.certifier.endorsements.expel(liar);
+    fn notify(&mut self, notice: Notice) {
+        self.outbox.push(Action::Notice(notice));
     }
 
     /// The block of our highest QC, if we have it.
@@ -317,28 +354,17 @@ impl Consensus {
         voted.or_else(|| self.high_block()).unwrap_or(self.chain.root())
     }
 
-    fn has_caught_up(&self) -> bool {
-        self.startup.height().is_some_and(|height| self.chain.root().height >= height)
+    /// Whether we are in a position to vote for whatever an honest leader proposes next. We may lack
+    /// the batches of as many blocks in a row as liars can be expected to make, and no more.
+    fn is_voting(&self) -> bool {
+        self.startup.has_recovered()
+            && self.high_block().is_some()
+            && self.chain.decided().height <= self.chain.root().height + ABSENT_AFTER_BLOCKS as u64
     }
 
-    /// Whether rule 6 lets us vote and propose in `view`.
-    fn may_take_part(&self, view: View) -> bool {
-        self.has_caught_up() && self.startup.forgotten().is_some_and(|forgotten| view > forgotten)
-    }
-
-    /// Whoever has not been heard since then is silent.
-    fn active_since_ms(&self) -> u64 {
-        self.now.ms.saturating_sub(self.pacemaker.silence_ms())
-    }
-
-    /// How many more are active than a QC needs.
-    fn spare_voters(&self) -> usize {
-        self.peers.active(self.active_since_ms()).count().saturating_sub(self.committee.quorum())
-    }
-
-    /// Once f are silent, they are all the faulty ones that we must bear.
-    fn may_active_be_faulty(&self) -> bool {
-        self.spare_voters() > 0
+    /// How many validators are not silent, ourselves included.
+    fn active_count(&self) -> usize {
+        1 + self.peers.active().count()
     }
 
     fn is_due(&mut self, at_ms: u64) -> bool {

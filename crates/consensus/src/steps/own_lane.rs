@@ -1,14 +1,12 @@
-//! Sending our batches, and telling the coming leaders what we hold of everybody's.
+//! Sealing and sending the batches of our own lane.
 
 use tallyrun_protocol::{Batch, Urgency, View};
 
 use super::Consensus;
-use crate::{LaneAcks, Message, Record, Tips};
+use crate::{Message, Record};
 
-const MARKS_PERIOD_MS: u64 = 40;
 /// How many blocks' worth of work may wait in all lanes before each is held to an equal share.
 const BACKLOG_BLOCKS: u64 = 2;
-const GAPS_PERIOD_MS: u64 = 100;
 
 #[derive(Default)]
 pub struct LaneClock {
@@ -18,10 +16,6 @@ pub struct LaneClock {
     sent: (u64, View),
     /// When we last sent one to everybody at once.
     broadcast_ms: u64,
-    /// When we may next look for gaps in the others' lanes.
-    gaps_ms: u64,
-    /// When and in which view we last sent marks.
-    marked: (u64, View),
 }
 
 impl Consensus {
@@ -69,7 +63,7 @@ impl Consensus {
         self.lane_clock.sent = (self.now.ms, self.rules.view());
         let message = Message::Batch(batch);
         let quiet_ms = self.now.ms - self.pacemaker.spoke_ms.max(self.lane_clock.broadcast_ms);
-        if self.config.tips == Tips::Acknowledged || quiet_ms >= self.pacemaker.round_ms() / 3 {
+        if quiet_ms >= self.pacemaker.round_ms() / 3 {
             self.lane_clock.broadcast_ms = self.now.ms;
             return self.outbox.broadcast(Urgency::Prompt, message);
         }
@@ -92,38 +86,6 @@ impl Consensus {
         {
             self.lane_clock.sent = (self.now.ms, view);
             self.outbox.hold(Message::Batch(last.clone()));
-        }
-    }
-
-    /// Asks each author for what we have missed of its lane, before a leader orders it.
-    pub(super) fn fill_gaps(&mut self) {
-        let current = self.has_caught_up() && !self.lacks_high_block();
-        if !current || self.now.ms < self.lane_clock.gaps_ms {
-            return;
-        }
-        self.lane_clock.gaps_ms = self.now.ms + GAPS_PERIOD_MS;
-        for (lane, base) in self.committee.validators().zip(self.head().cut.clone()) {
-            if self.now.ms >= self.peers[lane].ask_gap_ms
-                && let Some(gap) = self.lanes.gap(lane, base)
-            {
-                self.peers[lane].ask_gap_ms = self.now.ms + self.pacemaker.patience_ms();
-                self.outbox.send([lane], Urgency::Prompt, Message::FetchBatches(vec![gap]));
-            }
-        }
-    }
-
-    /// Once a view, or as often as is useful while leaders are likely to go by them.
-    pub(super) fn send_lane_acks(&mut self) {
-        let (view, (marked_ms, marked_view)) = (self.rules.view(), self.lane_clock.marked);
-        let withheld = self.peers.withholding.is_held(self.now.ms);
-        let needed =
-            self.config.tips == Tips::Acknowledged || withheld && self.may_active_be_faulty();
-        if view > marked_view || needed && self.is_due(marked_ms + MARKS_PERIOD_MS) {
-            self.lane_clock.marked = (self.now.ms, view);
-            let ordered = self.committee.validators().zip(&self.head().cut);
-            let tips = ordered.map(|(lane, &ordered)| self.lanes.reach(lane, ordered));
-            let marks = Message::LaneAcks(LaneAcks { tips: tips.collect(), withheld });
-            self.outbox.send(self.leaders.iter().copied(), Urgency::Prompt, marks);
         }
     }
 }

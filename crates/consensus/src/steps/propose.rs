@@ -4,10 +4,8 @@ use tallyrun_protocol::{Batch, Block, BlockBody, Signers, Statement, Urgency, Va
 
 use super::{Consensus, vote::Candidate};
 use crate::{
-    Certificates, LaneAcks, Message, Proposal, Record, Tips,
-    liveness::leader_election::{self, Opinion},
-    safety::{block_tree, verifier::Misbehaviour},
-    votes::certifier::certified_work,
+    Certificates, Message, Misbehaviour, Proposal, Record, liveness::leader_election,
+    safety::block_tree, votes::certifier::certified_work,
 };
 
 /// Keeps a fast network from spending its time on certificates.
@@ -16,20 +14,29 @@ const BUSY_INTERVAL_MS: u64 = 25;
 const IDLE_INTERVAL_MS: u64 = 200;
 
 impl Consensus {
-    /// On entering our view we show the certificate that let us in: alone if the early block still
-    /// fits, and otherwise with a new one.
+    /// On entering our view we have shown the certificate that let us in. That confirms our early
+    /// block if it still fits, and otherwise we make another.
     pub(super) fn lead_this_view(&mut self) {
         let view = self.rules.view();
         if self.led >= view || self.leaders.first() != Some(&self.me) || !self.may_take_part(view) {
             return;
         }
         let Some(parent) = self.high_block().cloned() else { return };
-        let certificates = self.rules.certificates().clone();
-        let early = self.candidates.get(&(view, self.me));
-        if early.is_some_and(|early| early.block.parent == parent.id()) {
-            self.outbox.broadcast(Urgency::Urgent, Message::Certificates(certificates));
+        let early = self.proposals(self.me).next().map(|early| early.block.parent);
+        if early == Some(parent.id()) {
             self.led = view;
-        } else if self.rules.is_open() && self.propose(&parent, view, certificates) {
+            return;
+        }
+        // Liars may have shown the QC that our early block needs to some, who then voted for it. They
+        // send us that QC, and a round trip after we have shown them the TC nobody else can follow.
+        let may_have_votes = early.is_some()
+            && parent.view + 1 < view
+            && self.peers.active().any(|(_, peer)| {
+                peer.timed_out + 1 < view && peer.misbehaviour(self.now.ms).is_none()
+            })
+            && !self.is_due(self.pacemaker.turn.entered_ms + self.pacemaker.round_trip_ms());
+        let certificates = self.rules.certificates().clone();
+        if !may_have_votes && self.rules.is_open() && self.propose(&parent, view, certificates) {
             self.led = view;
         }
     }
@@ -42,7 +49,8 @@ impl Consensus {
         let Some(voted) = self.voted.as_ref().filter(leads_soon).cloned() else { return };
         for parent in self.imminent_child(&voted).into_iter().chain([voted]) {
             let view = parent.view + 1;
-            if parent.schedule.next[0] == self.me && !self.candidates.contains_key(&(view, self.me))
+            if parent.schedule.next[0] == self.me
+                && self.candidates_of(view).all(|it| it.block.author != self.me)
             {
                 self.propose(&parent, view, Certificates::default());
             }
@@ -52,27 +60,34 @@ impl Consensus {
     /// The block that gets our next vote, once the QC that it waits for is near. Others form that QC
     /// sooner than we do only as far as they can spare votes, so that is the measure of near.
     fn imminent_child(&self, voted: &Block) -> Option<Block> {
-        let child = &self.candidates.get(&(voted.view + 1, voted.schedule.next[0]))?.block;
+        let mut children = self.candidates_of(voted.view + 1).map(|it| &it.block);
+        let child = children.find(|child| child.parent == voted.id())?;
         let missing = self.committee.quorum().saturating_sub(self.votes.count(voted.view));
-        let imminent = child.parent == voted.id()
-            && self.chain.is_whole(child.id())
-            && missing < self.spare_voters() * 3 / 4;
+        let imminent = self.chain.has_batches(child.id())
+            && self.ahead_of_clock_ms(child) == 0
+            && missing < self.active_count().saturating_sub(self.committee.quorum()) * 3 / 4;
         imminent.then(|| child.clone())
     }
 
     /// Our block goes again to those who are there but have not answered it.
     pub(super) fn resend_proposal(&mut self) {
-        let view = self.rules.view();
         // Our vote has left, so the block is synced.
         let Some(vote) = &self.sent_vote else { return };
-        let ours = self.candidates.get(&(view, self.me)).filter(|it| it.block.id() == vote.block);
-        let Some(Candidate { block, signature, .. }) = ours else { return };
-        let waiting = self.peers.active(self.active_since_ms());
+        let ours = self.proposals(self.me).find(|it| it.block.id() == vote.block);
+        let Some(proposal) = ours.map(|ours| self.to_proposal(ours)) else { return };
         let waiting =
-            waiting.filter(|&id| !self.votes.has(view, id) && !self.timeouts.has(view, id));
-        let certificates = self.rules.certificates().clone();
-        let proposal = Proposal { block: block.clone(), signature: *signature, certificates };
-        self.outbox.send(waiting, Urgency::Urgent, Message::Proposal(proposal));
+            self.peers.active().filter(|(_, it)| it.voted.0.max(it.timed_out) < vote.view);
+        self.outbox.send(waiting.map(|(id, _)| id), Urgency::Urgent, Message::Proposal(proposal));
+    }
+
+    pub(super) fn to_proposal(
+        &self,
+        Candidate { block, signature, tc, .. }: &Candidate,
+    ) -> Proposal {
+        let ours = self.rules.certificates();
+        let tc = tc.as_deref().or(ours.tc.as_ref()).cloned();
+        let certificates = Certificates { qc: ours.qc.clone(), tc };
+        Proposal { block: block.clone(), signature: *signature, certificates }
     }
 
     /// Returns whether it has proposed.
@@ -90,8 +105,9 @@ impl Consensus {
         let certificate = known.max_by_key(|state| state.checkpoint.height).cloned();
         let room = block_tree::room(&self.parameters, parent, certified_work(certificate.as_ref()));
         let runs = self.choose_runs(parent, room);
-        let idle = runs.is_empty() && parent.work == self.chain.root().work;
-        if idle && !self.is_due(seen_ms + IDLE_INTERVAL_MS) {
+        // Whoever had to send us the parent has started its timer, and leaves no time to be idle.
+        let idle = runs.is_empty() && parent.work == self.chain.root().work && view != self.awaited;
+        if idle && !self.is_due(seen_ms + IDLE_INTERVAL_MS.min(self.config.max_delay_ms)) {
             return false;
         }
 
@@ -107,92 +123,72 @@ impl Consensus {
             time: self.now.wall.max(parent.time + 1),
             cut,
             work: parent.work + runs.iter().flatten().map(|batch| batch.work()).sum::<u64>(),
-            schedule: leader_election::after(&self.committee, parent, view, &self.opinion(parent)),
+            schedule: leader_election::after(&self.committee, parent, view, &self.absent()),
             certificate,
         });
+        // A block that others would hold against us is never signed, whatever its parent holds.
+        if !block_tree::is_valid_child(&self.committee, &self.parameters, parent, &block) {
+            return false;
+        }
         let signature = self.identity.sign(&self.committee.digest(Statement::Proposal(block.id())));
 
         self.chain.insert(block.clone(), self.now.ms);
         self.outbox.append(Record::Block(block.clone()));
         self.assemble_payloads();
-        self.pacemaker.saw_proposal();
-        let candidate = Candidate { block: block.clone(), signature, tc: None };
-        self.candidates.insert((view, self.me), candidate);
+        self.pacemaker.turn.saw_proposal = true;
+        let candidate =
+            Candidate { block: block.clone(), signature, tc: self.rules.tc(), is_double: false };
+        self.candidates.insert((view, block.id()), candidate);
         self.outbox.hold(Message::Proposal(Proposal { block, signature, certificates }));
         true
     }
 
-    /// Rule 6: our last forgotten vote may have led to an early block in either of the next two views.
-    fn may_have_proposed(&self, parent: &Block, view: View) -> bool {
-        let Some(forgotten) = self.startup.forgotten() else { return true };
-        let grandparent = self.chain.get(parent.parent).map(|node| node.block.view);
-        let follows_forgotten =
-            parent.view == forgotten + 1 && grandparent.is_none_or(|view| view == forgotten);
-        parent.view + 1 == view && (parent.view == forgotten || follows_forgotten)
-    }
-
-    fn opinion(&self, parent: &Block) -> Opinion {
-        let (most, since_ms) = (self.committee.max_faulty(), self.active_since_ms());
-        let qc = self.rules.certificates().qc.as_ref();
-        let is_late = |&id: &ValidatorId| qc.is_some_and(|qc| !qc.quorum.signers.contains(id));
-        Opinion {
-            doubted: self.peers.doubted(&parent.schedule, most, since_ms, self.now.ms),
-            late: self.committee.validators().filter(is_late).collect(),
-        }
+    /// Up to f that are silent, or of whom no vote has counted with us in the last three views.
+    fn absent(&self) -> Signers {
+        let is_absent =
+            |id, voted: View| self.peers.is_silent(id) || voted + 2 < self.rules.high_qc();
+        let last_votes = self.peers.others().map(|(id, peer)| (peer.voted.0, id));
+        let mut absent = Vec::from_iter(last_votes.filter(|&(voted, id)| is_absent(id, voted)));
+        absent.sort_unstable();
+        absent.into_iter().take(self.committee.max_faulty()).map(|(_, id)| id).collect()
     }
 
     /// The batches by which to extend the parent's cut: a run for each lane that has any.
-    fn choose_runs(&self, parent: &Block, room: u64) -> Vec<Vec<Batch>> {
-        let distrusted = self.distrusted();
+    fn choose_runs(&mut self, parent: &Block, room: u64) -> Vec<Vec<Batch>> {
         let orderable = |lane: ValidatorId| {
             let mut run = self.lanes.extension(lane, parent.cut[lane.index()]);
-            if distrusted.contains(lane) {
-                run.truncate(self.peers.acknowledged(lane, &run, self.committee.quorum()));
-            }
+            run.truncate(self.peers.orderable(&run, self.committee.max_faulty()));
             run
         };
-        let mut runs: Vec<_> = parent.lane_order().map(orderable).collect();
-        self.lanes.share(&mut runs, room);
-        // Whoever fetches a run from us will check this signature, which we had no need to.
-        let is_authentic = |tip: &Batch| {
-            self.peers[tip.lane].vouched == Some(tip.id()) || tip.is_authentic(&self.committee)
-        };
-        runs.retain(|run| run.last().is_some_and(is_authentic));
-        runs
+        let mut offered = Vec::from_iter(parent.lane_order().map(orderable));
+        // Whoever fetches a run from us checks the signature of its last batch, so we must too. A
+        // lane with a forged one loses its place, and the room is shared again without it.
+        loop {
+            let mut runs = offered.clone();
+            self.lanes.share(&mut runs, room);
+            let mut tips = runs.iter().map(|run| run.last());
+            offered.retain(|_| tips.next().flatten().is_none_or(|tip| self.authenticate(tip)));
+            if offered.len() == runs.len() {
+                runs.retain(|run| !run.is_empty());
+                return runs;
+            }
+        }
     }
 
     /// In the view before we propose, signatures are checked as they come, and not while all wait.
     pub(super) fn prepare_to_order(&mut self, batch: &Batch) {
-        let proposes_next = self.voted.as_ref().is_some_and(|it| it.schedule.next[1] == self.me);
-        if proposes_next && batch.is_authentic(&self.committee) {
-            self.peers[batch.lane].vouched = Some(batch.id());
+        if self.voted.as_ref().is_some_and(|it| it.schedule.next[1] == self.me) {
+            self.authenticate(batch);
         }
     }
 
-    /// The lanes of which we order only what a quorum has marked as held.
-    ///
-    /// An honest author's batch reaches the voters before our block does, unless the author died
-    /// while sending it. Once a QC would need the vote of one who says otherwise, every author that
-    /// could be a liar is distrusted, since f withholders could take turns.
-    fn distrusted(&self) -> Signers {
-        let since_ms = self.active_since_ms();
-        let withheld = self.peers.content(since_ms, self.now.ms) < self.committee.quorum();
-        let all = self.config.tips == Tips::Acknowledged || withheld && self.may_active_be_faulty();
-        let is_distrusted = |&lane: &ValidatorId| {
-            all || self.is_shunned(lane) || !self.peers.is_active(lane, since_ms)
-        };
-        self.committee.validators().filter(is_distrusted).collect()
-    }
-
-    pub(super) fn on_lane_acks(
-        &mut self,
-        from: ValidatorId,
-        marks: LaneAcks,
-    ) -> Result<(), Misbehaviour> {
-        if marks.tips.len() != self.committee.size() {
-            return Err(Misbehaviour);
+    fn authenticate(&mut self, batch: &Batch) -> bool {
+        let author = &mut self.peers[batch.lane];
+        let authentic = author.authentic == Some(batch.id()) || batch.is_authentic(&self.committee);
+        match authentic {
+            true => author.authentic = Some(batch.id()),
+            false => self.suspect(batch.lane, Misbehaviour::BadSignature),
         }
-        self.peers[from].marks = marks;
-        Ok(())
+        authentic
     }
 }

@@ -1,68 +1,33 @@
-//! Moving from view to view: starting up, timing out, and resending when a view drags on.
+//! Moving from view to view: letting the leader in, timing out, and resending when a view drags on.
+
+use std::collections::BTreeMap;
 
 use tallyrun_protocol::{Urgency, ValidatorId};
 
 use super::Consensus;
 use crate::{
-    Certificates, Message, Record, Timeout,
-    liveness::{leader_election, pacemaker::Pacemaker},
-    safety::{
-        block_tree::{Node, Payload},
-        startup::Startup,
-        verifier::Misbehaviour,
+    Message, Notice, Timeout, TimeoutReason,
+    liveness::{
+        leader_election::{self, ABSENT_AFTER_BLOCKS},
+        pacemaker::Turn,
     },
+    safety::block_tree::Payload,
 };
 
-/// A missed turn weighs twice as much as a late one.
-const MISSED_TURN: u32 = 2;
+/// How many near peers are sent each new certificate, in case they lost one of its signatures.
+const NEAR_PEERS: usize = 2;
 
 impl Consensus {
     /// Catches up with the rules, if a certificate has moved them to another view.
     pub(super) fn follow_view(&mut self) {
-        let (left, view) = (self.pacemaker.view, self.rules.view());
-        if view > left {
+        let view = self.rules.view();
+        if view > self.pacemaker.turn.view {
             let by_qc = self.rules.high_qc() + 1 == view;
-            if !by_qc {
-                self.timeouts_seen += 1;
-            }
-            // Until we have voted, the leader may as well be starting too.
-            if let Some(&leader) = self.leaders.first()
-                && view == left + 1
-                && self.voted.is_some()
-            {
-                self.judge_turn(leader, by_qc);
-            }
+            self.timeouts_seen += u64::from(!by_qc);
             self.pacemaker.enter(view, by_qc, self.now.ms);
             self.timeouts.forget_below(view);
         }
         self.find_leaders();
-        // Liars may have let only us form this QC, or shown it to us alone.
-        let second_hand = self.pacemaker.entered_by_qc
-            && self.votes.count(self.rules.high_qc()) < self.committee.quorum();
-        if view > left && (second_hand || self.is_early_block_in_doubt()) {
-            let certificates = Message::Certificates(self.rules.certificates().clone());
-            self.outbox.send(self.leaders.first().copied(), Urgency::Urgent, certificates);
-        }
-    }
-
-    /// Whether a TC for the view before may exist beside its QC, and have reached the leader first.
-    pub(super) fn is_early_block_in_doubt(&self) -> bool {
-        let Pacemaker { view, entered_by_qc, timed_out, .. } = self.pacemaker;
-        entered_by_qc && timed_out.is_some_and(|timed_out| timed_out + 1 == view)
-    }
-
-    fn judge_turn(&mut self, leader: ValidatorId, certified: bool) {
-        let active = self.peers.is_active(leader, self.active_since_ms());
-        let peer = &mut self.peers[leader];
-        if certified {
-            peer.turns_led += 1;
-        } else {
-            peer.turns_missed += 1;
-            // One that is merely down is doubted for just as long as it stays silent.
-            if active {
-                peer.as_leader.add(MISSED_TURN, self.now.ms);
-            }
-        }
     }
 
     pub(super) fn find_leaders(&mut self) {
@@ -76,69 +41,110 @@ impl Consensus {
         });
     }
 
+    /// Liars can let us into a view and keep its leader out. So our timers start only once we have
+    /// sent the leader our certificates and the blocks that it may lack, and start again if a higher
+    /// QC turns up. The leader does the same for everybody.
+    pub(super) fn start_view(&mut self) {
+        let (high_qc, leader) = (self.rules.high_qc(), self.leaders.first().copied());
+        if self.pacemaker.turn.passed_on.replace(high_qc) != Some(high_qc) {
+            let message = Message::Certificates(self.rules.certificates().clone());
+            match leader {
+                Some(leader) if leader != self.me => {
+                    let to = self.peers.nearest(NEAR_PEERS).into_iter().chain([leader]);
+                    self.outbox.send(to, Urgency::Urgent, message);
+                }
+                // Without the block we cannot tell who leads, and it may be we.
+                _ if self.led < self.rules.view() => {
+                    self.outbox.broadcast(Urgency::Urgent, message)
+                }
+                _ => {}
+            }
+        }
+        let is_started = self.pacemaker.turn.started.is_some_and(|(qc, _)| qc == high_qc);
+        if !is_started
+            && self.is_voting()
+            && let Some(leader) = leader
+        {
+            self.pacemaker.turn.started = Some((high_qc, self.now.ms));
+            self.supply_blocks(leader);
+        }
+    }
+
+    /// Only blocks by liars can have been kept from anybody, so a run of them is all that is sent.
+    fn supply_blocks(&mut self, leader: ValidatorId) {
+        let Some(qc) = self.rules.certificates().qc.clone() else { return };
+        let chain = Vec::from_iter(self.chain.history(qc.block).take(ABSENT_AFTER_BLOCKS));
+        if self.pacemaker.turn.entered_by_qc {
+            self.clock.saw_certified(chain[0].time, self.now.ms);
+        }
+        let has_proposed = self.proposals(leader).any(|it| it.block.parent == qc.block);
+        let mut lacking = BTreeMap::<_, Vec<_>>::new();
+        for (id, peer) in self.peers.active() {
+            if leader == self.me || id == leader && !has_proposed {
+                let (_, voted) = peer.voted;
+                let held = [Some(voted), self.chain.get(voted).map(|node| node.block.parent)];
+                let count = chain.iter().take_while(|it| !held.contains(&Some(it.id()))).count();
+                lacking.entry(count).or_default().push(id);
+            }
+        }
+        for (count, to) in lacking.split_off(&1) {
+            let blocks = chain[..count].iter().rev().copied().cloned().collect();
+            self.outbox.send(to, Urgency::Prompt, Message::Blocks { blocks, qc: Some(qc.clone()) });
+        }
+    }
+
     pub(super) fn time_out(&mut self) {
         let view = self.rules.view();
-        let Some(forgotten) = self.startup.forgotten() else { return };
-        if self.pacemaker.timed_out == Some(view) {
-            return;
-        }
-        let hopeless = view <= forgotten
-            || self.timeouts.count(view) > self.committee.max_faulty()
-            || self.is_leader_silent()
-            || self.is_leader_shunned()
-            || self.is_payload_lost()
-            || self.is_vote_lost();
-        if hopeless || self.is_due(self.pacemaker.deadline_ms()) {
+        if self.pacemaker.timed_out != Some(view)
+            && let Some((at_ms, reason)) = self.deadline_of_view()
+            && self.is_due(at_ms)
+        {
             self.pacemaker.timed_out = Some(view);
             let permit = self.rules.time_out();
             let high_qc = self.rules.certificates().qc.clone();
             self.outbox.hold_signed(permit, &self.verifier, |signature| {
                 Message::Timeout(Timeout { view, high_qc, signature })
             });
+            self.notify(Notice::TimedOut { view, leader: self.leaders.first().copied(), reason });
         }
     }
 
-    /// Unless a quorum is active, the silence may as well be ours.
-    fn is_leader_silent(&self) -> bool {
-        let since_ms = self.active_since_ms();
-        self.pacemaker.proposal_ms.is_none()
-            && self.leaders.first().is_some_and(|&leader| !self.peers.is_active(leader, since_ms))
-            && self.peers.active(since_ms).count() >= self.committee.quorum()
+    /// When to give up on this view as things stand, and why. While messages take at most Δ, no
+    /// deadline passes in the view of an honest leader.
+    fn deadline_of_view(&self) -> Option<(u64, TimeoutReason)> {
+        let Turn { view, entered_by_qc, started, chosen, voted_ms, .. } = self.pacemaker.turn;
+        if view <= self.startup.forgotten()? {
+            return Some((0, TimeoutReason::Restarted));
+        }
+        if self.timeouts.count(view) > self.committee.max_faulty() {
+            return Some((0, TimeoutReason::Joined));
+        }
+        // While we lack the chain, whatever is missing is no fault of the leader's.
+        let ((_, started_ms), &leader) = started.zip(self.leaders.first())?;
+        let round_trip_ms = self.pacemaker.round_trip_ms();
+        if self.proposals(leader).any(|it| it.is_double) {
+            return Some((started_ms + round_trip_ms, TimeoutReason::DoubleProposal));
+        }
+        let mut parked = self.parked.values().map(|it| (it.block.view, it.block.author));
+        let has_proposed =
+            self.proposals(leader).next().is_some() || parked.any(|it| it == (view, leader));
+        // After a TC, a leader may wait for a round trip before it replaces its early block.
+        let started_ms =
+            started_ms + if has_proposed && !entered_by_qc { round_trip_ms } else { 0 };
+        let limit_ms = started_ms + self.pacemaker.timeout_ms();
+        // Unless a quorum is active, the silence may as well be ours.
+        let is_silent =
+            self.peers.is_silent(leader) && self.active_count() >= self.committee.quorum();
+        Some(match chosen.and_then(|block| self.chain.get(block)).map(|node| &node.payload) {
+            _ if voted_ms.is_some() => (limit_ms, TimeoutReason::NoQuorum),
+            Some(Payload::Partial(it)) => (it.due_ms.min(limit_ms), TimeoutReason::MissingBatches),
+            Some(Payload::Invalid) => (0, TimeoutReason::InvalidBatches),
+            _ if is_silent => (0, TimeoutReason::LeaderSilent),
+            _ => (started_ms + round_trip_ms, TimeoutReason::NoProposal),
+        })
     }
 
-    /// A liar is not waited for. But a good block gets our vote, as others may not know of the lie.
-    fn is_leader_shunned(&self) -> bool {
-        self.pacemaker.voted_ms.is_none()
-            && self.leaders.first().is_some_and(|&leader| self.is_shunned(leader))
-    }
-
-    /// Whether the leader's batches are false, or have not come a round trip after we asked for them.
-    fn is_payload_lost(&self) -> bool {
-        let turn = self.leaders.first().map(|&leader| (self.rules.view(), leader));
-        let candidate = turn.and_then(|turn| self.candidates.get(&turn));
-        let node = candidate.and_then(|candidate| self.chain.get(candidate.block.id()));
-        let is_lost = |node: &Node| match &node.payload {
-            Payload::Partial(assembly) => assembly.asked > 1,
-            Payload::Invalid => true,
-            Payload::Unsought | Payload::Whole(_) => false,
-        };
-        self.pacemaker.proposal_ms.is_some() && node.is_some_and(is_lost)
-    }
-
-    /// Whether too many have voted for another block, timed out without voting, or gone, for the
-    /// block that we voted for to be certified.
-    fn is_vote_lost(&self) -> bool {
-        let view = self.rules.view();
-        let Some(ours) = self.voted.as_ref().filter(|block| block.view == view) else {
-            return false;
-        };
-        let dissenters = self.votes.claims(view).filter(|&(block, _)| block != ours.id()).count();
-        let timed_out = self.timeouts.claims(view).map(|(_, (from, _))| from);
-        let against = dissenters + timed_out.filter(|&from| !self.votes.has(view, from)).count();
-        let gone = || self.committee.size() - self.peers.active(self.active_since_ms()).count();
-        against > 0 && against + gone() > self.committee.max_faulty()
-    }
-
+    /// Links lose messages, so whatever a view still needs is sent again. It is also our sign of life.
     pub(super) fn resend(&mut self) {
         if self.is_due(self.pacemaker.spoke_ms + self.pacemaker.resend_ms()) {
             self.pacemaker.spoke_ms = self.now.ms;
@@ -151,59 +157,5 @@ impl Consensus {
             }
             self.resend_proposal();
         }
-    }
-
-    pub(super) fn start_up(&mut self) {
-        if let Startup::Probing(probe) = &mut self.startup {
-            if probe.answered.len() + 1 >= self.committee.quorum() {
-                self.startup = Startup::Joining { forgotten: self.rules.close_forgotten_views() };
-                self.outbox.append(Record::Safety(self.rules.safety().clone()));
-            } else if self.outbox.is_due(self.now.ms, probe.next_ms) {
-                probe.next_ms = self.now.ms + self.pacemaker.resend_ms();
-                let rest = self.committee.validators().filter(|id| !probe.answered.contains(id));
-                self.outbox.send(rest, Urgency::Urgent, Message::Probe { nonce: probe.nonce });
-            }
-        }
-        if let Startup::Joining { forgotten } = self.startup
-            && !self.lacks_high_block()
-        {
-            let height = self.chain.decided().height;
-            let answer_from = self.high_block().map_or(height, |block| block.height.max(height));
-            self.startup = Startup::Joined { forgotten, height, answer_from, recovered: false };
-        }
-        if !self.startup.has_recovered()
-            && self.may_take_part(self.rules.view())
-            && self.high_block().is_some_and(|block| self.chain.is_whole(block.id()))
-            && let Startup::Joined { recovered, .. } = &mut self.startup
-        {
-            *recovered = true;
-        }
-    }
-
-    pub(super) fn on_probe(&mut self, from: ValidatorId, nonce: u64) -> Result<(), Misbehaviour> {
-        // When all start together, a far leader's first timeout can come after its turn has begun.
-        if self.voted.is_none() {
-            self.peers[from].heard_ms = self.now.ms;
-        }
-        if self.startup.may_answer_probes() {
-            let certificates = self.rules.certificates().clone();
-            self.outbox.send([from], Urgency::Urgent, Message::ProbeReply { nonce, certificates });
-        }
-        Ok(())
-    }
-
-    pub(super) fn on_probe_reply(
-        &mut self,
-        from: ValidatorId,
-        nonce: u64,
-        certificates: &Certificates,
-    ) -> Result<(), Misbehaviour> {
-        self.on_certificates(from, certificates)?;
-        if let Startup::Probing(probe) = &mut self.startup
-            && probe.nonce == nonce
-        {
-            probe.answered.insert(from);
-        }
-        Ok(())
     }
 }

@@ -1,14 +1,14 @@
 //! From a proposal to a vote. Early and ordinary proposals take the same path.
 
-use tallyrun_protocol::{Block, BlockBody, Signature, StateCertificate, Statement, ValidatorId};
+use tallyrun_protocol::{Block, BlockBody, Digest, Signature, Statement, ValidatorId, View};
 
 use super::Consensus;
 use crate::{
-    Certificates, Evidence, Message, Proposal, Record, Tc, Vote,
+    Certificates, Evidence, Message, Misbehaviour, Proposal, Record, Tc, Vote,
     safety::{
-        block_tree,
+        block_tree::{self, Node},
         rules::Rules,
-        verifier::{Misbehaviour, Verified},
+        verifier::Verified,
     },
 };
 
@@ -16,100 +16,120 @@ use crate::{
 const BLOCKS_PER_TURN: usize = 2;
 /// An early proposal can come before the QC that starts its parent's view.
 const VIEWS_AHEAD: u64 = 2;
-const LATE_TURN: u32 = 1;
 
+/// A valid block, signed by the leader of its view.
 pub struct Candidate {
     pub block: Block,
     pub signature: Signature,
-    /// The leader's TC, if ours would not justify the block.
+    /// A TC that justifies it, if we had one or it came with one.
     pub tc: Option<Verified<Tc>>,
+    /// Whether its author had already signed another on the same parent.
+    pub is_double: bool,
+}
+
+/// A sender has room for one waiting proposal of each kind, so that they may arrive in any order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Early,
+    Ordinary,
+    Relayed,
 }
 
 impl Consensus {
+    /// What `leader` has proposed for the current view.
+    pub(super) fn proposals(&self, leader: ValidatorId) -> impl Iterator<Item = &Candidate> {
+        self.candidates_of(self.rules.view()).filter(move |it| it.block.author == leader)
+    }
+
+    pub(super) fn candidates_of(&self, view: View) -> impl Iterator<Item = &Candidate> {
+        self.candidates
+            .range((view, Digest::ZERO)..=(view, Digest([u8::MAX; 32])))
+            .map(|(_, it)| it)
+    }
+
     pub(super) fn on_proposal(
         &mut self,
         from: ValidatorId,
         proposal: Proposal,
     ) -> Result<(), Misbehaviour> {
-        if proposal.block.author != from || proposal.block.cut.len() != self.committee.size() {
-            return Err(Misbehaviour);
+        if proposal.block.cut.len() != self.committee.size() {
+            return Err(Misbehaviour::Malformed);
         }
         self.on_certificates(from, &proposal.certificates)?;
         // The one that this displaces may be its parent.
         self.admit_proposals();
-        self.parked.insert(from, proposal);
-        Ok(())
-    }
-
-    /// Takes the block if that costs no pairing.
-    pub(super) fn on_shunned_proposal(
-        &mut self,
-        from: ValidatorId,
-        proposal: Proposal,
-    ) -> Result<(), Misbehaviour> {
-        let known = |claimed: &StateCertificate| {
-            self.certifier.recent().any(|known| known.checkpoint == claimed.checkpoint)
+        let kind = match proposal.certificates == Certificates::default() {
+            _ if proposal.block.author != from => Kind::Relayed,
+            true => Kind::Early,
+            false => Kind::Ordinary,
         };
-        if !proposal.block.certificate.iter().all(known) {
-            return Ok(());
-        }
-        self.on_proposal(from, Proposal { certificates: Certificates::default(), ..proposal })
+        self.parked.insert((from, kind), proposal);
+        Ok(())
     }
 
     pub(super) fn admit_proposals(&mut self) {
         let root = self.chain.root().view;
         self.parked.retain(|_, proposal| proposal.block.view > root);
-        while let Some(proposal) = self.next_admissible() {
-            let author = proposal.block.author;
-            if let Err(Misbehaviour) = self.admit(proposal) {
-                self.shun(author);
+        while let Some(((from, _), proposal)) = self.next_admissible() {
+            let view = proposal.block.view;
+            if self.peers[from].bad_proposal != view
+                && let Err(misbehaviour) = self.admit(proposal)
+            {
+                self.peers[from].bad_proposal = view;
+                self.suspect(from, misbehaviour);
             }
         }
     }
 
-    fn next_admissible(&mut self) -> Option<Proposal> {
+    fn next_admissible(&mut self) -> Option<((ValidatorId, Kind), Proposal)> {
         let (chain, last_view) = (&self.chain, self.rules.view() + VIEWS_AHEAD);
         let ready = |block: &Block| block.view <= last_view && chain.get(block.parent).is_some();
-        self.parked.extract_if(.., |_, parked| ready(&parked.block)).next().map(|(_, ready)| ready)
+        self.parked.extract_if(.., |_, parked| ready(&parked.block)).next()
     }
 
+    /// What is cheap is checked before any signature.
     fn admit(
         &mut self,
         Proposal { block, signature, certificates }: Proposal,
     ) -> Result<(), Misbehaviour> {
-        let turn = (block.view, block.author);
-        let of_turn = |node: &&block_tree::Node| (node.block.view, node.block.author) == turn;
-        if self.candidates.get(&turn).is_some_and(|known| known.block.id() == block.id())
-            || self.chain.nodes().filter(of_turn).count() >= BLOCKS_PER_TURN
-        {
+        let (key, author) = ((block.view, block.id()), block.author);
+        let earlier = || self.candidates_of(block.view).filter(|it| it.block.author == author);
+        if self.candidates.contains_key(&key) || earlier().count() >= BLOCKS_PER_TURN {
             return Ok(());
         }
-        let parent = self.chain.get(block.parent).ok_or(Misbehaviour)?.block.clone();
+        let rival = earlier().find(|it| it.block.parent == block.parent);
+        let rival = rival.map(|it| (it.block.clone(), it.signature));
+        let parent = self.chain.get(block.parent).expect("it is admissible").block.clone();
+        if !block_tree::is_valid_child(&self.committee, &self.parameters, &parent, &block) {
+            return Err(Misbehaviour::InvalidBlock);
+        }
         let signed = self.committee.digest(Statement::Proposal(block.id()));
-        let key = self.committee.identity_key(block.author).ok_or(Misbehaviour)?;
-        if !block_tree::is_valid_child(&self.committee, &self.parameters, &parent, &block)
-            || !key.verifies(&signed, &signature)
+        if !self.committee.identity_key(author).is_some_and(|key| key.verifies(&signed, &signature))
         {
-            return Err(Misbehaviour);
+            return Err(Misbehaviour::BadSignature);
         }
         let block = self.with_verified_state(block, &parent)?;
         self.consider_qc(&certificates.qc)?;
-        let ours_serves = self.rules.tc().is_some_and(|tc| tc.high_qc() <= parent.view);
-        let needed = certificates.tc.filter(|_| block.view == self.rules.view() && !ours_serves);
-        let tc = needed.map(|tc| self.verifier.tc(&tc)).transpose()?;
+        let justifies = |tc: &Tc| tc.view + 1 == block.view && tc.high_qc() <= parent.view;
+        let tc = match self.rules.tc().filter(|ours| justifies(ours)) {
+            None => {
+                certificates.tc.filter(justifies).map(|tc| self.verifier.tc(&tc)).transpose()?
+            }
+            ours => ours,
+        };
 
         if self.chain.insert(block.clone(), self.now.ms) {
             self.outbox.append(Record::Block(block.clone()));
-            self.pacemaker.saw_proposal();
+            self.pacemaker.turn.saw_proposal = true;
             self.chain_grew();
         }
-        let earlier =
-            self.candidates.insert(turn, Candidate { block: block.clone(), signature, tc });
-        if let Some(earlier) = earlier.filter(|earlier| earlier.block.parent == block.parent) {
-            let blocks = Box::new([(earlier.block, earlier.signature), (block, signature)]);
+        let is_double = rival.is_some();
+        self.candidates.insert(key, Candidate { block: block.clone(), signature, tc, is_double });
+        if let Some(rival) = rival {
+            let blocks = Box::new([rival, (block, signature)]);
             self.outbox
-                .append(Record::Evidence(Evidence::DoubleProposal { culprit: turn.1, blocks }));
-            return Err(Misbehaviour);
+                .append(Record::Evidence(Evidence::DoubleProposal { culprit: author, blocks }));
+            self.suspect(author, Misbehaviour::DoubleProposal);
         }
         Ok(())
     }
@@ -134,66 +154,54 @@ impl Consensus {
         Ok(block)
     }
 
+    /// A vote needs the block's own batches, and not its ancestors': their QCs show that honest
+    /// validators have those, and waiting for them would let one leader make the next one's turn fail.
     pub(super) fn vote(&mut self) {
         let view = self.rules.view();
-        if !self.rules.is_open() || !self.may_take_part(view) {
+        if !self.rules.is_open() || !self.is_voting() || !self.may_take_part(view) {
             return;
         }
         let own_tc = self.rules.tc();
-        let turns = (view, ValidatorId(0))..=(view, ValidatorId(u16::MAX));
-        let votable = self.candidates.range(turns).find_map(|(_, Candidate { block, tc, .. })| {
+        let votable = self.candidates_of(view).filter_map(|Candidate { block, tc, .. }| {
             let tc = tc.as_ref().or(own_tc.as_ref());
             let parent = self.chain.get(block.parent)?.certified()?;
-            (Rules::is_justified(block, parent, tc) && self.is_leader_standing_by(block))
-                .then(|| (block.clone(), tc.cloned()))
+            let is_early = parent.view + 1 == view;
+            (Rules::is_justified(block, parent, tc) && (!is_early || self.leader_stands_by(block)))
+                .then(|| (is_early, block.clone(), tc.cloned()))
         });
-        let Some((block, tc)) = votable else { return };
-
-        let early_ms = block.time.since(self.now.wall + self.parameters.max_skew_ms);
-        if !self.is_due(self.now.ms.saturating_add(early_ms)) {
+        let Some((_, block, tc)) = votable.min_by_key(|&(is_early, ..)| is_early) else { return };
+        if !self.is_due(self.now.ms.saturating_add(self.ahead_of_clock_ms(&block))) {
             return;
         }
-        if self.pacemaker.proposal_ms.is_none() {
-            self.pacemaker.proposal_ms = Some(self.now.ms);
-            self.judge_timing(&block);
-        }
-        if self.chain.is_whole(block.id())
-            && let Some(parent) = self.chain.get(block.parent).and_then(block_tree::Node::certified)
+        self.pacemaker.turn.chosen = Some(block.id());
+        if self.chain.has_batches(block.id())
+            && let Some(parent) = self.chain.get(block.parent).and_then(Node::certified)
             && let Some(permit) = self.rules.vote(&block, parent, tc.as_ref())
         {
             self.outbox.hold_signed(permit, &self.verifier, |signature| {
                 Message::Vote(Vote { view, block: block.id(), signature })
             });
-            self.pacemaker.voted_ms = Some(self.now.ms);
+            self.pacemaker.turn.voted_ms = Some(self.now.ms);
             self.voted = Some(block);
             self.find_leaders();
         }
     }
 
-    /// If we timed out in the view before, a TC may have made the leader replace its early block,
-    /// so we wait until it shows the parent's QC.
-    fn is_leader_standing_by(&self, block: &Block) -> bool {
-        !self.is_early_block_in_doubt()
-            || block.author == self.me
-            || self.peers[block.author].announced == Some(block.parent)
+    /// How long until our clock allows the block's time. A block that takes the least step from its
+    /// parent is always allowed, since its author had no choice.
+    pub(super) fn ahead_of_clock_ms(&self, block: &Block) -> u64 {
+        match self.chain.get(block.parent).is_some_and(|it| it.block.time + 1 == block.time) {
+            true => 0,
+            false => block.time.since(self.now.wall + self.parameters.max_skew_ms),
+        }
     }
 
-    /// A leader has no reason to wait while its parent has work to commit.
-    fn judge_timing(&mut self, block: &Block) {
-        let Some(node) = self.chain.get(block.id()) else { return };
-        let mut ancestors =
-            std::iter::successors(Some(node), |node| self.chain.get(node.block.parent));
-        let (Some(parent), Some(grandparent)) = (ancestors.nth(1), ancestors.next()) else {
-            return;
-        };
-        if self.pacemaker.entered_by_qc && parent.block.work > grandparent.block.work {
-            let waited_ms = node.seen_ms.saturating_sub(self.pacemaker.entered_ms);
-            let grudge = &mut self.peers[block.author].as_leader;
-            if waited_ms > self.pacemaker.patience_ms() / 2 {
-                grudge.add(LATE_TURN, self.now.ms);
-            } else {
-                grudge.ease();
-            }
-        }
+    /// If there may be a TC for the view before, it may make the leader replace its early block. We
+    /// then wait until the leader shows the parent's QC, or our one vote could be wasted.
+    fn leader_stands_by(&self, early: &Block) -> bool {
+        let timed_out_before = self.pacemaker.timed_out.is_some_and(|it| it + 1 == early.view);
+        self.pacemaker.turn.entered_by_qc && !timed_out_before
+            || early.author == self.me
+            || self.peers[early.author].shown_qc + 1 >= early.view
     }
 }

@@ -44,10 +44,6 @@ impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
         self.rounds.get(&round).map_or(0, BTreeMap::len)
     }
 
-    pub fn has(&self, round: Round, validator: ValidatorId) -> bool {
-        self.filed[validator.index()].contains(&round)
-    }
-
     pub fn claims(&self, round: Round) -> impl Iterator<Item = (Claim, Signed)> {
         let entries = self.rounds.get(&round).into_iter().flatten();
         entries.map(|(&from, &(claim, signature))| (claim, (from, signature)))

@@ -22,21 +22,21 @@ impl Archive for Past {
     }
 }
 
-/// Block 10 and its batch are committed, and all have just voted for blocks 11 and 12.
+/// Block 10 and its batch were committed a while ago, block 30 just now, and the asker has voted for block 32.
 fn past() -> (Stage, Past) {
     let mut s = Stage::new();
     let batch = s.batch(2, Tip::START, "old");
     s.hear(2, Message::Batch(batch.clone()));
     let b10 = s.block_ordering(&s.tip, 10, from_ref(&batch));
-    let b11 = s.block(&b10, 11);
-    for block in [&b10, &b11] {
-        s.propose(block);
-        s.certify(block);
+    s.tip = b10.clone();
+    for view in 11..=32 {
+        s.propose(&s.tip.clone());
+        s.certify(&s.tip.clone());
+        s.tip = s.block(&s.tip, view);
     }
-    s.tip = s.block(&b11, 12);
     s.propose(&s.tip.clone());
     s.hear(ASKER, s.vote(ASKER, &s.tip));
-    assert_eq!(s.status().committed, Height(10));
+    assert_eq!(s.status().committed, Height(30));
     (s, Past(b10, batch))
 }
 
@@ -58,14 +58,14 @@ fn ask(s: &mut Stage, past: &Past, request: Message) -> usize {
 
 fn everything(s: &mut Stage, past: &Past) -> [usize; 2] {
     let range = BatchRange { lane: past.1.lane, after: 0, tip: past.1.tip() };
-    let blocks = Message::FetchBlocks { after: Height(0), toward: s.tip.id() };
+    let blocks = Message::FetchBlocks { after: Height(0), toward: s.tip.parent };
     [blocks, Message::FetchBatches(vec![range])].map(|request| ask(s, past, request))
 }
 
 #[test]
-fn a_voter_is_given_only_what_is_not_committed() {
+fn a_voter_is_given_only_recent_history() {
     let (mut s, past) = past();
-    assert_eq!(everything(&mut s, &past), [2, 0]);
+    assert_eq!(everything(&mut s, &past), [1, 0]);
 
     let fresh = s.batch(2, past.1.tip(), "fresh");
     s.hear(2, Message::Batch(fresh.clone()));
@@ -74,25 +74,25 @@ fn a_voter_is_given_only_what_is_not_committed() {
 }
 
 #[test]
-fn being_shunned_earns_a_voter_no_history() {
+fn being_suspect_earns_a_voter_no_history() {
     let (mut s, past) = past();
-    s.hear(ASKER, Message::LaneAcks(Default::default()));
-    assert_eq!(s.shunned(), [ASKER]);
+    s.hear(ASKER, Message::Batch(past.1.clone()));
+    assert_eq!(s.suspects(), [ASKER]);
     s.wait(3_000);
     s.hear(ASKER, s.vote(ASKER, &s.tip));
-    assert_eq!(everything(&mut s, &past), [2, 0]);
+    assert_eq!(everything(&mut s, &past), [1, 0]);
 }
 
 #[test]
 fn pretending_to_start_earns_a_voter_no_history() {
     let (mut s, past) = past();
     s.hear(ASKER, Message::Probe { nonce: 1 });
-    assert_eq!(everything(&mut s, &past), [2, 0]);
+    assert_eq!(everything(&mut s, &past), [1, 0]);
 }
 
 #[test]
 fn a_vote_for_an_unknown_block_counts_only_if_that_must_extend_what_is_committed() {
-    for (view, expected) in [(11, [12, 1]), (13, [2, 0])] {
+    for (view, expected) in [(31, [31, 1]), (33, [1, 0])] {
         let (mut s, past) = past();
         s.wait(1_100);
         let unknown = sibling(&s.block(&past.0, view));
@@ -105,6 +105,6 @@ fn a_vote_for_an_unknown_block_counts_only_if_that_must_extend_what_is_committed
 fn a_voter_that_then_loses_its_disk_is_given_everything() {
     let (mut s, past) = past();
     s.wait(1_100);
-    s.hear(ASKER, s.timeout(ASKER, 12, &past.0));
-    assert_eq!(everything(&mut s, &past), [12, 1]);
+    s.hear(ASKER, s.timeout(ASKER, 32, &past.0));
+    assert_eq!(everything(&mut s, &past), [31, 1]);
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, slice::from_ref};
 use tallyrun_consensus::{BatchRange, Event, Message};
 use tallyrun_protocol::{Batch, BatchBody, Tip, ValidatorId};
 
-use crate::stage::{NOTHING, Stage};
+use crate::stage::{DELAY_MS, NOTHING, Stage};
 
 fn own_batches(s: &Stage) -> Vec<Batch> {
     let mut batches: Vec<_> = (s.sent())
@@ -19,8 +19,9 @@ fn own_batches(s: &Stage) -> Vec<Batch> {
 }
 
 #[test]
-fn a_gap_in_a_lane_is_fetched_from_its_author_before_any_block_needs_it() {
+fn a_gap_in_a_lane_is_fetched_from_its_author_and_a_near_peer_before_any_block_needs_it() {
     let mut s = Stage::new();
+    s.handle(Event::RoundTrips(vec![0, 300, 400, 100]));
     let first = s.batch(2, Tip::START, "first");
     let lost = s.batch(2, first.tip(), "lost");
     let last = s.batch(2, lost.tip(), "last");
@@ -28,9 +29,11 @@ fn a_gap_in_a_lane_is_fetched_from_its_author_before_any_block_needs_it() {
     s.hear(2, Message::Batch(last.clone()));
     s.wait(300);
     let gap = BatchRange { lane: ValidatorId(2), after: 1, tip: lost.tip() };
-    assert!(s.sent().any(|sent| sent == (&[ValidatorId(2)], &Message::FetchBatches(vec![gap]))));
+    assert!(
+        s.sent().any(|sent| sent == (&[2, 3].map(ValidatorId), &Message::FetchBatches(vec![gap])))
+    );
 
-    s.hear(2, Message::Batches(vec![lost.clone()]));
+    s.hear(3, Message::Batches(vec![lost.clone()]));
     s.transcript();
     s.propose(&s.block_ordering(&s.tip, 10, &[first, lost, last]));
     assert_eq!(s.transcript(), ["vote 10"]);
@@ -59,10 +62,10 @@ fn missing_data_is_asked_of_the_leader_and_only_the_named_batch_will_do() {
     let (named, fork) = (s.batch(lane, Tip::START, "named"), s.batch(lane, Tip::START, "fork"));
     s.hear(lane, Message::Batch(fork.clone()));
     s.propose(&s.block_ordering(&s.tip, 10, from_ref(&named)));
-    s.wait(100);
-    assert!(
-        s.sent().any(|(to, message)| to == [leader] && matches!(message, Message::FetchBatches(_)))
-    );
+    s.wait(DELAY_MS / 2);
+    let mut requests = s.sent().filter(|(_, message)| matches!(message, Message::FetchBatches(_)));
+    assert!(requests.any(|(to, _)| to.contains(&leader)));
+    drop(requests);
     s.hear(leader.0, Message::Batches(vec![fork]));
     assert_eq!(s.transcript(), NOTHING);
     s.hear(leader.0, Message::Batches(vec![named]));
@@ -92,20 +95,57 @@ fn a_leader_that_dribbles_its_batches_gains_no_time() {
     assert_eq!(s.transcript(), ["timeout 10 qc 9"]);
 }
 
-#[test]
-fn a_gap_or_a_fork_is_reported_to_the_leaders_before_it_holds_up_a_vote() {
-    let accuses_after = |parent: fn(&Batch) -> Tip| {
-        let mut s = Stage::new();
-        let first = s.batch(2, Tip::START, "first");
-        for batch in [first.clone(), first.clone(), s.batch(2, parent(&first), "second")] {
-            s.hear(2, Message::Batch(batch));
-        }
+/// The lanes that it acknowledges, and so does not vouch for, after each of three blocks for which
+/// lane 2's batch comes `delay_ms` after the proposal.
+fn acknowledged_after(delay_ms: u64) -> Vec<Vec<u16>> {
+    let mut s = Stage::new();
+    let play = |view| {
+        let batch = s.batch(2, s.tip.cut[2], "an envelope");
+        s.tip = s.block_ordering(&s.tip, view, from_ref(&batch));
+        s.propose(&s.tip.clone());
+        s.wait(delay_ms);
+        s.hear(2, Message::Batch(batch));
+        s.actions.clear();
+        s.certify(&s.tip.clone());
         s.wait(50);
-        s.sent().any(|(_, message)| matches!(message, Message::LaneAcks(marks) if marks.withheld))
+        s.handle(Event::RoundTrips(Vec::new()));
+        let lanes = s.sent().flat_map(|(_, message)| match message {
+            Message::LaneAcks(acks) => Vec::from_iter(acks.tips.iter().map(|(lane, _)| lane.0)),
+            _ => Vec::new(),
+        });
+        Vec::from_iter(BTreeSet::from_iter(lanes))
     };
-    assert!(!accuses_after(Batch::tip));
-    assert!(accuses_after(|first| first.parent));
-    assert!(accuses_after(|first| Tip { sequence: 2, ..first.tip() }));
+    (10..13).map(play).collect()
+}
+
+#[test]
+fn a_lane_that_holds_up_two_votes_is_no_longer_vouched_for_and_no_other_is_touched() {
+    assert_eq!(acknowledged_after(DELAY_MS), [[0; 0]; 3]);
+    assert_eq!(acknowledged_after(DELAY_MS + 1), [vec![], vec![2], vec![2]]);
+}
+
+#[test]
+fn batches_may_overtake_each_other() {
+    let mut s = Stage::leading(10);
+    let first = s.batch(1, Tip::START, "first");
+    let second = s.batch(1, first.tip(), "second");
+    s.hear(1, Message::Batch(second.clone()));
+    s.hear(1, Message::Batch(first));
+    s.show(1, s.certificates(&s.tip, Some(11)));
+    s.wait(50);
+    let orders_both =
+        |it: &Message| matches!(it, Message::Proposal(it) if it.block.cut[1] == second.tip());
+    assert!(s.sent().any(|(_, message)| orders_both(message)));
+}
+
+#[test]
+fn a_vote_does_not_wait_for_the_batches_of_a_certified_parent() {
+    let mut s = Stage::new();
+    let b10 = s.block_ordering(&s.tip, 10, &[s.batch(2, Tip::START, "withheld")]);
+    s.propose(&b10);
+    s.propose(&s.block(&b10, 11));
+    s.certify(&b10);
+    assert_eq!(s.transcript(), ["commit 9", "vote 11"]);
 }
 
 #[test]

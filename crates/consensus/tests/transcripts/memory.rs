@@ -14,7 +14,7 @@ fn flood(s: &mut Stage, count: u64, junk: impl Fn(&Stage, u64) -> Message) -> i6
             s.core.poll(s.now);
         }
     });
-    assert_eq!(s.shunned(), [0; 0], "the flood must be one that is listened to");
+    assert_eq!(s.suspects(), [0; 0], "the flood must be one that is listened to");
     allocations.bytes_current
 }
 

@@ -291,5 +291,5 @@ fn two_votes_in_a_view_are_kept_as_evidence() {
     let culprit = b10.schedule.next[0].0;
     s.hear(culprit, s.vote(culprit, &b10));
     s.hear(culprit, s.vote(culprit, &sibling(&b10)));
-    assert_eq!((s.transcript(), s.shunned()), (vec![format!("accuse {culprit}")], vec![culprit]));
+    assert_eq!((s.transcript(), s.suspects()), (vec![format!("accuse {culprit}")], vec![culprit]));
 }

@@ -1,14 +1,12 @@
 //! Failures that other systems of this family have shipped. Each test names where.
 
-use tallyrun_consensus::{
-    Action, Archive, Certificates, Config, Event, Message, Record, Tc, Tips, Vote,
-};
+use tallyrun_consensus::{Action, Archive, Certificates, Config, Event, Message, Record, Tc, Vote};
 use tallyrun_protocol::{
     Aggregate, Batch, Block, BlockBody, Digest, Height, Qc, StateCertificate, Statement, Tip,
     Urgency, ValidatorId, View,
 };
 
-use crate::stage::{NOTHING, OTHERS, Stage, altered, checkpoint};
+use crate::stage::{DELAY_MS, NOTHING, OTHERS, Stage, altered, checkpoint};
 
 /// HotShot#3686, babylon-node#110.
 #[test]
@@ -62,7 +60,7 @@ fn every_field_of_a_tc_is_checked() {
     for (nth, forge) in forgeries.into_iter().enumerate() {
         let mut s = Stage::new();
         s.show(3, Certificates { qc: Some(s.qc(&s.tip)), tc: Some(forge(&s)) });
-        assert_eq!((s.view(), s.shunned()), (10, vec![3]), "forgery {nth}");
+        assert_eq!((s.view(), s.suspects()), (10, vec![3]), "forgery {nth}");
     }
 }
 
@@ -76,7 +74,7 @@ fn no_qc_is_believed_without_a_quorum_not_even_one_for_the_genesis_view() {
         let (view, block) = (View(view), b10.id());
         let qc = Qc { view, block, quorum: s.sum(signers, Statement::Vote { view, block }) };
         s.show(3, Certificates { qc: Some(qc), tc: None });
-        assert_eq!((s.view(), s.status().decided, s.shunned()), (10, Height(8), vec![3]));
+        assert_eq!((s.view(), s.status().decided, s.suspects()), (10, Height(8), vec![3]));
     }
 }
 
@@ -90,13 +88,15 @@ fn a_qc_or_a_state_certificate_must_be_signed_by_all_whom_it_names() {
     let b10 = s.block(&s.tip, 10);
     let qc = Qc { quorum: forge(&s, s.qc(&b10).statement()), ..s.qc(&b10) };
     s.show(1, Certificates { qc: Some(qc), tc: None });
-    assert_eq!((s.view(), s.shunned()), (10, vec![1]));
+    assert_eq!((s.view(), s.suspects()), (10, vec![1]));
 
     let mut s = Stage::new();
     let checkpoint = checkpoint(&s.tip);
     let certificate = StateCertificate { checkpoint, quorum: forge(&s, checkpoint.statement()) };
     s.propose(&altered(&b10, |block| block.certificate = Some(certificate)));
     assert!(!s.actions.iter().any(|action| matches!(action, Action::Certified(_))));
+    assert_eq!(s.suspects(), [b10.author.0]);
+    s.wait(2 * DELAY_MS);
     assert_eq!(s.transcript(), ["timeout 10 qc 9"]);
 }
 
@@ -110,7 +110,7 @@ fn an_oversized_tc_costs_no_pairing() {
         Certificates { qc: Some(s.qc(&s.tip)), tc: Some(Tc { view: View(100_000), groups }) };
     s.pairings();
     s.show(3, certificates);
-    assert_eq!((s.pairings(), s.shunned()), (0, vec![3]));
+    assert_eq!((s.pairings(), s.suspects()), (0, vec![3]));
 }
 
 /// aptos-core#20335, monad-bft#2445.
@@ -153,8 +153,8 @@ fn early_and_ordinary_proposals_face_the_same_checks() {
         |block| block.cut[1].batch = Digest([1; 32]),
         |block| block.cut.push(Tip::START),
         |block| block.schedule.next = [block.author; 2],
-        |block| block.schedule.doubt = vec![1; 4],
-        |block| block.schedule.recent.clear(),
+        |block| block.schedule.absences = vec![1; 4],
+        |block| block.schedule.benched.push(block.author),
     ];
     for (nth, flaw) in flaws.into_iter().enumerate() {
         for early in [true, false] {
@@ -186,7 +186,7 @@ fn leaders_depend_on_neither_settings_nor_restarts_nor_snapshots() {
 
     s.config = Config {
         batch_period_ms: Some(1),
-        tips: Tips::Acknowledged,
+        max_delay_ms: 100,
         lazy_endorsements: true,
         execute_on: tallyrun_consensus::ExecuteOn::Qc,
     };
@@ -203,14 +203,14 @@ fn leaders_depend_on_neither_settings_nor_restarts_nor_snapshots() {
 #[test]
 fn an_outage_of_an_hour_leaves_the_timers_short() {
     let mut s = Stage::new();
-    let b10 = s.block(&s.tip, 10);
+    let (b10, before_ms) = (s.block(&s.tip, 10), s.status().timeout_ms);
     s.propose(&b10);
     s.wait(3_600_000);
     s.certify(&b10);
     for view in 11..22 {
         s.show(1, s.certificates(&b10, Some(view)));
     }
-    assert!(s.status().timeout_ms <= 1_200, "{:?}", s.status());
+    assert_eq!((before_ms, s.status().timeout_ms), (11 * DELAY_MS / 2, before_ms));
 }
 
 /// The other half of that: timers must grow when messages really are slow.

@@ -1,6 +1,6 @@
 //! The validator under test, its disk, and the means to speak for everybody else.
 //!
-//! It is validator 0 of 4. The chain starts with it benched, and every block made here keeps it
+//! It is validator 0 of 4. The chain starts with it absent, and every block made here keeps it
 //! so: it is never a leader, and the test decides what is proposed. [`Stage::leading`] is the exception.
 
 use std::{
@@ -15,9 +15,9 @@ use std::{
 
 use bytes::Bytes;
 use tallyrun_consensus::{
-    Action, Bls, Certificates, Config, Consensus, Event, Message, Now, Proposal, Record, Recovered,
-    Safety, Setup, SignatureScheme, Status, SyncId, Tc, Timeout, Vote, genesis_block,
-    leader_election::{self, Opinion},
+    Action, Bls, Certificates, Config, Consensus, Event, Message, Notice, Now, Proposal, Record,
+    Recovered, Safety, Setup, SignatureScheme, Status, SyncId, Tc, Timeout, TimeoutReason, Vote,
+    genesis_block, leader_election,
 };
 use tallyrun_protocol::{
     Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Genesis, Height,
@@ -26,6 +26,8 @@ use tallyrun_protocol::{
 
 pub const SUBJECT: ValidatorId = ValidatorId(0);
 pub const OTHERS: [u16; 3] = [1, 2, 3];
+/// Δ, as it is by default.
+pub const DELAY_MS: u64 = 240;
 pub const NOTHING: [&str; 0] = [];
 
 pub struct Stage {
@@ -62,13 +64,13 @@ impl Stage {
     /// Like [`Stage::new`], but it is one of `validators`, and leads view 12.
     pub fn leading(validators: u16) -> Self {
         let mut stage = Self::of(validators);
-        let unbenched = altered(&stage.tip, |root| root.schedule.doubt[0] = 0);
+        let present = altered(&stage.tip, |root| root.schedule.absences[0] = 0);
         let first_turn = |root: &Block| {
             let chain = successors(Some(root.clone()), |it| Some(stage.block(it, it.view.0 + 1)));
             chain.skip(1).take(5).find(|block| block.author == SUBJECT).map(|block| block.view)
         };
-        // The draw of leaders depends on the height.
-        let mut roots = (7..).map(|height| altered(&unbenched, |it| it.height = Height(height)));
+        let cursors = stage.committee.validators();
+        let mut roots = cursors.map(|id| altered(&present, |it| it.schedule.cursor = id));
         stage.tip = roots.find(|root| first_turn(root) == Some(View(12))).unwrap();
         stage.started().joined()
     }
@@ -78,7 +80,9 @@ impl Stage {
         let committee = Arc::new(Committee::new(&genesis).unwrap());
         let mut root = BlockBody::clone(&genesis_block(&genesis, &committee));
         (root.view, root.height) = (View(7), Height(7));
-        (root.schedule.next, root.schedule.doubt[0]) = ([1, 2].map(ValidatorId), 12);
+        (root.schedule.next, root.schedule.cursor) = ([1, 2].map(ValidatorId), ValidatorId(2));
+        root.schedule.proven = committee.validators().collect();
+        root.schedule.absences[0] = committee.max_faulty() as u8 + 1;
         let (now, pairings) = (Now { ms: 0, wall: genesis.time + 100 }, Arc::default());
         let setup = setup(&genesis, &committee, Config::default(), 0, &pairings);
         Self {
@@ -149,9 +153,30 @@ impl Stage {
         self.status().view.0
     }
 
-    pub fn shunned(&self) -> Vec<u16> {
-        let standings = (0..).zip(self.core.standings(self.now));
-        standings.filter(|(_, standing)| standing.shunned).map(|(id, _)| id).collect()
+    pub fn suspects(&self) -> Vec<u16> {
+        let standings = (0..).zip(self.core.standings());
+        standings
+            .filter(|(_, standing)| standing.misbehaviour.is_some())
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    /// The decisions that it has reported since the transcript was last read.
+    pub fn notices(&self) -> Vec<Notice> {
+        let notice = |action: &Action| match action {
+            Action::Notice(notice) => Some(*notice),
+            _ => None,
+        };
+        self.actions.iter().filter_map(notice).collect()
+    }
+
+    /// Why it has timed out since the transcript was last read.
+    pub fn timeout_reasons(&self) -> Vec<TimeoutReason> {
+        let reason = |notice| match notice {
+            Notice::TimedOut { reason, .. } => Some(reason),
+            _ => None,
+        };
+        self.notices().into_iter().filter_map(reason).collect()
     }
 
     /// How many signatures or sums it has verified since this was last asked.
@@ -268,7 +293,7 @@ impl Stage {
 
     /// A valid empty block by the rightful leader.
     pub fn block(&self, parent: &Block, view: u64) -> Block {
-        let opinion = Opinion { doubted: [SUBJECT].into_iter().collect(), ..Opinion::default() };
+        let absent = [SUBJECT].into_iter().collect();
         let view = View(view);
         Block::new(BlockBody {
             height: parent.height + 1,
@@ -276,7 +301,7 @@ impl Stage {
             author: leader_election::leader(&self.committee, parent, view),
             parent: parent.id(),
             time: parent.time + 1,
-            schedule: leader_election::after(&self.committee, parent, view, &opinion),
+            schedule: leader_election::after(&self.committee, parent, view, &absent),
             ..BlockBody::clone(parent)
         })
     }

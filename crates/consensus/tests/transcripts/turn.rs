@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use tallyrun_consensus::{LaneAcks, Message};
-use tallyrun_protocol::{Block, Tip};
+use tallyrun_protocol::{Batch, BatchBody, Block, Signature, Tip, ValidatorId};
 
-use crate::stage::{NOTHING, Stage, sibling};
+use crate::stage::{DELAY_MS, NOTHING, Stage, altered, sibling};
 
 /// It has voted for the first block and holds the second. The last `silent` validators are so.
 fn before_turn(silent: u16) -> (Stage, Block, Block) {
@@ -47,7 +47,8 @@ fn with_only_a_quorum_active_a_leader_proposes_as_it_votes() {
 
 #[test]
 fn a_leader_does_not_build_on_a_block_that_it_could_not_vote_for() {
-    let children: [fn(&Stage, &Block) -> Block; 2] = [
+    let children: [fn(&Stage, &Block) -> Block; 3] = [
+        |s, b10| altered(&s.block(b10, 11), |it| it.time.0 = u64::MAX),
         |s, b10| s.block_ordering(b10, 11, &[s.batch(1, Tip::START, "withheld")]),
         |s, b10| s.block(&sibling(b10), 11),
     ];
@@ -101,47 +102,82 @@ fn rule_6_an_early_block_that_was_forgotten_is_not_proposed_again() {
 }
 
 #[test]
-fn rule_6_after_all_have_restarted_the_first_leader_makes_both_blocks_of_a_commit() {
+fn rule_6_after_all_have_restarted_the_first_leader_proposes() {
     let (mut s, ..) = before_turn(0);
     s.restart();
     s.answer_probes(s.certificates(&s.tip, None));
     s.transcript();
     s.show(1, s.certificates(&s.tip, Some(11)));
     s.wait(400);
-    assert_eq!(s.transcript(), ["propose 12", "vote 12", "propose 13"]);
+    assert_eq!(s.transcript(), ["propose 12", "vote 12"]);
 }
 
 #[test]
-fn silent_lanes_go_by_the_marks_and_so_do_all_on_an_accusation_unless_f_are_silent() {
-    // With the leader, six holders are a quorum.
-    for (silent, withheld, holders, expected) in [
-        (1, false, 5, [1, 0]),
-        (1, false, 6, [1, 1]),
-        (2, true, 5, [0, 0]),
-        (2, true, 6, [1, 1]),
-        (3, true, 5, [1, 0]),
-        (3, true, 6, [1, 1]),
-    ] {
-        let (mut s, b10, _) = before_turn(silent);
-        let mut tips = vec![Tip::START; 10];
-        for lane in [1, 9] {
-            let batch = s.batch(lane, Tip::START, "an envelope");
-            tips[usize::from(lane)] = batch.tip();
-            s.hear(lane, Message::Batch(batch));
+fn an_early_block_is_replaced_after_a_tc_only_when_nobody_can_have_voted_for_it() {
+    for all_timed_out in [true, false] {
+        let (mut s, b10, _) = before_turn(0);
+        hear_votes(&mut s, 1..10, &b10);
+        assert_eq!(s.transcript(), ["propose 12", "commit 9", "vote 11"]);
+        s.wait(DELAY_MS);
+        for from in 1..9 {
+            s.hear(from, s.timeout(from, 11, &b10));
         }
-        for from in 1..7 {
-            let tips = if from <= holders { tips.clone() } else { vec![Tip::START; 10] };
-            s.hear(from, Message::LaneAcks(LaneAcks { tips, withheld }));
+        assert_eq!(s.transcript(), ["timeout 11 qc 10"]);
+        if all_timed_out {
+            s.hear(9, s.timeout(9, 11, &b10));
+        } else {
+            s.wait(2 * DELAY_MS - 1);
+            assert_eq!(s.transcript(), NOTHING);
+            s.wait(1);
+        }
+        assert_eq!(s.transcript(), ["propose 12", "vote 12"]);
+    }
+}
+
+/// How far its block orders each lane.
+fn ordered(s: &Stage) -> Vec<u64> {
+    let cut = s.sent().find_map(|(_, message)| match message {
+        Message::Proposal(ours) => Some(ours.block.cut.clone()),
+        _ => None,
+    });
+    cut.expect("it has proposed").iter().map(|tip| tip.sequence).collect()
+}
+
+#[test]
+fn a_batch_is_held_back_only_if_more_than_f_say_that_they_lack_it_and_holds_back_no_other() {
+    for (lacking, expected) in [(3, [1, 1]), (4, [0, 1])] {
+        let (mut s, b10, _) = before_turn(0);
+        let batches = [1, 2].map(|lane| s.batch(lane, Tip::START, "an envelope"));
+        for batch in &batches {
+            s.hear(batch.lane.0, Message::Batch(batch.clone()));
+        }
+        for from in 1..10 {
+            let tip = if from <= lacking { Tip::START } else { batches[0].tip() };
+            s.hear(from, Message::LaneAcks(LaneAcks { tips: vec![(ValidatorId(1), tip)] }));
         }
         hear_votes(&mut s, 1..7, &b10);
-        let ordered = s.sent().find_map(|(_, message)| match message {
-            Message::Proposal(ours) => Some([1, 9].map(|lane| ours.block.cut[lane].sequence)),
-            _ => None,
-        });
-        assert_eq!(
-            ordered,
-            Some(expected),
-            "{silent} silent, withheld: {withheld}, {holders} hold"
-        );
+        assert_eq!(ordered(&s)[1..3], expected, "{lacking} lack it");
     }
+}
+
+#[test]
+fn unsigned_batches_take_no_room_from_signed_ones() {
+    let mut s = Stage::leading(10);
+    s.genesis.parameters.max_block_work = BatchBody::MAX_WORK;
+    s.restart();
+    s.answer_probes(s.certificates(&s.tip, None));
+    s.hear(4, Message::Blocks { blocks: vec![s.tip.clone()], qc: None });
+    let half = vec![0; BatchBody::MAX_WORK as usize / 2 - 1_000];
+    for lane in [1, 2] {
+        let signed = s.batch(lane, Tip::START, half.clone());
+        let phantom = Batch::new(BatchBody { signature: Signature([0; 64]), ..(*signed).clone() });
+        s.hear(lane, Message::Batch(phantom));
+    }
+    s.hear(
+        3,
+        Message::Batch(s.batch(3, Tip::START, vec![0; BatchBody::MAX_WORK as usize * 3 / 4])),
+    );
+    s.show(4, s.certificates(&s.tip, Some(11)));
+    s.wait(50);
+    assert_eq!((&ordered(&s)[1..4], s.suspects()), (&[0, 0, 1][..], vec![1, 2]));
 }

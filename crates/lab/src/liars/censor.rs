@@ -1,13 +1,10 @@
 //! Leads on time and by the rules, but leaves out its victims' lanes.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeMap;
 
-use tallyrun_consensus::{
-    Message, Proposal,
-    leader_election::{self, Opinion},
-};
+use tallyrun_consensus::{Message, Proposal, leader_election};
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{Batch, Block, BlockBody, Digest, Tip, ValidatorId};
+use tallyrun_protocol::{Batch, BlockBody, Digest, Signers, Tip, ValidatorId};
 
 use super::{Lie, Rogue};
 
@@ -61,11 +58,8 @@ impl Censor {
                 }
             }
             Message::LaneAcks(marks) => {
-                marks.withheld |= !self.ruthless;
-                let lanes = rogue.committee.validators().zip(&mut marks.tips);
-                lanes
-                    .filter(|(lane, _)| self.is_victim(rogue, *lane))
-                    .for_each(|(_, tip)| *tip = Tip::START);
+                let victims = rogue.honest.iter().filter(|&&lane| self.is_victim(rogue, lane));
+                marks.tips = victims.map(|&lane| (lane, Tip::START)).collect();
             }
             Message::Batches(batches) => batches.retain(|batch| !self.is_victim(rogue, batch.lane)),
             Message::Batch(_) => self.hear(rogue, rogue.me, &honest.message),
@@ -86,8 +80,8 @@ impl Censor {
             }
         }
         if self.ruthless {
-            let opinion = slander(rogue, &parent);
-            body.schedule = leader_election::after(&rogue.committee, &parent, body.view, &opinion);
+            let absent = slander(rogue);
+            body.schedule = leader_election::after(&rogue.committee, &parent, body.view, &absent);
         }
         Some(rogue.proposal(body, proposal.certificates.clone()))
     }
@@ -107,10 +101,7 @@ impl Censor {
     }
 }
 
-/// Doubts the honest validators that are nearest to losing their turns, and calls the next ones late.
-fn slander(rogue: &Rogue, parent: &Block) -> Opinion {
-    let (mut honest, schedule) = (rogue.honest.clone(), &parent.schedule);
-    honest.sort_by_key(|id| Reverse((schedule.doubt[id.index()], schedule.recent.contains(id))));
-    let (mut honest, most) = (honest.into_iter(), rogue.committee.max_faulty());
-    Opinion { doubted: honest.by_ref().take(most).collect(), late: honest.take(most).collect() }
+/// The whole gang calls the same honest validators absent.
+fn slander(rogue: &Rogue) -> Signers {
+    rogue.honest.iter().copied().take(rogue.committee.max_faulty()).collect()
 }

@@ -1,10 +1,7 @@
 //! A leader with two blocks for each turn. The second is sometimes valid and sometimes not.
 
 use rand::RngExt;
-use tallyrun_consensus::{
-    Message, Proposal,
-    leader_election::{self, Opinion},
-};
+use tallyrun_consensus::{Message, Proposal, leader_election};
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{Block, BlockBody, Digest, Signers, Tip, ValidatorId};
 
@@ -90,18 +87,13 @@ fn fork(rogue: &Rogue, meant: &Block) -> Option<BlockBody> {
         rogue.recent_blocks().filter(|old| old.height + 1 < meant.height && old.view < view);
     let parent =
         older.take(3).find(|old| leader_election::leader(committee, old, view) == rogue.me)?;
-    let doubted: Signers = rogue.honest.iter().copied().take(committee.max_faulty()).collect();
+    let absent: Signers = rogue.honest.iter().copied().take(committee.max_faulty()).collect();
     Some(BlockBody {
         height: parent.height + 1,
         parent: parent.id(),
         cut: parent.cut.clone(),
         work: parent.work,
-        schedule: leader_election::after(
-            committee,
-            parent,
-            view,
-            &Opinion { late: doubted.clone(), doubted },
-        ),
+        schedule: leader_election::after(committee, parent, view, &absent),
         ..(**meant).clone()
     })
 }
@@ -119,7 +111,7 @@ fn break_a_rule(rogue: &mut Rogue, block: &mut BlockBody, parent: &Block) {
         7 => block.cut[lane].sequence = u64::MAX,
         8 => block.cut.truncate(lane),
         9 => block.schedule.next = [rogue.me; 2],
-        10 => block.schedule.doubt.clear(),
+        10 => block.schedule.absences.clear(),
         // Its own lane goes on by one, but from a batch that was never ordered.
         _ => {
             let own = rogue.me.index();

@@ -6,7 +6,7 @@ use tallyrun_consensus::{
     BatchRange, Certificates, Endorsement, LaneAcks, Message, Tc, Timeout, Vote,
 };
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{BlockBody, Checkpoint, Height, Statement, Tip, View};
+use tallyrun_protocol::{BlockBody, Checkpoint, Height, Statement, Tip, ValidatorId, View};
 
 use super::{Lie, Rogue};
 
@@ -117,8 +117,7 @@ fn greedy_requests(rogue: &mut Rogue) -> [Message; 4] {
     let boast = |tip: &Tip| Tip { sequence: tip.sequence + ahead(rogue), ..*tip };
     [
         Message::LaneAcks(LaneAcks {
-            tips: latest.cut.iter().map(boast).collect(),
-            ..LaneAcks::default()
+            tips: (0..).map(ValidatorId).zip(latest.cut.iter().map(boast)).collect(),
         }),
         Message::Probe { nonce: rogue.dice.random() },
         Message::FetchBlocks { after: Height(0), toward: latest.parent },
@@ -132,8 +131,6 @@ fn oversized(rogue: &mut Rogue) -> Message {
     let groups = (0..1_000).map(|high_qc| (View(high_qc), group.clone())).collect();
     match rogue.dice.random() {
         true => Message::Certificates(Certificates { qc: None, tc: Some(Tc { view, groups }) }),
-        false => {
-            Message::LaneAcks(LaneAcks { tips: vec![Tip::START; 2_000], ..LaneAcks::default() })
-        }
+        false => Message::LaneAcks(LaneAcks { tips: vec![(rogue.me, Tip::START); 2_000] }),
     }
 }

@@ -47,10 +47,10 @@ impl Lie for LaneForker {
                 }
             }
             Message::LaneAcks(marks) => {
-                let (mut marks, own) = (marks.clone(), rogue.me.index());
-                if let (Some(tip), Some(last)) = (marks.tips.get_mut(own), self.fork.last()) {
-                    *tip = last.tip();
-                }
+                let mut marks = marks.clone();
+                marks.tips.retain(|&(lane, _)| lane != rogue.me);
+                marks.tips.extend(self.fork.last().map(|last| (rogue.me, last.tip())));
+                marks.tips.sort_unstable();
                 let (misled, rest): (Vec<_>, _) =
                     honest.to.iter().partition(|to| self.camp.contains(to));
                 rogue.tell(&misled, Message::LaneAcks(marks));

@@ -11,8 +11,8 @@ use tallyrun_consensus::{
 };
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{
-    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Qc, Schedule,
-    SecretKey, Statement, Tip, Urgency, ValidatorId, View, bls, development,
+    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Qc, SecretKey,
+    Statement, Tip, Urgency, ValidatorId, View, bls, development,
 };
 
 use super::Means;
@@ -60,8 +60,7 @@ impl Rogue {
         };
         // Accomplices send blocks that are misshapen, or from a future that would crowd out the rest.
         let likely = |block: &&Block| {
-            let Schedule { doubt, lateness, .. } = &block.schedule;
-            [block.cut.len(), doubt.len(), lateness.len()] == [self.committee.size(); 3]
+            [block.cut.len(), block.schedule.absences.len()] == [self.committee.size(); 2]
                 && block.cut.iter().all(|tip| tip.sequence < u64::MAX)
                 && block.work < u64::MAX
                 && block.time <= now.wall + 60_000

@@ -6,10 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyrun_consensus::{
-    Certificates, Message, Proposal,
-    leader_election::{self, Opinion},
-};
+use tallyrun_consensus::{Certificates, Message, Proposal, leader_election};
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{Block, BlockBody, Timestamp, ValidatorId, View};
 
@@ -98,7 +95,7 @@ fn empty_child(rogue: &Rogue, parent: &Block, view: View, time: Timestamp) -> Me
         author: rogue.me,
         parent: parent.id(),
         time,
-        schedule: leader_election::after(&rogue.committee, parent, view, &Opinion::default()),
+        schedule: leader_election::after(&rogue.committee, parent, view, &Default::default()),
         ..BlockBody::clone(parent)
     };
     Message::Proposal(rogue.proposal(body, Certificates::default()))

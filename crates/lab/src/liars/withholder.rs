@@ -65,10 +65,11 @@ impl Lie for Withholder {
             }
             // Claiming batches that do not exist draws fetches away from those who could answer.
             Message::LaneAcks(marks) if rogue.dice.random_ratio(1, 3) => {
-                for &lane in &rogue.honest {
-                    let Some(tip) = marks.tips.get_mut(lane.index()) else { continue };
-                    *tip = Tip { sequence: tip.sequence + 2, ..*tip };
-                }
+                let cut = rogue.latest_block().cut.clone();
+                let boast = |&lane: &ValidatorId| {
+                    (lane, Tip { sequence: cut[lane.index()].sequence + 2, ..cut[lane.index()] })
+                };
+                marks.tips = rogue.honest.iter().map(boast).collect();
             }
             _ => {}
         }

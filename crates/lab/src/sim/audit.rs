@@ -170,7 +170,7 @@ impl Audit {
             parent.view
         );
         require!(
-            block.time <= latest_time,
+            block.time <= latest_time.max(parent.time + 1),
             Rules,
             "{id} voted in {view} for a block from the future"
         );

@@ -4,7 +4,7 @@ use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
 };
-use tallyrun_consensus::{Config, ExecuteOn, Tips};
+use tallyrun_consensus::{Config, ExecuteOn};
 use tallyrun_protocol::{BatchBody, Digest, Parameters};
 
 use super::{
@@ -146,7 +146,7 @@ fn draw_world(mut dice: Dice, options: Options) -> World {
 fn draw_config(dice: &mut Dice) -> Config {
     Config {
         batch_period_ms: dice.random::<bool>().then(|| dice.random_range(1..200)),
-        tips: if dice.random() { Tips::Optimistic } else { Tips::Acknowledged },
+        max_delay_ms: Config::default().max_delay_ms,
         lazy_endorsements: dice.random(),
         execute_on: [ExecuteOn::Commit, ExecuteOn::Qc, ExecuteOn::Vote, ExecuteOn::Vote]
             [dice.random_range(0..4)],
@@ -181,7 +181,7 @@ fn torment(world: &mut World) -> Checked<u64> {
     let longest_gap = 100 + up_to_one_of(dice, &[300, 1_500, 4_000]);
     let end = world.now + dice.random_range(2_000..15_000);
     let mut inflicted = 0;
-    // Twins that start out together are soon caught and shunned.
+    // Twins that start out together are soon caught.
     if world.machines.len() > world.cast.committee.size() && world.dice.random() {
         inflicted += u64::from(inflict(Fault::PARTITION, world));
     }
@@ -289,12 +289,11 @@ fn check_bounds(world: &World) -> Checked {
             require!(work <= limit, Bounds, "{id} keeps {work} of uncommitted work from {lane}");
         }
         let Some(process) = &machine.process else { continue };
-        let now = tallyrun_consensus::Now { ms: world.now, wall: machine.latest_wall };
-        for (peer, standing) in world.machines.iter().zip(process.core.standings(now)) {
+        for (peer, standing) in world.machines.iter().zip(process.core.standings()) {
             require!(
-                !(standing.shunned && peer.is_honest()),
+                !(standing.misbehaviour.is_some() && peer.is_honest()),
                 Fairness,
-                "{id} shuns {}",
+                "{id} suspects {}",
                 peer.part.id
             );
         }

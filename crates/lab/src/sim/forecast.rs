@@ -4,7 +4,7 @@ use std::{cmp::Reverse, fmt, num::NonZero, str::FromStr, sync::Mutex, thread};
 
 use clap::ValueEnum;
 use rand::{SeedableRng, seq::SliceRandom};
-use tallyrun_consensus::{Config, ExecuteOn, Tips};
+use tallyrun_consensus::{Config, ExecuteOn};
 use tallyrun_net::{DelayProfile, Delays, Tuning};
 use tallyrun_protocol::{Parameters, ValidatorId};
 
@@ -41,9 +41,8 @@ pub struct Args {
     seconds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Order only the batches that a quorum has marked.
-    #[arg(long)]
-    acknowledged_tips: bool,
+    #[arg(long, default_value_t = Config::default().max_delay_ms)]
+    max_delay_ms: u64,
     #[arg(long)]
     batch_period_ms: Option<u64>,
     #[arg(long)]
@@ -54,6 +53,9 @@ pub struct Args {
     /// How long a lazy message may wait for another write to the same peer.
     #[arg(long, default_value_t = Tuning::default().lazy_ms.into())]
     lazy_ms: u64,
+    /// Print the cast, every honest validator's timeouts and penalties with their reasons, and the chain.
+    #[arg(long)]
+    explain: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -162,6 +164,7 @@ pub fn run(args: &Args) -> bool {
 
 fn measure(case: Case, args: &Args) -> Checked<String> {
     let mut world = build(case, args);
+    world.explains = args.explain;
     world.run_for(WARM_UP_MS)?;
     let timeouts_before =
         if case == Case::RestartAll || !case.liars().is_empty() { 0 } else { timeouts(&world) };
@@ -180,6 +183,18 @@ fn measure(case: Case, args: &Args) -> Checked<String> {
         })
     })?;
 
+    if args.explain {
+        println!("{}", world.cast);
+        for link in &world.chain.links {
+            let (block, at) = (&link.block, link.at);
+            let role = world.machines[block.author.index()].part.role;
+            let made = block.time.since(super::cast::EPOCH);
+            println!(
+                "{at:>6} commit of view {} made at {made} by {} {role:?}",
+                block.view, block.author
+            );
+        }
+    }
     let commits =
         world.chain.links.iter().map(|link| link.at).filter(|at| (from..end).contains(at));
     let commits: Vec<_> = [from].into_iter().chain(commits).chain([end]).collect();
@@ -199,7 +214,7 @@ fn build(case: Case, args: &Args) -> World {
     let mut dice = Dice::seed_from_u64(args.seed);
     let config = Config {
         batch_period_ms: args.batch_period_ms,
-        tips: if args.acknowledged_tips { Tips::Acknowledged } else { Tips::Optimistic },
+        max_delay_ms: args.max_delay_ms,
         lazy_endorsements: args.lazy_endorsements,
         execute_on: args.execute_on.unwrap_or(Config::default().execute_on),
     };

@@ -38,8 +38,8 @@ pub struct Machine {
     pub skew_ms: i64,
     /// Until this time its clock is that much further ahead.
     pub leap: (u64, u64),
-    /// The furthest that its clock has ever been.
-    pub latest_wall: Timestamp,
+    /// The furthest that its clock has been from the true time, forwards. A validator may run on from there.
+    pub most_ahead_ms: i64,
     pub paused_until: u64,
     /// It loses power right after its next vote or timeout, and starts again this much later.
     pub trip_ms: Option<u64>,
@@ -79,7 +79,7 @@ impl Machine {
             pace: Pace::BRISK,
             skew_ms: 0,
             leap: (0, 0),
-            latest_wall: EPOCH,
+            most_ahead_ms: i64::MIN,
             paused_until: 0,
             trip_ms: None,
             process: None,
@@ -96,7 +96,7 @@ impl Machine {
         let (until, ahead_ms) = self.leap;
         let ahead_ms = if ms < until { ahead_ms } else { 0 };
         let wall = Timestamp((EPOCH + ms + ahead_ms).0.saturating_add_signed(self.skew_ms));
-        self.latest_wall = wall.max(self.latest_wall);
+        self.most_ahead_ms = self.most_ahead_ms.max(ahead_ms as i64 + self.skew_ms);
         Now { ms, wall }
     }
 

@@ -10,6 +10,7 @@ pub fn event(event: &Event) -> String {
         Event::Synced(id) => format!("synced {}", id.0),
         Event::Executed(checkpoint) => format!("executed {}", checkpoint.height),
         Event::ExecutedTentatively(it) => format!("tried {} {:.4}", it.height, it.block),
+        Event::RoundTrips(ms) => format!("round trips {ms:?}"),
         Event::Restore(root) => format!("snapshot {}", block(root)),
     }
 }
@@ -33,6 +34,7 @@ pub fn action(action: &Action) -> String {
         }
         Action::Certified(certificate) => format!("certified {}", certificate.checkpoint.height),
         Action::ExecuteTentatively(ahead, _) => format!("try {}", block(ahead)),
+        Action::Notice(notice) => format!("{notice:?}"),
         Action::Query(query) => format!("answer {}", query.from),
     }
 }
@@ -50,7 +52,10 @@ fn message(message: &Message) -> String {
         }
         Message::Batch(sent) => batch(sent),
         Message::LaneAcks(marks) => {
-            format!("marks {:?}", Vec::from_iter(marks.tips.iter().map(|tip| tip.sequence)))
+            format!(
+                "acks {:?}",
+                Vec::from_iter(marks.tips.iter().map(|(id, tip)| (id.0, tip.sequence)))
+            )
         }
         Message::Probe { .. } => "probe".into(),
         Message::ProbeReply { certificates: shown, .. } => format!("reply {}", certificates(shown)),

@@ -102,6 +102,10 @@ impl Network {
         self.links.iter_mut().flatten().for_each(|link| link.last_arrival = 0);
     }
 
+    pub fn round_trip_ms(&self, from: usize, to: usize) -> u64 {
+        self.links[from][to].delay_ms + self.links[to][from].delay_ms
+    }
+
     pub fn reaches(&self, from: usize, to: usize) -> bool {
         !self.links[from][to].cut
     }

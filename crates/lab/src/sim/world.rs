@@ -55,6 +55,8 @@ pub struct World {
     pub audit: Option<Audit>,
     /// Prints every event and action.
     pub verbose: bool,
+    /// Prints the decisions that honest validators would log.
+    pub explains: bool,
     /// Covers who sent and committed what and when, so that any divergence between runs shows.
     pub digest: Digest,
     agenda: BTreeMap<u64, Vec<Due>>,
@@ -77,6 +79,7 @@ impl World {
             audit: Some(Audit::new(genesis, enough)),
             cast,
             verbose: false,
+            explains: false,
             digest: Digest::ZERO,
             agenda: BTreeMap::new(),
             woken: BTreeSet::new(),
@@ -207,8 +210,11 @@ impl World {
             return;
         }
         machine.start(&self.cast, &mut self.dice, self.now, self.chain.certified);
+        let lanes = 0..self.cast.committee.size();
+        let round_trips =
+            lanes.map(|peer| self.network.round_trip_ms(life.machine, peer)).collect();
+        self.tell(life, Event::RoundTrips(round_trips));
         self.execute(life);
-        self.woken.insert(life.machine);
         self.plan(self.now + REVIEW_MS, Due::Review(life));
     }
 

@@ -86,8 +86,9 @@ pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Re
             name: shared.genesis.validators[id.index()].name.clone(),
             connected: linked || id == shared.me,
             active: standing.active,
-            benched: standing.benched,
-            shunned: standing.shunned,
+            skipped: standing.skipped.map(|reason| <&str>::from(reason).into()),
+            misbehaviour: standing.misbehaviour.map(|reason| <&str>::from(reason).into()),
+            late_batches: standing.late_batches,
             turns_led: standing.turns_led,
             turns_missed: standing.turns_missed,
         }

@@ -31,6 +31,7 @@ use crate::{
 
 /// The longest sleep, whatever the core's deadline.
 const MAX_SLEEP_MS: u64 = 1_000;
+const MEASURE_PERIOD_MS: u64 = 1_000;
 /// Longer than any vote, timeout or endorsement.
 const SHORT_FRAME_BYTES: usize = 512;
 
@@ -51,7 +52,9 @@ pub struct Ordering {
     interceptor: Hook<dyn Interceptor>,
     own_lane: OwnLane,
     attention: Attention,
-    started: Instant,
+    /// By [`clock::uptime`].
+    started: Duration,
+    measure_ms: u64,
     last_sync: SyncId,
     /// The disk is full, so no frames are taken until a sync succeeds.
     held_back: bool,
@@ -89,7 +92,8 @@ impl Ordering {
             own_lane: OwnLane::new(shared.metrics.stages.clone()),
             executed_time: Timestamp::default(),
             attention: Attention::new(shared.committee.size(), Instant::now()),
-            started: Instant::now(),
+            started: clock::uptime(),
+            measure_ms: 0,
             last_sync: SyncId::default(),
             held_back: false,
             last_commit: None,
@@ -113,6 +117,7 @@ impl Ordering {
     ) -> Result<()> {
         let mut frames = Vec::new();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        let mut timer_ms = 0;
         loop {
             let first = tokio::select! {
                 biased;
@@ -124,13 +129,15 @@ impl Ordering {
             for input in first.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok())) {
                 self.take_input(now, input);
             }
+            self.measure_links(now);
             self.take_frames(now, &mut frames, &receiver);
             self.act(now)?;
             self.publish();
 
-            let deadline = self.deadline(now).into();
-            if timer.deadline() != deadline {
-                timer.as_mut().reset(deadline);
+            let deadline_ms = self.deadline_ms(now);
+            if std::mem::replace(&mut timer_ms, deadline_ms) != deadline_ms || timer.is_elapsed() {
+                let wait = Duration::from_millis(deadline_ms.saturating_sub(self.now().ms));
+                timer.as_mut().reset((Instant::now() + wait).into());
             }
             // The links share this thread, and must get their turn however busy it is.
             tokio::task::coop::consume_budget().await;
@@ -138,13 +145,29 @@ impl Ordering {
     }
 
     fn now(&self) -> Now {
-        Now { ms: self.started.elapsed().as_millis() as u64, wall: clock::wall() }
+        Now {
+            ms: clock::uptime().saturating_sub(self.started).as_millis() as u64,
+            wall: clock::wall(),
+        }
     }
 
-    fn deadline(&self, now: Now) -> Instant {
+    /// Tells the core now and then which peers are near.
+    fn measure_links(&mut self, now: Now) {
+        if now.ms >= self.measure_ms {
+            self.measure_ms = now.ms + MEASURE_PERIOD_MS;
+            let mut round_trips_ms = vec![u64::MAX; self.shared.committee.size()];
+            for (peer, link) in self.shared.links.links() {
+                round_trips_ms[peer.index()] =
+                    link.round_trip.map_or(u64::MAX, |it| it.as_millis() as u64);
+            }
+            self.core.handle(now, Event::RoundTrips(round_trips_ms));
+        }
+    }
+
+    /// When to wake at the latest, in [`Now::ms`].
+    fn deadline_ms(&self, now: Now) -> u64 {
         let intercepted = self.interceptor.as_ref().and_then(|interceptor| interceptor.deadline());
-        let ms = intercepted.into_iter().fold(self.core.deadline(), u64::min);
-        self.started + Duration::from_millis(ms.min(now.ms + MAX_SLEEP_MS))
+        intercepted.into_iter().fold(self.core.deadline(), u64::min).min(now.ms + MAX_SLEEP_MS)
     }
 
     fn take_input(&mut self, now: Now, input: Input) {
@@ -176,7 +199,7 @@ impl Ordering {
             }
             Input::Restored(block) => self.core.handle(now, Event::Restore(block)),
             // The client may have gone.
-            Input::Standings(reply) => drop(reply.send(self.core.standings(now))),
+            Input::Standings(reply) => drop(reply.send(self.core.standings())),
         }
     }
 
@@ -245,6 +268,7 @@ impl Ordering {
                 Action::ExecuteTentatively(block, batches) => {
                     self.shared.execution_queue.offer(block, batches);
                 }
+                Action::Notice(notice) => self.shared.metrics.notices.record(notice),
                 Action::Query(query) => self.ask(Query::History(query)),
             }
         }

@@ -4,5 +4,6 @@ pub mod attention;
 pub mod disk;
 pub mod driver;
 pub mod input;
+pub mod notices;
 pub mod own_lane;
 pub mod peer_message;

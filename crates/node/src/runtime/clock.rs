@@ -1,4 +1,4 @@
-//! The only place where the validator asks what time it is.
+//! The system's clocks, beyond what [`std::time::Instant`] offers.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -19,6 +19,16 @@ pub fn wall() -> Timestamp {
 /// product never calls it.
 pub fn set_clock_ahead(ms: u64) {
     AHEAD_MS.store(ms, Relaxed);
+}
+
+/// Never jumps, and unlike an `Instant` goes on while the machine sleeps. The wall clock does too, and
+/// waking must not look like a jump of it.
+pub fn uptime() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock = ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock = ClockId::Monotonic;
+    clock_gettime(clock).try_into().unwrap_or_default()
 }
 
 /// How long this thread has run, which a pause or a busy machine does not add to.

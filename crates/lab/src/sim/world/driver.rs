@@ -5,11 +5,12 @@ use std::{mem, rc::Rc};
 use rand::RngExt;
 use tallyrun_consensus::{Action, Event, Message, Now, Record, Status, SyncId};
 use tallyrun_node::{Interceptor, Outgoing};
-use tallyrun_protocol::{Block, Digest, ValidatorId, codec};
+use tallyrun_protocol::{Block, Digest, Timestamp, ValidatorId, codec};
 
 use super::{Due, World};
 use crate::sim::{
     audit::Signer,
+    cast::EPOCH,
     chain::Life,
     machine::Process,
     narrate,
@@ -115,6 +116,11 @@ impl World {
                 self.running(life).tentative.offer(block);
                 self.execute(life);
             }
+            Action::Notice(notice) => {
+                if self.explains && self.machines[life.machine].is_honest() {
+                    println!("{:>6} m{} {notice:?}", self.now, life.machine);
+                }
+            }
             Action::Query(query) => {
                 for (urgency, message) in query.answer(&self.machines[life.machine].disk.synced) {
                     outgoing.push(Outgoing { to: vec![query.from], urgency, message });
@@ -202,7 +208,9 @@ impl World {
             let decoded = codec::decode::<Message>(&codec::encode(message));
             require!(decoded.as_ref() == Ok(message), Contract, "{id} sends what does not decode");
         }
-        let latest_time = machine.latest_wall + self.cast.genesis.parameters.max_skew_ms;
+        let latest_wall =
+            Timestamp((EPOCH + self.now).0.saturating_add_signed(machine.most_ahead_ms));
+        let latest_time = latest_wall + self.cast.genesis.parameters.max_skew_ms;
         let signer = Signer { id, disk: &machine.disk.synced, latest_time };
         self.audit.iter_mut().try_for_each(|audit| audit.sent(signer, message))
     }

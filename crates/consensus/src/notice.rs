@@ -1,0 +1,62 @@
+//! The decisions that an operator could ask about, each with its reason. The driver logs and counts
+//! them. Nothing in the protocol reads them back.
+
+use strum::IntoStaticStr;
+use tallyrun_protocol::{ValidatorId, View};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// This validator gave up on a view. It may not know who was to lead it.
+    TimedOut { view: View, leader: Option<ValidatorId>, reason: TimeoutReason },
+    /// From now on this peer's signatures are checked apart and last.
+    Misbehaved { peer: ValidatorId, reason: Misbehaviour },
+    /// A batch of this lane held up our vote.
+    LateBatch { lane: ValidatorId },
+    /// The committed chain has begun to pass this validator over as leader.
+    LeaderSkipped { leader: ValidatorId, reason: SkipReason },
+    /// The system clock has jumped by this much and the chain has not, so block times ignore it.
+    ClockJumped { ms: i64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum TimeoutReason {
+    /// We have just started, and may have voted in this view before (rule 6).
+    Restarted,
+    /// More than f others have timed out (rule 3).
+    Joined,
+    /// Nothing at all has come from the leader lately.
+    LeaderSilent,
+    /// No proposal that we could vote for came in time.
+    NoProposal,
+    /// The leader signed two blocks on one parent.
+    DoubleProposal,
+    /// The batches that the block orders did not come, although we asked the leader for them.
+    MissingBatches,
+    /// The batches are not what the block says, or one is not signed by its author.
+    InvalidBatches,
+    /// We voted, but no QC formed.
+    NoQuorum,
+}
+
+/// Something that no honest validator does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Misbehaviour {
+    /// A message has a shape that the protocol never gives it.
+    Malformed,
+    BadSignature,
+    BadCertificate,
+    InvalidBlock,
+    DoubleVote,
+    DoubleProposal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum SkipReason {
+    /// The recent blocks all say that it is not voting.
+    Absent,
+    /// The chain has no block for a view that it was to lead.
+    MissedTurn,
+}

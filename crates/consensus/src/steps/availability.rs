@@ -1,0 +1,186 @@
+//! Getting the batches of other validators' lanes, and telling the coming leaders which we lack.
+//!
+//! A leader orders whatever it holds, since an honest author's batch reaches the voters about as soon
+//! as the block does. A lane that has abused this is ordered only as far as it is acknowledged.
+
+use tallyrun_protocol::{Batch, Block, Urgency, ValidatorId, View};
+
+use super::Consensus;
+use crate::{
+    Action, LaneAcks, Message, Misbehaviour, Notice, Record,
+    liveness::peers::Peer,
+    mempool::assembly::{Assembly, Progress},
+    query::MESSAGE_WORK,
+    safety::block_tree::{Node, Payload},
+};
+
+/// How many committed blocks have their batches fetched at once.
+const FETCH_WINDOW: u64 = 32;
+/// How often lanes are searched for gaps and for something new to acknowledge.
+const SURVEY_PERIOD_MS: u64 = 40;
+
+#[derive(Default)]
+pub struct Survey {
+    next_ms: u64,
+    /// The last acknowledgements that we sent, in which view, and when.
+    sent: (LaneAcks, View, u64),
+}
+
+impl Consensus {
+    pub(super) fn on_batch(
+        &mut self,
+        from: ValidatorId,
+        batch: &Batch,
+    ) -> Result<(), Misbehaviour> {
+        if batch.lane != from {
+            return Err(Misbehaviour::Malformed);
+        }
+        self.lanes.receive_latest(batch);
+        self.prepare_to_order(batch);
+        for assembly in self.chain.assemblies() {
+            assembly.offer(batch, from, &self.lanes, self.now.ms);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_batches(&mut self, from: ValidatorId, batches: &[Batch]) {
+        for batch in batches {
+            if batch.lane == from || self.lanes.awaits(batch) {
+                self.lanes.receive(batch);
+            }
+        }
+        let (now_ms, round_trip_ms) = (self.now.ms, self.pacemaker.round_trip_ms());
+        for assembly in self.chain.assemblies() {
+            let taken = batches.iter().filter(|it| assembly.offer(it, from, &self.lanes, now_ms));
+            let work: u64 = taken.map(|batch| batch.work()).sum();
+            // Only a full message promises more. A liar would dribble, to be waited for and asked again.
+            if work >= MESSAGE_WORK || work > 0 && assembly.missing().next().is_none() {
+                (assembly.ask_ms, assembly.due_ms) =
+                    (now_ms + round_trip_ms, now_ms + round_trip_ms);
+                self.peers[from].unanswered_ms = 0;
+            }
+        }
+    }
+
+    pub(super) fn assemble_payloads(&mut self) {
+        let window = self.chain.root().height + FETCH_WINDOW;
+        let wanted = |node: &&Node| {
+            matches!(node.payload, Payload::Unsought | Payload::Partial(_))
+                && (node.certified().is_some() || node.block.view >= self.rules.view())
+                && (node.block.height <= window || self.chain.decided().height <= window)
+        };
+        let blocks = Vec::from_iter(self.chain.nodes().filter(wanted).map(|it| it.block.clone()));
+        for block in blocks {
+            self.assemble(&block);
+        }
+    }
+
+    fn assemble(&mut self, block: &Block) {
+        let parent = self.chain.get(block.parent).expect("only the root has none").block.clone();
+        let node = self.chain.get_mut(block.id()).expect("the block came from the chain");
+        let certified = node.certified().is_some();
+        let mut assembly = match std::mem::replace(&mut node.payload, Payload::Unsought) {
+            Payload::Partial(assembly) => assembly,
+            _ => {
+                let mut assembly = Assembly::new(parent, block.clone(), &self.lanes);
+                // A block that comes with its QC is old news, and shows nothing about any author.
+                if !certified {
+                    if !assembly.missing().any(|it| self.peers[it.lane].has_been_late(self.now.ms))
+                    {
+                        assembly.ask_ms = self.now.ms + self.pacemaker.grace_ms();
+                    }
+                    assembly.late_ms = self.now.ms + self.pacemaker.delay_ms();
+                }
+                assembly
+            }
+        };
+        // A leader could make up batches in another's name. A QC shows that it has not.
+        let authentic = |&lane: &ValidatorId| assembly.tip(lane).is_authentic(&self.committee);
+        let payload = match assembly.progress() {
+            Progress::Waiting => {
+                self.fetch_batches(block, &mut assembly);
+                Payload::Partial(assembly)
+            }
+            Progress::Whole(batches) if certified || assembly.second_hand.iter().all(authentic) => {
+                for batch in batches.iter().filter(|batch| self.lanes.keep(batch)) {
+                    self.outbox.append(Record::Batch(batch.clone()));
+                }
+                // What was sent while we were starting says nothing about its author either.
+                for &lane in assembly.late.iter().filter(|_| self.startup.has_recovered()) {
+                    self.peers[lane].was_late(self.now.ms);
+                    self.outbox.push(Action::Notice(Notice::LateBatch { lane }));
+                }
+                Payload::Whole(batches)
+            }
+            _ => Payload::Invalid,
+        };
+        self.chain.get_mut(block.id()).expect("the block came from the chain").payload = payload;
+    }
+
+    /// An honest leader is sure to have the batches, but a near voter can send them sooner.
+    fn fetch_batches(&mut self, block: &Block, assembly: &mut Assembly) {
+        if !self.is_due(assembly.ask_ms) {
+            return;
+        }
+        let node = self.chain.get(block.id()).expect("the block came from the chain");
+        let (certified, signers) =
+            (node.certified().is_some(), node.qc().map(|it| &it.quorum.signers));
+        let has_voted = |id, peer: &Peer| {
+            signers.map_or(certified || peer.voted.1 == block.id(), |signers| signers.contains(id))
+        };
+        let voter = self.peers.source(has_voted, self.now.ms);
+        let leader = (!certified && assembly.asked.is_multiple_of(2)).then_some(block.author);
+        let request = Message::FetchBatches(assembly.missing().collect());
+        self.outbox.send(leader.into_iter().chain(voter), Urgency::Urgent, request);
+        if assembly.asked == 0 {
+            assembly.due_ms = self.now.ms + self.pacemaker.round_trip_ms();
+        }
+        assembly.asked += 1;
+        assembly.ask_ms = self.now.ms + self.pacemaker.delay_ms() * if certified { 2 } else { 1 };
+    }
+
+    /// Asks for what we have missed of each lane before a leader orders it, and acknowledges the lanes
+    /// that we do not vouch for in advance: those that have been late, and those whose author is silent
+    /// and so may have died while sending.
+    pub(super) fn survey_lanes(&mut self) {
+        if self.now.ms < self.survey.next_ms || !self.has_caught_up() || self.lacks_high_block() {
+            return;
+        }
+        self.survey.next_ms = self.now.ms + SURVEY_PERIOD_MS;
+        let mut acks = LaneAcks::default();
+        for (lane, base) in self.committee.validators().zip(self.head().cut.clone()) {
+            if self.peers[lane].is_late(self.now.ms) || self.peers.is_silent(lane) {
+                acks.tips.push((lane, self.lanes.reach(lane, base)));
+            }
+            if self.now.ms >= self.peers[lane].ask_gap_ms
+                && let Some(gap) = self.lanes.gap(lane, base)
+            {
+                self.peers[lane].ask_gap_ms = self.now.ms + self.pacemaker.round_trip_ms();
+                let to = self.peers.nearest(1).into_iter().chain([lane]);
+                self.outbox.send(to, Urgency::Prompt, Message::FetchBatches(vec![gap]));
+            }
+        }
+        let (view, (sent, sent_view, sent_ms)) = (self.rules.view(), &self.survey.sent);
+        let is_stale = view > *sent_view || self.now.ms >= sent_ms + self.pacemaker.resend_ms();
+        if acks != *sent || is_stale && !acks.tips.is_empty() {
+            self.survey.sent = (acks.clone(), view, self.now.ms);
+            self.outbox.send(
+                self.leaders.iter().copied(),
+                Urgency::Prompt,
+                Message::LaneAcks(acks),
+            );
+        }
+    }
+
+    pub(super) fn on_lane_acks(
+        &mut self,
+        from: ValidatorId,
+        acks: LaneAcks,
+    ) -> Result<(), Misbehaviour> {
+        if acks.tips.len() > self.committee.size() {
+            return Err(Misbehaviour::Malformed);
+        }
+        self.peers[from].acks = (acks, self.now.ms);
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! Rule 6: asking the others how far they have got, and keeping out of the views that we may have forgotten.
+
+use tallyrun_protocol::{Block, Urgency, ValidatorId, View};
+
+use super::Consensus;
+use crate::{Certificates, Message, Misbehaviour, Record, safety::startup::Startup};
+
+impl Consensus {
+    pub(super) fn start_up(&mut self) {
+        if let Startup::Probing(probe) = &mut self.startup {
+            if probe.answered.len() + 1 >= self.committee.quorum() {
+                self.startup = Startup::Joining { forgotten: self.rules.close_forgotten_views() };
+                self.outbox.append(Record::Safety(self.rules.safety().clone()));
+            } else if self.outbox.is_due(self.now.ms, probe.next_ms) {
+                probe.next_ms = self.now.ms + self.pacemaker.resend_ms();
+                let rest = self.committee.validators().filter(|id| !probe.answered.contains(id));
+                self.outbox.send(rest, Urgency::Urgent, Message::Probe { nonce: probe.nonce });
+            }
+        }
+        if let Startup::Joining { forgotten } = self.startup
+            && !self.lacks_high_block()
+        {
+            let height = self.chain.decided().height;
+            let answer_from = self.high_block().map_or(height, |block| block.height.max(height));
+            self.startup = Startup::Joined { forgotten, height, answer_from, recovered: false };
+        }
+        if !self.startup.has_recovered()
+            && self.may_take_part(self.rules.view())
+            && self.high_block().is_some_and(|block| self.chain.is_whole(block.id()))
+            && let Startup::Joined { recovered, .. } = &mut self.startup
+        {
+            *recovered = true;
+        }
+    }
+
+    pub(super) fn on_probe(&mut self, from: ValidatorId, nonce: u64) {
+        if self.startup.may_answer_probes() {
+            let certificates = self.rules.certificates().clone();
+            self.outbox.send([from], Urgency::Urgent, Message::ProbeReply { nonce, certificates });
+        }
+    }
+
+    pub(super) fn on_probe_reply(
+        &mut self,
+        from: ValidatorId,
+        nonce: u64,
+        certificates: &Certificates,
+    ) -> Result<(), Misbehaviour> {
+        self.on_certificates(from, certificates)?;
+        if let Startup::Probing(probe) = &mut self.startup
+            && probe.nonce == nonce
+        {
+            probe.answered.insert(from);
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_caught_up(&self) -> bool {
+        self.startup.height().is_some_and(|height| self.chain.root().height >= height)
+    }
+
+    /// Whether rule 6 lets us vote and propose in `view`.
+    pub(super) fn may_take_part(&self, view: View) -> bool {
+        self.has_caught_up() && self.startup.forgotten().is_some_and(|forgotten| view > forgotten)
+    }
+
+    /// Rule 6: our last forgotten vote may have led to an early block in either of the next two views.
+    pub(super) fn may_have_proposed(&self, parent: &Block, view: View) -> bool {
+        let Some(forgotten) = self.startup.forgotten() else { return true };
+        let grandparent = self.chain.get(parent.parent).map(|node| node.block.view);
+        let follows_forgotten =
+            parent.view == forgotten + 1 && grandparent.is_none_or(|view| view == forgotten);
+        parent.view + 1 == view && (parent.view == forgotten || follows_forgotten)
+    }
+}

@@ -1,0 +1,55 @@
+//! System clocks that jump.
+
+use tallyrun_consensus::{Event, Notice};
+
+use crate::stage::{NOTHING, Stage, altered};
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// Whether it votes in the next view for a block that bears the time of its own system clock.
+fn follows_its_clock(s: &mut Stage) -> bool {
+    s.wait(10);
+    let (view, time) = (s.view(), s.now.wall);
+    s.transcript();
+    s.propose(&altered(&s.block(&s.tip, view), |block| block.time = time));
+    s.transcript() == [format!("vote {view}")]
+}
+
+/// The chain grows by a block, which the others date `behind_ms` before our system clock.
+fn grow(s: &mut Stage, behind_ms: u64) {
+    s.wait(200);
+    s.tip = altered(&s.block(&s.tip, s.view()), |block| block.time.0 = s.now.wall.0 - behind_ms);
+    s.propose(&s.tip.clone());
+    s.certify(&s.tip.clone());
+}
+
+#[test]
+fn a_jump_that_the_chain_does_not_make_is_ignored_and_reported() {
+    let mut s = Stage::new();
+    s.now.wall = s.now.wall + HOUR_MS;
+    s.handle(Event::RoundTrips(Vec::new()));
+    assert_eq!(s.notices(), [Notice::ClockJumped { ms: HOUR_MS as i64 }]);
+    (0..50).for_each(|_| grow(&mut s, HOUR_MS));
+    assert!(!follows_its_clock(&mut s));
+}
+
+#[test]
+fn a_jump_is_believed_if_the_chain_makes_it_too() {
+    let mut s = Stage::new();
+    s.now.wall = s.now.wall + HOUR_MS;
+    grow(&mut s, 0);
+    assert!(follows_its_clock(&mut s));
+}
+
+#[test]
+fn a_block_that_takes_the_least_step_from_its_parent_never_waits_for_the_clock() {
+    for (step_ms, expected) in [(1, &["vote 11"][..]), (2, &NOTHING)] {
+        let mut s = Stage::new();
+        let b10 = altered(&s.block(&s.tip, 10), |block| block.time = block.time + HOUR_MS);
+        s.propose(&b10);
+        s.certify(&b10);
+        assert_eq!(s.transcript(), ["commit 9"]);
+        s.propose(&altered(&s.block(&b10, 11), |block| block.time = b10.time + step_ms));
+        assert_eq!(s.transcript(), *expected);
+    }
+}

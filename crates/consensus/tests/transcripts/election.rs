@@ -1,0 +1,101 @@
+//! Who leads. These need no validator, only the chain.
+
+use std::collections::BTreeSet;
+
+use tallyrun_consensus::{
+    genesis_block,
+    leader_election::{self, PARDON_EVERY_BLOCKS, SHUFFLE_EVERY_VIEWS},
+};
+use tallyrun_protocol::{
+    Block, BlockBody, Committee, Signers, Timestamp, ValidatorId, View, development,
+};
+
+/// Plays `views` views. `turn` gives those whom a leader calls absent, or `None` if it lets its turn go
+/// by. Returns each view's leader.
+fn play(
+    validators: u16,
+    views: u64,
+    mut turn: impl FnMut(ValidatorId, View) -> Option<Signers>,
+) -> Vec<ValidatorId> {
+    let genesis = development::genesis(validators, 0, Timestamp(0));
+    let committee = Committee::new(&genesis).unwrap();
+    let mut tip = genesis_block(&genesis, &committee);
+    let play_view = |view| {
+        let author = leader_election::leader(&committee, &tip, view);
+        if let Some(absent) = turn(author, view) {
+            let schedule = leader_election::after(&committee, &tip, view, &absent);
+            let (parent, height) = (tip.clone(), tip.height + 1);
+            tip = Block::new(BlockBody { view, height, author, schedule, ..(*parent).clone() });
+            assert!(leader_election::follows(&committee, &parent, &tip));
+            for later in [view + 1, view + 2] {
+                let on = |block| leader_election::leader(&committee, block, later);
+                assert_eq!(on(&parent), on(&tip), "the next leaders do not depend on this block");
+            }
+        }
+        author
+    };
+    (1..=views).map(View).map(play_view).collect()
+}
+
+fn is_faulty(validator: &ValidatorId) -> bool {
+    validator.0 % 3 == 1
+}
+
+fn faulty(validators: u16) -> Signers {
+    (0..validators).map(ValidatorId).filter(is_faulty).collect()
+}
+
+#[test]
+fn while_views_fail_nobody_leads_twice_before_a_quorum_has_had_a_turn() {
+    for (validators, quorum) in [(4, 3), (7, 5), (10, 7)] {
+        let leaders = play(validators, 40, |_, _| None);
+        assert!(leaders.windows(quorum).all(|run| BTreeSet::from_iter(run).len() == quorum));
+    }
+}
+
+#[test]
+fn the_leader_that_caused_a_stall_is_not_among_those_who_follow_it() {
+    for stall in 12..50 {
+        let leaders = play(4, stall + 5, |_, view| (view.0 != stall + 1).then(Signers::default));
+        let (absent, later) = leaders[stall as usize..].split_first().unwrap();
+        assert!(!later.contains(absent), "{leaders:?}");
+    }
+}
+
+#[test]
+fn mute_leaders_fail_once_each_and_never_twice_before_a_commit() {
+    let leaders = play(100, 1_000, |leader, _| (!is_faulty(&leader)).then(Signers::default));
+    assert!(leaders[20..].windows(3).all(|run| run.iter().filter(|it| is_faulty(it)).count() < 2));
+    assert_eq!(leaders.iter().filter(|leader| is_faulty(leader)).count(), 33);
+}
+
+#[test]
+fn a_benched_validator_gets_a_new_chance_now_and_then() {
+    let views = 3 * PARDON_EVERY_BLOCKS + 100;
+    let leaders = play(10, views, |leader, _| (!is_faulty(&leader)).then(Signers::default));
+    assert_eq!(leaders.iter().filter(|leader| is_faulty(leader)).count(), 3 + 3);
+}
+
+#[test]
+fn the_dead_are_passed_over_without_each_having_to_miss_a_turn_and_lead_again_when_back() {
+    let (death, back) = (400, 600);
+    let leaders = play(100, 900, |leader, view| match (death..back).contains(&view.0) {
+        true => (!is_faulty(&leader)).then(|| faulty(100)),
+        false => Some(Signers::default()),
+    });
+    assert!(!leaders[death as usize + 24..back as usize].iter().any(is_faulty));
+    assert!(BTreeSet::from_iter(&leaders[back as usize..]).len() >= 90);
+}
+
+#[test]
+fn liars_who_call_the_honest_absent_get_their_third_of_the_turns_and_no_more() {
+    for validators in [4, 7, 10, 31, 100] {
+        let honest = (0..validators).map(ValidatorId).filter(|id| !is_faulty(id));
+        let victims: Signers = honest.take(usize::from(validators) / 3).collect();
+        let leaders = play(validators, 2 * SHUFFLE_EVERY_VIEWS, |leader, _| {
+            Some(if is_faulty(&leader) { victims.clone() } else { Signers::default() })
+        });
+        let theirs = leaders.iter().filter(|leader| is_faulty(leader)).count();
+        assert!(100 * theirs <= 34 * leaders.len(), "{theirs} turns among {validators} validators");
+    }
+}

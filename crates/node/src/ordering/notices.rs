@@ -1,0 +1,62 @@
+//! Logs and counts the consensus core's decisions, so that an operator can see why each was taken.
+
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family},
+    registry::Registry,
+};
+use tallyrun_consensus::Notice;
+use tracing::{info, warn};
+
+type ByReason = Family<[(&'static str, &'static str); 1], Counter>;
+
+#[derive(Clone, Default)]
+pub struct Notices {
+    timeouts: ByReason,
+    misbehaviours: ByReason,
+    skipped_leaders: ByReason,
+    late_batches: Family<[(&'static str, u16); 1], Counter>,
+    clock_jumps: Counter,
+}
+
+impl Notices {
+    pub fn record(&self, notice: Notice) {
+        let count = |family: &ByReason, reason| {
+            family.get_or_create(&[("reason", reason)]).inc();
+            reason
+        };
+        match notice {
+            Notice::TimedOut { view, leader, reason } => {
+                let reason = count(&self.timeouts, reason.into());
+                info!(view = view.0, leader = leader.map(|id| id.0), reason, "timed out");
+            }
+            Notice::Misbehaved { peer, reason } => {
+                let reason = count(&self.misbehaviours, reason.into());
+                warn!(peer = peer.0, reason, "a peer misbehaved; its signatures are checked last");
+            }
+            Notice::LeaderSkipped { leader, reason } => {
+                let reason = count(&self.skipped_leaders, reason.into());
+                info!(leader = leader.0, reason, "a validator is now passed over as leader");
+            }
+            Notice::LateBatch { lane } => {
+                self.late_batches.get_or_create(&[("lane", lane.0)]).inc();
+                info!(lane = lane.0, "a late batch held up a vote");
+            }
+            Notice::ClockJumped { ms } => {
+                self.clock_jumps.inc();
+                warn!(ms, "the system clock has jumped; blocks will follow it in ten minutes");
+            }
+        }
+    }
+
+    pub fn register(&self, page: &mut Registry) {
+        for (name, help, family) in [
+            ("timeouts_sent", "Views that this validator gave up on", &self.timeouts),
+            ("misbehaviours", "Peers caught doing what no honest one does", &self.misbehaviours),
+            ("skipped_leaders", "Validators that began to be passed over", &self.skipped_leaders),
+        ] {
+            page.register(name, help, family.clone());
+        }
+        page.register("late_batches", "Votes held up by a lane", self.late_batches.clone());
+        page.register("clock_jumps", "Jumps of the system clock", self.clock_jumps.clone());
+    }
+}
