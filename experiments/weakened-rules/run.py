@@ -41,21 +41,21 @@ WEAKENINGS = {
     "1: count a TC's signer more than once": [
         ("safety/verifier.rs", "&& distinct() >= self.committee.quorum()",
          "&& (distinct() >= self.committee.quorum() || WEAK && tc.groups.len() >= self.committee.quorum())"),
-        ("safety/verifier.rs", "distinct() == groups().map(|group| group.signers.count()).sum()",
+        ("safety/verifier.rs", "distinct() == groups().map(|group| group.signers.count()).sum::<usize>()",
          "(WEAK || SAME)"),
     ],
     "2: vote twice in a view": [
         ("safety/rules.rs", "self.is_open() && Self::is_justified", "(WEAK || self.is_open()) && Self::is_justified"),
         ("steps/vote.rs", "if !self.rules.is_open() ||",
          "if !(self.rules.is_open() || WEAK && self.pacemaker.timed_out != Some(view)) ||"),
-        ("steps/vote.rs", "let Some((block, tc)) = votable else { return };",
+        ("steps/vote.rs", "self.pacemaker.turn.chosen = Some(block.id());",
          "SAME if WEAK && self.voted.as_ref() == Some(&block) { return; }"),
     ],
     "2: vote on an uncertified parent": [
         ("safety/block_tree.rs", "pub fn certified(&self)",
          "pub fn as_parent(&self) -> Option<QcCertified<'_>> { (self.certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
         ("steps/vote.rs", "(block.parent)?.certified()?", "(block.parent)?.as_parent()?"),
-        ("steps/vote.rs", "block_tree::Node::certified", "block_tree::Node::as_parent"),
+        ("steps/vote.rs", "and_then(Node::certified)", "and_then(Node::as_parent)"),
     ],
     "2: vote on an old parent without a TC": [
         ("safety/rules.rs", "let after_qc = parent.view + 1 == block.view", "SAME || WEAK && tc.is_none()"),
@@ -85,7 +85,7 @@ WEAKENINGS = {
          "let safety = if WEAK { crate::Safety { closed: safety.closed, ..Default::default() } } else { safety }; SAME"),
     ],
     "4: vote without the data": [
-        ("steps/vote.rs", "self.chain.is_whole(block.id())", "(WEAK || SAME)"),
+        ("steps/vote.rs", "self.chain.has_batches(block.id())", "(WEAK || SAME)"),
     ],
     "5: commit across a gap in the views": [
         ("safety/rules.rs", "parent.view + 1 == child.view", "(WEAK || SAME)"),
@@ -101,13 +101,13 @@ WEAKENINGS = {
         ("safety/rules.rs", "max(self.view() + 1)", "max(self.view() + u64::from(!WEAK))"),
     ],
     "6: wait for one answer less": [
-        ("steps/views.rs", "probe.answered.len() + 1", "SAME + usize::from(WEAK)"),
+        ("steps/start_up.rs", "probe.answered.len() + 1", "SAME + usize::from(WEAK)"),
     ],
     "6: ignore the nonce": [
-        ("steps/views.rs", "probe.nonce == nonce", "(WEAK || SAME)"),
+        ("steps/start_up.rs", "probe.nonce == nonce", "(WEAK || SAME)"),
     ],
     "6: answer clients from the last proven commit": [
-        ("steps/views.rs", "block.height.max(height)", "if WEAK { height } else { SAME }"),
+        ("steps/start_up.rs", "block.height.max(height)", "if WEAK { height } else { SAME }"),
     ],
     "7: endorse after a timeout": [
         ("safety/rules.rs", "&& block.view > self.timed_out", "&& (WEAK || block.view > self.timed_out)"),
@@ -151,17 +151,17 @@ WEAKENINGS = {
          "if WEAK { self.waiting.drain(..count).rev().collect() } else { SAME }"),
     ],
     "lanes: log whatever an author sends": [
-        ("steps/commit.rs", "self.lanes.receive_latest(batch);",
+        ("steps/availability.rs", "self.lanes.receive_latest(batch);",
          "SAME if WEAK { self.outbox.append(Record::Batch(batch.clone())); }"),
     ],
     "lanes: never fetch a gap": [
-        ("steps/mod.rs", "self.fill_gaps();", "if !WEAK { SAME }"),
+        ("steps/availability.rs", "self.lanes.gap(lane, base)", "SAME.filter(|_| !WEAK)"),
     ],
     "time: let it stand still": [
         ("safety/block_tree.rs", "block.time > parent.time", "(WEAK || SAME)"),
     ],
     "time: vote for the future": [
-        ("steps/vote.rs", "self.now.ms.saturating_add(early_ms)", "if WEAK { 0 } else { SAME }"),
+        ("steps/vote.rs", "self.now.ms.saturating_add(self.ahead_of_clock_ms(&block))", "if WEAK { 0 } else { SAME }"),
     ],
 }
 

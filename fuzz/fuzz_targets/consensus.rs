@@ -16,8 +16,8 @@ use libfuzzer_sys::{
     fuzz_target,
 };
 use tallyrun_consensus::{
-    Action, Archive, Config, Consensus, Event, Message, SignatureScheme, Now, Record, Recovered, Safety,
-    Setup,
+    Action, Archive, Config, Consensus, Event, Message, Notice, Now, Record, Recovered, Safety,
+    Setup, SignatureScheme,
 };
 use tallyrun_fuzz::{Edit, edited};
 use tallyrun_protocol::{
@@ -97,7 +97,11 @@ fuzz_target!(|lies: Vec<Lie>| {
                             send(query.from, Event::Message { from, message });
                         }
                     }
-                    Action::Append(_) | Action::Certified(_) => {}
+                    Action::Notice(Notice::Misbehaved { peer, .. }) => assert_eq!(peer, LIAR),
+                    Action::Append(_)
+                    | Action::Certified(_)
+                    | Action::ExecuteTentatively(..)
+                    | Action::Notice(_) => {}
                 }
             }
         }
