@@ -1,7 +1,7 @@
 """One stranger can take only its share of a validator's memory and time, whatever it asks for.
 
-The tests judge what the validator spent, which a busy machine does not inflate. With ``--full-size``
-the attacks last longer, and a benchmark also times an honest member while all of them run at once.
+The tests judge what the validator spent, which a busy machine does not inflate. With
+``--full-size`` the attacks last longer, and a benchmark times an honest member under all at once.
 """
 
 import asyncio

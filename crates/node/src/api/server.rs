@@ -159,16 +159,19 @@ impl Server {
         connection: Arc<Connection>,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         socket.set_nodelay(true)?;
-        let (socket, http, router) = (Socket::new(socket), http(&connection), self.router.clone());
+        let (http, router) = (http(&connection), self.router.clone());
         let service = service_fn(move |request: Request<Incoming>| {
             guard::serve(router.clone(), connection.clone(), request.map(Body::new))
         });
-        match &self.tls {
-            Some(tls) => {
-                let socket = tls.accept(socket).await?;
-                http.serve_connection(TokioIo::new(socket), service).await
+        Socket::lend(socket, |socket| async move {
+            match &self.tls {
+                Some(tls) => {
+                    let socket = tls.accept(socket).await?;
+                    http.serve_connection(TokioIo::new(socket), service).await
+                }
+                None => http.serve_connection(TokioIo::new(socket), service).await,
             }
-            None => http.serve_connection(TokioIo::new(socket), service).await,
-        }
+        })
+        .await
     }
 }

@@ -5,8 +5,13 @@
 //! it hands over the first; and it queues replies that have no body without limit.
 
 use std::{
+    future::poll_fn,
     io::{self, IoSlice},
-    pin::Pin,
+    pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
 };
 
@@ -20,14 +25,23 @@ const STEP_BYTES: usize = 16 << 10;
 
 pub struct Socket {
     stream: TcpStream,
-    read_in_this_step: usize,
+    read_in_this_step: Arc<AtomicUsize>,
     /// Nothing is read from a client that is not reading itself.
     is_write_blocked: bool,
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream) -> Self {
-        Self { stream, read_in_this_step: 0, is_write_blocked: false }
+    /// Lets `serve` use the stream. The count of bytes begins anew with each step of the task, which
+    /// the socket itself cannot see: within one step, the library tries again after every request.
+    pub async fn lend<F: Future>(stream: TcpStream, serve: impl FnOnce(Self) -> F) -> F::Output {
+        let read = Arc::new(AtomicUsize::new(0));
+        let socket = Self { stream, read_in_this_step: read.clone(), is_write_blocked: false };
+        let mut serving = pin!(serve(socket));
+        poll_fn(|context| {
+            read.store(0, Relaxed);
+            serving.as_mut().poll(context)
+        })
+        .await
     }
 }
 
@@ -37,17 +51,16 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let earlier = std::mem::take(&mut self.read_in_this_step);
         if self.is_write_blocked {
             return Poll::Pending;
         }
-        if earlier >= STEP_BYTES {
+        if self.read_in_this_step.load(Relaxed) >= STEP_BYTES {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         let filled = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.read_in_this_step = earlier + buffer.filled().len() - filled;
+        self.read_in_this_step.fetch_add(buffer.filled().len() - filled, Relaxed);
         Poll::Ready(Ok(()))
     }
 }
