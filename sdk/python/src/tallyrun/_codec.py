@@ -45,6 +45,11 @@ def decode_as(hint: Any, data: bytes) -> Any:
     return value
 
 
+def decode_start(hint: Any, data: bytes) -> Any:
+    """Decodes a value from the first bytes, and ignores the rest."""
+    return _codec(hint).read(_Source(data))
+
+
 class Canonical:
     """A dataclass that users can keep or pass on as its canonical bytes."""
 
@@ -97,6 +102,8 @@ def _codec(hint: Any) -> _Codec:
     if origin is Annotated:
         base, size = arguments
         return _integer(size) if base is int else _array(size)
+    if origin is tuple and isinstance(arguments[0], enum.EnumType):
+        return _choices(list(arguments[0]))
     if origin is tuple:
         return _list(_codec(arguments[0]))
     if origin in (types.UnionType, typing.Union):
@@ -171,6 +178,25 @@ def _choice(options: list[Any]) -> _Codec:
         if number >= len(options):
             raise MalformedError(f"variant {number} is unknown to this version of the SDK")
         return options[number]
+
+    return _Codec(write, read)
+
+
+def _choices(options: list[Any]) -> _Codec:
+    """A list of an enum's members, a byte each. A block can have millions of outcomes."""
+    assert len(options) <= 0x80
+    numbers = {option: number for number, option in enumerate(options)}
+
+    def write(out: bytearray, values: tuple[Any, ...]) -> None:
+        if not numbers.keys() >= set(values):
+            raise MalformedError("a list has a value that is not allowed in it")
+        _write_bytes(out, bytes(map(numbers.__getitem__, values)))
+
+    def read(source: _Source) -> tuple[Any, ...]:
+        chosen = _read_bytes(source)
+        if max(chosen, default=0) >= len(options):
+            raise MalformedError(f"variant {max(chosen)} is unknown to this version of the SDK")
+        return tuple(map(options.__getitem__, chosen))
 
     return _Codec(write, read)
 

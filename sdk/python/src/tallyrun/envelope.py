@@ -6,7 +6,7 @@ from functools import cached_property
 from typing import Self
 
 from . import transactions
-from ._codec import U64, Bytes32, Bytes64, Canonical, encode
+from ._codec import U64, Bytes32, Bytes64, Canonical, decode_start, encode
 from ._hashing import digest
 from .errors import MalformedError
 from .keys import Signer, checked_signature
@@ -88,3 +88,24 @@ class Envelope(Canonical):
     @cached_property
     def _bytes(self) -> bytes:
         return encode(self)
+
+
+@dataclass(frozen=True)
+class _ContentStart:
+    network: Bytes32
+    expiry: U64
+    nonce: U64
+    signers: tuple[Bytes32, ...]
+
+
+def id_of(data: bytes) -> bytes:
+    """The id of the envelope with these bytes, without decoding its transactions, which is slow.
+
+    If it is the id of a real envelope, the bytes are well-formed and hold that envelope's content.
+    """
+    signers = len(decode_start(_ContentStart, data).signers)
+    count = encode(signers, U64)
+    end = len(data) - len(count) - 64 * signers
+    if end < 0 or not data.startswith(count, end):
+        raise MalformedError("an envelope needs one signature for each signer")
+    return digest("envelope", data[:end])

@@ -162,9 +162,10 @@ class CertifiedBlock:
         return tuple(map(Envelope.parse, self.envelope_bytes))
 
     def transactions(self, from_index: int = 0) -> Iterator[Executed]:
-        results = self.results[len(self.results) - len(self.envelopes) :]
-        for envelope, result in zip(self.envelopes, results, strict=True):
-            executed = zip(envelope.content.entries, result.outcomes, strict=True)
+        """Decodes each envelope only when it gets there. A full block takes many seconds."""
+        results = self.results[len(self.results) - len(self.envelope_bytes) :]
+        for data, result in zip(self.envelope_bytes, results, strict=True):
+            executed = zip(Envelope.parse(data).content.entries, result.outcomes, strict=True)
             for index, (entry, outcome) in enumerate(executed, result.first_index):
                 if index >= from_index:
                     yield Executed(self.height, index, result.envelope, entry, outcome)

@@ -8,6 +8,7 @@ from . import _bls, keys
 from ._codec import U64, encode
 from ._hashing import digest, tree_root
 from .accounts import CertifiedAccount
+from .envelope import id_of
 from .errors import ForgeryError
 from .genesis import Genesis
 from .proofs import (
@@ -54,9 +55,9 @@ class Verifier:
             results, root = block.results, self._checkpoint(block.proof).results_root
             _require(tree_root([result.leaf for result in results]) == root, _OTHER_ROOT)
             wanted = sum(result.first_index + len(result.outcomes) > index for result in results)
-            _require(wanted <= len(block.envelopes) <= len(results), "envelopes are missing")
-            pairs = zip(reversed(block.envelopes), reversed(results), strict=False)
-            _require(all(sent.id == result.envelope for sent, result in pairs), _OTHER_SUBJECT)
+            _require(wanted <= len(block.envelope_bytes) <= len(results), "envelopes are missing")
+            pairs = zip(reversed(block.envelope_bytes), reversed(results), strict=False)
+            _require(all(id_of(sent) == result.envelope for sent, result in pairs), _OTHER_SUBJECT)
             height, index = height + 1, 0
 
     def expiry(self, statement: ExpiryStatement, envelope: bytes, expiry: int | None) -> None:
