@@ -87,6 +87,8 @@ def test_a_restricted_ledger_opens_with_a_read_pass(network, page):
     page.goto(network.urls[0])
     expect(page.locator("#diagnosis strong")).to_have_text("Healthy")
     expect(look_up(page, "account", 201)).to_contain_text("Only admitted parties")
+    expect(page.locator("#latest")).to_contain_text("Only admitted parties")
+    assert page.locator(".card:has(#pass)").inner_text().count("Only admitted parties") == 1
 
     key = network.folder / "validator-0/validator.key"
     read_pass = subprocess.check_output([TALLYRUN, "pass", key, "--network", network.folder])

@@ -12,7 +12,7 @@ import subprocess
 import pytest
 from playwright.sync_api import expect
 
-from devnet import ROOT, Devnet
+from devnet import ROOT, TALLYRUN, Devnet
 
 
 def examples(document: str) -> list[tuple[str, str]]:
@@ -64,4 +64,7 @@ def test_the_python_guide_runs(tmp_path, monkeypatch):
     program = compile(source, "python.md", "exec", flags=ast.PyCF_ALLOW_TOP_LEVEL_AWAIT)
     assert program.co_flags & inspect.CO_COROUTINE
     with Devnet(tmp_path / "devnet"):
+        # A reader comes here from the README, whose trade is on the ledger by now.
+        trade = ["trade", "10", "S101", "--from", "100", "--to", "101", "--cash", "523.00"]
+        subprocess.run([TALLYRUN, *trade], check=True)
         asyncio.run(eval(program, {}))
