@@ -168,7 +168,13 @@ fn set_among(slots: &mut Vec<Slot>, asset: u32, amount: u64) {
     let at = slots.iter().take_while(|slot| asset_in(slot) < asset).count();
     match (slots.get(at).is_some_and(|slot| asset_in(slot) == asset), amount > 0) {
         (true, true) => slots[at] = record::slot(asset, amount),
-        (true, false) => _ = slots.remove(at),
+        (true, false) => {
+            slots.remove(at);
+            // Memory must follow the number of holdings, which is what a quota bounds.
+            if slots.len() <= slots.capacity() / 4 {
+                slots.shrink_to_fit();
+            }
+        }
         (false, true) => slots.insert(at, record::slot(asset, amount)),
         (false, false) => {}
     }

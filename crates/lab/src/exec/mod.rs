@@ -5,6 +5,7 @@
 mod burden;
 pub mod footprint;
 mod replica;
+mod rulebook;
 pub mod soak;
 mod workload;
 

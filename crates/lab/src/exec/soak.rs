@@ -4,9 +4,10 @@
 //! its blocks draws a size. Rounds run side by side, so that threads are preempted at odd moments.
 //!
 //! The parallel state also executes blocks that never commit, and undoes them, which the serial one
-//! never does.
+//! never does. The serial one is also held to the `rulebook`, which shares no code with the ledger.
 
 use std::{
+    collections::BTreeSet,
     num::NonZeroUsize,
     sync::atomic::{AtomicU64, Ordering},
 };
@@ -14,17 +15,21 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
+use parking_lot::Mutex;
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
 use tallyrun_executor::{Engine, Executor};
-use tallyrun_protocol::{AccountId, Envelope, Outcome, Timestamp, development};
-use tallyrun_state::{Divergence, Execution};
+use tallyrun_protocol::{
+    AccountId, Envelope, Genesis, Governors, Outcome, SecretKey, Timestamp, development,
+};
+use tallyrun_state::{Divergence, Executed, Execution, State};
 
 use super::{
     replica::{BLOCK_INTERVAL_MS, Replica},
+    rulebook::Rulebook,
     workload::{Kind, MIN_ACCOUNTS, Packer, Workload},
 };
 
@@ -55,6 +60,7 @@ struct Tally {
     undone: AtomicU64,
     rounds: AtomicU64,
     differences: AtomicU64,
+    outcomes: Mutex<BTreeSet<Outcome>>,
 }
 
 fn add(counter: &AtomicU64, amount: usize) -> u64 {
@@ -78,12 +84,15 @@ pub fn run(options: &Options) -> Result<bool> {
         }
     };
     std::thread::scope(|scope| (0..jobs.get()).for_each(|_| _ = scope.spawn(job)));
-    let Tally { transactions, failed, reruns, blocks, undone, rounds, differences } = &tally;
+    let Tally { transactions, failed, reruns, blocks, undone, rounds, differences, outcomes } =
+        &tally;
     println!("{transactions:?} transactions in {blocks:?} blocks and {rounds:?} rounds");
     println!("{undone:?} further blocks were executed, undone and replaced");
     println!(
         "{failed:?} failed, {reruns:?} ran twice, {differences:?} rounds differed from serial"
     );
+    let outcomes = Vec::from_iter(outcomes.lock().iter().map(Outcome::to_string));
+    println!("outcomes seen: {}", outcomes.join(", "));
     Ok(read(differences) == 0)
 }
 
@@ -95,7 +104,8 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
         *Kind::value_variants().choose(rng).context("no kinds")?
     };
     let (accounts, threads) = (MIN_ACCOUNTS + any_scale(rng, 21) as u64, rng.random_range(1..=64));
-    let genesis = development::genesis(1, accounts, Timestamp(0));
+    let genesis = genesis(accounts, rng);
+    let mut rulebook = Rulebook::new(&genesis);
     let (mut workload, mut packer) = (Workload::new(kind, &genesis, seed)?, Packer::new(&genesis));
     let (mut serial, mut parallel) = (Replica::new(&genesis)?, Replica::new(&genesis)?);
     let grain = NonZeroUsize::new(any_scale(rng, 8)).context("a grain is positive")?;
@@ -111,6 +121,7 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
             add(&tally.undone, detour(&mut parallel, [&previous, &block], rng, &engine));
         }
         let expected = serial.execute(&block, &reference);
+        hold_to(&mut rulebook, &block, &expected, &serial.state).context(kind)?;
         let found = parallel.attempt(&block, BLOCK_INTERVAL_MS, &engine);
         for _ in rng.random_range(0..=MAX_TENTATIVE)..parallel.state.tentative_blocks() {
             parallel.state.confirm();
@@ -134,7 +145,8 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
         ensure!(proof.state_root() == Some(found.checkpoint.state_root), "{kind}: a stale root");
 
         let outcomes = found.results.iter().flat_map(|result| &result.outcomes);
-        add(&tally.failed, outcomes.filter(|&&outcome| outcome != Outcome::Settled).count());
+        tally.outcomes.lock().append(&mut BTreeSet::from_iter(outcomes.clone().copied()));
+        add(&tally.failed, outcomes.filter(|outcome| outcome.is_failure()).count());
         add(&tally.transactions, found.transactions);
         add(&tally.reruns, found.reruns);
         add(&tally.blocks, 1);
@@ -142,6 +154,42 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
         if done >= ROUND_TRANSACTIONS {
             break;
         }
+    }
+    Ok(())
+}
+
+/// One or two of three governors decide, and the overdraft can be small enough to be used up.
+fn genesis(accounts: u64, rng: &mut ChaCha8Rng) -> Genesis {
+    let mut genesis = development::genesis(1, accounts, Timestamp(0));
+    let keys = (200..203).map(|seed| SecretKey::from_seed([seed; 32]).public()).collect();
+    genesis.governors = Governors { keys, threshold: rng.random_range(1..=2) };
+    genesis.parameters.max_lane_work = any_scale(rng, 22) as u64;
+    genesis.parameters.max_uncertified_work = 0;
+    genesis
+}
+
+/// Fails unless the block's results, and the parties afterwards, are what the rules say.
+fn hold_to(
+    rulebook: &mut Rulebook,
+    block: &[Bytes],
+    found: &Executed,
+    state: &State,
+) -> Result<()> {
+    let (height, time) = (found.checkpoint.height, found.checkpoint.time);
+    let envelopes = Vec::from_iter(block.iter().cloned().flat_map(Envelope::parse));
+    let results = rulebook.execute(time, &envelopes);
+    let [expected, found] =
+        [&results, &found.results].map(|results| Execution { results, state: None });
+    if let Some(divergence) = Divergence::find(height, &envelopes, expected, found) {
+        bail!("against the rules, {divergence}");
+    }
+    for (id, (found, expected)) in
+        state.registry().parties(time).zip(rulebook.parties()).enumerate()
+    {
+        ensure!(
+            found == *expected,
+            "at height {height}, party {id} should be {expected:?} but is {found:?}"
+        );
     }
     Ok(())
 }
@@ -181,6 +229,21 @@ mod tests {
         assert!(
             run(&Options { transactions: 500_000, seed: 0, jobs: NonZeroUsize::new(2) }).unwrap()
         );
+    }
+
+    #[test]
+    fn a_ledger_with_other_quotas_than_the_rules_is_caught() {
+        let genesis = development::genesis(1, MIN_ACCOUNTS, Timestamp(0));
+        let mut workload = Workload::new(Kind::Uniform, &genesis, 0).unwrap();
+        let block = Packer::new(&genesis).pack(workload.draw(100));
+        let mut replica = Replica::new(&genesis).unwrap();
+        let found = replica.execute(&block, &Executor::serial());
+        hold_to(&mut Rulebook::new(&genesis), &block, &found, &replica.state).unwrap();
+
+        let mut strict = Rulebook::new(&genesis);
+        strict.parties_mut().iter_mut().for_each(|party| party.quotas.holdings = 0);
+        let error = hold_to(&mut strict, &block, &found, &replica.state).unwrap_err();
+        assert!(error.to_string().contains("should be holdings_quota but is settled"), "{error}");
     }
 
     /// Runs the second half of each list before the first.

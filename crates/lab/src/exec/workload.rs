@@ -145,6 +145,8 @@ pub struct Workload {
     governors: Vec<PublicKey>,
     /// In `mixed`, one transaction in this many is upkeep.
     upkeep_every: u32,
+    /// In `mixed`, all decisions that were proposed.
+    proposals: Vec<Decision>,
 }
 
 impl Workload {
@@ -163,6 +165,7 @@ impl Workload {
             market,
             holder: DRY_ACCOUNT,
             governors: genesis.governors.keys.clone(),
+            proposals: Vec::new(),
             upkeep_every: [2_000, 200, 20][seed as usize % 3],
         })
     }
@@ -338,10 +341,17 @@ impl Workload {
                 party: member,
                 key: unproven(development::party_key(member).public()).into(),
             },
-            24..29 => Transaction::Propose { decision: self.decision(member, small).into() },
+            24..29 => {
+                let decision = self.decision(member, small);
+                self.proposals.push(decision.clone());
+                Transaction::Propose { decision: decision.into() }
+            }
             29..33 => {
-                let motion = MotionId(small.into());
-                Transaction::Approve { motion, decision: self.decision(member, small).into() }
+                // A proposal that fails takes no number, so this is right mostly early in a run.
+                let motion = self.rng.random_range(0..=self.proposals.len().min(40));
+                let proposal = self.proposals.get(motion + self.rng.random_range(0..3)).cloned();
+                let decision = proposal.unwrap_or_else(|| self.decision(member, small)).into();
+                Transaction::Approve { motion: MotionId(motion as u64), decision }
             }
             33 => Transaction::Withdraw { motion: MotionId(small.into()) },
             19 => Transaction::RevokeMandate { member, venue: VENUE },

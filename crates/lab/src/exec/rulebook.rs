@@ -1,0 +1,448 @@
+//! The soak's own reading of docs/ledger.md: every rule, one transaction at a time.
+//!
+//! Serial and parallel execution share the ledger's code, so comparing them cannot find a wrong rule.
+//! This shares none of it, and is written to be plain, not fast. It works on a development genesis.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use tallyrun_protocol::{
+    AccountId, Asset, AssetId, Decision, Digest, Envelope, EnvelopeResult, Genesis, Opening,
+    Outcome::{self, *},
+    PartyId, PublicKey, Role, Timestamp, Transaction,
+    api::PartyStatus,
+    development::{self, MARKET_ACCOUNTS, MEMBERS, SECURITIES},
+};
+
+type Place = (AccountId, AssetId);
+
+pub struct Rulebook {
+    genesis: Genesis,
+    network: Digest,
+    opening_accounts: u64,
+    seen: HashSet<Digest>,
+    /// Those that have been touched.
+    balances: HashMap<Place, u64>,
+    registry: Registry,
+    /// The bytes of each governor's and each recovery key's holder.
+    small_meters: HashMap<(bool, usize), u64>,
+    /// Which parties began the block without room for holdings.
+    full: Vec<bool>,
+    /// Every change to a balance in this block: the place, what it held, and who sent it unasked.
+    log: Vec<(Place, u64, Option<PartyId>)>,
+}
+
+#[derive(Clone)]
+struct Registry {
+    parties: Vec<PartyStatus>,
+    mandates: BTreeSet<(PartyId, PartyId)>,
+    assets: Vec<(Asset, u64)>,
+    /// The members of the accounts that were opened later.
+    opened: Vec<PartyId>,
+    frozen: BTreeSet<AccountId>,
+    motions: BTreeMap<u64, (Decision, BTreeSet<PublicKey>)>,
+    next_motion: u64,
+}
+
+fn need(condition: bool, otherwise: Outcome) -> Result<(), Outcome> {
+    condition.then_some(()).ok_or(otherwise)
+}
+
+impl Rulebook {
+    pub fn new(genesis: &Genesis) -> Self {
+        let Opening::Development { accounts } = genesis.opening else { panic!("not generated") };
+        let mut parties =
+            Vec::from_iter(genesis.parties.iter().map(|it| party(it.role, it.key, genesis)));
+        for (member, party) in (0..MEMBERS).zip(&mut parties) {
+            party.used.accounts = (accounts - member).div_ceil(MEMBERS);
+            party.used.holdings =
+                party.used.accounts + if member < MARKET_ACCOUNTS { SECURITIES - 1 } else { 0 };
+        }
+        parties[development::ISSUER.0 as usize].used.assets = 1 + SECURITIES;
+        let mut assets = Vec::from_iter(genesis.assets.iter().map(|asset| (asset.clone(), 0)));
+        assets[0].1 =
+            MARKET_ACCOUNTS * 10_u64.pow(15) + (accounts - MARKET_ACCOUNTS) * 10_u64.pow(8);
+        assets[1..].iter_mut().for_each(|(_, supply)| *supply = MARKET_ACCOUNTS * 10_u64.pow(9));
+        (MARKET_ACCOUNTS..accounts)
+            .for_each(|id| assets[1 + (id % SECURITIES) as usize].1 += 1_000);
+        let mandates = genesis.mandates.iter().map(|it| (it.member, it.venue)).collect();
+        let (opened, frozen, motions) = Default::default();
+        Self {
+            genesis: genesis.clone(),
+            network: genesis.network(),
+            opening_accounts: accounts,
+            seen: HashSet::new(),
+            balances: HashMap::new(),
+            registry: Registry {
+                parties,
+                mandates,
+                assets,
+                opened,
+                frozen,
+                motions,
+                next_motion: 0,
+            },
+            small_meters: HashMap::new(),
+            full: Vec::new(),
+            log: Vec::new(),
+        }
+    }
+
+    pub fn parties(&self) -> &[PartyStatus] {
+        &self.registry.parties
+    }
+
+    #[cfg(test)]
+    pub fn parties_mut(&mut self) -> &mut [PartyStatus] {
+        &mut self.registry.parties
+    }
+
+    /// All blocks must be of the genesis's day.
+    pub fn execute(&mut self, time: Timestamp, envelopes: &[Envelope]) -> Vec<EnvelopeResult> {
+        assert_eq!(time.day(), self.genesis.time.day());
+        self.full =
+            self.parties().iter().map(|it| it.used.holdings >= it.quotas.holdings).collect();
+        let paid =
+            Vec::from_iter(envelopes.iter().filter_map(|it| Some((it, self.pay(it, time)?))));
+        let (mut results, mut first_index) = (Vec::new(), 0);
+        for (envelope, within_quota) in paid {
+            let (mut outcomes, mut created, content) = (Vec::new(), Vec::new(), envelope.content());
+            for group in content.entries.split_inclusive(|entry| !entry.linked) {
+                let group = Vec::from_iter(group.iter().map(|entry| &entry.transaction));
+                match within_quota {
+                    true => outcomes.extend(self.run(&group, &content.signers, &mut created)),
+                    false => outcomes.extend(group.iter().map(|_| BytesQuota)),
+                }
+            }
+            results.push(EnvelopeResult {
+                envelope: envelope.id(),
+                first_index,
+                outcomes,
+                created,
+            });
+            first_index += content.entries.len() as u32;
+        }
+        self.count_holdings();
+        results
+    }
+
+    /// Nothing if the envelope is dropped, and otherwise whether it is within its payer's quota.
+    fn pay(&mut self, envelope: &Envelope, time: Timestamp) -> Option<bool> {
+        let (content, parameters) = (envelope.content(), self.genesis.parameters);
+        let live = (time..=time + parameters.horizon_ms).contains(&content.expiry);
+        if !live || content.network != self.network || self.seen.contains(&envelope.id()) {
+            return None;
+        }
+        let (key, parties) = (content.signers[0], &mut self.registry.parties);
+        let recovery = parties.iter().position(|it| it.recovery_key == Some(key));
+        let (used, quota) = match parties.iter_mut().find(|it| it.key == key) {
+            Some(party) => (&mut party.used.bytes_per_day, party.quotas.bytes_per_day),
+            None => {
+                let governor = || self.genesis.governors.keys.iter().position(|it| *it == key);
+                let holder = (recovery.is_some(), recovery.or_else(governor)?);
+                (self.small_meters.entry(holder).or_default(), 1 << 20)
+            }
+        };
+        let lanes = parameters.max_lane_work * self.genesis.validators.len() as u64;
+        let total = *used + envelope.bytes().len() as u64 + 32;
+        if total.saturating_sub(quota) > lanes + parameters.max_uncertified_work {
+            return None;
+        }
+        *used = total;
+        self.seen.insert(envelope.id());
+        Some(total <= quota)
+    }
+
+    fn run(
+        &mut self,
+        group: &[&Transaction],
+        signers: &[PublicKey],
+        created: &mut Vec<u64>,
+    ) -> Vec<Outcome> {
+        use Transaction::{Sweep, Trade, Transfer};
+        let only_pays =
+            group.iter().all(|it| matches!(it, Transfer { .. } | Trade { .. } | Sweep { .. }));
+        let before = ((!only_pays).then(|| self.registry.clone()), self.log.len(), created.len());
+        let mut outcomes = Vec::new();
+        for (position, transaction) in group.iter().enumerate() {
+            match self.apply(transaction, signers, created) {
+                Ok(outcome) => outcomes.push(outcome),
+                Err(outcome) => {
+                    before.0.into_iter().for_each(|registry| self.registry = registry);
+                    for (place, held, _) in self.log.drain(before.1..).rev() {
+                        self.balances.insert(place, held);
+                    }
+                    created.truncate(before.2);
+                    outcomes = vec![LinkedFailure; group.len()];
+                    outcomes[position] = outcome;
+                    break;
+                }
+            }
+        }
+        outcomes
+    }
+
+    fn apply(
+        &mut self,
+        transaction: &Transaction,
+        signers: &[PublicKey],
+        created: &mut Vec<u64>,
+    ) -> Result<Outcome, Outcome> {
+        use Transaction::*;
+        match *transaction {
+            Transfer { from, to, asset, .. } | Sweep { from, to, asset } => {
+                let (sender, _, _) = (self.member(from)?, self.member(to)?, self.issuer(asset)?);
+                self.authorize(&[sender], signers)?;
+                self.unfrozen(&[from, to])?;
+                let amount = match *transaction {
+                    Transfer { quantity, .. } => quantity,
+                    _ => self.balance((from, asset)),
+                };
+                self.debit((from, asset), amount)?;
+                self.credit((to, asset), amount, sender, Some(sender))?;
+            }
+            Trade { from, to, asset, quantity, cash } => {
+                let (seller, buyer, _) =
+                    (self.member(from)?, self.member(to)?, self.issuer(asset)?);
+                let agents = [seller, buyer].map(|member| self.agent(member, signers));
+                self.authorize(&agents, signers)?;
+                need(!self.party(seller).suspended && !self.party(buyer).suspended, Suspended)?;
+                self.unfrozen(&[from, to])?;
+                self.debit((from, asset), quantity)?;
+                self.debit((to, AssetId::CASH), cash)?;
+                self.credit((to, asset), quantity, buyer, None)?;
+                self.credit((from, AssetId::CASH), cash, seller, None)?;
+            }
+            Issue { to, asset, quantity } => {
+                let (_, issuer) = (self.member(to)?, self.issuer(asset)?);
+                self.authorize(&[issuer], signers)?;
+                self.unfrozen(&[to])?;
+                let supply = &mut self.registry.assets[asset.0 as usize].1;
+                *supply = supply.checked_add(quantity).ok_or(SupplyExceeded)?;
+                self.credit((to, asset), quantity, issuer, Some(issuer))?;
+            }
+            Redeem { from, asset, quantity } => {
+                self.authorize(&[self.member(from)?, self.issuer(asset)?], signers)?;
+                self.unfrozen(&[from])?;
+                self.debit((from, asset), quantity)?;
+                self.registry.assets[asset.0 as usize].1 -= quantity;
+            }
+            OpenAccount { member } => {
+                self.authorize(&[self.in_role(member, Role::Member)?], signers)?;
+                let party = self.party_mut(member);
+                party.used.accounts += 1;
+                need(party.used.accounts <= party.quotas.accounts, AccountsQuota)?;
+                created.push(self.opening_accounts + self.registry.opened.len() as u64);
+                self.registry.opened.push(member);
+            }
+            Freeze { account } | Unfreeze { account } => {
+                self.authorize(&[self.member(account)?], signers)?;
+                self.registry.frozen.remove(&account);
+                self.registry
+                    .frozen
+                    .extend(matches!(transaction, Freeze { .. }).then_some(account));
+            }
+            CreateAsset { issuer, symbol, decimals } => {
+                self.authorize(&[self.in_role(issuer, Role::Issuer)?], signers)?;
+                need(self.registry.assets.iter().all(|(it, _)| it.symbol != symbol), SymbolInUse)?;
+                let party = self.party_mut(issuer);
+                party.used.assets += 1;
+                need(party.used.assets <= party.quotas.assets, AssetsQuota)?;
+                created.push(self.registry.assets.len() as u64);
+                self.registry.assets.push((Asset { symbol, decimals, issuer }, 0));
+            }
+            GrantMandate { member, venue } | RevokeMandate { member, venue } => {
+                let mandate =
+                    (self.in_role(member, Role::Member)?, self.in_role(venue, Role::Venue)?);
+                self.authorize(&[member], signers)?;
+                self.registry.mandates.remove(&mandate);
+                self.registry
+                    .mandates
+                    .extend(matches!(transaction, GrantMandate { .. }).then_some(mandate));
+            }
+            RotateKey { party, ref key } | SetRecoveryKey { party, ref key } => {
+                let recovery =
+                    self.parties().get(party.0 as usize).ok_or(UnknownParty)?.recovery_key;
+                let rotates = matches!(transaction, RotateKey { .. });
+                if !recovery.is_some_and(|key| signers.contains(&key)) {
+                    need(rotates || recovery.is_none(), Unauthorized)?;
+                    self.authorize(&[party], signers)?;
+                }
+                self.unused(key.key)?;
+                match rotates {
+                    true => self.party_mut(party).key = key.key,
+                    false => self.party_mut(party).recovery_key = Some(key.key),
+                }
+            }
+            Propose { ref decision } => return self.approve(None, decision, signers, created),
+            Approve { motion, ref decision } => {
+                return self.approve(Some(motion.0), decision, signers, created);
+            }
+            Withdraw { motion } => {
+                let governors = self.governors(signers)?;
+                let (_, approvals) =
+                    self.registry.motions.get_mut(&motion.0).ok_or(UnknownMotion)?;
+                *approvals = &*approvals - &governors;
+                self.registry.motions.retain(|_, (_, approvals)| !approvals.is_empty());
+            }
+        }
+        Ok(Settled)
+    }
+
+    fn approve(
+        &mut self,
+        motion: Option<u64>,
+        decision: &Decision,
+        signers: &[PublicKey],
+        created: &mut Vec<u64>,
+    ) -> Result<Outcome, Outcome> {
+        let mut approvals = self.governors(signers)?;
+        if let Some(id) = motion {
+            let open = self.registry.motions.remove(&id).filter(|(open, _)| open == decision);
+            approvals.extend(open.ok_or(UnknownMotion)?.1);
+        }
+        match *decision {
+            Decision::AdmitParty { key, .. } => self.unused(key.key)?,
+            Decision::SetQuotas { party, .. }
+            | Decision::Suspend { party }
+            | Decision::Reinstate { party } => {
+                need(party.0 < self.parties().len() as u64, UnknownParty)?
+            }
+        }
+        if approvals.len() < self.genesis.governors.threshold.into() {
+            let Registry { motions, next_motion, .. } = &mut self.registry;
+            let others = |key| motions.values().filter(|(_, open)| open.contains(key)).count();
+            need(approvals.iter().all(|key| others(key) < 32), MotionsQuota)?;
+            motions.insert(motion.unwrap_or(*next_motion), (decision.clone(), approvals));
+            if motion.is_none() {
+                created.push(*next_motion);
+                *next_motion += 1;
+            }
+            return Ok(Pending);
+        }
+        match *decision {
+            Decision::AdmitParty { role, key } => {
+                created.push(self.parties().len() as u64);
+                self.registry.parties.push(party(role, key.key, &self.genesis));
+            }
+            Decision::SetQuotas { party, quotas } => {
+                let party = self.party_mut(party);
+                party.quotas = quotas;
+                party.used.bytes_per_day = party.used.bytes_per_day.min(quotas.bytes_per_day);
+            }
+            Decision::Suspend { party } => self.party_mut(party).suspended = true,
+            Decision::Reinstate { party } => self.party_mut(party).suspended = false,
+        }
+        Ok(Settled)
+    }
+
+    fn count_holdings(&mut self) {
+        let mut touched = BTreeMap::<Place, (u64, Option<PartyId>)>::new();
+        for (place, held, sender) in std::mem::take(&mut self.log) {
+            let (_, first_sender) = touched.entry(place).or_insert((held, None));
+            *first_sender = first_sender.or(sender);
+        }
+        let mut growth = vec![0; self.parties().len()];
+        for (place, (before, sender)) in touched {
+            let member = self.member(place.0).expect("only an account that exists has a balance");
+            match (place.1 == AssetId::CASH, before > 0, self.balance(place) > 0) {
+                (false, false, true) => growth[sender.unwrap_or(member).0 as usize] += 1,
+                (false, true, false) => growth[member.0 as usize] -= 1,
+                _ => {}
+            }
+        }
+        for (party, growth) in self.registry.parties.iter_mut().zip(growth) {
+            party.used.holdings = party.used.holdings.saturating_add_signed(growth);
+        }
+    }
+
+    fn debit(&mut self, place: Place, amount: u64) -> Result<(), Outcome> {
+        let held = self.balance(place);
+        let short =
+            if place.1 == AssetId::CASH { InsufficientCash } else { InsufficientSecurities };
+        self.balances.insert(place, held.checked_sub(amount).ok_or(short)?);
+        self.log.push((place, held, None));
+        Ok(())
+    }
+
+    fn credit(
+        &mut self,
+        place: Place,
+        amount: u64,
+        payer: PartyId,
+        sender: Option<PartyId>,
+    ) -> Result<(), Outcome> {
+        let (held, is_full) = (self.balance(place), self.full.get(payer.0 as usize) == Some(&true));
+        need(!(is_full && held == 0 && amount > 0 && place.1 != AssetId::CASH), HoldingsQuota)?;
+        self.balances.insert(place, held + amount);
+        self.log.push((place, held, sender.filter(|_| !is_full)));
+        Ok(())
+    }
+
+    fn balance(&self, place @ (account, asset): Place) -> u64 {
+        self.balances.get(&place).copied().unwrap_or(match (account.0, asset.0) {
+            (id, asset) if id >= self.opening_accounts || asset > SECURITIES => 0,
+            (..MARKET_ACCOUNTS, 0) => 10_u64.pow(15),
+            (..MARKET_ACCOUNTS, _) => 10_u64.pow(9),
+            (_, 0) => 10_u64.pow(8),
+            (id, security) => 1_000 * u64::from(security == 1 + id % SECURITIES),
+        })
+    }
+
+    fn member(&self, account: AccountId) -> Result<PartyId, Outcome> {
+        match account.0.checked_sub(self.opening_accounts) {
+            None => Ok(PartyId(account.0 % MEMBERS)),
+            Some(later) => self.registry.opened.get(later as usize).copied().ok_or(UnknownAccount),
+        }
+    }
+
+    fn issuer(&self, asset: AssetId) -> Result<PartyId, Outcome> {
+        Ok(self.registry.assets.get(asset.0 as usize).ok_or(UnknownAsset)?.0.issuer)
+    }
+
+    fn in_role(&self, id: PartyId, role: Role) -> Result<PartyId, Outcome> {
+        need(self.parties().get(id.0 as usize).is_some_and(|it| it.role == role), UnknownParty)
+            .map(|()| id)
+    }
+
+    /// Who speaks for the member in a trade: of itself and its venues, one that signed, and if
+    /// possible one that is not suspended.
+    fn agent(&self, member: PartyId, signers: &[PublicKey]) -> PartyId {
+        let mandates =
+            self.registry.mandates.range((member, PartyId(0))..=(member, PartyId(u64::MAX)));
+        let agents = mandates.map(|&(_, venue)| venue).chain([member]);
+        let signed = agents.filter(|&it| signers.contains(&self.party(it).key));
+        signed.min_by_key(|&it| self.party(it).suspended).unwrap_or(member)
+    }
+
+    fn authorize(&self, parties: &[PartyId], signers: &[PublicKey]) -> Result<(), Outcome> {
+        need(parties.iter().all(|&it| signers.contains(&self.party(it).key)), Unauthorized)?;
+        need(parties.iter().all(|&it| !self.party(it).suspended), Suspended)
+    }
+
+    fn governors(&self, signers: &[PublicKey]) -> Result<BTreeSet<PublicKey>, Outcome> {
+        let keys = self.genesis.governors.keys.iter().filter(|key| signers.contains(key));
+        Some(BTreeSet::from_iter(keys.copied())).filter(|keys| !keys.is_empty()).ok_or(Unauthorized)
+    }
+
+    fn unfrozen(&self, accounts: &[AccountId]) -> Result<(), Outcome> {
+        need(!accounts.iter().any(|account| self.registry.frozen.contains(account)), Frozen)
+    }
+
+    fn unused(&self, key: PublicKey) -> Result<(), Outcome> {
+        let held = self.parties().iter().any(|it| it.key == key || it.recovery_key == Some(key));
+        need(!held && !self.genesis.governors.keys.contains(&key), KeyInUse)
+    }
+
+    fn party(&self, id: PartyId) -> &PartyStatus {
+        &self.registry.parties[id.0 as usize]
+    }
+
+    fn party_mut(&mut self, id: PartyId) -> &mut PartyStatus {
+        &mut self.registry.parties[id.0 as usize]
+    }
+}
+
+fn party(role: Role, key: PublicKey, genesis: &Genesis) -> PartyStatus {
+    let (quotas, used) = (genesis.quotas, Default::default());
+    PartyStatus { role, key, recovery_key: None, suspended: false, quotas, used }
+}
