@@ -52,7 +52,7 @@ pub(crate) fn count<'a, B: Books>(books: &mut B, delivering: impl Iterator<Item 
     deliveries.dedup_by_key(|delivery| delivery.balance);
 
     let mut growth = vec![0_i64; books.registry().party_count()];
-    for HoldingChange { balance, member, opened } in books.holding_changes() {
+    books.holding_changes().for_each(|HoldingChange { balance, member, opened }| {
         let step = if opened { 1 } else { -1 };
         // The changes of a party whose admission was undone cancel out.
         if let Some(growth) = growth.get_mut(member as usize) {
@@ -61,7 +61,7 @@ pub(crate) fn count<'a, B: Books>(books: &mut B, delivering: impl Iterator<Item 
         if let Ok(at) = deliveries.binary_search_by_key(&balance, |delivery| delivery.balance) {
             deliveries[at].opened += step;
         }
-    }
+    });
     for delivery in deliveries.iter().filter(|delivery| delivery.opened > 0) {
         growth[delivery.member.0 as usize] -= 1;
         growth[delivery.sender.0 as usize] += 1;

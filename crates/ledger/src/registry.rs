@@ -46,11 +46,11 @@ pub struct Registry {
 }
 
 /// A key as integers, which compare without a call. Every envelope's payer is looked up.
-type KeyWords = [u64; 4];
+type KeyWords = (u64, u64, u64, u64);
 
 #[inline]
 fn words(key: &PublicKey) -> KeyWords {
-    std::array::from_fn(|at| u64::from_le_bytes(key.0.as_chunks().0[at]))
+    std::array::from_fn(|at| u64::from_le_bytes(key.0.as_chunks().0[at])).into()
 }
 
 impl Registry {

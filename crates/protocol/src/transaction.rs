@@ -123,6 +123,7 @@ impl Transaction {
     }
 
     /// The governors' decision that this proposes or approves.
+    #[inline]
     pub fn decision(&self) -> Option<&Decision> {
         match self {
             Self::Propose { decision } | Self::Approve { decision, .. } => Some(decision),

@@ -146,12 +146,13 @@ impl tallyrun_executor::Shard<Balance> for Shard {
         if after != before {
             self.overwritten.push(Overwritten::Balance(balance, before));
             let (segment, offset) = self.edit(balance.account());
-            let member = segment.standing(offset).member.0 as u32;
-            if segment.set_balance(offset, balance.asset(), after) {
-                self.changed_portfolios.push(balance.account());
-            }
+            let is_in_portfolio = segment.set_balance(offset, balance.asset(), after);
             if (before == 0 || after == 0) && balance.asset() != segment::CASH {
+                let member = segment.standing(offset).member.0 as u32;
                 self.holding_changes.push(HoldingChange { balance, member, opened: before == 0 });
+            }
+            if is_in_portfolio {
+                self.changed_portfolios.push(balance.account());
             }
         }
     }
