@@ -134,3 +134,40 @@ fn statements_and_positions_start_from_the_opening_balances() {
     let _devnet = other.devnet("--validators 1");
     other.fails(&format!("export --postgres {}", postgres.url()), "another network");
 }
+
+#[test]
+fn a_decision_reaches_the_parties_only_with_its_last_approval() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _validators = ceremony::found(&shell);
+    let [new, recovery] =
+        [("new", "--admission venue"), ("recovery", "--recovery 1")].map(|(name, usage)| {
+            shell.ok(&format!("keys new {name}.key"));
+            shell.ok(&format!("keys prove {name}.key {usage}"))
+        });
+    let quotas =
+        format!("set-quotas 0 --accounts 5 --holdings 6 --assets 7 --bytes-per-day {}", u64::MAX);
+    shell.ok(&format!("upkeep set-recovery-key 1 {recovery} --key buyer.key"));
+    shell.ok("govern suspend 0 --key chair.key");
+    shell.ok(&format!("govern admit-party venue {new} --key chair.key"));
+    shell.ok("govern withdraw 0 --key chair.key");
+    shell.ok(&format!("govern admit-party venue {new} --motion 1 --key clerk.key"));
+    shell.ok(&format!("govern {quotas} --key chair.key --key clerk.key"));
+    shell.ok("govern suspend 1 --key chair.key --key clerk.key");
+    export_all(&shell, &postgres, "--balances balances.csv");
+
+    let query = |sql| postgres.query(sql).unwrap();
+    assert_eq!(
+        query(
+            "SELECT id, role, recovery_key IS NOT NULL, suspended, max_accounts, max_bytes_per_day
+             FROM parties WHERE id NOT IN (2, 3) ORDER BY id"
+        ),
+        format!(
+            "0|member|f|f|5|{}\n1|member|t|t|1000000|8589934592\n4|venue|f|f|1000000|8589934592",
+            u64::MAX
+        )
+    );
+    assert_eq!(
+        query("SELECT kind, motion, outcome FROM governance ORDER BY height LIMIT 5"),
+        "propose|0|pending\npropose|1|pending\nwithdraw|0|settled\napprove|1|settled\npropose||settled"
+    );
+}

@@ -6,6 +6,7 @@ mod devnet;
 mod drafts;
 #[cfg(feature = "postgres-tests")]
 mod export;
+mod governance;
 mod payments;
 #[cfg(feature = "postgres-tests")]
 mod postgres;

@@ -1,0 +1,41 @@
+use serde_json::json;
+
+use crate::shell::Shell;
+
+#[test]
+fn a_member_is_told_which_quota_it_has_used_up() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    let set = "govern set-quotas 50 --accounts 11 --holdings 11 --assets 0 --bytes-per-day";
+    shell.ok(&format!("{set} 100000"));
+    assert!(shell.expect(3, "upkeep open-account 50").starts_with("accounts_quota"));
+    assert!(shell.expect(3, "transfer 1 S51 --from 50 --to 60").starts_with("holdings_quota"));
+    assert!(shell.ok("parties").contains("11/11"));
+    shell.ok(&format!("{set} 0"));
+    let refusal = shell.expect(4, "transfer 1 USD --from 50 --to 60");
+    assert!(refusal.contains("party 50 has used 0 of its 0 bytes a day"), "{refusal}");
+}
+
+#[test]
+fn a_member_comes_back_from_a_theft_with_its_recovery_key() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    let prove = |name: &str, usage: &str| {
+        shell.ok(&format!("keys new {name}.key"));
+        shell.ok(&format!("keys prove {name}.key --{usage} 50"))
+    };
+    let [recovery, thief, next] =
+        [prove("recovery", "recovery"), prove("thief", "signing"), prove("next", "signing")];
+    shell.fails(&format!("upkeep set-recovery-key 50 {next}"), "not for this key, purpose");
+    shell.ok(&format!("upkeep set-recovery-key 50 {recovery}"));
+    shell.ok(&format!("upkeep rotate-key 50 {thief}"));
+
+    let pay = "transfer 1 USD --from 50 --to 60 --key";
+    shell.ok("govern suspend 50");
+    assert_eq!(shell.json("parties")[50]["suspended"], json!(true));
+    assert!(shell.expect(4, &format!("{pay} thief.key")).contains("suspended party 50"));
+    shell.ok(&format!("upkeep rotate-key 50 {next} --key recovery.key"));
+    shell.ok("govern reinstate 50");
+    shell.expect(4, &format!("{pay} thief.key"));
+    shell.ok(&format!("{pay} next.key"));
+}
