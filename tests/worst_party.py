@@ -48,7 +48,9 @@ class Party:
     def send(self, envelope: bytes, validator: int = 0) -> str:
         """The answer, or the refusal if that is final."""
         url = self.network.urls[validator] + "/v1/envelopes?timeout_ms=50000"
-        request = urllib.request.Request(url, envelope, {"Content-Type": "application/octet-stream"})
+        request = urllib.request.Request(
+            url, envelope, {"Content-Type": "application/octet-stream"}
+        )
         while True:
             try:
                 with urllib.request.urlopen(request, timeout=PATIENCE) as answer:
@@ -106,7 +108,9 @@ def main(network: Devnet) -> bool:
 
     def report(phase: str) -> tuple[int, int, dict]:
         used = network.get(0, "/v1/parties")[MEMBER]["used"]
-        memory, disk, unpaid = (now - then for now, then in zip(measure(network), first, strict=True))
+        memory, disk, unpaid = (
+            now - then for now, then in zip(measure(network), first, strict=True)
+        )
         print(f"{phase}: memory +{memory // MIB} MiB, disk +{disk // MIB} MiB,", end=" ")
         print(f"{unpaid // MIB} MiB unpaid, {used}", flush=True)
         return memory, disk, used
