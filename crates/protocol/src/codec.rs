@@ -1,6 +1,6 @@
 //! Canonical bytes: the postcard format, less its freedom to pad an integer.
 
-use postcard::experimental::serialized_size;
+use postcard::ser_flavors::Size;
 use serde::{Serialize, de::DeserializeOwned};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,7 +21,8 @@ pub fn encode_into<T: Serialize + ?Sized>(buffer: Vec<u8>, value: &T) -> Vec<u8>
 }
 
 pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
-    serialized_size(value).expect("every protocol type can be encoded")
+    postcard::serialize_with_flavor(value, Size::default())
+        .expect("every protocol type can be encoded")
 }
 
 pub fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {

@@ -2,23 +2,23 @@
 //!
 //! Parties sign envelopes with it, and validators whatever need not be aggregated. The message is
 //! always 41 bytes: the byte 8, `tallyrun`, and a digest. Any RFC 8032 library can sign that.
+//!
+//! Validators must agree on every verdict, so one implementation gives it on every processor: the
+//! equations in `dalek`. The `commonware` feature, which is off by default, hands the checks to a
+//! faster library where the processor has AVX-512 IFMA.
 
-#[cfg(any(target_arch = "x86_64", test))]
-mod avx2;
+#[cfg(feature = "commonware")]
+mod commonware;
+mod dalek;
 
-use commonware_codec::{Copying, DecodeExt, Encode};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
-use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_dalek::{Signer, SigningKey};
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
 use crate::{Digest, Envelope, codec::byte_array};
 
-/// The library puts this, after its length, in front of every message.
+/// This stands, after its length, in front of every message.
 const NAMESPACE: &[u8] = b"tallyrun";
-/// Fewer signatures than this are cheaper to check one at a time.
-const SMALLEST_BATCH: usize = 5;
 /// A group that fails is searched in this many parts. Halves would find one bad envelope a little
 /// sooner, but would check a group that is all bad ten times over.
 const PARTS: usize = 8;
@@ -31,19 +31,20 @@ pub struct SecretKey(SigningKey);
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(decode(&seed))
+        Self(SigningKey::from_bytes(&seed))
     }
 
     pub fn seed(&self) -> [u8; 32] {
-        array(&self.0.encode())
+        self.0.to_bytes()
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(array(&self.0.verifying_key()))
+        PublicKey(self.0.verifying_key().to_bytes())
     }
 
     pub fn sign(&self, digest: &Digest) -> Signature {
-        Signature(array(&self.0.sign(NAMESPACE, &digest.0)))
+        let message = [&[NAMESPACE.len() as u8], NAMESPACE, &digest.0].concat();
+        Signature(self.0.sign(&message).to_bytes())
     }
 }
 
@@ -71,7 +72,7 @@ pub fn check_envelopes(envelopes: &[&Envelope], entropy: [u8; 32]) -> Vec<bool> 
 
 fn check_group(group: &[&Envelope], rng: &mut ChaCha20Rng, verdicts: &mut Vec<bool>) {
     let claims = Vec::from_iter(group.iter().copied().flat_map(Claim::of));
-    if claims.len() < SMALLEST_BATCH {
+    if claims.len() < 2 {
         verdicts.extend(group.iter().map(|envelope| envelope.is_well_signed()));
     } else if all_hold(&claims, NAMESPACE, rng) {
         verdicts.extend(group.iter().map(|_| true));
@@ -100,44 +101,30 @@ impl Claim<'_> {
         })
     }
 
-    fn decoded(&self) -> (VerifyingKey, signing::Signature) {
-        (decode(&self.key.0), decode(&self.signature.0))
-    }
-
     fn holds(&self, namespace: &[u8]) -> bool {
-        let (key, signature) = self.decoded();
-        key.verify(namespace, self.message, &signature)
+        #[cfg(feature = "commonware")]
+        if commonware::is_faster() {
+            return commonware::holds(self, namespace);
+        }
+        dalek::holds(self, namespace)
     }
 }
 
-/// The same verdict either way. The library is three times as fast with AVX-512 IFMA, but makes no
-/// use of AVX2.
 fn all_hold(claims: &[Claim], namespace: &[u8], rng: &mut ChaCha20Rng) -> bool {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
-        return avx2::all_hold(claims, namespace, rng);
+    #[cfg(feature = "commonware")]
+    if commonware::is_faster() {
+        return commonware::all_hold(claims, namespace, rng);
     }
-    library_all_hold(claims, namespace, rng)
+    dalek::all_hold(claims, namespace, rng)
 }
 
-fn library_all_hold(claims: &[Claim], namespace: &[u8], rng: &mut ChaCha20Rng) -> bool {
-    let decoded = Vec::from_iter(claims.iter().map(|claim| (claim.decoded(), claim.message)));
-    VerifyingKey::verify_batch(
-        rng,
-        &decoded,
-        |_, ((public_key, signature), message)| BatchEntry {
-            namespace,
-            message,
-            public_key,
-            signature,
-        },
-        &Sequential,
-    )
-}
-
-/// The library's type for these bytes. It looks inside them only when it checks a signature.
-fn decode<T: DecodeExt<()>>(bytes: &[u8]) -> T {
-    T::decode(Copying(bytes)).expect("any bytes of the right length decode")
+/// The library that checks signatures in this build on this processor.
+pub fn verifier() -> &'static str {
+    #[cfg(feature = "commonware")]
+    if commonware::is_faster() {
+        return "commonware";
+    }
+    "curve25519-dalek"
 }
 
 fn array<const N: usize>(bytes: &[u8]) -> [u8; N] {

@@ -1,6 +1,7 @@
-//! The library's checks, and our batched one for AVX2, against ZIP-215 as it is written.
+//! The single and the batched checks against ZIP-215 as it is written. With the `commonware`
+//! feature every case is given to that library as well, on any processor.
 //!
-//! The library frames every message, so only a few published vectors can be given to it as they
+//! Our checks frame every message, so only a few published vectors can be given to them as they
 //! are. The reference takes them all, and then judges the same defects on messages of ours.
 
 use curve25519_dalek::{
@@ -44,9 +45,20 @@ fn rng() -> ChaCha20Rng {
     ChaCha20Rng::from_seed([1; 32])
 }
 
-/// The verdicts of both batched checks, whichever of them this processor would be given.
-fn batched(claims: &[Claim], namespace: &[u8]) -> [bool; 2] {
-    [library_all_hold, avx2::all_hold].map(|all_hold| all_hold(claims, namespace, &mut rng()))
+/// The verdict of a batched check, on which every library in this build must agree.
+fn batched(claims: &[Claim], namespace: &[u8]) -> bool {
+    let verdict = dalek::all_hold(claims, namespace, &mut rng());
+    #[cfg(feature = "commonware")]
+    assert_eq!(commonware::all_hold(claims, namespace, &mut rng()), verdict);
+    verdict
+}
+
+/// The same for a single check.
+fn single(claim: &Claim, namespace: &[u8]) -> bool {
+    let verdict = dalek::holds(claim, namespace);
+    #[cfg(feature = "commonware")]
+    assert_eq!(commonware::holds(claim, namespace), verdict);
+    verdict
 }
 
 fn content(signers: Vec<PublicKey>, nonce: u64) -> Content {
@@ -85,15 +97,16 @@ fn agreed_good(cases: &[Envelope]) -> usize {
         let message = framed(&case.id());
         let good = case.signed_by().all(|(key, signature)| reference(key, &message, signature));
         assert_eq!(case.is_well_signed(), good, "single check of case {at}");
+        assert_eq!(Claim::of(case).all(|claim| single(&claim, NAMESPACE)), good);
         let mut group = Vec::from_iter(&company);
         group.insert(at % 9, case);
         let claims = Vec::from_iter(group.into_iter().flat_map(Claim::of));
-        assert_eq!(batched(&claims, NAMESPACE), [good; 2], "batched checks of case {at}");
+        assert_eq!(batched(&claims, NAMESPACE), good, "batched checks of case {at}");
         expected.push(good);
     }
     assert_eq!(check_envelopes(&Vec::from_iter(cases), [2; 32]), expected);
     let together = Vec::from_iter(cases.iter().flat_map(Claim::of));
-    assert_eq!(batched(&together, NAMESPACE), [!expected.contains(&false); 2]);
+    assert_eq!(batched(&together, NAMESPACE), !expected.contains(&false));
     expected.into_iter().filter(|good| *good).count()
 }
 
@@ -142,13 +155,9 @@ fn wycheproof_vectors_that_read_as_framed_pass_as_they_are() {
     for (key, message, signature, valid) in wycheproof() {
         let Some((&length @ ..0x80, rest)) = message.split_first() else { continue };
         let Some((namespace, rest)) = rest.split_at_checked(length.into()) else { continue };
-        let claims = [(); SMALLEST_BATCH].map(|()| Claim {
-            key: &key,
-            message: rest,
-            signature: &signature,
-        });
-        assert_eq!(claims[0].holds(namespace), valid);
-        assert_eq!(batched(&claims, namespace), [valid; 2]);
+        let claims = [(); 8].map(|()| Claim { key: &key, message: rest, signature: &signature });
+        assert_eq!(single(&claims[0], namespace), valid);
+        assert_eq!(batched(&claims, namespace), valid);
         tried += 1;
     }
     assert!(tried > 10);
@@ -214,7 +223,7 @@ fn errors_that_would_cancel_in_a_plain_sum_are_both_found() {
     let group = [&shifted(0, Scalar::ONE), &honest(1), &shifted(2, -Scalar::ONE)];
     assert_eq!(check_envelopes(&group, [3; 32]), [false, true, false]);
     let claims = Vec::from_iter(group.into_iter().flat_map(Claim::of));
-    assert_eq!(batched(&claims, NAMESPACE), [false; 2]);
+    assert!(!batched(&claims, NAMESPACE));
 }
 
 #[test]
@@ -230,7 +239,7 @@ fn exactly_the_bad_envelopes_are_found_in_groups_of_any_size() {
             assert_eq!(check_envelopes(&Vec::from_iter(group.clone()), [4; 32]), expected);
             if size > 0 {
                 let claims = Vec::from_iter(group.flat_map(Claim::of));
-                assert_eq!(batched(&claims, NAMESPACE), [!expected.contains(&false); 2]);
+                assert_eq!(batched(&claims, NAMESPACE), !expected.contains(&false));
             }
         }
     }
