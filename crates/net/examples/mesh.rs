@@ -50,7 +50,7 @@ const COLUMNS: [&str; 10] = [
     "cores",
     "CPU us per frame (sent and received)",
     "frames received per second",
-    "writes per second",
+    "packets sent per second",
     "wake-ups per second",
     "ms that a vote took beyond the delay, jitter included, p50",
     "the same, p99",
@@ -160,14 +160,14 @@ async fn broadcast(sender: Sender, per_second: f64, bytes: usize, urgency: Urgen
     }
 }
 
-/// CPU seconds, frames received, writes, wake-ups and lost links, so far.
+/// CPU seconds, frames received, packets sent, wake-ups and lost links, so far.
 fn counters(sender: &Sender) -> [f64; 5] {
     let usage = getrusage(UsageWho::RUSAGE_SELF).expect("a process may see its own usage");
     let links = sender.links();
     [
         (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6,
         links.iter().map(|(_, link)| link.frames_received as f64).sum(),
-        links.iter().map(|(_, link)| link.writes as f64).sum(),
+        links.iter().map(|(_, link)| link.packets_sent as f64).sum(),
         usage.voluntary_context_switches() as f64,
         links.iter().map(|(_, link)| (link.connections - u64::from(link.connected)) as f64).sum(),
     ]

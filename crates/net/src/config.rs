@@ -7,6 +7,9 @@ use tallyrun_protocol::{Digest, PublicKey};
 
 use crate::delay::Delays;
 
+/// No network has longer frames.
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
+
 /// The network to join.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -24,12 +27,12 @@ pub struct Config {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// How long a lazy frame may wait to share a write with another frame.
+    /// How long a lazy frame may wait to share a packet with another frame.
     pub lazy_ms: u32,
     /// Read all sockets together this often, instead of waking for each arrival. Zero turns it off.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub read_interval_ms: Option<u32>,
-    /// How fast one peer may send. Each frame is charged some KiB on top of its length.
+    /// How fast one peer may send. Each packet and frame is charged some KiB on top of its length.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub peer_mib_per_second: Option<u32>,
 }

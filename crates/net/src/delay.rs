@@ -98,6 +98,11 @@ impl Delays {
         self.profile.scale(CONTINENTS_MS[usize::from(from.0 % 5)][usize::from(to.0 % 5)])
     }
 
+    /// What the delays add to a round trip, on average.
+    pub(crate) fn round_trip(&self, from: ValidatorId, to: ValidatorId) -> Duration {
+        2 * self.one_way(from, to) + self.max_jitter()
+    }
+
     /// The most that jitter adds to one frame.
     pub fn max_jitter(&self) -> Duration {
         self.profile.scale(CONTINENTS_JITTER_MS * u64::from(self.jitter_multiplier))
@@ -118,15 +123,6 @@ pub(crate) struct DelayLine {
 impl DelayLine {
     pub fn new(delays: Delays, me: ValidatorId, validators: usize, now: Instant) -> Self {
         Self { delays, me, frames: BTreeMap::new(), pushed: 0, latest: vec![now; validators] }
-    }
-
-    pub fn holds_back(&self) -> bool {
-        self.delays.profile != DelayProfile::None
-    }
-
-    /// What the injected delays add to a round trip, on average.
-    pub fn round_trip(&self, peer: ValidatorId) -> Duration {
-        2 * self.delays.one_way(peer, self.me) + self.delays.max_jitter()
     }
 
     pub fn push(&mut self, from: ValidatorId, frame: Bytes, received: Instant) {

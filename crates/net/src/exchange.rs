@@ -1,7 +1,6 @@
 //! Where the handles and the hub meet: frames on their way out and in, and the state of each link.
 //! Nothing here does I/O, so the one lock is only ever held briefly.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -9,10 +8,9 @@ use parking_lot::Mutex;
 use tallyrun_protocol::{Urgency, ValidatorId};
 use tokio::sync::Notify;
 
-use crate::budget::PIECE_BYTES;
+use crate::intake;
 use crate::outbox::Outbox;
 use crate::status::LinkStatus;
-use crate::wire::{self, FRAGMENT_BYTES};
 
 /// A peer with this much in the inbox is not read until the receiver has taken it.
 const INBOX_BYTES_PER_PEER: usize = 2 << 20;
@@ -31,10 +29,6 @@ pub(crate) struct Peer {
     pub black_holed: bool,
     /// The receiver wants nothing read from it before then.
     pub paused_until: Option<Instant>,
-    /// Whether the peer is in `Exchange::due`.
-    due: bool,
-    /// When its waiting lazy frames must be written.
-    lazy_deadline: Option<Instant>,
     inbox_bytes: usize,
 }
 
@@ -51,11 +45,13 @@ impl Peer {
 
 pub(crate) struct Exchange {
     pub peers: Vec<Peer>,
+    /// Packets that belonged to no connection and began none.
+    pub stray_packets: u64,
+    /// As last measured.
+    pub backlog: Duration,
     lazy_wait: Duration,
-    /// Peers to write to now.
-    due: Vec<ValidatorId>,
-    /// Peers to write to later, soonest first. An entry that is not its peer's deadline is void.
-    lazy: VecDeque<(Instant, ValidatorId)>,
+    /// When each peer's link next has something to send.
+    turns: Vec<Option<Instant>>,
     inbox: Vec<(ValidatorId, Bytes)>,
 }
 
@@ -63,9 +59,10 @@ impl Exchange {
     pub fn new(validators: usize, lazy_wait: Duration) -> Self {
         Self {
             peers: (0..validators).map(|_| Peer::default()).collect(),
+            stray_packets: 0,
+            backlog: Duration::ZERO,
             lazy_wait,
-            due: Vec::new(),
-            lazy: VecDeque::new(),
+            turns: vec![None; validators],
             inbox: Vec::new(),
         }
     }
@@ -75,56 +72,49 @@ impl Exchange {
     }
 
     pub fn enqueue(&mut self, to: ValidatorId, frame: Bytes, urgency: Urgency, now: Instant) {
-        let deadline = now + self.lazy_wait;
-        let peer = self.peer(to);
-        peer.outbox.push(wire::stream_of(urgency), frame, now);
-        if !peer.status.connected {
-            peer.outbox.drop_stale(now);
-        } else if urgency != Urgency::Lazy || peer.outbox.queued_bytes() >= FRAGMENT_BYTES {
-            self.mark_due(to);
-        } else if peer.lazy_deadline.is_none() {
-            peer.lazy_deadline = Some(deadline);
-            self.lazy.push_back((deadline, to));
+        let peer = &mut self.peers[to.index()];
+        let due = peer.outbox.push(frame, urgency, self.lazy_wait, now);
+        if peer.status.connected {
+            self.schedule(to, due);
+        } else {
+            peer.outbox.drop_stale(false, now);
         }
     }
 
-    pub fn mark_due(&mut self, id: ValidatorId) {
-        if !std::mem::replace(&mut self.peer(id).due, true) {
-            self.due.push(id);
-        }
+    /// Gives a link its turn to send by `due`.
+    pub fn schedule(&mut self, id: ValidatorId, due: Instant) {
+        let turn = &mut self.turns[id.index()];
+        *turn = Some(turn.map_or(due, |earlier| earlier.min(due)));
     }
 
-    /// Moves the peers that should be written to now into `out`.
-    pub fn take_due(&mut self, now: Instant, out: &mut Vec<ValidatorId>) {
-        while let Some((_, id)) = self.first_lazy().filter(|(deadline, _)| *deadline <= now) {
-            self.lazy.pop_front();
-            self.mark_due(id);
-        }
-        for id in self.due.drain(..) {
-            let peer = &mut self.peers[id.index()];
-            peer.due = false;
-            peer.lazy_deadline = None;
-            out.push(id);
-        }
-    }
-
-    pub fn has_due(&self) -> bool {
-        !self.due.is_empty()
-    }
-
-    pub fn first_lazy(&mut self) -> Option<(Instant, ValidatorId)> {
-        loop {
-            let (deadline, id) = *self.lazy.front()?;
-            if self.peer(id).lazy_deadline == Some(deadline) {
-                return Some((deadline, id));
+    /// Moves the peers whose turn has come into `out`. Each validator starts after itself, so that
+    /// no peer is always served last.
+    pub fn take_due(&mut self, me: ValidatorId, now: Instant, out: &mut Vec<ValidatorId>) {
+        for id in (me.0..self.turns.len() as u16).chain(0..me.0).map(ValidatorId) {
+            if self.turns[id.index()].take_if(|turn| *turn <= now).is_some() {
+                out.push(id);
             }
-            self.lazy.pop_front();
         }
+    }
+
+    pub fn next_turn(&self) -> Option<Instant> {
+        self.turns.iter().flatten().min().copied()
+    }
+
+    pub fn measure_backlog(&mut self) {
+        let wait = |Peer { outbox, status, .. }: &Peer| {
+            let bytes = if status.connected { outbox.live_bytes() as u64 } else { 0 };
+            (bytes * 1_000_000).checked_div(status.bytes_per_second).unwrap_or(0)
+        };
+        let mut waits: Vec<_> = self.peers.iter().map(wait).collect();
+        let faulty = (waits.len() - 1) / 3;
+        self.backlog =
+            Duration::from_micros(*waits.select_nth_unstable_by(faulty, |a, b| b.cmp(a)).1);
     }
 
     pub fn deliver(&mut self, from: ValidatorId, frame: Bytes) {
         let peer = self.peer(from);
-        peer.inbox_bytes += frame.len() + PIECE_BYTES;
+        peer.inbox_bytes += frame.len() + intake::FRAME;
         peer.status.frames_received += 1;
         self.inbox.push((from, frame));
     }
@@ -139,44 +129,5 @@ impl Exchange {
         }
         out.append(&mut self.inbox);
         unblocked
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const WAIT: Duration = Duration::from_millis(80);
-    const PEER: ValidatorId = ValidatorId(1);
-
-    fn connected() -> Exchange {
-        let mut exchange = Exchange::new(2, WAIT);
-        exchange.peer(PEER).status.connected = true;
-        exchange
-    }
-
-    fn due(exchange: &mut Exchange, now: Instant) -> Vec<ValidatorId> {
-        let mut due = Vec::new();
-        exchange.take_due(now, &mut due);
-        due
-    }
-
-    #[test]
-    fn lazy_frames_wait_for_the_deadline_of_the_first() {
-        let (mut exchange, start) = (connected(), Instant::now());
-        exchange.enqueue(PEER, "a".into(), Urgency::Lazy, start);
-        exchange.enqueue(PEER, "b".into(), Urgency::Lazy, start + WAIT / 2);
-        assert_eq!(due(&mut exchange, start + WAIT / 2), []);
-        assert_eq!(due(&mut exchange, start + WAIT), [PEER]);
-        assert_eq!(exchange.first_lazy(), None);
-    }
-
-    #[test]
-    fn a_lazy_frame_that_rode_with_a_vote_needs_no_write_of_its_own() {
-        let (mut exchange, start) = (connected(), Instant::now());
-        exchange.enqueue(PEER, "batch".into(), Urgency::Lazy, start);
-        exchange.enqueue(PEER, "vote".into(), Urgency::Urgent, start);
-        assert_eq!(due(&mut exchange, start), [PEER]);
-        assert_eq!(due(&mut exchange, start + WAIT), []);
     }
 }

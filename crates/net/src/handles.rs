@@ -1,20 +1,22 @@
 //! What the rest of a validator holds: the two ends of its links.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tallyrun_protocol::{Urgency, ValidatorId};
 use tokio::task::JoinSet;
 
+use crate::config::MAX_FRAME_BYTES;
+use crate::delay::Delays;
 use crate::exchange::Shared;
 use crate::status::LinkStatus;
-use crate::wire::MAX_FRAME_BYTES;
 
 /// Sends frames from any thread, and never blocks. On the runtime's own thread it costs no system
-/// call, and all that a task sends before it yields shares one write to each peer.
+/// call, and all that a task sends before it yields shares its packets to each peer.
 #[derive(Clone)]
 pub struct Sender {
+    pub(crate) delays: Delays,
     pub(crate) shared: Arc<Shared>,
 }
 
@@ -26,10 +28,8 @@ impl Sender {
 
     /// Sends to every validator but ourselves.
     pub fn broadcast(&self, frame: Bytes, urgency: Urgency) {
-        // Each validator starts after itself, so that no peer is always served last.
-        let me = self.shared.me.0;
         let validators = self.shared.exchange.lock().peers.len() as u16;
-        self.enqueue((me..validators).chain(0..me), &frame, urgency);
+        self.enqueue(0..validators, &frame, urgency);
     }
 
     fn enqueue(&self, ids: impl Iterator<Item = u16>, frame: &Bytes, urgency: Urgency) {
@@ -59,11 +59,24 @@ impl Sender {
                     frames_sent: peer.outbox.frames_sent,
                     frames_dropped: peer.outbox.frames_dropped,
                     queued_bytes: peer.outbox.queued_bytes() as u64,
+                    round_trip: (peer.status.round_trip)
+                        .map(|real| real + self.delays.round_trip(self.shared.me, id)),
                     ..peer.status
                 };
                 (id, status)
             })
             .collect()
+    }
+
+    /// How long a frame that is not urgent would now wait before it had left for two thirds of the
+    /// peers. The slowest third does not count, since faulty peers can be as slow as they like.
+    pub fn backlog(&self) -> Duration {
+        self.shared.exchange.lock().backlog
+    }
+
+    /// How many packets belonged to no connection and began none: junk, or a stale connection's.
+    pub fn stray_packets(&self) -> u64 {
+        self.shared.exchange.lock().stray_packets
     }
 
     pub fn black_holes(&self) -> BlackHoles {
@@ -93,8 +106,8 @@ impl Receiver {
         }
     }
 
-    /// Leaves a peer's socket unread until then, so that TCP pushes back on it. What has been read
-    /// already still arrives.
+    /// Leaves a peer's socket unread until then, which costs no other peer anything. What has been
+    /// read already still arrives. What overflows the socket is asked for again, and slows the peer.
     pub fn pause(&self, peer: ValidatorId, until: Instant) {
         self.shared.exchange.lock().peer(peer).paused_until = Some(until);
     }
@@ -114,15 +127,12 @@ pub struct BlackHoles {
 impl BlackHoles {
     /// From now on nothing reaches these peers, and all others are reachable again.
     ///
-    /// It acts as a firewall that drops outgoing packets does on TCP. Neither side is told. Their
-    /// frames still reach us until they give up on the silent link, and no new one can be made.
+    /// It acts as a firewall that drops outgoing packets does. Neither side is told. Their frames
+    /// still reach us until they find the link silent, and no new connection can be made.
     pub fn set(&self, peers: &[ValidatorId]) {
         let mut exchange = self.shared.exchange.lock();
         for id in (0..exchange.peers.len() as u16).map(ValidatorId) {
             exchange.peer(id).black_holed = peers.contains(&id);
-            exchange.mark_due(id);
         }
-        drop(exchange);
-        self.shared.wake_hub.notify_one();
     }
 }

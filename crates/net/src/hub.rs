@@ -1,38 +1,36 @@
-//! The one task that reads and writes every established connection.
+//! The one task that moves packets between the sockets and the connections.
 //!
 //! The sockets are in a poller of the hub's own, not in the runtime's, so the hub decides what
 //! wakes the thread. In a small network that is every arrival. In a large one, where a wake-up for
 //! each message would cost more than the message, it is a tick every few milliseconds.
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use tallyrun_protocol::ValidatorId;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
 
-use crate::budget::Budget;
 use crate::config::Config;
-use crate::connection::Connection;
 use crate::delay::DelayLine;
 use crate::exchange::Shared;
-use crate::socket;
-use crate::wire::HEARTBEAT;
+use crate::intake::Intake;
+use crate::lookup::Found;
+use crate::quic::{Arrival, Endpoint, Packets, Route};
+use crate::socket::{ReadBuffer, Socket};
+use crate::token_bucket::TokenBucket;
 
-/// A link on which nothing was written for this long gets a heartbeat.
-const IDLE: Duration = Duration::from_millis(750);
-/// A link on which nothing was read for this long is dropped. After an outage a new connection is
-/// much sooner than the old one's next retransmission.
-const SILENCE: Duration = Duration::from_secs(3);
-const INSPECTION_PERIOD: Duration = Duration::from_millis(250);
-/// About the most that is read from, or written to, one peer before the others have their turn.
-const TURN_BYTES: usize = 64 << 10;
+const INSPECTION_PERIOD: Duration = Duration::from_millis(50);
+/// A quiet peer saves up this much of its budget.
+const BUDGET_BURST: Duration = Duration::from_millis(250);
 
 /// What makes the hub look at its sockets.
 enum Trigger {
@@ -51,93 +49,110 @@ impl Trigger {
     }
 }
 
-struct Link {
-    connection: Option<Connection>,
+/// Where one peer's packets come in. Our own place holds the listening socket, so that all
+/// strangers together have the budget of one peer.
+struct Port {
+    socket: Option<Socket>,
+    /// What the socket is connected to.
+    route: Option<Route>,
     /// It outlives a connection, so that reconnecting earns a flooder nothing.
-    budget: Budget,
-    /// Whether the peer is in `Hub::unread`.
+    budget: TokenBucket,
+    /// Whether it is in `Hub::unread`.
     unread: bool,
 }
 
 pub(crate) struct Hub {
     shared: Arc<Shared>,
-    links: Vec<Link>,
-    max_frame_bytes: usize,
+    endpoint: Endpoint,
+    listening: SocketAddr,
+    ports: Vec<Port>,
     trigger: Trigger,
     poll: Poll,
     events: Events,
-    /// Peers whose sockets may hold bytes.
+    /// The ports that may hold packets.
     unread: Vec<ValidatorId>,
     delay_line: DelayLine,
     next_tick: Instant,
     next_inspection: Instant,
     // Scratch space, shared by all links so that it stays in the cache.
-    ciphertext: Vec<u8>,
-    plaintext: Vec<u8>,
-    frames: Vec<Bytes>,
+    read_buffer: ReadBuffer,
+    arrivals: Vec<Arrival>,
+    intake: Intake,
+    packets: Packets,
     due: Vec<ValidatorId>,
 }
 
 impl Hub {
-    pub fn new(shared: Arc<Shared>, config: &Config) -> io::Result<Self> {
-        let (validators, now) = (config.validators.len(), Instant::now());
+    pub fn new(
+        shared: Arc<Shared>,
+        endpoint: Endpoint,
+        listener: Socket,
+        config: &Config,
+    ) -> io::Result<Self> {
+        let (validators, me, now) = (config.validators.len(), shared.me, Instant::now());
         let poll = Poll::new()?;
         let trigger = match config.tuning.read_interval(validators) {
             Duration::ZERO => Trigger::arrival(&poll)?,
             interval => Trigger::Tick(interval),
         };
         let rate = config.tuning.peer_bytes_per_second(validators);
-        let link = |_| Link { connection: None, budget: Budget::new(rate, now), unread: false };
-        Ok(Self {
-            links: (0..validators).map(link).collect(),
-            max_frame_bytes: config.max_frame_bytes,
+        let budget =
+            TokenBucket::new(rate.try_into().unwrap_or(NonZeroU64::MIN), BUDGET_BURST, now);
+        let port = |_| Port { socket: None, route: None, budget, unread: false };
+        let mut hub = Self {
+            listening: listener.local_addr()?,
+            ports: (0..validators).map(port).collect(),
             trigger,
             poll,
             // Room for every event at once: the runtime reports the poller only on a new one.
             events: Events::with_capacity(2 * validators),
             unread: Vec::new(),
-            delay_line: DelayLine::new(config.delays, shared.me, validators, now),
+            delay_line: DelayLine::new(config.delays, me, validators, now),
             next_tick: now,
             next_inspection: now,
-            ciphertext: vec![0; TURN_BYTES],
-            plaintext: Vec::new(),
-            frames: Vec::new(),
+            read_buffer: ReadBuffer::default(),
+            arrivals: Vec::new(),
+            intake: Intake::default(),
+            packets: Packets::default(),
             due: Vec::new(),
             shared,
-        })
+            endpoint,
+        };
+        hub.watch(me, listener)?;
+        Ok(hub)
     }
 
-    pub async fn run(mut self, mut established: mpsc::Receiver<Connection>) {
+    pub async fn run(mut self, mut found: mpsc::Receiver<Found>) {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
-            let must_poll = self.wait(timer.as_mut(), &mut established).await;
+            let must_poll = self.wait(timer.as_mut()).await;
             let now = Instant::now();
             let must_inspect = now >= self.next_inspection;
-            // Polling first means that a process that was paused does not blame its peers.
+            // Reading first means that a process that was paused does not blame its peers.
             if must_poll || must_inspect {
                 self.poll_sockets(now);
             }
             self.read_unread(now);
             self.deliver_arrived(now);
             if must_inspect {
-                self.inspect(now);
+                self.next_inspection = now + INSPECTION_PERIOD;
+                let mut exchange = self.shared.exchange.lock();
+                while let Ok((peer, addresses)) = found.try_recv() {
+                    self.endpoint.locate(peer, addresses, &mut exchange, now);
+                }
+                self.endpoint.inspect(&mut exchange, now);
+                exchange.measure_backlog();
             }
             self.write_due(now);
+            self.post_letters();
         }
     }
 
     /// Waits until there is something to do, and returns whether that includes polling.
-    async fn wait(
-        &mut self,
-        mut timer: Pin<&mut Sleep>,
-        established: &mut mpsc::Receiver<Connection>,
-    ) -> bool {
+    async fn wait(&mut self, mut timer: Pin<&mut Sleep>) -> bool {
         let Some(deadline) = self.next_deadline(Instant::now()) else {
             // A busy peer must keep neither other tasks nor other peers' frames waiting.
             tokio::task::yield_now().await;
-            while let Ok(connection) = established.try_recv() {
-                self.adopt(connection);
-            }
             return true;
         };
         if timer.deadline() != deadline.into() {
@@ -151,7 +166,6 @@ impl Hub {
         };
         tokio::select! {
             Ok(()) = arrival => return true,
-            Some(connection) = established.recv() => self.adopt(connection),
             () = timer => {}
             () = self.shared.wake_hub.notified() => {}
         }
@@ -161,60 +175,29 @@ impl Hub {
     /// When there will next be work that nothing announces, or `None` if there is work now.
     fn next_deadline(&self, now: Instant) -> Option<Instant> {
         let mut exchange = self.shared.exchange.lock();
-        if exchange.has_due() {
+        let turn = exchange.next_turn();
+        if turn.is_some_and(|turn| turn <= now) {
             return None;
         }
         let mut deadline = self.next_inspection;
         for &id in &self.unread {
             let peer = exchange.peer(id);
             if !peer.inbox_is_full() {
-                let spent = self.links[id.index()].budget.spent_until(now);
+                let spent = self.ports[id.index()].budget.debt(now).map(|debt| now + debt);
                 deadline = deadline.min(spent.max(peer.paused_until).filter(|&end| end > now)?);
             }
         }
         if let Trigger::Tick(_) = self.trigger {
             return Some(self.next_tick);
         }
-        let lazy = exchange.first_lazy().map(|(deadline, _)| deadline);
-        Some(lazy.into_iter().chain(self.delay_line.next_arrival()).fold(deadline, Instant::min))
+        Some(turn.into_iter().chain(self.delay_line.next_arrival()).fold(deadline, Instant::min))
     }
 
-    fn adopt(&mut self, mut connection: Connection) {
-        let id = connection.peer;
-        // The peer would not have dialled again if the old connection worked.
-        self.close(id, &io::Error::other("replaced by a newer connection"));
-        let (token, interest) = (Token(id.0.into()), Interest::READABLE | Interest::WRITABLE);
-        if let Err(error) = self.poll.registry().register(&mut connection.socket, token, interest) {
-            tracing::warn!(peer = id.0, %error, "cannot watch a new connection");
-            return;
-        }
-        if self.delay_line.holds_back()
-            && let Err(error) = socket::stamp_arrivals(&connection.socket)
-        {
-            tracing::debug!(%error, "injected delays will count from when a frame is read");
-        }
-        let round_trip = socket::round_trip(&connection.socket) + self.delay_line.round_trip(id);
-        let link = &mut self.links[id.index()];
-        link.connection = Some(connection);
-        if !std::mem::replace(&mut link.unread, true) {
-            self.unread.push(id);
-        }
-        let mut exchange = self.shared.exchange.lock();
-        let peer = exchange.peer(id);
-        peer.outbox.drop_stale(Instant::now());
-        peer.status.connected = true;
-        peer.status.round_trip = Some(round_trip);
-        peer.status.connections += 1;
-        exchange.mark_due(id);
-        drop(exchange);
-        tracing::debug!(peer = id.0, "link up");
-    }
-
-    fn close(&mut self, id: ValidatorId, reason: &io::Error) {
-        if self.links[id.index()].connection.take().is_some() {
-            self.shared.exchange.lock().peer(id).status.connected = false;
-            tracing::info!(peer = id.0, %reason, "link down");
-        }
+    fn watch(&mut self, id: ValidatorId, socket: Socket) -> io::Result<()> {
+        let (source, token) = (&mut SourceFd(&socket.descriptor()), Token(id.index()));
+        self.poll.registry().register(source, token, Interest::READABLE)?;
+        self.ports[id.index()].socket = Some(socket);
+        Ok(())
     }
 
     fn poll_sockets(&mut self, now: Instant) {
@@ -225,15 +208,8 @@ impl Hub {
             assert_eq!(error.kind(), ErrorKind::Interrupted, "the poller is ours and valid");
         }
         for event in &self.events {
-            let link = &mut self.links[event.token().0];
-            let Some(connection) = &mut link.connection else { continue };
-            connection.hung_up |= event.is_read_closed() || event.is_error();
-            let readable = event.is_readable() || connection.hung_up;
-            if readable && !std::mem::replace(&mut link.unread, true) {
-                self.unread.push(connection.peer);
-            }
-            if event.is_writable() && connection.is_backed_up() {
-                self.shared.exchange.lock().mark_due(connection.peer);
+            if !std::mem::replace(&mut self.ports[event.token().0].unread, true) {
+                self.unread.push(ValidatorId(event.token().0 as u16));
             }
         }
     }
@@ -241,46 +217,38 @@ impl Hub {
     fn read_unread(&mut self, now: Instant) {
         let mut unread = std::mem::take(&mut self.unread);
         unread.retain(|&id| {
-            let more = self.read(id, now).unwrap_or_else(|error| {
-                self.close(id, &error);
-                false
-            });
-            self.links[id.index()].unread = more;
-            more
+            self.ports[id.index()].unread = self.read(id, now);
+            self.ports[id.index()].unread
         });
         self.unread = unread;
     }
 
-    /// Gives a peer its turn to be read, and returns whether it needs another.
-    fn read(&mut self, id: ValidatorId, now: Instant) -> io::Result<bool> {
-        let Link { connection: Some(connection), budget, .. } = &mut self.links[id.index()] else {
-            return Ok(false);
+    /// Gives a port its turn to be read, and returns whether it needs another.
+    fn read(&mut self, id: ValidatorId, now: Instant) -> bool {
+        let Port { socket: Some(socket), budget, .. } = &mut self.ports[id.index()] else {
+            return false;
         };
-        if budget.spent_until(now).is_some() || !self.shared.exchange.lock().peer(id).is_wanted(now)
-        {
-            // The silence is ours, not the peer's.
-            connection.last_read = now;
-            return Ok(true);
+        if budget.debt(now).is_some() || !self.shared.exchange.lock().peer(id).is_wanted(now) {
+            return true;
         }
-        let intake = connection.read(&mut self.ciphertext, self.max_frame_bytes, &mut self.frames);
-        // A real network's delay would have run while the bytes waited for our tick, and after it
-        // they wait for a tick again. Counting from now would charge them both.
-        let waited = intake.as_ref().map_or(Duration::ZERO, |intake| intake.waited);
-        let received = Instant::now().checked_sub(waited).unwrap_or(now);
-        for frame in self.frames.drain(..) {
-            self.delay_line.push(id, frame, received);
+        let more = socket.receive(&mut self.read_buffer, &mut self.arrivals);
+        // An empty packet yields no arrival, but reading it was work all the same.
+        self.intake.charge_packet(0);
+        let mut exchange = self.shared.exchange.lock();
+        for arrival in self.arrivals.drain(..) {
+            // A real network's delay would have run while the packet waited for our tick, and after
+            // it frames wait for a tick again. Counting from now would charge them both.
+            let arrived = arrival.at;
+            if let Some(from) = self.endpoint.receive(arrival, &mut exchange, &mut self.intake, now)
+            {
+                for frame in self.intake.frames.drain(..) {
+                    self.delay_line.push(from, frame, arrived);
+                }
+            }
         }
-        let intake = intake?;
-        if intake.bytes > 0 {
-            connection.last_read = now;
-            budget.charge(intake.bytes, intake.pieces, now);
-            let mut exchange = self.shared.exchange.lock();
-            let status = &mut exchange.peer(id).status;
-            status.last_heard = Some(now);
-            status.bytes_received += intake.bytes as u64;
-            status.throttled += u64::from(budget.spent_until(now).is_some());
-        }
-        Ok(intake.more)
+        budget.charge(std::mem::take(&mut self.intake.cost) as u64, now);
+        exchange.peer(id).status.throttled += u64::from(budget.debt(now).is_some());
+        more
     }
 
     fn deliver_arrived(&mut self, now: Instant) {
@@ -294,62 +262,50 @@ impl Hub {
         }
     }
 
-    /// Drops silent links, and has idle ones send a heartbeat.
-    fn inspect(&mut self, now: Instant) {
-        self.next_inspection = now + INSPECTION_PERIOD;
-        for id in (0..self.links.len() as u16).map(ValidatorId) {
-            let Some(connection) = &self.links[id.index()].connection else { continue };
-            let real = socket::round_trip(&connection.socket);
-            self.shared.exchange.lock().peer(id).status.round_trip =
-                Some(real + self.delay_line.round_trip(id));
-            if now >= connection.last_read + SILENCE {
-                self.close(id, &io::Error::new(ErrorKind::TimedOut, "the peer fell silent"));
-            } else if now >= connection.last_write + IDLE {
-                self.shared.exchange.lock().mark_due(id);
-            }
-        }
-    }
-
     fn write_due(&mut self, now: Instant) {
         let mut due = std::mem::take(&mut self.due);
-        self.shared.exchange.lock().take_due(now, &mut due);
+        self.shared.exchange.lock().take_due(self.shared.me, now, &mut due);
         for id in due.drain(..) {
-            if let Err(error) = self.write(id, now) {
-                self.close(id, &error);
+            self.follow_route(id);
+            let mut exchange = self.shared.exchange.lock();
+            // The clock is read anew, because datagrams bear the time at which they leave.
+            self.endpoint.transmit(id, &mut exchange, &mut self.packets, Instant::now());
+            let black_holed = exchange.peer(id).black_holed;
+            drop(exchange);
+            if !black_holed && let Some(socket) = &mut self.ports[id.index()].socket {
+                socket.send(&self.packets);
             }
         }
         self.due = due;
     }
 
-    /// Gives a peer its turn to be written to. Frames stay in the outbox, where a vote can still
-    /// overtake them, until the socket has taken everything before them.
-    fn write(&mut self, id: ValidatorId, now: Instant) -> io::Result<()> {
-        let Some(connection) = &mut self.links[id.index()].connection else { return Ok(()) };
-        self.plaintext.clear();
-        let mut exchange = self.shared.exchange.lock();
-        let peer = exchange.peer(id);
-        if peer.black_holed {
-            return Ok(());
-        }
-        if !connection.is_backed_up() {
-            peer.outbox.drain_into(&mut self.plaintext, TURN_BYTES);
-            if self.plaintext.is_empty() && now >= connection.last_write + IDLE {
-                self.plaintext.extend(HEARTBEAT);
+    /// Gives a peer a socket for the route of its connection, if it has none for that.
+    fn follow_route(&mut self, id: ValidatorId) {
+        let port = &mut self.ports[id.index()];
+        let Some(route) = self.endpoint.route(id) else { return };
+        let moved = port.route.replace(route) != Some(route);
+        if moved || port.socket.is_none() {
+            port.socket = None;
+            let opened = Socket::connect(self.listening, route).and_then(|it| self.watch(id, it));
+            if moved && let Err(error) = opened {
+                tracing::warn!(peer = id.0, %error, "cannot open a socket for a peer");
             }
         }
-        drop(exchange);
+    }
 
-        let written = connection.write(&self.plaintext)?;
-        if written > 0 {
-            connection.last_write = now;
-            let mut exchange = self.shared.exchange.lock();
-            let peer = exchange.peer(id);
-            peer.status.writes += 1;
-            peer.status.bytes_sent += written as u64;
-            if !connection.is_backed_up() && peer.outbox.queued_bytes() > 0 {
-                exchange.mark_due(id);
+    fn post_letters(&mut self) {
+        let listener = self.ports[self.shared.me.index()].socket.as_ref();
+        for letter in self.endpoint.letters() {
+            if !letter.peer.is_some_and(|peer| self.shared.exchange.lock().peer(peer).black_holed) {
+                listener.expect("it is never closed").post(&letter);
             }
         }
-        Ok(())
+    }
+}
+
+impl Drop for Hub {
+    fn drop(&mut self) {
+        self.endpoint.close(&mut self.shared.exchange.lock(), Instant::now());
+        self.post_letters();
     }
 }

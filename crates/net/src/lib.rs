@@ -1,36 +1,43 @@
 //! Authenticated links between validators. They carry frames of bytes and know no message type.
 //!
-//! Each pair of validators shares one TCP connection under mutual TLS 1.3, pinned to the identity
-//! keys in genesis. Delivery is best effort: frames of one kind arrive in order and at most once,
-//! but some are lost when a link breaks or a queue overflows.
+//! Each pair of validators shares one QUIC connection, pinned to the identity keys in genesis.
+//! Delivery is best effort. A frame arrives whole and at most once, and some are lost when a link
+//! breaks or a queue overflows. Bulk frames keep their order, and all others may overtake each other.
 //!
-//! A frame goes from the [`Sender`] into the peer's `outbox`, is cut into fragments (`wire`), and
-//! is written by the `hub`, the one task that drives every established `connection`. The peer's
-//! hub reads it within that link's `budget` and hands it to the [`Receiver`]. New connections come
-//! from `dial` and `accept`, through the `handshake`.
+//! A frame goes from the [`Sender`] into the peer's `outbox`. In the link's turn, `live` packs it
+//! into datagrams with parity, and `quic` seals those into packets. Neither does any I/O. That is
+//! left to the `hub`, the one task that drives every `socket`. The peer's hub reads the packets
+//! within that link's budget, and hands the frame to the [`Receiver`].
 
-mod accept;
-mod budget;
 mod config;
-mod connection;
 mod delay;
-mod dial;
 mod exchange;
 mod handles;
-mod handshake;
 mod hub;
+mod intake;
+mod live;
+mod lookup;
 mod network;
 mod outbox;
+mod quic;
+#[cfg(test)]
+mod simulation;
 mod socket;
 mod status;
-mod tls;
 mod token_bucket;
-mod wire;
 
-pub use config::{Config, Tuning};
+pub use config::{Config, MAX_FRAME_BYTES, Tuning};
 pub use delay::{DelayProfile, Delays};
 pub use handles::{BlackHoles, Receiver, Sender};
 pub use network::{Error, Network};
-pub use status::LinkStatus;
+pub use quic::WIRE_VERSION;
+pub use status::{LinkStatus, Slowdown, Trouble};
 pub use token_bucket::TokenBucket;
-pub use wire::{MAX_FRAME_BYTES, WIRE_VERSION};
+
+/// What reads a peer's datagrams, for the fuzzer.
+#[doc(hidden)]
+pub mod internals {
+    pub use crate::intake::Intake;
+    pub use crate::live::{Channel, Malformed};
+    pub use crate::outbox::Outbox;
+}

@@ -1,26 +1,28 @@
 //! Starting a validator's links.
 
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tallyrun_protocol::{SecretKey, ValidatorId};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
-use crate::accept::Acceptor;
 use crate::config::Config;
-use crate::dial::Dialler;
 use crate::exchange::{Exchange, Shared};
 use crate::handles::{Receiver, Sender};
-use crate::handshake::{self, Handshaker};
 use crate::hub::Hub;
-use crate::socket;
+use crate::quic::Endpoint;
+use crate::socket::Socket;
+use crate::{live, lookup};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("{0} is already in use: stop the program that listens there, or choose another port")]
+    #[error(
+        "UDP port {0} is already in use: stop the program that listens there, or choose another port"
+    )]
     PortInUse(SocketAddr),
     #[error("cannot listen on {0} ({1}): choose an address of this machine that we may use")]
     Listen(SocketAddr, io::Error),
@@ -36,14 +38,14 @@ pub enum Error {
 /// slow parts of a start.
 #[derive(Debug)]
 pub struct Network {
-    listener: TcpListener,
+    listener: Socket,
     address: SocketAddr,
 }
 
 impl Network {
     /// Needs no runtime.
     pub fn bind(address: SocketAddr) -> Result<Self, Error> {
-        socket::listen(address)
+        Socket::listen(address)
             .and_then(|listener| Ok(Self { address: listener.local_addr()?, listener }))
             .map_err(|error| match error.kind() {
                 ErrorKind::AddrInUse => Error::PortInUse(address),
@@ -73,26 +75,18 @@ impl Network {
             wake_hub: Notify::new(),
             wake_receiver: Notify::new(),
         });
-        let handshaker = Arc::new(Handshaker::new(&config, me, key));
-        let (established, connections) = mpsc::channel(count);
-        let listener = tokio::net::TcpListener::from_std(self.listener).map_err(Error::Start)?;
+        live::prepare_tables();
+        let endpoint = Endpoint::new(&config, me, key, rand::random(), Instant::now());
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(Hub::new(shared.clone(), &config).map_err(Error::Start)?.run(connections));
-        for (peer, (_, address)) in validators().filter(|(peer, _)| handshake::dials(me, *peer)) {
-            let dialler = Dialler {
-                shared: shared.clone(),
-                handshaker: handshaker.clone(),
-                established: established.clone(),
-                source: self.address.ip(),
-                peer,
-                address: address.clone(),
-                round_trip: 2 * config.delays.one_way(me, peer),
-            };
-            tasks.spawn(dialler.run());
+        let (report, found) = mpsc::channel(count);
+        for (peer, (_, address)) in validators().filter(|(peer, _)| endpoint.dials(*peer)) {
+            let peer = (peer, address.clone());
+            tasks.spawn(lookup::follow(shared.clone(), peer, self.address, report.clone()));
         }
-        tasks.spawn(Acceptor::new(shared.clone(), handshaker, established, count).run(listener));
-        Ok((Sender { shared: shared.clone() }, Receiver { shared, tasks }))
+        let hub = Hub::new(shared.clone(), endpoint, self.listener, &config);
+        tasks.spawn(hub.map_err(Error::Start)?.run(found));
+        Ok((Sender { shared: shared.clone(), delays: config.delays }, Receiver { shared, tasks }))
     }
 }
 

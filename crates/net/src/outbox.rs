@@ -1,135 +1,167 @@
-//! The frames waiting to go to one peer: a bounded queue for each stream.
+//! The frames waiting to go to one peer: a bounded queue for each class.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tallyrun_protocol::Urgency;
 
-use crate::wire::{self, MAX_FRAME_BYTES, STREAMS};
+use crate::config::MAX_FRAME_BYTES;
 
-/// A stream's queue holds this much, which is always room for the largest frame.
+/// A class's queue holds this much, which is always room for the largest frame.
 const QUEUE_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// Added to each frame's length, so that the bound on bytes also bounds the number of frames.
 const ENTRY_BYTES: usize = 512;
-/// A frame that has waited this long for a connection is not worth sending: whatever still matters
-/// has been sent again since.
-const STALE_AFTER: Duration = Duration::from_millis(1500);
+/// Lazy frames of this many bytes fill their packets well, and gain nothing by waiting.
+const LAZY_BYTES: usize = 16 << 10;
+/// A frame that has been kept from its peer for this long is not worth sending: whatever still
+/// matters has been sent again since.
+pub(crate) const STALE_AFTER: Duration = Duration::from_millis(1500);
+
+/// An earlier class is sent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    Urgent,
+    /// Prompt and lazy frames.
+    Data,
+    Bulk,
+}
 
 #[derive(Default)]
 struct Queue {
-    /// The rest of a frame that is partly sent. It has to be finished, so it is never evicted.
-    unfinished: Option<Bytes>,
-    waiting: VecDeque<(Instant, Bytes)>,
-    waiting_bytes: usize,
+    frames: VecDeque<(Instant, Bytes)>,
+    bytes: usize,
+    /// When the frames must leave, if there are any.
+    due: Option<Instant>,
 }
 
 impl Queue {
     fn pop(&mut self) -> Option<Bytes> {
-        let (_, frame) = self.waiting.pop_front()?;
-        self.waiting_bytes -= frame.len() + ENTRY_BYTES;
+        let (_, frame) = self.frames.pop_front()?;
+        self.bytes -= frame.len() + ENTRY_BYTES;
+        self.due.take_if(|_| self.frames.is_empty());
         Some(frame)
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Outbox {
-    queues: [Queue; STREAMS],
+pub struct Outbox {
+    queues: [Queue; 3],
     pub frames_sent: u64,
     pub frames_dropped: u64,
 }
 
 impl Outbox {
-    /// Queues a frame, evicting the oldest of its stream if there is no room.
-    pub fn push(&mut self, stream: usize, frame: Bytes, now: Instant) {
-        let queue = &mut self.queues[stream];
-        queue.waiting_bytes += frame.len() + ENTRY_BYTES;
-        queue.waiting.push_back((now, frame));
-        while queue.waiting_bytes > QUEUE_BYTES {
+    /// Queues a frame, evicting the oldest of its class if there is no room. Returns when it must
+    /// leave.
+    pub fn push(
+        &mut self,
+        frame: Bytes,
+        urgency: Urgency,
+        lazy_wait: Duration,
+        now: Instant,
+    ) -> Instant {
+        let class = match urgency {
+            Urgency::Urgent => Class::Urgent,
+            Urgency::Prompt | Urgency::Lazy => Class::Data,
+            Urgency::Bulk => Class::Bulk,
+        };
+        let queue = &mut self.queues[class as usize];
+        queue.bytes += frame.len() + ENTRY_BYTES;
+        queue.frames.push_back((now, frame));
+        while queue.bytes > QUEUE_BYTES {
             queue.pop();
             self.frames_dropped += 1;
         }
+        let waits = urgency == Urgency::Lazy && queue.bytes < LAZY_BYTES;
+        let due = if waits { now + lazy_wait } else { now };
+        *queue.due.insert(queue.due.map_or(due, |earlier| earlier.min(due)))
     }
 
-    /// Appends fragments, most urgent first, until `out` has `enough` bytes or none are left.
-    pub fn drain_into(&mut self, out: &mut Vec<u8>, enough: usize) {
-        for (stream, queue) in self.queues.iter_mut().enumerate() {
-            while out.len() < enough
-                && let Some(rest) = queue.unfinished.take().or_else(|| queue.pop())
-            {
-                let sent = wire::encode_fragment(stream, &rest, out);
-                if sent < rest.len() {
-                    queue.unfinished = Some(rest.slice(sent..));
-                } else {
-                    self.frames_sent += 1;
-                }
-            }
+    /// A packet is leaving anyway, so lazy frames go with it.
+    pub(crate) fn hurry(&mut self, now: Instant) {
+        if let Some(due) = &mut self.queues[Class::Data as usize].due {
+            *due = now.min(*due);
         }
     }
 
-    /// Drops what a new connection should not carry: stale frames, and the tails of frames that an
-    /// old connection began.
-    pub fn drop_stale(&mut self, now: Instant) {
-        for queue in &mut self.queues {
-            self.frames_dropped += u64::from(queue.unfinished.take().is_some());
-            while queue.waiting.front().is_some_and(|(queued, _)| *queued + STALE_AFTER < now) {
+    pub(crate) fn due(&self, class: Class) -> Option<Instant> {
+        self.queues[class as usize].due
+    }
+
+    pub(crate) fn waiting(&self, class: Class) -> impl Iterator<Item = &Bytes> {
+        self.queues[class as usize].frames.iter().map(|(_, frame)| frame)
+    }
+
+    pub(crate) fn take(&mut self, class: Class) -> Option<Bytes> {
+        self.queues[class as usize].pop().inspect(|_| self.frames_sent += 1)
+    }
+
+    /// Live frames go stale on a slow link as they do in an outage. Bulk frames are expected to wait
+    /// for as long as the link is `up`.
+    pub(crate) fn drop_stale(&mut self, up: bool, now: Instant) {
+        for queue in self.queues.iter_mut().take(if up { Class::Bulk as usize } else { usize::MAX })
+        {
+            while queue.frames.front().is_some_and(|(queued, _)| *queued + STALE_AFTER < now) {
                 queue.pop();
                 self.frames_dropped += 1;
             }
         }
     }
 
-    pub fn queued_bytes(&self) -> usize {
-        let unfinished = |queue: &Queue| queue.unfinished.as_ref().map_or(0, Bytes::len);
-        self.queues.iter().map(|queue| queue.waiting_bytes + unfinished(queue)).sum()
+    /// The bytes that go before a new prompt frame.
+    pub(crate) fn live_bytes(&self) -> usize {
+        let live = &self.queues[..Class::Bulk as usize];
+        live.iter().map(|queue| queue.bytes - queue.frames.len() * ENTRY_BYTES).sum()
+    }
+
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.queues.iter().map(|queue| queue.bytes).sum()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use Urgency::{Bulk, Lazy, Prompt, Urgent};
+
     use super::*;
-    use crate::wire::{Decoder, FRAGMENT_BYTES};
 
-    fn deliver(outbox: &mut Outbox, mut wire: Vec<u8>) -> Vec<Bytes> {
-        outbox.drain_into(&mut wire, usize::MAX);
-        let mut frames = Vec::new();
-        Decoder::default().decode(&wire, MAX_FRAME_BYTES, &mut frames).unwrap();
-        frames
+    const WAIT: Duration = Duration::from_millis(80);
+
+    #[test]
+    fn lazy_frames_wait_for_the_deadline_of_the_first_or_for_a_prompt_frame() {
+        let (mut outbox, start) = (Outbox::default(), Instant::now());
+        let later = start + WAIT / 2;
+        assert_eq!(outbox.push("a".into(), Lazy, WAIT, start), start + WAIT);
+        assert_eq!(outbox.push("b".into(), Lazy, WAIT, later), start + WAIT);
+        assert_eq!(outbox.push("c".into(), Prompt, WAIT, later), later);
+        assert!(std::iter::from_fn(|| outbox.take(Class::Data)).eq(["a", "b", "c"]));
+        assert_eq!(outbox.due(Class::Data), None);
     }
 
     #[test]
-    fn a_vote_overtakes_a_half_sent_frame() {
-        let (mut outbox, mut wire, now) = (Outbox::default(), Vec::new(), Instant::now());
-        let bulk = Bytes::from(vec![7; 3 * FRAGMENT_BYTES]);
-        outbox.push(2, bulk.clone(), now);
-        outbox.drain_into(&mut wire, 1);
-        outbox.push(1, "batch".into(), now);
-        outbox.push(0, "vote".into(), now);
-        assert_eq!(deliver(&mut outbox, wire), ["vote".into(), "batch".into(), bulk]);
-        assert_eq!((outbox.frames_sent, outbox.queued_bytes()), (3, 0));
-    }
-
-    #[test]
-    fn a_full_stream_loses_its_oldest_frames_and_no_other_stream_does() {
+    fn a_full_class_loses_its_oldest_frames_and_no_other_class_does() {
         let (mut outbox, now) = (Outbox::default(), Instant::now());
-        outbox.push(0, "vote".into(), now);
+        outbox.push("vote".into(), Urgent, WAIT, now);
         for n in 0..40 {
-            outbox.push(2, vec![n; (1 << 20) - ENTRY_BYTES].into(), now);
+            outbox.push(vec![n; (1 << 20) - ENTRY_BYTES].into(), Bulk, WAIT, now);
         }
         assert_eq!(outbox.frames_dropped, 8);
-        let first_bytes = deliver(&mut outbox, Vec::new()).into_iter().map(|frame| frame[0]);
-        assert!(first_bytes.eq([b'v'].into_iter().chain(8..40)));
+        assert!(outbox.waiting(Class::Bulk).map(|frame| frame[0]).eq(8..40));
+        assert!(outbox.waiting(Class::Urgent).eq(["vote"]));
     }
 
     #[test]
-    fn a_new_connection_gets_only_fresh_whole_frames() {
+    fn live_frames_go_stale_and_bulk_frames_only_in_an_outage() {
         let (mut outbox, start) = (Outbox::default(), Instant::now());
         let later = start + 2 * STALE_AFTER;
-        outbox.push(2, vec![0; 2 * FRAGMENT_BYTES].into(), later);
-        outbox.drain_into(&mut Vec::new(), 1);
-        outbox.push(0, "stale".into(), start);
-        outbox.push(0, "fresh".into(), later);
-        outbox.drop_stale(later);
-        assert_eq!(deliver(&mut outbox, Vec::new()), ["fresh"]);
-        assert_eq!(outbox.frames_dropped, 2);
+        outbox.push("history".into(), Bulk, WAIT, start);
+        outbox.push("stale".into(), Urgent, WAIT, start);
+        outbox.push("fresh".into(), Urgent, WAIT, later);
+        outbox.drop_stale(true, later);
+        assert!(outbox.waiting(Class::Urgent).eq(["fresh"]));
+        assert_eq!(outbox.frames_dropped, 1);
+        outbox.drop_stale(false, later);
+        assert_eq!((outbox.frames_dropped, outbox.due(Class::Bulk)), (2, None));
     }
 }

@@ -1,132 +1,162 @@
-//! Opening TCP sockets, with the options that keep a vote's way short.
+//! UDP sockets: one that listens, and one for each connected peer, all on the validator's port.
+//!
+//! The system sorts packets into them by their source. Each peer so has a buffer of its own, and
+//! one that floods, or is left unread, displaces nobody else's packets. Strangers reach only the
+//! listening socket, which carries nothing but handshakes.
 
-use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsFd, AsRawFd};
-use std::time::{Duration, SystemTime};
+use std::io::{self, ErrorKind, IoSliceMut};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsRawFd, RawFd};
+use std::time::{Duration, Instant, SystemTime};
 
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
-use nix::sys::time::TimeValLike;
-use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpSocket, TcpStream};
+use bytes::BytesMut;
+use quinn_proto::EcnCodepoint;
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Type};
 
-/// Enough for every peer of a large network to dial at once.
-const BACKLOG: i32 = 1024;
+use crate::quic::{Arrival, Letter, Packets, Route};
 
-pub(crate) fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
-    let socket = open(address)?;
-    socket.bind(&address.into())?;
-    socket.listen(BACKLOG)?;
-    Ok(socket.into())
+/// What we ask for as each socket's buffers. The system may grant much less.
+const BUFFER_BYTES: usize = 4 << 20;
+/// One read takes this many packets, or runs of packets that the system has kept together (GRO).
+const READ_SLOTS: usize = 8;
+const SLOT_BYTES: usize = 1 << 16;
+/// The most packets that are given to the system as one run (GSO). They fit in a slot.
+const RUN_PACKETS: usize = 44;
+/// Asks routers to mark our packets when they are congested, instead of dropping them (ECN).
+const ECN_CAPABLE: u32 = 0b10;
+
+#[derive(Debug)]
+pub(crate) struct Socket {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    /// Whether the system cuts a run into packets for us.
+    offloads: bool,
 }
 
-/// Connects from the address `source`, if that can reach `target`, so that a firewall sees one
-/// address for each validator.
-pub(crate) async fn connect(source: IpAddr, target: SocketAddr) -> io::Result<TcpStream> {
-    let socket = open(target)?;
-    let reaches = source.is_ipv4() == target.is_ipv4()
-        && (target.ip().is_loopback() || !source.is_loopback());
-    if reaches && !source.is_unspecified() {
-        // Leave the choice of port until the target is known, or 300 validators on one address
-        // would need more ports than there are.
-        #[cfg(target_os = "linux")]
-        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
-        socket.bind(&SocketAddr::new(source, 0).into())?;
+/// Where packets are read into. All sockets share one, so that it stays in the cache.
+pub(crate) struct ReadBuffer(Vec<u8>);
+
+impl Default for ReadBuffer {
+    fn default() -> Self {
+        Self(vec![0; READ_SLOTS * SLOT_BYTES])
     }
-    let stream = TcpSocket::from_std_stream(socket.into()).connect(target).await?;
-    // Dialling a closed local port can be given that very port as its source, and then succeeds.
-    if stream.local_addr()? == target {
-        return Err(io::ErrorKind::ConnectionRefused.into());
+}
+
+impl Socket {
+    pub fn listen(address: SocketAddr) -> io::Result<Self> {
+        let socket = open(address)?;
+        socket.bind(&address.into())?;
+        // Only now, so that binding fails if the port is taken, as another validator's will.
+        socket.set_reuse_port(true)?;
+        Self::new(socket)
     }
-    Ok(stream)
-}
 
-/// Has the kernel note when bytes arrive, for [`receive`] to report.
-pub(crate) fn stamp_arrivals(socket: &impl AsFd) -> io::Result<()> {
-    Ok(setsockopt(socket, sockopt::ReceiveTimestamp, &true)?)
-}
+    /// A socket on the port that `listening` is bound to, for one peer's packets.
+    pub fn connect(mut listening: SocketAddr, route: Route) -> io::Result<Self> {
+        let socket = open(listening)?;
+        socket.set_reuse_port(true)?;
+        // A machine with several addresses must answer from the one that the peer dialled.
+        if let Some(local) = route.local.filter(|it| it.is_ipv4() == listening.is_ipv4()) {
+            listening.set_ip(local);
+        }
+        socket.bind(&listening.into())?;
+        socket.connect(&route.remote.into())?;
+        // Without marks a link still yields to queues and losses.
+        match route.remote.ip().to_canonical().is_ipv4() {
+            true => socket.set_tos_v4(ECN_CAPABLE).ok(),
+            false => socket.set_tclass_v6(ECN_CAPABLE).ok(),
+        };
+        Self::new(socket)
+    }
 
-/// Reads once. Returns how many bytes, and how long the last of them had waited, or zero if the
-/// kernel does not say.
-pub(crate) fn receive(socket: &impl AsRawFd, into: &mut [u8]) -> io::Result<(usize, Duration)> {
-    #[repr(align(8))]
-    struct Control([u8; 32]);
-    let (mut slices, mut control) = ([IoSliceMut::new(into)], Control([0; 32]));
-    let received =
-        recvmsg::<()>(socket.as_raw_fd(), &mut slices, Some(&mut control.0), MsgFlags::empty())?;
-    let waited = received.cmsgs()?.find_map(|message| {
-        let ControlMessageOwned::ScmTimestamp(stamp) = message else { return None };
-        let stamp = Duration::from_micros(stamp.num_microseconds().try_into().ok()?);
-        (SystemTime::UNIX_EPOCH + stamp).elapsed().ok()
-    });
-    Ok((received.bytes, waited.unwrap_or_default()))
-}
+    fn new(socket: socket2::Socket) -> io::Result<Self> {
+        let socket = UdpSocket::from(socket);
+        let state = UdpSocketState::new((&socket).into())?;
+        Ok(Self { offloads: state.max_gso_segments() >= RUN_PACKETS, socket, state })
+    }
 
-/// The kernel's smoothed round trip, or zero where it does not say.
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "no library that we use reads TCP_INFO")]
-pub(crate) fn round_trip(socket: &impl AsRawFd) -> Duration {
-    use nix::libc;
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: `tcp_info` is plain numbers, and the kernel writes at most `length` bytes of it.
-    let info = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let into = (&raw mut info).cast();
-        libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, into, &mut length);
-        info
-    };
-    Duration::from_micros(info.tcpi_rtt.into())
-}
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
 
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn round_trip(_: &impl AsRawFd) -> Duration {
-    Duration::ZERO
-}
+    pub fn descriptor(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
 
-/// An accepted socket inherits these options from its listener.
-fn open(address: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_nonblocking(true)?;
-    socket.set_tcp_nodelay(true)?;
-    // Neither an old connection nor a neighbour's outgoing one may keep a restarted validator
-    // from its port.
-    socket.set_reuse_address(true)?;
-    #[cfg(target_os = "linux")]
-    {
-        // Bytes that the kernel has accepted but not sent can no longer be overtaken.
-        socket.set_tcp_notsent_lowat(32 << 10)?;
-        // BBR paces a burst over the round trip, which holds back the votes in it.
-        if let Err(error) = socket.set_tcp_congestion(b"cubic") {
-            tracing::debug!(%error, "CUBIC is not available");
+    /// Reads once, appends the packets, and returns whether the socket may hold more.
+    pub fn receive(&self, buffer: &mut ReadBuffer, arrivals: &mut Vec<Arrival>) -> bool {
+        let mut slots = buffer.0.chunks_mut(SLOT_BYTES).map(IoSliceMut::new);
+        let mut slots: [_; READ_SLOTS] = std::array::from_fn(|_| slots.next().expect("it has all"));
+        let mut details = [RecvMeta::default(); READ_SLOTS];
+        let filled = match self.state.recv((&self.socket).into(), &mut slots, &mut details) {
+            Ok(filled) => filled,
+            // Any other error tells of an earlier packet of ours, and reading it has cleared it.
+            Err(error) => return error.kind() != ErrorKind::WouldBlock,
+        };
+        let (now, wall) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        for (slot, detail) in slots.iter().zip(&details).take(filled) {
+            let waited = detail.timestamp.map_or(Duration::ZERO, |at| wall.saturating_sub(at));
+            let at = now.checked_sub(waited).unwrap_or(now);
+            let route = Route { remote: detail.addr, local: detail.dst_ip };
+            let ecn = detail.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
+            let mut run = BytesMut::from(&slot[..detail.len]);
+            while !run.is_empty() {
+                let bytes = run.split_to(detail.stride.clamp(1, run.len()));
+                arrivals.push(Arrival { route, at, ecn, bytes });
+            }
+        }
+        filled == READ_SLOTS
+    }
+
+    /// Sends to any address. A packet that the system will not take is as good as lost on the way.
+    pub fn post(&self, letter: &Letter) {
+        let transmit = Transmit {
+            destination: letter.route.remote,
+            src_ip: letter.route.local,
+            contents: &letter.bytes,
+            ecn: None,
+            segment_size: None,
+        };
+        if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
+            tracing::debug!(to = %letter.route.remote, %error, "cannot send");
         }
     }
-    Ok(socket)
+
+    /// Sends to the connected peer. What the system will not take shows in its reports as lost.
+    pub fn send(&mut self, packets: &Packets) {
+        for (length, run) in packets.runs(if self.offloads { RUN_PACKETS } else { 1 }) {
+            if run.len() > length {
+                let Err(error) = self.send_run(length, run) else { continue };
+                // This is how a device says that it cannot cut runs.
+                self.offloads &= error.raw_os_error() != Some(nix::libc::EIO);
+            }
+            for packet in run.chunks(length) {
+                self.socket.send(packet).ok();
+            }
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn send_run(&self, length: usize, run: &[u8]) -> io::Result<usize> {
+        use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
+        let (run, cut) =
+            ([io::IoSlice::new(run)], [ControlMessage::UdpGsoSegments(&(length as u16))]);
+        Ok(sendmsg::<()>(self.descriptor(), &run, &cut, MsgFlags::empty(), None)?)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn send_run(&self, _: usize, _: &[u8]) -> io::Result<usize> {
+        Err(ErrorKind::Unsupported.into())
+    }
 }
 
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use std::io::Write;
-    use std::net::{TcpListener, TcpStream};
-    use std::time::Instant;
-
-    use super::*;
-
-    #[test]
-    fn a_read_tells_how_long_its_bytes_waited_and_never_more() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (receiver, _) = listener.accept().unwrap();
-        stamp_arrivals(&receiver).unwrap();
-        let pause = Duration::from_millis(5);
-        // The kernel starts stamping a moment after it is asked to.
-        assert!((0..2_000).any(|_| {
-            let sent = Instant::now();
-            sender.write_all(b"x").unwrap();
-            std::thread::sleep(pause);
-            let (bytes, waited) = receive(&receiver, &mut [0; 8]).unwrap();
-            // A stamp is rounded down to a microsecond.
-            assert!(bytes == 1 && waited <= sent.elapsed() + Duration::from_micros(1));
-            waited >= pause
-        }));
+fn open(address: SocketAddr) -> io::Result<socket2::Socket> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false).ok();
     }
+    socket.set_recv_buffer_size(BUFFER_BYTES).ok();
+    socket.set_send_buffer_size(BUFFER_BYTES).ok();
+    Ok(socket)
 }

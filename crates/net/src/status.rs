@@ -4,25 +4,85 @@ use std::time::{Duration, Instant};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinkStatus {
+    /// Whether the two sides have lately heard each other.
     pub connected: bool,
-    /// When bytes last came from the peer.
+    /// Why they have not, once that has lasted long enough to mean something.
+    pub trouble: Option<Trouble>,
+    /// When a datagram last came from the peer.
     pub last_heard: Option<Instant>,
     /// The smoothed round trip, injected delay included. It is `None` until the first connection,
     /// and keeps its last value while the link is down.
     pub round_trip: Option<Duration>,
-    /// Connections established. More than one means that the link was lost.
+    /// How long our packets to the peer lately waited in queues on their way.
+    pub queueing: Duration,
+    /// The rate at which the link may send.
+    pub bytes_per_second: u64,
+    /// The longest UDP payload that the path is known to carry.
+    pub packet_bytes: u16,
+    /// Times that the rate was lowered, for each of [`Slowdown::ALL`], and the last of them.
+    pub slowdowns: [u64; 3],
+    pub last_slowdown: Option<(Slowdown, Instant)>,
+    /// Times that the link came up. More than one means that it was lost.
     pub connections: u64,
     pub frames_sent: u64,
     pub frames_received: u64,
-    /// Frames given up unsent: stale, evicted from a full queue, or cut off by a lost connection.
+    /// Frames given up unsent: stale, or evicted from a full queue.
     pub frames_dropped: u64,
-    /// Bytes on the socket, TLS included.
+    /// UDP payloads, with parity and encryption.
     pub bytes_sent: u64,
     pub bytes_received: u64,
-    /// Writes to the socket. Fewer than `frames_sent` means that frames shared them.
-    pub writes: u64,
+    pub packets_sent: u64,
+    pub packets_received: u64,
+    /// Those of our packets that the peer reports it never got.
+    pub packets_lost: u64,
+    /// The peer's parcels of frames that lost a packet, and were rebuilt from parity without a wait.
+    /// A small parcel is sent twice instead, and it cannot be told which copy came.
+    pub repaired_by_parity: u64,
+    /// Its parcels that we had to ask for, which took a round trip.
+    pub repaired_by_request: u64,
+    /// Its parcels that never arrived.
+    pub unrepaired: u64,
     /// Times that the peer spent its receive budget.
     pub throttled: u64,
     /// Bytes waiting to be sent, with a fixed overhead for each frame.
     pub queued_bytes: u64,
+}
+
+/// Why a link lowered its rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Slowdown {
+    /// Its packets kept waiting in a queue.
+    Queue,
+    /// Routers marked them for congestion (ECN).
+    Marks,
+    /// Many of them were lost, and not in a single burst.
+    Loss,
+}
+
+impl Slowdown {
+    pub const ALL: [Self; 3] = [Self::Queue, Self::Marks, Self::Loss];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Queue => "queue",
+            Self::Marks => "marks",
+            Self::Loss => "loss",
+        }
+    }
+}
+
+/// Why a link is down. It displays as advice to the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error(
+        "nothing comes from it; if it is running, check that firewalls on both sides let UDP \
+         through on the peer ports, and that the path carries packets of 1,280 bytes (MTU)"
+    )]
+    Silent,
+    #[error(
+        "we hear it but it does not hear us; check that no firewall drops our UDP packets to it"
+    )]
+    OneWay,
+    #[error("it refuses our handshakes; compare the genesis files, versions and addresses")]
+    Refused,
 }

@@ -169,4 +169,30 @@ pub struct ValidatorStatus {
     pub late_batches: bool,
     pub turns_led: u64,
     pub turns_missed: u64,
+    /// Absent for the answering validator itself.
+    pub link: Option<PeerLink>,
+}
+
+/// The link to a peer. Counts run from the answering validator's start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PeerLink {
+    /// Why the link is down, and what to check.
+    pub trouble: Option<String>,
+    pub round_trip_ms: Option<u64>,
+    /// How long packets to the peer lately waited in queues on their way.
+    pub queueing_ms: u64,
+    /// How fast the link may send.
+    pub bytes_per_second: u64,
+    /// `queue`, `marks` or `loss`, if that lowered the rate in the last ten seconds.
+    pub slowed_by: Option<String>,
+    /// The longest UDP payload that the path carries: 1,452 at the usual MTU of 1,500.
+    pub packet_bytes: u16,
+    pub packets_sent: u64,
+    /// Those that never reached the peer.
+    pub packets_lost: u64,
+    /// Losses in the peer's traffic that parity repaired without a wait.
+    pub repaired_by_parity: u64,
+    /// Those that took a round trip.
+    pub repaired_by_request: u64,
+    pub unrepaired: u64,
 }

@@ -31,19 +31,25 @@ async fn a_broadcast_reaches_everybody_else_under_its_senders_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn frames_of_every_size_arrive_whole_and_in_order() {
-    for read_interval_ms in [0, 3] {
+async fn frames_of_every_size_arrive_whole_and_bulk_frames_in_order() {
+    for (read_interval_ms, urgencies) in [(0, [Prompt, Lazy]), (3, [Urgent; 2]), (3, [Bulk; 2])] {
         let [a, mut b] = connected(|it| it.tuning.read_interval_ms = Some(read_interval_ms)).await;
         let pattern: Bytes = (0..=MAX_FRAME_BYTES).map(|n| (n % 251) as u8).collect();
-        let sizes = [0, 1, 16383, 16384, 16385, MAX_FRAME_BYTES, 100_000, 2];
+        let mut sizes = [0, 1, 16383, 65532, 65533, 100_000, 2, MAX_FRAME_BYTES];
         a.sender.send(ACCEPTOR, pattern.clone(), Prompt);
         a.sender.send(ValidatorId(9), "to nobody".into(), Prompt);
-        for (size, urgency) in sizes.into_iter().zip([Prompt, Lazy].into_iter().cycle()) {
+        for (size, urgency) in sizes.into_iter().zip(urgencies.into_iter().cycle()) {
             a.sender.send(ACCEPTOR, pattern.slice(..size), urgency);
         }
-        for size in sizes {
-            assert!(b.next().await == (DIALLER, pattern.slice(..size)));
+        let mut frames = Vec::new();
+        for _ in sizes {
+            frames.push(b.next().await);
         }
+        if urgencies[0] != Bulk {
+            sizes.sort();
+            frames.sort_by_key(|(_, frame)| frame.len());
+        }
+        assert!(frames == sizes.map(|size| (DIALLER, pattern.slice(..size))));
     }
 }
 
@@ -54,19 +60,6 @@ async fn a_vote_overtakes_bulk_data_that_is_already_on_its_way() {
     until(|| b.link(DIALLER).bytes_received > 100_000).await;
     a.sender.send(ACCEPTOR, "vote".into(), Urgent);
     assert!(b.next().await.1 == "vote");
-}
-
-#[tokio::test]
-async fn lazy_frames_share_the_write_of_a_vote() {
-    let [a, mut b] = connected(|it| it.tuning.lazy_ms = 3_600_000).await;
-    a.sender.send(ACCEPTOR, "first".into(), Lazy);
-    a.sender.send(ACCEPTOR, "second".into(), Lazy);
-    a.sender.send(ACCEPTOR, "vote".into(), Urgent);
-    let writes = a.link(ACCEPTOR).writes;
-    for frame in ["vote", "first", "second"] {
-        assert_eq!(b.next().await.1, frame);
-    }
-    assert_eq!(a.link(ACCEPTOR).writes, writes + 1);
 }
 
 #[tokio::test]
@@ -106,10 +99,12 @@ async fn a_paused_peer_is_read_later_and_loses_nothing() {
 
 #[tokio::test]
 async fn a_frame_over_the_limit_costs_the_connection() {
-    let [a, b] = connected(|it| it.max_frame_bytes = 1_000).await;
-    a.sender.send(ACCEPTOR, vec![0; 1_001].into(), Bulk);
-    until(|| b.link(DIALLER).connections > 1).await;
-    assert_eq!(b.link(DIALLER).frames_received, 0);
+    for urgency in [Prompt, Bulk] {
+        let [a, b] = connected(|it| it.max_frame_bytes = 1_000).await;
+        a.sender.send(ACCEPTOR, vec![0; 1_001].into(), urgency);
+        until(|| b.link(DIALLER).connections > 1).await;
+        assert_eq!(b.link(DIALLER).frames_received, 0);
+    }
 }
 
 #[tokio::test]
@@ -119,6 +114,17 @@ async fn injected_delays_hold_frames_back() {
     a.sender.send(ACCEPTOR, "vote".into(), Urgent);
     b.next().await;
     assert!(sent.elapsed() >= Duration::from_millis(75));
+}
+
+#[tokio::test]
+async fn a_paused_peer_that_overflows_its_socket_costs_another_no_packet() {
+    let [flooder, mut b, c] = connected(|_| ()).await;
+    b.receiver.pause(DIALLER, Instant::now() + Duration::from_secs(3600));
+    flooder.sender.send(ACCEPTOR, vec![0; MAX_FRAME_BYTES].into(), Prompt);
+    until(|| flooder.link(ACCEPTOR).bytes_sent > 10 << 20).await;
+    c.sender.send(ACCEPTOR, "vote".into(), Urgent);
+    assert_eq!(b.next().await, (ValidatorId(2), "vote".into()));
+    assert_eq!(c.link(ACCEPTOR).packets_lost, 0);
 }
 
 #[tokio::test]

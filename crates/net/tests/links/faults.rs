@@ -1,16 +1,20 @@
 //! Links that fall silent, and peers that go away and come back.
 
+use std::time::{Duration, Instant};
+
 use tallyrun_net::Network;
 use tallyrun_protocol::Urgency::Urgent;
-use tokio::net::TcpListener;
+use tokio::net::UdpSocket;
 
 use crate::mesh::{ACCEPTOR, DIALLER, Node, any_port, connected, eventually, key, plan, until};
 
 #[tokio::test]
 async fn heartbeats_keep_an_idle_link_up() {
     let [a, b] = connected(|_| {}).await;
-    // Six of them span more than the silence that would end the link.
-    until(|| a.link(ACCEPTOR).writes >= 6 && b.link(DIALLER).writes >= 6).await;
+    // Longer than the silence that would end the link.
+    let later = Instant::now() + Duration::from_secs(4);
+    until(|| a.link(ACCEPTOR).last_heard > Some(later) && b.link(DIALLER).last_heard > Some(later))
+        .await;
     let link = a.link(ACCEPTOR);
     assert_eq!((link.connected, link.connections, link.frames_received), (true, 1, 0));
 }
@@ -34,7 +38,8 @@ async fn a_silent_link_is_dropped_and_comes_back_without_stale_frames() {
         until(|| mute.link(them).connected).await;
         mute.sender.send(them, "fresh".into(), Urgent);
         assert_eq!(other.next().await.1, "fresh");
-        assert_eq!((mute.link(them).frames_dropped, mute.link(them).connections), (1, 2));
+        until(|| other.link(us).unrepaired == 1).await;
+        assert_eq!((other.link(us).frames_received, mute.link(them).connections), (1, 2));
     }
     tokio::join!(cut_off(0), cut_off(1));
 }
@@ -79,9 +84,9 @@ async fn a_handshake_that_hangs_is_given_up() {
     let ([first, second], config) = plan();
     let address = second.local_addr();
     drop(second);
-    let tarpit = TcpListener::bind(address).await.unwrap();
+    let tarpit = UdpSocket::bind(address).await.unwrap();
     let a = Node::start(first, &config, &key(0));
-    let _held = eventually(tarpit.accept()).await.unwrap();
+    eventually(tarpit.recv(&mut [0; 1500])).await.unwrap();
     drop(tarpit);
     let _b = Node::start(Network::bind(address).unwrap(), &config, &key(1));
     until(|| a.link(ACCEPTOR).connected).await;
@@ -91,10 +96,27 @@ async fn a_handshake_that_hangs_is_given_up() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn dials_come_from_the_listening_address() {
-    let observer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let observer = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let (_, mut config) = plan::<2>();
     config.validators[1].1 = observer.local_addr().unwrap().to_string();
     let a = Node::start(Network::bind("127.0.0.9:0".parse().unwrap()).unwrap(), &config, &key(0));
-    let (_, from) = eventually(observer.accept()).await.unwrap();
-    assert_eq!(from.ip(), a.address.ip());
+    let (_, from) = eventually(observer.recv_from(&mut [0; 1500])).await.unwrap();
+    assert_eq!(from, a.address);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_validator_on_all_addresses_answers_from_the_one_that_was_dialled() {
+    for everywhere in ["0.0.0.0:0", "[::]:0"] {
+        let ports = [(); 2].map(|()| Network::bind(everywhere.parse().unwrap()));
+        // Some machines have no IPv6.
+        let [Ok(first), Ok(second)] = ports else { continue };
+        let (_, mut config) = plan::<2>();
+        config.validators[1].1 = format!("127.0.0.9:{}", second.local_addr().port());
+        let a = Node::start(first, &config, &key(0));
+        let mut b = Node::start(second, &config, &key(1));
+        until(|| a.link(ACCEPTOR).last_heard.is_some()).await;
+        a.sender.send(ACCEPTOR, "vote".into(), Urgent);
+        assert_eq!(b.next().await.1, "vote");
+    }
 }

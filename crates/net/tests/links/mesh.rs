@@ -1,11 +1,10 @@
 //! Small networks for the tests, and ways to wait on them.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use bytes::Bytes;
-use socket2::{Domain, Socket, Type};
 use tallyrun_net::{
     Config, Delays, LinkStatus, MAX_FRAME_BYTES, Network, Receiver, Sender, Tuning,
 };
@@ -23,15 +22,16 @@ pub fn key(id: u16) -> SecretKey {
     SecretKey::from_seed([id as u8; 32])
 }
 
-/// A socket that does not listen stays bound beside it for good, so that the system gives the port
-/// to nobody else while a test restarts its node.
+/// The same port stays bound for TCP for good, so that no other test is given it while this one
+/// restarts its node.
 pub fn any_port() -> Network {
-    let keeper = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-    keeper.set_reuse_address(true).unwrap();
-    keeper.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
-    let address = keeper.local_addr().unwrap().as_socket().unwrap();
-    std::mem::forget(keeper);
-    Network::bind(address).unwrap()
+    loop {
+        let keeper = TcpListener::bind("127.0.0.1:0").unwrap();
+        if let Ok(port) = Network::bind(keeper.local_addr().unwrap()) {
+            std::mem::forget(keeper);
+            return port;
+        }
+    }
 }
 
 /// Bound ports and a config that names them.

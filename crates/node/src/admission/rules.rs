@@ -19,6 +19,10 @@ const MAX_UNFETCHED_BLOCKS: u64 = 16;
 /// stops at four fifths of the lane, and what is left goes to those who have little pending.
 const FAIR_SHARE: u64 = 4;
 
+/// Leaders order a batch on the assumption that the voters get it at about the same time. One that
+/// waits for the uplink much longer than this holds up their votes, and so the whole network.
+const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(200);
+
 /// What the ordering thread last knew.
 #[derive(Clone, Debug, Default)]
 pub struct NodeStatus {
@@ -35,6 +39,8 @@ pub struct NodeStatus {
     /// How long that work took to come in, by the blocks' times.
     pub lag_span_ms: u64,
     pub backlogged: bool,
+    /// How long a new batch would wait for the links.
+    pub uplink_backlog: Duration,
     pub overload: OverloadDetector,
     /// All the work that has gone from the ingress into the lane.
     pub submitted_work: u64,
@@ -93,6 +99,10 @@ impl NodeStatus {
                 "execution lags: {lag_work} bytes and {lag_ms} ms here, {uncertified_work} bytes \
                  in the network"
             );
+            Err(retry(Code::Backlog, reason, 250))
+        } else if self.uplink_backlog > MAX_UPLINK_BACKLOG {
+            let ms = self.uplink_backlog.as_millis();
+            let reason = format!("this validator's uplink is full: a batch would wait {ms} ms");
             Err(retry(Code::Backlog, reason, 250))
         } else {
             Ok(())

@@ -7,11 +7,12 @@ use prometheus_client::{
     metrics::{
         counter::{ConstCounter, Counter},
         family::Family,
-        gauge::ConstGauge,
+        gauge::{ConstGauge, Gauge},
     },
     registry::Registry,
 };
-use tallyrun_net::LinkStatus;
+use tallyrun_net::{LinkStatus, Slowdown};
+use tallyrun_protocol::ValidatorId;
 
 use crate::{metrics::Label, shared::Shared};
 
@@ -74,11 +75,49 @@ fn register_links(shared: &Shared, page: &mut Registry) {
         ("peer_sent_frames", "Frames sent to peers", total(|link| link.frames_sent)),
         ("peer_received_frames", "Frames received", total(|link| link.frames_received)),
         ("peer_dropped_frames", "Frames given up unsent", total(|link| link.frames_dropped)),
-        ("peer_writes", "Writes to peers' sockets", total(|link| link.writes)),
+        ("peer_sent_packets", "Packets sent to peers", total(|link| link.packets_sent)),
         ("peer_throttles", "Times that a peer spent its budget", total(|link| link.throttled)),
+        ("stray_packets", "Packets that belonged to no link", shared.links.stray_packets()),
     ] {
         page.register(name, help, ConstCounter::new(value));
     }
+    let backlog = ConstGauge::new(shared.links.backlog().as_secs_f64());
+    page.register("uplink_backlog_seconds", "How long a new batch would wait to be sent", backlog);
+    let slowdowns = Family::<Label<&str>, Counter>::default();
+    for reason in Slowdown::ALL {
+        let count = links.iter().map(|(_, link)| link.slowdowns[reason as usize]).sum();
+        slowdowns.get_or_create(&[("reason", reason.name())]).inc_by(count);
+    }
+    page.register("peer_slowdowns", "Times that a link lowered its rate", slowdowns);
+    register_each_link(&links, page);
+}
+
+fn register_each_link(links: &[(ValidatorId, LinkStatus)], page: &mut Registry) {
+    let mut gauge = |name: &str, help: &str, of: fn(&LinkStatus) -> Option<f64>| {
+        let family = Family::<Label<u16>, Gauge<f64, AtomicU64>>::default();
+        for (peer, value) in links.iter().filter_map(|(peer, link)| Some((peer, of(link)?))) {
+            family.get_or_create(&[("peer", peer.0)]).set(value);
+        }
+        page.register(name, help, family);
+    };
+    gauge("link_round_trip_seconds", "The smoothed round trip", |link| {
+        link.round_trip.map(|round_trip| round_trip.as_secs_f64())
+    });
+    gauge("link_rate_bytes", "How much the link may send in a second", |link| {
+        link.connected.then_some(link.bytes_per_second as f64)
+    });
+    let mut counter = |name: &str, help: &str, of: fn(&LinkStatus) -> u64| {
+        let family = Family::<Label<u16>, Counter>::default();
+        for (peer, link) in links {
+            family.get_or_create(&[("peer", peer.0)]).inc_by(of(link));
+        }
+        page.register(name, help, family);
+    };
+    counter("link_sent_packets", "Packets sent to the peer", |link| link.packets_sent);
+    counter("link_lost_packets", "Packets that never reached it", |link| link.packets_lost);
+    counter("link_parity_repairs", "Its losses that parity repaired", |it| it.repaired_by_parity);
+    counter("link_requested_repairs", "Its losses asked for again", |it| it.repaired_by_request);
+    counter("link_unrepaired", "Its losses that were never repaired", |link| link.unrepaired);
 }
 
 /// Only systems with a `/proc` have these.

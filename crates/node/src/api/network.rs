@@ -1,13 +1,14 @@
 //! This validator's own word on itself, its peers and the registry. None of it is proven.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     extract::State,
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
-use tallyrun_protocol::api::{Status, ValidatorStatus};
+use tallyrun_net::LinkStatus;
+use tallyrun_protocol::api::{PeerLink, Status, ValidatorStatus};
 use tokio::sync::oneshot;
 
 use super::{
@@ -20,6 +21,8 @@ use crate::{
     runtime::clock,
     shared::Shared,
 };
+
+const RECENT_SLOWDOWN: Duration = Duration::from_secs(10);
 
 pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Response {
     let progress = shared.certification.progress();
@@ -80,20 +83,38 @@ pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Re
     let standings = standings.await.map_err(internal)?;
     let links = shared.links.links();
     let validators = shared.committee.validators().zip(standings).map(|(id, standing)| {
-        let linked = links.iter().any(|(peer, link)| *peer == id && link.connected);
+        let link = links.iter().find(|(peer, _)| *peer == id).map(|(_, link)| link);
         ValidatorStatus {
             id,
             name: shared.genesis.validators[id.index()].name.clone(),
-            connected: linked || id == shared.me,
+            connected: link.is_none_or(|link| link.connected),
             active: standing.active,
             skipped: standing.skipped.map(|reason| <&str>::from(reason).into()),
             misbehaviour: standing.misbehaviour.map(|reason| <&str>::from(reason).into()),
             late_batches: standing.late_batches,
             turns_led: standing.turns_led,
             turns_missed: standing.turns_missed,
+            link: link.map(describe_link),
         }
     });
     Ok(format.reply(&Vec::from_iter(validators)))
+}
+
+fn describe_link(link: &LinkStatus) -> PeerLink {
+    let slowdown = link.last_slowdown.filter(|(_, at)| at.elapsed() < RECENT_SLOWDOWN);
+    PeerLink {
+        trouble: link.trouble.map(|trouble| trouble.to_string()),
+        round_trip_ms: link.round_trip.map(|round_trip| round_trip.as_millis() as u64),
+        queueing_ms: link.queueing.as_millis() as u64,
+        bytes_per_second: link.bytes_per_second,
+        slowed_by: slowdown.map(|(reason, _)| reason.name().into()),
+        packet_bytes: link.packet_bytes,
+        packets_sent: link.packets_sent,
+        packets_lost: link.packets_lost,
+        repaired_by_parity: link.repaired_by_parity,
+        repaired_by_request: link.repaired_by_request,
+        unrepaired: link.unrepaired,
+    }
 }
 
 pub async fn evidence(State(shared): State<Arc<Shared>>, format: Format) -> Response {

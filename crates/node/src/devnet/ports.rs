@@ -1,9 +1,9 @@
 //! Loopback ports for networks that share a machine, such as those of tests that run side by side.
 //!
 //! A port that was merely found free can be found by somebody else before its validator starts, or
-//! while it restarts. So ports come in blocks, and a block belongs to whoever has bound its first
-//! port for UDP. That is atomic across processes, leaves the TCP ports unbound, and ends with the
-//! process however it ends.
+//! while it restarts. So ports come in blocks, and a block belongs to whoever has bound its lock,
+//! which is a UDP port below them all. That is atomic across processes, leaves the block's own ports
+//! unbound, and ends with the process however it ends.
 //!
 //! The system can take a port too, as the source of an outgoing connection. Where Linux is set to
 //! draw those from our range, the port is also bound for TCP, but not listened on: the kernel then
@@ -22,6 +22,7 @@ use tokio::net::TcpSocket;
 /// Below the ports that most systems hand to outgoing connections.
 const PORTS: Range<u16> = 10_000..32_000;
 const BLOCK: usize = 16;
+const FIRST_LOCK: u16 = 8_500;
 
 static CLAIMS: Mutex<Vec<Claim>> = Mutex::new(Vec::new());
 
@@ -52,13 +53,17 @@ struct Claim {
 
 impl Claim {
     fn new(ports: &[u16], outgoing: Option<&RangeInclusive<u16>>) -> io::Result<Self> {
-        let blocks = ports.iter().step_by(BLOCK).map(|&port| UdpSocket::bind(loopback(port)));
+        let blocks = ports.iter().step_by(BLOCK).map(|&port| UdpSocket::bind(lock_of(port)));
         let exposed = ports.iter().filter(|port| outgoing.is_some_and(|it| it.contains(port)));
         Ok(Self {
             _blocks: blocks.collect::<io::Result<_>>()?,
             _withheld: exposed.map(withhold).collect::<io::Result<_>>()?,
         })
     }
+}
+
+fn lock_of(port: u16) -> SocketAddr {
+    loopback(FIRST_LOCK + (port - PORTS.start) / BLOCK as u16)
 }
 
 fn withhold(&port: &u16) -> io::Result<TcpSocket> {
@@ -82,8 +87,9 @@ pub fn free_from(first: u16, count: usize) -> Result<Vec<u16>> {
     Ok(ports)
 }
 
+/// The API needs its port for TCP, and the links theirs for UDP.
 fn is_free(&port: &u16) -> bool {
-    TcpListener::bind(loopback(port)).is_ok()
+    TcpListener::bind(loopback(port)).is_ok() && UdpSocket::bind(loopback(port)).is_ok()
 }
 
 fn loopback(port: u16) -> SocketAddr {
@@ -115,7 +121,7 @@ mod tests {
     fn a_port_that_the_system_could_hand_out_is_kept_for_a_listener_alone() {
         assert!(outgoing_ports().is_some());
         let port = reserve(2).unwrap()[1];
-        let _claim = Claim::new(&[port], Some(&(0..=u16::MAX))).unwrap();
+        let _withheld = withhold(&port).unwrap();
         for _restart in 0..2 {
             assert!(TcpSocket::new_v4().unwrap().bind(loopback(port)).is_err());
             assert!(is_free(&port));

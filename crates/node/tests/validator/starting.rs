@@ -1,6 +1,6 @@
 //! What keeps a validator from starting is said in one line.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 
 use tallyrun_node::{Config, Hooks, KeyFile, Node, Purpose, init};
 
@@ -16,7 +16,7 @@ fn a_port_in_use_and_a_folder_in_use_are_named() {
     let mut network = Network::lay_out(1);
     let config = network.config(0).clone();
     for address in [config.api.listen, config.peers.listen] {
-        let _squatter = TcpListener::bind(address).unwrap();
+        let _squatters = (TcpListener::bind(address).unwrap(), UdpSocket::bind(address).unwrap());
         assert_refuses(&config, &format!("{address} is already in use"));
     }
     network.start(0, Hooks::default());

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
@@ -15,7 +16,6 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureScheme, version,
 };
 use tallyrun_protocol::{PublicKey, SecretKey};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// The DER that precedes the 32 bytes of an Ed25519 key, public and private (RFC 8410).
 const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -37,6 +37,7 @@ impl Identity {
         let mut provider = ring::default_provider();
         // The default is P-384, which is so slow that a large network healing at once melts.
         provider.kx_groups = vec![ring::kx_group::X25519];
+        provider.cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
         Self {
             provider: Arc::new(provider),
             key: Arc::new(CertifiedKey::new(vec![spki(&key.public())], signer)),
@@ -45,7 +46,7 @@ impl Identity {
     }
 
     /// Dials only the holder of `peer`.
-    pub fn connector(&self, peer: &PublicKey) -> TlsConnector {
+    pub fn connector(&self, peer: &PublicKey) -> QuicClientConfig {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&version::TLS13])
             .expect("ring has TLS 1.3")
@@ -56,11 +57,11 @@ impl Identity {
             )));
         config.alpn_protocols = vec![self.protocol.clone()];
         config.resumption = Resumption::disabled();
-        Arc::new(config).into()
+        config.try_into().expect("ring has the cipher that QUIC begins with")
     }
 
     /// Accepts only the holder of `peer`.
-    pub fn acceptor(&self, peer: &PublicKey) -> TlsAcceptor {
+    pub fn acceptor(&self, peer: &PublicKey) -> QuicServerConfig {
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&version::TLS13])
             .expect("ring has TLS 1.3")
@@ -69,7 +70,7 @@ impl Identity {
         config.alpn_protocols = vec![self.protocol.clone()];
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        Arc::new(config).into()
+        config.try_into().expect("ring has the cipher that QUIC begins with")
     }
 
     fn pin(&self, peer: &PublicKey) -> Arc<Pinned> {

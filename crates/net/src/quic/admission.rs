@@ -1,0 +1,128 @@
+//! Which handshakes are answered, so that strangers can make us hold or compute only so much.
+//!
+//! Anyone may use the first half of each second's allowance. Beyond it a dialler must prove its
+//! address, since the source of a packet is easily forged, and its place must have had only a few.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv6Addr};
+use std::time::{Duration, Instant};
+
+const FEW: usize = 4;
+
+/// What one party can be taken to control: an IPv4 address, or the 2^64 IPv6 addresses that every
+/// subscriber is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Place(IpAddr);
+
+impl From<IpAddr> for Place {
+    fn from(address: IpAddr) -> Self {
+        match address.to_canonical() {
+            IpAddr::V6(v6) => Self(Ipv6Addr::from_bits(v6.to_bits() >> 64 << 64).into()),
+            v4 => Self(v4),
+        }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Verdict {
+    Answer,
+    ProveAddress,
+    Ignore,
+}
+
+pub(super) struct Admission {
+    half: usize,
+    second_began: Instant,
+    total: usize,
+    by_place: HashMap<Place, usize>,
+}
+
+impl Admission {
+    pub fn new(half: usize, now: Instant) -> Self {
+        Self { half, second_began: now, total: 0, by_place: HashMap::new() }
+    }
+
+    pub fn judge(&mut self, place: Place, proven: bool, now: Instant) -> Verdict {
+        if now >= self.second_began + Duration::from_secs(1) {
+            *self = Self::new(self.half, now);
+        }
+        if self.total >= self.half {
+            if !proven {
+                return Verdict::ProveAddress;
+            }
+            if self.total >= 2 * self.half || self.by_place.get(&place) >= Some(&FEW) {
+                return Verdict::Ignore;
+            }
+        }
+        self.total += 1;
+        // Otherwise a forger could spend a validator's few.
+        if proven {
+            *self.by_place.entry(place).or_default() += 1;
+        }
+        Verdict::Answer
+    }
+}
+
+/// Of unfinished handshakes, oldest first, the one to drop for a newcomer: the oldest of the place
+/// that has the most. All whose address is unproven (`None`) count as one place. A flood then
+/// displaces only itself.
+pub(super) fn victim(mut places: impl Iterator<Item = Option<Place>> + Clone) -> Option<usize> {
+    let mut counts = HashMap::<_, usize>::new();
+    for place in places.clone() {
+        *counts.entry(place).or_default() += 1;
+    }
+    let most = counts.values().max();
+    places.position(|place| counts.get(&place) == most)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn v4(n: u16) -> Place {
+        IpAddr::from([10, 0, 0, n as u8]).into()
+    }
+
+    fn v6(subnet: u16, host: u16) -> Place {
+        IpAddr::from([0x2001, 0xdb8, 0, subnet, host, 0, 0, host]).into()
+    }
+
+    fn answered(admission: &mut Admission, places: impl Iterator<Item = Place>) -> usize {
+        let now = admission.second_began;
+        places.filter(|place| admission.judge(*place, true, now) == Verdict::Answer).count()
+    }
+
+    #[test]
+    fn one_address_cannot_use_up_the_handshakes_and_many_are_still_limited() {
+        let now = Instant::now();
+        let mut admission = Admission::new(10, now);
+        assert_eq!(answered(&mut admission, (0..99).map(|_| v4(0))), 10);
+        assert_eq!(answered(&mut admission, (1..99).map(v4)), 10);
+        assert_eq!(admission.judge(v4(0), false, now + Duration::from_secs(1)), Verdict::Answer);
+    }
+
+    #[test]
+    fn the_addresses_of_one_ipv6_subscriber_count_as_one() {
+        let mut admission = Admission::new(10, Instant::now());
+        assert_eq!(answered(&mut admission, (0..999).map(|host| v6(1, host))), 10);
+        assert_eq!(answered(&mut admission, [v6(2, 1)].into_iter()), 1);
+        let mapped = |n| Place::from(IpAddr::from([0, 0, 0, 0, 0, 0xffff, 0x0a00, n]));
+        assert_eq!([mapped(1), mapped(2)], [v4(1), v4(2)]);
+    }
+
+    #[test]
+    fn forged_sources_leave_a_validator_its_handshake() {
+        let now = Instant::now();
+        let mut admission = Admission::new(10, now);
+        let forged = (0..99).map(|_| admission.judge(v4(7), false, now));
+        assert_eq!(forged.filter(|verdict| *verdict == Verdict::ProveAddress).count(), 89);
+        assert_eq!(admission.judge(v4(7), true, now), Verdict::Answer);
+    }
+
+    #[test]
+    fn a_flood_of_handshakes_displaces_only_its_own() {
+        let subscriber = (0..7).map(|host| Some(v6(1, host)));
+        assert_eq!(victim([Some(v4(1))].into_iter().chain(subscriber)), Some(1));
+        assert_eq!(victim([Some(v4(1)), None, None].into_iter()), Some(1));
+    }
+}

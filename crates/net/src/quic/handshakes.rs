@@ -1,0 +1,271 @@
+//! Connections that are not yet authenticated: our attempts to dial, and our answers to diallers.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::{
+    ClientConfig, Connection, ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint,
+    EndpointEvent, Event, Incoming, ServerConfig, TransportConfig,
+};
+use tallyrun_protocol::{PublicKey, SecretKey, ValidatorId};
+
+use super::admission::{self, Admission, Place, Verdict};
+use super::greeting::Greeter;
+use super::packets::Letter;
+use super::settings;
+use super::tls::Identity;
+use crate::config::Config;
+
+/// A new attempt starts this often while earlier ones go unanswered, so that a healed network is
+/// noticed at once. It is longer than a round trip, so a peer that is there does the work once.
+const REDIAL_PERIOD: Duration = Duration::from_millis(500);
+/// An attempt is given up if it has no answer after this long.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Refusals are logged at most this often, so that a stranger cannot fill the disk.
+const WARNING_PERIOD: Duration = Duration::from_secs(5);
+
+struct Handshake {
+    /// The validator that it is with, if it succeeds.
+    peer: ValidatorId,
+    handle: ConnectionHandle,
+    quic: Connection,
+    began: Instant,
+    role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Dialling { answered: bool },
+    Answering { proven: Option<Place> },
+}
+
+pub(super) enum Outcome {
+    Pending,
+    Established(Box<(ValidatorId, ConnectionHandle, Connection)>),
+    /// A peer that we dialled would not have us, or had the wrong key.
+    Refused(ValidatorId, ConnectionError),
+}
+
+pub(super) struct Handshakes {
+    greeter: Greeter,
+    identity: Identity,
+    keys: Vec<PublicKey>,
+    transport: Arc<TransportConfig>,
+    /// The endpoint's own, from which each answer's is made.
+    server: ServerConfig,
+    /// Oldest first.
+    pending: Vec<Handshake>,
+    /// For each peer, how often we have dialled it and when last.
+    dialled: Vec<(usize, Option<Instant>)>,
+    admission: Admission,
+    next_warning: Instant,
+    pub letters: Vec<Letter>,
+}
+
+impl Handshakes {
+    pub fn new(
+        config: &Config,
+        me: ValidatorId,
+        key: &SecretKey,
+        seed: [u8; 32],
+        now: Instant,
+    ) -> (Self, Endpoint) {
+        let validators = config.validators.len();
+        let greeter = Greeter { me, validators, network: config.network };
+        let identity = Identity::new(key, greeter.protocol_name());
+        let transport = Arc::new(settings::transport());
+        let mut server = ServerConfig::with_crypto(Arc::new(identity.acceptor(&key.public())));
+        server.transport_config(transport.clone()).migration(false);
+        let (own, listening) = (settings::endpoint(key).into(), Some(server.clone().into()));
+        let handshakes = Self {
+            keys: config.validators.iter().map(|(key, _)| *key).collect(),
+            pending: Vec::new(),
+            dialled: vec![(0, None); validators],
+            admission: Admission::new(Self::share(validators), now),
+            next_warning: now,
+            letters: Vec::new(),
+            greeter,
+            identity,
+            transport,
+            server,
+        };
+        (handshakes, Endpoint::new(own, listening, true, Some(seed)))
+    }
+
+    /// Half of the validators dial us, so this is room for each of them twice over.
+    fn share(validators: usize) -> usize {
+        validators + 32
+    }
+
+    /// Starts an attempt if it is time for one, trying the peer's addresses in turn.
+    pub fn dial(
+        &mut self,
+        endpoint: &mut Endpoint,
+        peer: ValidatorId,
+        addresses: &[SocketAddr],
+        now: Instant,
+    ) {
+        let (count, last) = &mut self.dialled[peer.index()];
+        let answered =
+            |it: &Handshake| it.peer == peer && it.role == Role::Dialling { answered: true };
+        if addresses.is_empty()
+            || last.is_some_and(|last| now < last + REDIAL_PERIOD)
+            || self.pending.iter().any(answered)
+        {
+            return;
+        }
+        let address = addresses[*count % addresses.len()];
+        (*count, *last) = (*count + 1, Some(now));
+        let mut config =
+            ClientConfig::new(Arc::new(self.identity.connector(&self.keys[peer.index()])));
+        let greeter = self.greeter;
+        config.transport_config(self.transport.clone());
+        config.initial_dst_cid_provider(Arc::new(move || greeter.write()));
+        // The pinned key is the name. Giving an address keeps TLS from sending one.
+        match endpoint.connect(now, config, address, "0.0.0.0") {
+            Ok((handle, quic)) => {
+                let role = Role::Dialling { answered: false };
+                self.begin(Handshake { peer, handle, quic, began: now, role }, now);
+            }
+            Err(error) => tracing::debug!(peer = peer.0, %address, %error, "cannot dial"),
+        }
+    }
+
+    /// Decides on a dialler's first packet, and returns whether it began a handshake.
+    pub fn answer(&mut self, endpoint: &mut Endpoint, incoming: Incoming, now: Instant) -> bool {
+        let (from, mut reply) = (incoming.remote_address(), Vec::new());
+        let peer = match self.greeter.read(incoming.orig_dst_cid()) {
+            Ok(peer) => peer,
+            Err(reason) => {
+                self.warn(from, &reason, now);
+                let transmit = endpoint.refuse(incoming, &mut reply);
+                self.letters.push(Letter::new(None, &transmit, reply));
+                return false;
+            }
+        };
+        let (place, proven) = (from.ip().into(), incoming.remote_address_validated());
+        let response = match self.admission.judge(place, proven, now) {
+            Verdict::Ignore => {
+                self.warn(from, &"too many handshakes", now);
+                endpoint.ignore(incoming);
+                None
+            }
+            Verdict::ProveAddress => (endpoint.retry(incoming, &mut reply))
+                .map_err(|error| endpoint.ignore(error.into_incoming()))
+                .ok(),
+            Verdict::Answer => {
+                let mut server = self.server.clone();
+                server.crypto = Arc::new(self.identity.acceptor(&self.keys[peer.index()]));
+                match endpoint.accept(incoming, now, &mut reply, Some(server.into())) {
+                    Ok((handle, quic)) => {
+                        self.make_room(endpoint);
+                        let role = Role::Answering { proven: proven.then_some(place) };
+                        self.begin(Handshake { peer, handle, quic, began: now, role }, now);
+                        return true;
+                    }
+                    Err(error) => {
+                        self.warn(from, &error.cause, now);
+                        error.response
+                    }
+                }
+            }
+        };
+        self.letters.extend(response.map(|transmit| Letter::new(Some(peer), &transmit, reply)));
+        false
+    }
+
+    fn begin(&mut self, mut handshake: Handshake, now: Instant) {
+        handshake.flush(&mut self.letters, now);
+        self.pending.push(handshake);
+    }
+
+    fn make_room(&mut self, endpoint: &mut Endpoint) {
+        let answers = self.pending.iter().filter_map(|it| match it.role {
+            Role::Answering { proven } => Some((it.handle, proven)),
+            Role::Dialling { .. } => None,
+        });
+        if answers.clone().count() >= 2 * Self::share(self.keys.len())
+            && let Some(victim) = admission::victim(answers.clone().map(|(_, place)| place))
+            && let Some((handle, _)) = answers.clone().nth(victim)
+        {
+            self.drop_if(endpoint, |it| it.handle == handle);
+        }
+    }
+
+    /// Takes a later packet of a handshake.
+    pub fn advance(
+        &mut self,
+        endpoint: &mut Endpoint,
+        handle: ConnectionHandle,
+        event: ConnectionEvent,
+        now: Instant,
+    ) -> Outcome {
+        let Some(at) = self.pending.iter().position(|it| it.handle == handle) else {
+            return Outcome::Pending;
+        };
+        let handshake = &mut self.pending[at];
+        handshake.quic.handle_event(event);
+        let (peer, from) = (handshake.peer, handshake.quic.remote_address());
+        while let Some(event) = handshake.quic.poll() {
+            match (event, &mut handshake.role) {
+                (Event::HandshakeDataReady, Role::Dialling { answered }) => *answered = true,
+                (Event::Connected, _) => {
+                    let Handshake { quic, .. } = self.pending.remove(at);
+                    self.drop_if(endpoint, |it| it.peer == peer && it.quic.side().is_client());
+                    return Outcome::Established(Box::new((peer, handle, quic)));
+                }
+                (Event::ConnectionLost { reason }, _) => {
+                    handshake.flush(&mut self.letters, now);
+                    let dialling = handshake.quic.side().is_client();
+                    self.drop_if(endpoint, |it| it.handle == handle);
+                    if dialling {
+                        return Outcome::Refused(peer, reason);
+                    }
+                    self.warn(from, &reason, now);
+                    return Outcome::Pending;
+                }
+                _ => {}
+            }
+        }
+        handshake.flush(&mut self.letters, now);
+        Outcome::Pending
+    }
+
+    /// Sends again what seems lost, and gives up what has taken too long.
+    pub fn inspect(&mut self, endpoint: &mut Endpoint, now: Instant) {
+        self.drop_if(endpoint, |it| {
+            let unanswered = it.role == Role::Dialling { answered: false };
+            now >= it.began + if unanswered { ANSWER_TIMEOUT } else { HANDSHAKE_TIMEOUT }
+        });
+        for handshake in &mut self.pending {
+            if handshake.quic.poll_timeout().is_some_and(|due| due <= now) {
+                handshake.quic.handle_timeout(now);
+                handshake.flush(&mut self.letters, now);
+            }
+        }
+    }
+
+    fn drop_if(&mut self, endpoint: &mut Endpoint, unwanted: impl Fn(&Handshake) -> bool) {
+        for handshake in self.pending.extract_if(.., |it| unwanted(it)) {
+            endpoint.handle_event(handshake.handle, EndpointEvent::drained());
+        }
+    }
+
+    fn warn(&mut self, from: SocketAddr, reason: &dyn std::fmt::Display, now: Instant) {
+        if now >= self.next_warning {
+            self.next_warning = now + WARNING_PERIOD;
+            tracing::warn!(%from, %reason, "refused a connection");
+        }
+    }
+}
+
+impl Handshake {
+    fn flush(&mut self, letters: &mut Vec<Letter>, now: Instant) {
+        let mut bytes = Vec::new();
+        while let Some(transmit) = self.quic.poll_transmit(now, 1, &mut bytes) {
+            letters.push(Letter::new(Some(self.peer), &transmit, std::mem::take(&mut bytes)));
+        }
+    }
+}

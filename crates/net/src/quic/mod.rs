@@ -1,0 +1,20 @@
+//! A validator's QUIC connections, without any I/O: packets go in and come out, and the time is an
+//! argument.
+//!
+//! QUIC gives the handshake, encryption, the rejection of forged and replayed packets, the search
+//! for the path's packet size, and a reliable stream for bulk frames. Live frames travel in its
+//! datagrams. Its congestion control is switched off, since every packet obeys the live rate.
+
+mod admission;
+mod bulk;
+mod endpoint;
+mod greeting;
+mod handshakes;
+mod link;
+mod packets;
+mod settings;
+mod tls;
+
+pub(crate) use endpoint::Endpoint;
+pub use greeting::WIRE_VERSION;
+pub(crate) use packets::{Arrival, Letter, Packets, Route};

@@ -1,0 +1,94 @@
+//! Packets as they pass between the connections and the sockets.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Instant;
+
+use bytes::BytesMut;
+use quinn_proto::{EcnCodepoint, Transmit};
+use tallyrun_protocol::ValidatorId;
+
+/// The two ends of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub remote: SocketAddr,
+    /// Which of this machine's addresses the other side wrote to, if that is known.
+    pub local: Option<IpAddr>,
+}
+
+pub(crate) struct Arrival {
+    pub route: Route,
+    /// When the system received it, which may be well before it is read.
+    pub at: Instant,
+    pub ecn: Option<EcnCodepoint>,
+    pub bytes: BytesMut,
+}
+
+/// A packet that belongs to no established connection, and leaves by the listening socket.
+pub(crate) struct Letter {
+    /// The validator that it is meant for, if any.
+    pub peer: Option<ValidatorId>,
+    pub route: Route,
+    pub bytes: Vec<u8>,
+}
+
+impl Letter {
+    pub fn new(peer: Option<ValidatorId>, transmit: &Transmit, bytes: Vec<u8>) -> Self {
+        Self { peer, route: Route { remote: transmit.destination, local: transmit.src_ip }, bytes }
+    }
+}
+
+/// Packets for one peer, end to end in one buffer.
+#[derive(Default)]
+pub(crate) struct Packets {
+    bytes: Vec<u8>,
+    lengths: Vec<usize>,
+    /// Where QUIC writes each packet, since it must start at the beginning of a buffer.
+    scratch: Vec<u8>,
+}
+
+impl Packets {
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.lengths.clear();
+    }
+
+    pub fn len(&self) -> usize {
+        self.lengths.len()
+    }
+
+    /// Appends the packet that `write` makes, if it makes one, and returns its length.
+    pub fn add(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Option<Transmit>) -> Option<usize> {
+        self.scratch.clear();
+        let length = write(&mut self.scratch)?.size;
+        self.bytes.extend_from_slice(&self.scratch[..length]);
+        self.lengths.push(length);
+        Some(length)
+    }
+
+    /// The packets in runs that the system can take in one call: at most `longest` packets of the
+    /// given length, of which the last may be shorter.
+    pub fn runs(&self, longest: usize) -> impl Iterator<Item = (usize, &[u8])> {
+        let (mut lengths, mut bytes) = (&self.lengths[..], &self.bytes[..]);
+        std::iter::from_fn(move || {
+            let length = *lengths.first()?;
+            let equal = lengths.iter().take_while(|other| **other == length).count();
+            let shorter = lengths.get(equal).is_some_and(|next| *next < length);
+            let run = lengths.split_off(..longest.min(equal + usize::from(shorter)))?;
+            Some((length, bytes.split_off(..run.iter().sum())?))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_ends_with_a_shorter_packet_or_before_a_longer_one() {
+        let lengths = vec![2, 9, 9, 9, 9, 5, 5, 7];
+        let packets = Packets { bytes: vec![0; 55], lengths, scratch: Vec::new() };
+        let runs = |longest| packets.runs(longest).map(|(length, run)| (length, run.len()));
+        assert!(runs(64).eq([(2, 2), (9, 41), (5, 5), (7, 7)]));
+        assert!(runs(3).eq([(2, 2), (9, 27), (9, 14), (5, 5), (7, 7)]));
+    }
+}

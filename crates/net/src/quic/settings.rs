@@ -1,0 +1,86 @@
+//! How QUIC is set up.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::{
+    AckFrequencyConfig, EndpointConfig, HashedConnectionIdGenerator, MtuDiscoveryConfig,
+    TransportConfig,
+};
+use ring::hmac;
+use tallyrun_protocol::{Digest, SecretKey};
+
+/// Bulk bytes that may be on their way to one peer: 20 MB/s over a round trip of 400 ms.
+const BULK_WINDOW: u32 = 8 << 20;
+
+/// Its secrets follow from the identity key. A restarted validator can therefore tell the peers of
+/// its former self that their connections are gone (a stateless reset), and they dial at once.
+pub(super) fn endpoint(key: &SecretKey) -> EndpointConfig {
+    let secret = |purpose| Digest::of(purpose, &key.seed()).0;
+    let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &secret("link reset key"));
+    let id_key = u64::from_le_bytes(*secret("link id key").first_chunk().expect("it has 32 bytes"));
+    let mut config = EndpointConfig::new(Arc::new(reset_key));
+    config
+        .cid_generator(move || Box::new(HashedConnectionIdGenerator::from_key(id_key)))
+        .min_reset_interval(Duration::ZERO);
+    config
+}
+
+pub(super) fn transport() -> TransportConfig {
+    // Acknowledgements ride with other packets. They need one of their own only in a long transfer.
+    let mut acknowledgements = AckFrequencyConfig::default();
+    acknowledgements.ack_eliciting_threshold(128u32.into());
+    let mut packet_sizes = MtuDiscoveryConfig::default();
+    packet_sizes.black_hole_cooldown(Duration::from_secs(10)).interval(Duration::from_secs(20));
+    let mut config = TransportConfig::default();
+    config
+        .mtu_discovery_config(Some(packet_sizes))
+        .congestion_controller_factory(Arc::new(NoWindow))
+        .ack_frequency_config(Some(acknowledgements))
+        // A lost packet of a handshake is sent again after three times this.
+        .initial_rtt(Duration::from_millis(100))
+        // The link judges silence itself.
+        .max_idle_timeout(None)
+        .max_concurrent_bidi_streams(0u32.into())
+        .max_concurrent_uni_streams(1u32.into())
+        .stream_receive_window(BULK_WINDOW.into())
+        .send_window(BULK_WINDOW.into())
+        // Datagrams are taken after every packet, but a stranger's could pile up in a handshake.
+        .datagram_receive_buffer_size(Some(64 << 10));
+    config
+}
+
+/// Leaves congestion control to the link, which asks QUIC for a packet only when the rate allows.
+#[derive(Clone)]
+struct NoWindow;
+
+impl Controller for NoWindow {
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    /// QUIC's own pacing stops beyond 32 bits.
+    fn window(&self) -> u64 {
+        1 << 40
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Self)
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for NoWindow {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(Self)
+    }
+}

@@ -1,0 +1,85 @@
+//! What lost and reordered packets cost.
+
+use tallyrun_protocol::Urgency::{Bulk, Lazy, Prompt, Urgent};
+
+use super::world::{Conditions, MS, PEER, SECOND, SENDER, World};
+
+/// Ten validators' traffic at 40,000 transactions a second, from the moment that the links are up.
+fn work(conditions: Conditions) -> World {
+    let mut world = World::connected(4, conditions);
+    world.work(20 * SECOND, 12_000);
+    world.run(2 * SECOND);
+    assert_eq!((world.undelivered(Urgent), world.undelivered(Prompt)), (0, 0));
+    world
+}
+
+#[test]
+fn scattered_losses_cost_no_round_trip_and_no_rate() {
+    for (loss, share) in [(0.001, 0.998), (0.01, 0.99)] {
+        let world = work(Conditions { loss, ..Conditions::default() });
+        assert!(world.lateness(Urgent, share) <= 11 * MS);
+        assert!(world.lateness(Prompt, share) <= 11 * MS);
+        let link = world.link(SENDER, PEER);
+        let measured = link.packets_lost as f64 / link.packets_sent as f64;
+        assert!(measured < 3.0 * loss && (loss < 0.01 || measured > loss / 2.0), "{measured}");
+        assert!(loss < 0.01 || world.link(PEER, SENDER).repaired_by_parity > 0);
+        assert_eq!(link.slowdowns, [0; 3]);
+        assert!(link.round_trip.unwrap().abs_diff(200 * MS) <= 2 * MS);
+    }
+}
+
+#[test]
+fn a_burst_of_losses_delays_no_vote_and_loses_no_batch() {
+    let world = work(Conditions { bursts: Some((8 * MS, 997 * MS)), ..Conditions::default() });
+    assert!(world.lateness(Urgent, 1.0) <= 11 * MS);
+    assert!(world.lateness(Prompt, 1.0) <= 400 * MS);
+    assert!(world.link(PEER, SENDER).repaired_by_request > 0);
+}
+
+#[test]
+fn reordering_is_not_taken_for_congestion() {
+    let world = work(Conditions { reordering: 20 * MS, ..Conditions::default() });
+    assert!(world.lateness(Prompt, 1.0) <= 21 * MS);
+    assert_eq!(world.link(SENDER, PEER).slowdowns, [0; 3]);
+}
+
+#[test]
+fn one_packet_in_fifty_lost_still_loses_no_frame() {
+    let mut world = World::connected(4, Conditions { loss: 0.02, ..Conditions::default() });
+    world.work(20 * SECOND, 1_000);
+    world.time_until(|world| world.undelivered(Urgent) + world.undelivered(Prompt) == 0);
+    assert!(world.lateness(Urgent, 0.98) <= 11 * MS);
+}
+
+#[test]
+fn the_longest_frame_needs_no_round_trip_either() {
+    let mut world = World::connected(2, Conditions { loss: 0.002, ..Conditions::default() });
+    world.broadcast(2 << 20, Prompt);
+    assert!(world.time_until(|world| world.undelivered(Prompt) == 0) < 300 * MS);
+    assert_eq!(world.link(PEER, SENDER).repaired_by_parity, 1);
+    assert!(world.cost > (2 << 20) * 5 / 2, "the decode is charged to the sender");
+}
+
+#[test]
+fn history_moves_at_megabytes_a_second_and_delays_no_vote() {
+    let mut world = World::connected(2, Conditions { loss: 0.001, ..Conditions::default() });
+    (0..24).for_each(|_| world.broadcast(1 << 20, Bulk));
+    world.work(3 * SECOND, 1_000);
+    assert_eq!(world.undelivered(Bulk), 0);
+    assert!(world.lateness(Urgent, 1.0) <= 11 * MS);
+}
+
+#[test]
+fn lazy_frames_share_the_packet_of_a_vote_and_of_its_repeat() {
+    let mut world = World::connected(2, Conditions::default());
+    world.run(5 * SECOND);
+    let sent = |world: &World| world.link(SENDER, PEER).packets_sent;
+    let idle = sent(&world);
+    world.time_until(|world| sent(world) > idle);
+    let before = sent(&world);
+    (0..2).for_each(|_| world.broadcast(300, Lazy));
+    world.run(50 * MS);
+    world.broadcast(200, Urgent);
+    world.run(120 * MS);
+    assert_eq!((world.deliveries.len(), sent(&world) - before), (3, 2));
+}

@@ -1,0 +1,7 @@
+//! Tests of the real connections over simulated paths, in simulated time.
+
+mod congestion;
+mod loss;
+mod outages;
+mod strangers;
+mod world;

@@ -1,0 +1,78 @@
+//! Paths that fail, and peers that restart.
+
+use tallyrun_protocol::Urgency::{Prompt, Urgent};
+
+use super::world::{Conditions, MS, PEER, SECOND, SENDER, World};
+use crate::Trouble;
+
+#[test]
+fn a_short_outage_loses_no_frame_and_no_rate() {
+    let mut world = World::connected(2, Conditions::default());
+    for (cut, length) in [(false, SECOND), (true, 700 * MS), (false, SECOND)] {
+        world.conditions.cut = [cut; 2];
+        world.work(length, 12_000);
+    }
+    world.run(200 * MS);
+    assert_eq!((world.undelivered(Urgent), world.undelivered(Prompt)), (0, 0));
+    assert_eq!(world.link(SENDER, PEER).slowdowns, [0; 3]);
+}
+
+#[test]
+fn after_an_outage_of_any_length_the_link_is_back_at_full_rate_within_a_second() {
+    for length in [3_500 * MS, 20 * SECOND, 29_900 * MS, 45_200 * MS] {
+        let mut world = World::connected(2, Conditions::default());
+        world.work(SECOND, 12_000);
+        world.conditions.cut = [true; 2];
+        world.work(length, 12_000);
+        assert_eq!(world.link(SENDER, PEER).trouble, Some(Trouble::Silent));
+        world.conditions.cut = [false; 2];
+        assert!(world.time_until(World::is_connected) <= SECOND, "after {length:?}");
+        world.run(300 * MS);
+        world.deliveries.clear();
+        world.work(2 * SECOND, 12_000);
+        assert!(world.lateness(Prompt, 1.0) <= MS, "after {length:?}");
+    }
+}
+
+#[test]
+fn either_side_is_linked_again_within_a_second_of_a_restart() {
+    for restarted in [SENDER, PEER] {
+        let mut world = World::connected(2, Conditions::default());
+        world.work(SECOND, 1_000);
+        world.restart(restarted);
+        assert!(world.time_until(World::is_connected) <= SECOND);
+        world.deliveries.clear();
+        world.work(SECOND, 1_000);
+        assert!(world.delivered(Urgent).count() >= 9);
+    }
+}
+
+#[test]
+fn a_firewall_is_named_on_both_sides() {
+    let mut world = World::connected(2, Conditions::default());
+    world.conditions.cut = [true, false];
+    world.run(4 * SECOND);
+    assert_eq!(world.link(SENDER, PEER).trouble, Some(Trouble::OneWay));
+    assert_eq!(world.link(PEER, SENDER).trouble, Some(Trouble::Silent));
+}
+
+#[test]
+fn packets_are_as_long_as_the_path_allows_even_if_that_shrinks() {
+    let mut world = World::connected(2, Conditions::default());
+    world.work(3 * SECOND, 12_000);
+    assert_eq!(world.link(SENDER, PEER).packet_bytes, 1_452);
+    world.conditions.longest_packet = Some(1_252);
+    world.work(12 * SECOND, 12_000);
+    assert!(world.link(SENDER, PEER).packet_bytes <= 1_252);
+    world.deliveries.clear();
+    world.work(SECOND, 12_000);
+    assert!(world.delivered(Prompt).count() >= 18);
+}
+
+#[test]
+fn a_path_too_small_for_a_handshake_is_named() {
+    let mut world =
+        World::new(2, Conditions { longest_packet: Some(1_100), ..Conditions::default() });
+    world.run(4 * SECOND);
+    assert!(world.link(SENDER, PEER).trouble.unwrap().to_string().contains("MTU"));
+}

@@ -1,0 +1,61 @@
+//! Packets that no validator sent, or not like that.
+
+use std::net::SocketAddr;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tallyrun_protocol::Urgency::{Prompt, Urgent};
+
+use super::world::{Conditions, MS, PEER, SECOND, SENDER, World, address};
+
+#[test]
+fn replayed_forged_and_truncated_packets_change_nothing() {
+    let (mut world, mut rng) = (World::new(2, Conditions::default()), StdRng::seed_from_u64(1));
+    world.recording = Some(Vec::new());
+    world.time_until(World::is_connected);
+    world.work(2 * SECOND, 5_000);
+    let recorded = world.recording.take().unwrap();
+    world.run(100 * MS);
+    for packet in recorded {
+        let [mut forged, mut truncated, mut moved] = [(); 3].map(|()| packet.clone());
+        forged.bytes[rng.random_range(0..packet.bytes.len())] ^= 1 << rng.random_range(0..8);
+        truncated.bytes.truncate(rng.random_range(0..packet.bytes.len()));
+        moved.from.set_port(666);
+        [packet, forged, truncated, moved].into_iter().for_each(|it| world.inject(it));
+    }
+    world.work(10 * SECOND, 5_000);
+    world.run(200 * MS);
+    assert_eq!((world.undelivered(Urgent), world.undelivered(Prompt)), (0, 0));
+    assert_eq!(world.link(PEER, SENDER).connections, 1);
+    assert!(world.stray_packets(PEER) > 0);
+}
+
+#[test]
+fn handshakes_from_forged_addresses_keep_no_validator_out() {
+    // First packets that claim to be the sender's, as anybody can make them.
+    let mut forge = World::new(2, Conditions { cut: [true; 2], ..Conditions::default() });
+    forge.recording = Some(Vec::new());
+    for _ in 0..600 {
+        forge.restart(SENDER);
+        forge.run(50 * MS);
+    }
+    let mut forged = forge.recording.take().unwrap().into_iter().zip(0..);
+
+    let mut world = World::new(2, Conditions { cut: [true, false], ..Conditions::default() });
+    let mut answers = 0;
+    for step in 0..60 {
+        world.conditions.cut[0] = step < 22;
+        world.recording = Some(Vec::new());
+        for (mut packet, host) in forged.by_ref().take(10) {
+            packet.from = SocketAddr::from(([0x2001, 0xdb8, host, 0, 0, 0, 0, 1], 7000));
+            world.inject(packet);
+        }
+        world.run(50 * MS);
+        let sent = world.recording.take().unwrap();
+        let to_strangers =
+            sent.iter().filter(|it| it.to != address(SENDER) && it.to != address(PEER));
+        answers += to_strangers.map(|packet| packet.bytes.len()).sum::<usize>();
+    }
+    assert!(world.is_connected());
+    assert!(answers < 600 * 1_200, "a forger's victim gets less than the forger sent");
+}

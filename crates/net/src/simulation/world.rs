@@ -1,0 +1,315 @@
+//! Validators' endpoints joined by paths that delay, lose, reorder and queue their packets.
+//! Validator 0 is the one under test: it does the sending, and only its uplink can be narrow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, BytesMut};
+use quinn_proto::EcnCodepoint;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tallyrun_protocol::{Digest, SecretKey, Urgency, ValidatorId};
+
+use crate::exchange::Exchange;
+use crate::intake::Intake;
+use crate::quic::{Arrival, Endpoint, Packets, Route};
+use crate::{Config, Delays, LinkStatus, Tuning};
+
+pub const MS: Duration = Duration::from_millis(1);
+pub const SECOND: Duration = Duration::from_secs(1);
+/// Of every path, one way.
+pub const DELAY: Duration = Duration::from_millis(100);
+pub const SENDER: ValidatorId = ValidatorId(0);
+pub const PEER: ValidatorId = ValidatorId(1);
+
+#[derive(Clone, Copy, Default)]
+pub struct Conditions {
+    /// The share of packets that are lost, each by itself.
+    pub loss: f64,
+    /// Nothing gets through for the first of these times, once in each of the second.
+    pub bursts: Option<(Duration, Duration)>,
+    /// Each packet is held up to this much longer, so that others overtake it.
+    pub reordering: Duration,
+    pub uplink: Option<Uplink>,
+    /// What others' traffic adds to the sender's delay.
+    pub foreign_queue: Duration,
+    pub longest_packet: Option<usize>,
+    /// Whether the sender's packets, and the others', are all lost.
+    pub cut: [bool; 2],
+}
+
+#[derive(Clone, Copy)]
+pub struct Uplink {
+    pub bytes_per_second: f64,
+    /// A packet that would wait longer is dropped.
+    pub queue: Duration,
+    /// A packet that waits longer is marked.
+    pub marks_after: Duration,
+}
+
+#[derive(Clone)]
+pub struct Packet {
+    pub from: SocketAddr,
+    pub to: SocketAddr,
+    pub bytes: Vec<u8>,
+    marked: bool,
+}
+
+pub struct Delivery {
+    pub urgency: Urgency,
+    pub bytes: usize,
+    /// How much longer than the path's delay it took.
+    pub late: Duration,
+}
+
+struct Node {
+    endpoint: Endpoint,
+    exchange: Exchange,
+}
+
+pub struct World {
+    pub conditions: Conditions,
+    pub deliveries: Vec<Delivery>,
+    /// Every packet that was sent, while this is `Some`.
+    pub recording: Option<Vec<Packet>>,
+    /// What packets cost their receivers.
+    pub cost: usize,
+    pub overflowed: u64,
+    config: Config,
+    nodes: Vec<Node>,
+    sent: Vec<(Instant, Urgency, usize)>,
+    seen: BTreeSet<(ValidatorId, usize)>,
+    in_flight: BTreeMap<(Instant, u64), Packet>,
+    packets: u64,
+    uplink_free: Instant,
+    began: Instant,
+    now: Instant,
+    rng: StdRng,
+}
+
+pub fn address(id: ValidatorId) -> SocketAddr {
+    ([10, 0, 0, id.0 as u8], 7000).into()
+}
+
+fn key(id: ValidatorId) -> SecretKey {
+    SecretKey::from_seed([id.0 as u8; 32])
+}
+
+impl World {
+    /// Validators that have only just started.
+    pub fn new(validators: u16, conditions: Conditions) -> Self {
+        let ids = (0..validators).map(ValidatorId);
+        let config = Config {
+            network: Digest::ZERO,
+            validators: ids.clone().map(|id| (key(id).public(), String::new())).collect(),
+            max_frame_bytes: 4 << 20,
+            delays: Delays::default(),
+            tuning: Tuning::default(),
+        };
+        let now = Instant::now();
+        Self {
+            nodes: ids.map(|id| Node::start(&config, id, now)).collect(),
+            deliveries: Vec::new(),
+            recording: None,
+            cost: 0,
+            overflowed: 0,
+            sent: Vec::new(),
+            seen: BTreeSet::new(),
+            in_flight: BTreeMap::new(),
+            packets: 0,
+            uplink_free: now,
+            began: now,
+            rng: StdRng::seed_from_u64(1),
+            conditions,
+            config,
+            now,
+        }
+    }
+
+    /// Validators whose links have just come up.
+    pub fn connected(validators: u16, conditions: Conditions) -> Self {
+        let mut world = Self::new(validators, conditions);
+        world.time_until(World::is_connected);
+        world
+    }
+
+    /// Whether the sender's links are up at both ends.
+    pub fn is_connected(&self) -> bool {
+        let mut peers = (1..self.nodes.len() as u16).map(ValidatorId);
+        peers.all(|peer| self.link(SENDER, peer).connected && self.link(peer, SENDER).connected)
+    }
+
+    pub fn link(&self, from: ValidatorId, to: ValidatorId) -> LinkStatus {
+        self.nodes[from.index()].exchange.peers[to.index()].status
+    }
+
+    pub fn stray_packets(&self, id: ValidatorId) -> u64 {
+        self.nodes[id.index()].exchange.stray_packets
+    }
+
+    /// As after a loss of power: it says no farewell, and remembers nothing.
+    pub fn restart(&mut self, id: ValidatorId) {
+        self.nodes[id.index()] = Node::start(&self.config, id, self.now);
+    }
+
+    pub fn broadcast(&mut self, bytes: usize, urgency: Urgency) {
+        let frame = bytes::Bytes::from(frame(self.sent.len(), bytes));
+        self.sent.push((self.now, urgency, bytes));
+        for to in (1..self.nodes.len() as u16).map(ValidatorId) {
+            self.nodes[0].exchange.enqueue(to, frame.clone(), urgency, self.now);
+        }
+    }
+
+    /// How many frames of this urgency have not arrived, counted once for each peer.
+    pub fn undelivered(&self, urgency: Urgency) -> usize {
+        let sent = self.sent.iter().filter(|(_, other, _)| *other == urgency).count();
+        sent * (self.nodes.len() - 1) - self.delivered(urgency).count()
+    }
+
+    pub fn delivered(&self, urgency: Urgency) -> impl Iterator<Item = &Delivery> {
+        self.deliveries.iter().filter(move |delivery| delivery.urgency == urgency)
+    }
+
+    /// How late the frames of this urgency were, at the quantile `share`.
+    pub fn lateness(&self, urgency: Urgency, share: f64) -> Duration {
+        let mut all: Vec<_> = self.delivered(urgency).map(|delivery| delivery.late).collect();
+        all.sort();
+        all[((all.len() - 1) as f64 * share) as usize]
+    }
+
+    /// A validator's traffic: ten votes a second, and twenty batches of this size.
+    pub fn work(&mut self, length: Duration, batch_bytes: usize) {
+        for _ in 0..length.as_millis() / 100 {
+            self.broadcast(200, Urgency::Urgent);
+            for pause in [47 * MS, 53 * MS] {
+                self.broadcast(batch_bytes, Urgency::Prompt);
+                self.run(pause);
+            }
+        }
+    }
+
+    pub fn run(&mut self, length: Duration) {
+        (0..length.as_millis()).for_each(|_| self.step());
+    }
+
+    pub fn time_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now;
+        while !condition(self) {
+            assert!(self.now < start + 120 * SECOND, "waited in vain");
+            self.step();
+        }
+        self.now - start
+    }
+
+    /// Delivers a packet in the next step, whoever made it.
+    pub fn inject(&mut self, packet: Packet) {
+        self.schedule(self.now, packet);
+    }
+
+    fn schedule(&mut self, arrival: Instant, packet: Packet) {
+        self.packets += 1;
+        self.in_flight.insert((arrival, self.packets), packet);
+    }
+
+    fn step(&mut self) {
+        let (now, mut due, mut packets) = (self.now, Vec::new(), Packets::default());
+        while let Some(first) = self.in_flight.first_entry().filter(|it| it.key().0 <= now) {
+            let ((at, _), packet) = first.remove_entry();
+            self.receive(packet, at);
+        }
+        for id in (0..self.nodes.len() as u16).map(ValidatorId) {
+            let Node { endpoint, exchange } = &mut self.nodes[id.index()];
+            if (now - self.began).as_millis().is_multiple_of(50) {
+                endpoint.inspect(exchange, now);
+            }
+            let mut outgoing = Vec::new();
+            while exchange.next_turn().is_some_and(|turn| turn <= now) {
+                exchange.take_due(id, now, &mut due);
+                for peer in due.drain(..) {
+                    endpoint.transmit(peer, exchange, &mut packets, now);
+                    outgoing.extend(packets.runs(1).map(|(_, it)| (address(peer), it.to_vec())));
+                }
+            }
+            outgoing.extend(endpoint.letters().map(|letter| (letter.route.remote, letter.bytes)));
+            for (to, bytes) in outgoing {
+                self.send(id, Packet { from: address(id), to, bytes, marked: false });
+            }
+        }
+        self.now += MS;
+    }
+
+    fn send(&mut self, from: ValidatorId, mut packet: Packet) {
+        let (conditions, mut departure) = (self.conditions, self.now);
+        if let Some(recording) = &mut self.recording {
+            recording.push(packet.clone());
+        }
+        if from == SENDER {
+            if let Some(uplink) = conditions.uplink {
+                let wait = self.uplink_free.saturating_duration_since(self.now);
+                if wait > uplink.queue {
+                    self.overflowed += 1;
+                    return;
+                }
+                packet.marked = wait > uplink.marks_after;
+                let seconds = packet.bytes.len() as f64 / uplink.bytes_per_second;
+                departure += wait + Duration::from_secs_f64(seconds);
+                self.uplink_free = departure;
+            }
+            departure += conditions.foreign_queue;
+        }
+        let in_burst = conditions.bursts.is_some_and(|(length, period)| {
+            (departure - self.began).as_micros() % period.as_micros() < length.as_micros()
+        });
+        let too_long = conditions.longest_packet.is_some_and(|it| packet.bytes.len() > it);
+        let cut = conditions.cut[usize::from(from != SENDER)];
+        if !(in_burst || too_long || cut || self.rng.random_bool(conditions.loss)) {
+            let held = conditions.reordering.mul_f64(self.rng.random());
+            self.schedule(departure + DELAY + held, packet);
+        }
+    }
+
+    /// Checks that every frame is whole, is from its sender, and comes once.
+    fn receive(&mut self, packet: Packet, at: Instant) {
+        let mut ids = (0..self.nodes.len() as u16).map(ValidatorId);
+        let Some(to) = ids.find(|id| address(*id) == packet.to) else { return };
+        let arrival = Arrival {
+            route: Route { remote: packet.from, local: None },
+            ecn: Some(if packet.marked { EcnCodepoint::Ce } else { EcnCodepoint::Ect0 }),
+            bytes: BytesMut::from(&packet.bytes[..]),
+            at,
+        };
+        let (Node { endpoint, exchange }, mut intake) =
+            (&mut self.nodes[to.index()], Intake::default());
+        let from = endpoint.receive(arrival, exchange, &mut intake, self.now);
+        self.cost += intake.cost;
+        for received in intake.frames {
+            let number = received.clone().get_u64_le() as usize;
+            let (sent, urgency, bytes) = self.sent[number];
+            assert!(from == Some(SENDER) && received == frame(number, bytes));
+            assert!(self.seen.insert((to, number)), "frame {number} came twice");
+            self.deliveries.push(Delivery { urgency, bytes, late: self.now - sent - DELAY });
+        }
+    }
+}
+
+fn frame(number: usize, bytes: usize) -> Vec<u8> {
+    let mut frame = (number as u64).to_le_bytes().to_vec();
+    frame.extend((8..bytes).map(|at| (at % 251 + number) as u8));
+    frame
+}
+
+impl Node {
+    /// Only the sender's links are made.
+    fn start(config: &Config, me: ValidatorId, now: Instant) -> Self {
+        let count = config.validators.len();
+        let mut endpoint = Endpoint::new(config, me, &key(me), [0; 32], now);
+        let mut exchange = Exchange::new(count, config.tuning.lazy_wait());
+        for peer in (0..count as u16).map(ValidatorId) {
+            if endpoint.dials(peer) && [me, peer].contains(&SENDER) {
+                endpoint.locate(peer, vec![address(peer)], &mut exchange, now);
+            }
+        }
+        Self { endpoint, exchange }
+    }
+}
