@@ -76,6 +76,23 @@ groups:
           summary: "{{ $labels.instance }} refuses submissions because execution lags"
           runbook: docs/operating.md#a-backlog
 
+      - alert: TallyrunLinkLosesPackets
+        expr: >-
+          rate(tallyrun_link_lost_packets_total[5m]) / rate(tallyrun_link_sent_packets_total[5m]) > 0.02
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the packets from {{ $labels.instance }} to validator {{ $labels.peer }} are lost"
+          runbook: docs/links.md#for-operators
+
+      - alert: TallyrunUplinkFull
+        expr: max_over_time(tallyrun_uplink_backlog_seconds[30s]) > 0.2
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses submissions because its uplink is full"
+          runbook: docs/links.md#how-fast-a-link-sends
+
       - alert: TallyrunDiskFilling
         expr: predict_linear(tallyrun_disk_free_bytes[1h], 24 * 3600) < 0
         for: 30m

@@ -58,6 +58,8 @@ def test_a_dead_leader_is_obvious_and_so_is_a_lost_quorum(busy_network, page):
 
     busy_network.kill(2)
     expect(page.locator("#validators [data-level=bad]")).to_contain_text(["validator-2"])
+    expect(page.locator("#links tr").nth(1)).to_contain_text(re.compile("validator-2.*firewall"))
+    expect(page.locator("#links tr").nth(2)).to_contain_text(re.compile(r"\d+ ms.*up"))
     expect_diagnosis(page, "validator-2 is down", "bad")
     busy_network.kill(3)
     expect_diagnosis(page, "No quorum", "bad")

@@ -4,6 +4,8 @@ import { plural, size } from "./page.js";
 
 /** No commit for this long is a stall, whatever the delays. */
 const STALL_S = 3;
+/** The validator refuses submissions when a batch would wait longer than this for the links. */
+const FULL_UPLINK_S = 0.2;
 const NAMED = 3;
 
 export const quorumOf = (size) => size - Math.floor((size - 1) / 3);
@@ -61,6 +63,9 @@ export function diagnose({ status, validators, metrics, stalledS }) {
       : `${size(chain)} of committed work is waiting for other validators to execute it`;
   if (metrics.get("backlogged")) {
     return bad("Backlog", `${waiting}. Submissions are refused until that drains.`);
+  }
+  if (metrics.get("uplink_backlog_seconds") > FULL_UPLINK_S) {
+    return bad("Uplink full", "Batches wait too long to be sent, so submissions are refused.");
   }
   if (!health.healthy) {
     return { level: "warning", title: "Not ready", detail: health.reason };

@@ -4,6 +4,7 @@ import { every, get, metrics, usePass } from "./api.js";
 import { chart } from "./charts.js";
 import { diagnose } from "./diagnosis.js";
 import { showLatest, showLookup } from "./ledger.js";
+import { showLinks } from "./links.js";
 import { recordTurns, showPipeline, showValidators } from "./network.js";
 import { $, html, show } from "./page.js";
 
@@ -18,6 +19,7 @@ async function poll() {
   if (seen.polls % SLOW_EVERY === 0) {
     [seen.validators, seen.metrics] = await Promise.all([get("v1/validators"), metrics()]);
     recordTurns(seen.validators);
+    showLinks(seen.validators);
     chart(seen.metrics);
   }
   seen.polls += 1;

@@ -21,6 +21,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "/charts.js" SCRIPT,
         "/diagnosis.js" SCRIPT,
         "/ledger.js" SCRIPT,
+        "/links.js" SCRIPT,
         "/main.js" SCRIPT,
         "/network.js" SCRIPT,
         "/page.js" SCRIPT,
