@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     findings::Findings,
-    watch::{HOLDS, STAGE_COUNT, STAGE_SUM, THREAD_CPU},
+    watch::{HOLDS, LINKS, STAGE_COUNT, STAGE_SUM, THREAD_CPU},
 };
 
 /// In their order, after the members' gathering.
@@ -42,6 +42,18 @@ pub fn cores_by_use(findings: &Findings, seconds: u64) -> Vec<Slice> {
 pub fn holds(findings: &Findings) -> Vec<Slice> {
     let ends = by_label(findings, HOLDS).into_iter();
     ends.map(|(name, value)| Slice { name: name.into(), value }).collect()
+}
+
+/// What the links of an average validator do in a second.
+pub fn links_per_second(findings: &Findings, seconds: u64) -> Vec<Slice> {
+    let validator_seconds = findings.loads.len() as f64 * seconds as f64;
+    let slice = |(name, metric): (&str, &str)| {
+        let counters = findings.loads.values().flat_map(|load| &load.counters);
+        let rises = counters.filter(|(series, _)| series.starts_with(metric));
+        let total: f64 = rises.map(|(_, rise)| rise).sum();
+        Slice { name: name.into(), value: total / validator_seconds }
+    };
+    LINKS.map(slice).into()
 }
 
 /// The sum over all validators of a metric that has one label, by that label's value.

@@ -62,6 +62,7 @@ pub struct Report {
     pub stages_ms: Vec<Slice>,
     pub cores_by_use: Vec<Slice>,
     pub holds: Vec<Slice>,
+    pub links_per_second: Vec<Slice>,
     pub liars: BTreeMap<ValidatorId, Kind>,
     pub returns: Vec<Return>,
     pub rivalries: Vec<Rivalry>,
@@ -192,6 +193,7 @@ impl Report {
             stages_ms: breakdown::stages_ms(findings),
             cores_by_use: breakdown::cores_by_use(findings, seconds),
             holds: breakdown::holds(findings),
+            links_per_second: breakdown::links_per_second(findings, seconds),
             liars: plan.liars.clone(),
             returns: findings.returns.clone(),
             rivalries: findings.rivalries.clone(),
@@ -263,6 +265,7 @@ impl fmt::Display for Report {
         writeln!(f, "mean ms: {}", slices(&self.stages_ms))?;
         writeln!(f, "cores of a validator: {}", slices(&self.cores_by_use))?;
         writeln!(f, "holds: {}", slices(&self.holds))?;
+        writeln!(f, "a validator's links, each second: {}", slices(&self.links_per_second))?;
         writeln!(
             f,
             "busiest validator {:.1} us/tx, {:.0} MiB; the lab {:.2} cores",

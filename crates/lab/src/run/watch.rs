@@ -13,6 +13,16 @@ pub const STAGE_SUM: &str = "tallyrun_stage_seconds_sum";
 pub const STAGE_COUNT: &str = "tallyrun_stage_seconds_count";
 pub const HOLDS: &str = "tallyrun_holds_total";
 pub const THREAD_CPU: &str = "tallyrun_thread_cpu_seconds_total";
+/// The links' counters, each with its name in the report.
+pub const LINKS: [(&str, &str); 7] = [
+    ("packets", "tallyrun_peer_sent_packets_total"),
+    ("bytes", "tallyrun_peer_sent_bytes_total"),
+    ("parity repairs", "tallyrun_link_parity_repairs_total"),
+    ("requested repairs", "tallyrun_link_requested_repairs_total"),
+    ("unrepaired", "tallyrun_link_unrepaired_total"),
+    ("dropped frames", "tallyrun_peer_dropped_frames_total"),
+    ("slowdowns", "tallyrun_peer_slowdowns_total"),
+];
 
 /// Between two requests for a status, among all the machine's validators together.
 const POLL_US: u64 = 4_000;
@@ -162,7 +172,8 @@ impl Watch {
 
 /// Whether a line of a validator's metrics is one of those that the report uses.
 fn is_wanted(line: &str) -> bool {
-    [STAGE_SUM, STAGE_COUNT, THREAD_CPU, HOLDS].iter().any(|name| line.starts_with(name))
+    let names = [STAGE_SUM, STAGE_COUNT, THREAD_CPU, HOLDS].into_iter();
+    names.chain(LINKS.map(|(_, name)| name)).any(|name| line.starts_with(name))
 }
 
 /// How much a counter has risen since its first sample. A restart takes it back to zero.
