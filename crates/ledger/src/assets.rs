@@ -71,6 +71,11 @@ impl Assets {
         Digest::of_bytes("assets", Vec::from_iter(self.pages.iter().map(digest_of)).as_flattened())
     }
 
+    /// At least the length of their canonical bytes. No integer takes twice its size there.
+    pub fn max_bytes(&self) -> u64 {
+        (2 * size_of::<(Asset, u64)>() * self.len()) as u64
+    }
+
     fn edit(&mut self, page: usize) -> &mut Vec<(Asset, u64)> {
         let page = Arc::make_mut(&mut self.pages[page]);
         page.digest.take();

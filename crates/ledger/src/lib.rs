@@ -25,7 +25,7 @@ pub use block::{Settlement, settle};
 pub use bytes::{Allowance, Bill};
 pub use holdings::HoldingChange;
 pub use party::Holder;
-pub use registry::{Registry, RegistryError};
+pub use registry::{Registry, RegistryError, RegistryOutline};
 
 /// How many accounts or parties there can be. All ids fit 32 bits.
 pub const MAX_IDS: u64 = u32::MAX as u64;

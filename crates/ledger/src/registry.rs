@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
     Asset, AssetId, Digest, Genesis, Governors, Mandate, Motion, MotionId, Outcome, PartyId,
-    PublicKey, Quotas, Role, Symbol, Timestamp, Transaction, api::PartyStatus,
+    PublicKey, Quotas, Role, Symbol, Timestamp, Transaction, api::PartyStatus, codec,
 };
 
 use crate::MAX_ASSETS;
@@ -43,6 +43,20 @@ pub struct Registry {
     parties: Vec<(PartyRecord, BTreeSet<PartyId>)>,
     keys: BTreeMap<KeyWords, Holder>,
     assets: Assets,
+}
+
+/// What a registry's digest is the hash of. It includes a bound on the registry's size, so that a
+/// validator which fetches one from a peer knows beforehand how much it may have to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistryOutline {
+    pub content: Digest,
+    pub max_bytes: u64,
+}
+
+impl RegistryOutline {
+    pub fn digest(&self) -> Digest {
+        Digest::of("registry", self)
+    }
 }
 
 /// A key as integers, which compare without a call. Every envelope's payer is looked up.
@@ -104,6 +118,10 @@ impl Registry {
     }
 
     pub fn digest(&self) -> Digest {
+        self.outline().digest()
+    }
+
+    pub fn outline(&self) -> RegistryOutline {
         let Self {
             governors,
             governor_bytes,
@@ -116,10 +134,13 @@ impl Registry {
             assets,
         } = self;
         let governance = (governors, governor_bytes, motions, next_motion);
-        Digest::of(
-            "registry",
-            &(governance, default_quotas, overdraft, parties, keys, assets.digest()),
-        )
+        let bytes =
+            codec::encode(&(governance, default_quotas, overdraft, parties, keys, assets.digest()));
+        RegistryOutline {
+            content: Digest::of_bytes("registry-content", &bytes),
+            // Whatever stands here by its digest alone must be counted as well.
+            max_bytes: bytes.len() as u64 + assets.max_bytes(),
+        }
     }
 
     /// In the order of their ids.

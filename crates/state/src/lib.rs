@@ -35,7 +35,7 @@ use accounts::Accounts;
 pub use divergence::{AccountDifference, Divergence, Execution, TransactionDifference};
 pub use opening::OpeningError;
 use seen::Seen;
-pub use snapshot::{ChunkError, Rebuild, Seal, Snapshot, SnapshotError, SnapshotFile};
+pub use snapshot::{ChunkError, Rebuild, Seal, Snapshot, SnapshotError, SnapshotFile, Vetting};
 
 pub struct State {
     network: Digest,

@@ -3,27 +3,51 @@
 //! Chunk 0 is the *manifest*. It hashes to the state root, and holds the digest of every other chunk:
 //! first the segments of accounts, then the pages of seen ids. All validators cut the same state into
 //! the same bytes, so chunks can come from different sources.
+//!
+//! No rule bounds the size of a chunk, and a source may lie. So every kind of chunk is either short, or
+//! proves as it goes that it is as long as it seems: the manifest by its [`Preface`], and a segment by
+//! the digests of its leaves. A new kind of chunk must do one or the other.
 
 mod file;
 mod rebuild;
 mod seal;
+mod segment_chunk;
 
 use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
-use tallyrun_ledger::Registry;
+use tallyrun_ledger::{Registry, RegistryOutline};
 use tallyrun_protocol::{Checkpoint, Digest, StateSummary, codec};
 
 pub use self::file::{SnapshotError, SnapshotFile};
 pub use self::rebuild::{ChunkError, Rebuild};
 pub use self::seal::Seal;
+pub use self::segment_chunk::Vetting;
 use crate::State;
 use crate::accounts::{Accounts, accounts_in, top_tree};
 use crate::seen::{self, Page};
 
+/// The most that a chunk may have which can be checked only as a whole.
+const MAX_PLAIN_CHUNK_BYTES: usize = 4 << 20;
+
+/// The first few bytes of the manifest, which prove how long the rest can be.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Preface {
+    summary: StateSummary,
+    registry: RegistryOutline,
+}
+
+impl Preface {
+    fn is_of(&self, checkpoint: &Checkpoint) -> bool {
+        self.summary.root() == checkpoint.state_root
+            && self.registry.digest() == self.summary.registry
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Manifest {
+    preface: Preface,
     accounts: u64,
     segments: Vec<Digest>,
     pages: Vec<Digest>,
@@ -60,6 +84,7 @@ impl Snapshot {
         let accounts = Arc::get_mut(&mut state.accounts)?.get_mut();
         accounts.set_preserving(true);
         let manifest = Manifest {
+            preface: Preface { summary: state.summary, registry: state.registry.outline() },
             accounts: state.summary.accounts,
             segments: accounts.segment_roots(),
             pages: state.seen.page_digests().to_vec(),
@@ -88,7 +113,6 @@ impl Snapshot {
         })
     }
 
-    /// The accounts' canonical bytes, one after another.
     fn encode_segment(&self, index: usize) -> Vec<u8> {
         let len = accounts_in(index, self.manifest.accounts);
         let mut accounts = self.accounts.write();
@@ -97,7 +121,7 @@ impl Snapshot {
                 codec::encode_into(bytes, &account)
             });
         RwLockWriteGuard::unlock_fair(accounts);
-        bytes
+        segment_chunk::encode(&bytes, len)
     }
 }
 

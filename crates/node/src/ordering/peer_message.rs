@@ -63,7 +63,7 @@ mod tests {
         let cut = vec![Tip { sequence: u64::MAX, ..Tip::START }; 100];
         let blocks = vec![Block::new(BlockBody { cut, ..BlockBody::clone(&first) }); 384];
         let id = PieceId { snapshot: Height(0), chunk: 0, piece: 0 };
-        let piece = Piece { id, bytes: vec![0; PIECE_BYTES].into() };
+        let piece = Piece { id, pieces: 1, bytes: vec![0; PIECE_BYTES].into() };
         for (message, validators, taken) in [
             (PeerMessage::Consensus(Message::Blocks { blocks, qc: None }), 100, true),
             (PeerMessage::SnapshotReply(Reply::Piece(piece)), 1, true),

@@ -177,10 +177,10 @@ async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
         &|offer| offer.proof.links = vec![Checkpoint { work: 1 << 40, ..*offer.checkpoint() }],
         &|offer| offer.block = other_block.clone(),
     ];
-    let flipped = |Piece { id, bytes }| {
+    let flipped = |Piece { id, pieces, bytes }| {
         let mut bytes = bytes.to_vec();
         *bytes.last_mut().unwrap() ^= u8::from(id.chunk > 0);
-        Some(Piece { id, bytes: bytes.into() })
+        Some(Piece { id, pieces, bytes: bytes.into() })
     };
     let dying = |piece: Piece| (piece.id.chunk == 0).then_some(piece);
     let script = async {

@@ -162,6 +162,11 @@ impl SnapshotFile {
         self.index.bounds.len() - 1
     }
 
+    pub fn chunk_len(&self, index: usize) -> Option<u64> {
+        let &[start, end, ..] = self.index.bounds.get(index..)? else { return None };
+        Some(end - start)
+    }
+
     /// At most `max_len` of a chunk's bytes from `offset` on, unchecked, or nothing if there is no
     /// such chunk.
     pub fn chunk_part(

@@ -5,12 +5,16 @@ use std::sync::{Arc, OnceLock};
 use tallyrun_ledger::MAX_IDS;
 use tallyrun_protocol::{Account, Checkpoint, Digest, Genesis, Parameters, codec};
 
-use super::Manifest;
+use super::{MAX_PLAIN_CHUNK_BYTES, Manifest, Preface, Vetting, segment_chunk};
 use crate::State;
 use crate::accounts::{Accounts, accounts_in, segments_for};
 use crate::memory::Arena;
 use crate::seen::{self, Page, Seen};
 use crate::segment::Segment;
+
+/// Room in a manifest for the digests of all the segments that there can be, which take 8 MiB, and
+/// of pages with 800 million seen ids, which would take 32 GB of memory.
+const MAX_MANIFEST_DIGEST_BYTES: u64 = 32 << 20;
 
 /// The chunk with this index is not that of the checkpoint's state. Another source may have it right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +44,7 @@ impl Rebuild {
         let manifest: Manifest = codec::decode(manifest).map_err(|_| ChunkError(0))?;
         // The count fixes the tree's depth, so that inner nodes cannot pass for segments.
         if manifest.state_root() != checkpoint.state_root
+            || !manifest.preface.is_of(&checkpoint)
             || manifest.segments.len() != segments_for(manifest.accounts)
         {
             return Err(ChunkError(0));
@@ -54,6 +59,26 @@ impl Rebuild {
             spare: Default::default(),
             manifest,
         })
+    }
+
+    /// Whether these bytes, which go on, can be the beginning of chunk 0.
+    pub fn vet_manifest(checkpoint: &Checkpoint, start: &[u8]) -> bool {
+        postcard::from_bytes::<Preface>(start).is_ok_and(|preface| {
+            preface.is_of(checkpoint)
+                && start.len() as u64 <= preface.registry.max_bytes + MAX_MANIFEST_DIGEST_BYTES
+        })
+    }
+
+    /// The same for any other chunk. Ask again, with the same `vetting`, whenever it has grown.
+    pub fn vet(&self, index: usize, vetting: &mut Vetting, start: &[u8]) -> bool {
+        match index.checked_sub(1).filter(|&segment| segment < self.segments.len()) {
+            Some(segment) => {
+                let len = accounts_in(segment, self.manifest.accounts);
+                let assets = self.manifest.registry.assets().len();
+                vetting.advance(start, len, self.manifest.segments[segment], assets)
+            }
+            None => start.len() <= MAX_PLAIN_CHUNK_BYTES,
+        }
     }
 
     pub fn checkpoint(&self) -> Checkpoint {
@@ -91,7 +116,10 @@ impl Rebuild {
     fn add_segment(&self, index: usize, bytes: &[u8]) -> bool {
         let mut segment = self.spare.lock().pop().unwrap_or_else(|| Segment::new(&self.arena));
         let len = accounts_in(index, self.manifest.accounts);
-        let is_good = read_segment(&mut segment, len, bytes) == Some(self.manifest.segments[index]);
+        let root = self.manifest.segments[index];
+        let accounts = segment_chunk::accounts(bytes, len, root);
+        let is_good =
+            accounts.and_then(|bytes| read_segment(&mut segment, len, bytes)) == Some(root);
         let unused = if is_good { self.segments[index].set(segment).err() } else { Some(segment) };
         if let Some(mut segment) = unused {
             segment.clear();

@@ -44,6 +44,9 @@ fn a_change_to_one_asset_does_not_copy_or_hash_the_others() {
     assert!(bytes_allocated(&[create(assets), issue.clone()]) < 4 * assets);
 
     let chunks = Vec::from_iter(chain.state.snapshot().unwrap().into_chunks());
+    let registry = chain.state.registry();
+    assert!(codec::encoded_len(registry) as u64 <= registry.outline().max_bytes);
+    assert!(Rebuild::vet_manifest(&chain.state.checkpoint(), &chunks[0]));
     let rebuild = Rebuild::new(&chain.genesis, chain.state.checkpoint(), &chunks[0]).unwrap();
     chunks.iter().enumerate().for_each(|(index, chunk)| rebuild.add(index, chunk).unwrap());
     let mut rebuilt = Chain::resume(rebuild.finish().unwrap(), chain.genesis.clone(), 1);

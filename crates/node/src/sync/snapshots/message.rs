@@ -34,10 +34,12 @@ pub struct PieceId {
     pub piece: u32,
 }
 
-/// A chunk ends with the first piece that is shorter than [`PIECE_BYTES`].
+/// All pieces of a chunk but the last have [`PIECE_BYTES`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub id: PieceId,
+    /// How many the chunk has.
+    pub pieces: u32,
     pub bytes: Bytes,
 }
 
@@ -61,6 +63,8 @@ impl Piece {
     pub fn read(file: &SnapshotFile, id: PieceId) -> Result<Option<Self>> {
         let offset = u64::from(id.piece) * PIECE_BYTES as u64;
         let bytes = file.chunk_part(id.chunk as usize, offset, PIECE_BYTES as u64)?;
-        Ok(bytes.map(|bytes| Self { id, bytes: bytes.into() }))
+        let len = file.chunk_len(id.chunk as usize);
+        let pieces = len.map(|len| len.div_ceil(PIECE_BYTES as u64) as u32);
+        Ok(bytes.zip(pieces).map(|(bytes, pieces)| Self { id, pieces, bytes: bytes.into() }))
     }
 }

@@ -29,8 +29,9 @@ use crate::{execution::queue::Restoration, ordering::peer_message::PeerMessage, 
 const ROUND: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 const MAX_SOURCES: usize = 8;
-/// A download is given up if, after the grace, it is not on course to end within the patience.
-const GRACE: Duration = Duration::from_secs(10);
+/// A download is given up if it is not on course to end within the patience, or would not be if it
+/// were of the ordinary size. It has this share of the patience more, to get started.
+const GRACE: f64 = 1.0 / 6.0;
 const FIRST_PATIENCE: Duration = Duration::from_secs(60);
 /// Fetching an empty block from peers takes about as long as replaying this much work.
 const BLOCK_WORK: u64 = 32 << 10;
@@ -189,7 +190,7 @@ impl Transfer<'_> {
         let started = Instant::now();
         let mut download = Download::new(&self.shared.genesis, checkpoint, sources, started);
         while !download.has_ended() && !self.has_executed(&checkpoint) {
-            if started.elapsed() > GRACE + self.patience.mul_f64(download.progress()) {
+            if started.elapsed() > self.patience.mul_f64(GRACE + download.achievement()) {
                 self.patience = self.patience.saturating_mul(2).min(FIRST_PATIENCE * 1024);
                 return Ok(None);
             }
