@@ -42,7 +42,8 @@ pub enum Command {
     /// Create a validator's first state; once, before the network's first start
     ///
     /// Never do this to replace a lost disk. Start the validator on an empty folder instead: it then
-    /// knows that it may have voted before, and catches up first.
+    /// knows that it may have voted before, and catches up first. This command asks the peers for a few
+    /// seconds, and refuses if one of them proves that the network has started.
     Init(ConfigArg),
     /// Run a validator until SIGTERM or Ctrl-C
     Node {
@@ -78,9 +79,20 @@ pub fn run(command: Command, output: Output) -> Result<Exit> {
         }
         Command::Init(config) => {
             let config = config.read()?;
-            tallyrun_node::init(&config)?;
-            let text = format!("created {}; start with `tallyrun node`", config.data.display());
-            output.print(&json!({ "data": config.data }), text);
+            let answered = tallyrun_node::init(&config)?;
+            let data = config.data.display();
+            let text = match answered {
+                0 => format!(
+                    "created {data}; start with `tallyrun node`\n\
+                     No peer answered, so nobody has confirmed that the network is new. If it has \
+                     ever run, delete that folder before you start."
+                ),
+                _ => format!(
+                    "created {data}; start with `tallyrun node`\n\
+                     The peers that answered ({answered}) are waiting for the network's first start."
+                ),
+            };
+            output.print(&json!({ "data": config.data, "peers_answered": answered }), text);
         }
         Command::Node { config, stop_with_stdin } => {
             let mut config = config.read()?;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, mpsc as std_mpsc};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use tallyrun_consensus::Message;
 use tallyrun_ledger::Registry;
@@ -25,7 +25,10 @@ use crate::{
         health_log,
         stop::{Stop, Threads},
     },
-    setup::genesis_file,
+    setup::{
+        first_start::{self, Finding},
+        genesis_file,
+    },
     shared::Shared,
     sync::{
         backfill::filler::{self, Filler},
@@ -36,13 +39,22 @@ use crate::{
 
 /// Creates a validator's first state. Do it once, before the network's first start: a validator
 /// that has run and lost its data must start with an empty folder, so that it knows what it lost.
-pub fn init(config: &Config) -> Result<()> {
-    let Identity { genesis, me, .. } = Identity::load(config)?;
+///
+/// Fails if a peer proves that the network has started. Returns how many peers answered otherwise.
+pub fn init(config: &Config) -> Result<usize> {
+    let Identity { genesis, keys, me } = Identity::load(config)?;
     genesis_file::check(&genesis)?;
-    create_store(config, &genesis, me)
+    let (port, links) = (Network::bind(config.peers.listen)?, links_config(config, &genesis)?);
+    match first_start::ask_peers(port, links, &keys.identity, &Committee::new(&genesis)?)? {
+        Finding::Started(view) => bail!(
+            "this network has already started (a quorum voted in view {view}), so a first state \
+             would not be safe; just run `tallyrun node`, which catches up from the peers"
+        ),
+        Finding::NotStarted { answered } => create_store(config, &genesis, me).map(|()| answered),
+    }
 }
 
-/// The same for a genesis that is known to be sound.
+/// The same for a genesis that is known to be sound, and a network that is known to be new.
 pub fn create_store(config: &Config, genesis: &Genesis, me: ValidatorId) -> Result<()> {
     Ok(Store::create(&config.data, store_config(config, genesis, me))?)
 }

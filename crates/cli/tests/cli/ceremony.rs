@@ -49,7 +49,7 @@ pub fn found(shell: &Shell) -> [(Job, Shell); 4] {
     let descriptors = NAMES.map(|name| format!("{name}.json")).join(" ");
     let hash =
         shell.json(&format!("{ASSEMBLE} --out net --validators {descriptors}"))["network"].take();
-    let running = machines.map(|machine| {
+    let machines = machines.map(|machine| {
         let inputs = ["parties.csv", "assets.csv", "balances.csv"];
         for name in descriptors.split(' ').chain(inputs) {
             machine.write(name, &shell.read(name));
@@ -61,9 +61,17 @@ pub fn found(shell: &Shell) -> [(Job, Shell); 4] {
             "config.toml",
             &machine.ok("config --key validator.key --balances balances.csv"),
         );
-        machine.ok("init");
-        (machine.spawn("node"), machine)
+        machine
     });
+    // Three are a quorum, so the network starts without the last.
+    std::thread::scope(|scope| {
+        machines[1..].iter().for_each(|machine| drop(scope.spawn(|| machine.ok("init"))));
+    });
+    let mut jobs = Vec::from_iter(machines[1..].iter().map(|machine| machine.spawn("node")));
+    wait_for(|| shell.run("status").status.success());
+    machines[0].fails("init", "has already started");
+    jobs.push(machines[0].spawn("node"));
+    let running = machines.map(|machine| (jobs.pop().unwrap(), machine));
     wait_for(|| shell.run("status").status.success());
     running
 }

@@ -1,5 +1,6 @@
 //! The files that a validator starts from: its settings, the genesis and its key.
 
 pub mod config;
+pub mod first_start;
 pub mod genesis_file;
 pub mod key_file;

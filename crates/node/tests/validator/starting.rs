@@ -34,3 +34,18 @@ fn files_that_do_not_belong_together_are_named() {
     assert_refuses(&Config { data: other.data, ..config.clone() }, "instead of \"validator 0\"");
     assert!(init(&config).unwrap_err().to_string().contains("already holds"));
 }
+
+#[tokio::test]
+async fn a_wiped_validator_of_a_live_network_gets_no_first_state() {
+    let mut network = Network::running(4).await;
+    network.settle(0, &network.payment(25, 100_000)).await;
+    for validator in [0, 3] {
+        network.stop(validator);
+        let config = network.config(validator).clone();
+        std::fs::remove_dir_all(&config.data).unwrap();
+        let outcome = tokio::task::spawn_blocking(move || init(&config)).await.unwrap();
+        assert!(outcome.unwrap_err().to_string().contains("has already started"));
+        assert!(!network.config(validator).data.exists());
+        network.start_the_rest().await;
+    }
+}
