@@ -1,5 +1,7 @@
 //! Everything that measures Tallyrun or tries to break it. None of it is in the `tallyrun` binary.
 
+#[cfg(target_os = "linux")]
+pub mod crash_points;
 pub mod exec;
 pub mod keyring;
 pub mod liars;

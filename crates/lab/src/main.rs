@@ -29,6 +29,9 @@ enum Command {
     /// Be one of a run's validators.
     #[command(hide = true)]
     Validator(run::validator::Args),
+    /// Kill validators at each write, sync, rename and delete of the snapshot and pruning code.
+    #[cfg(target_os = "linux")]
+    CrashPoints(tallyrun_lab::crash_points::Args),
     /// Run the consensus core through random faults, in the deterministic simulator.
     Sim(sim::Args),
     /// Time the protocol in the simulator, with realistic delays and free CPUs.
@@ -63,6 +66,8 @@ fn dispatch(command: Command) -> Result<bool> {
         Command::Host(args) => run::host(args),
         Command::Merge(args) => run::merge(args),
         Command::Validator(args) => run::validator::main(args).map(|()| true),
+        #[cfg(target_os = "linux")]
+        Command::CrashPoints(args) => tallyrun_lab::crash_points::run(&args),
         Command::Sim(args) => Ok(sim::run(args)),
         Command::Forecast(args) => Ok(sim::forecast::run(&args)),
         Command::Exec(options) => exec::run(&options),

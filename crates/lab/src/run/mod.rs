@@ -15,7 +15,7 @@ mod expect;
 mod faults;
 mod findings;
 mod fleet;
-mod folder;
+pub(crate) mod folder;
 mod histogram;
 mod hosts;
 mod judge;

@@ -1,0 +1,207 @@
+//! The situations in which a validator is killed, and what it must recover from afterwards.
+
+use std::{
+    fmt, fs,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+
+use super::{
+    network::{Network, VALIDATORS},
+    tracer::Trap,
+};
+
+const FREQUENT_SNAPSHOTS: &str = "snapshot_period_ms = 1000\nsnapshot_min_mib = 0";
+const NO_SNAPSHOTS: &str = "snapshot_min_mib = 1000000";
+/// The validator that is away, or has lost its disk, while the others go on.
+const LAGGARD: usize = 3;
+/// How long the others get to reach the crash point too, once the first has died there.
+const STRAGGLERS: Duration = Duration::from_millis(500);
+/// For preparing and playing a story, which only a defect makes last this long.
+const MAX_PLAY: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Story {
+    /// One validator is away while the other three take snapshots and prune. All three are killed.
+    Saving,
+    /// An empty validator fetches a snapshot that one peer alone holds, and fills in the history before
+    /// it from the other two. It is killed.
+    Fetching,
+    /// The same with a retention budget, so that it goes on to prune what it has filled in.
+    Budget,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Aftermath {
+    /// The validator that could help most stays down, which leaves a bare quorum.
+    OnlyAQuorum,
+    /// That validator comes back with an empty disk.
+    DiskLost,
+}
+
+impl Story {
+    /// Brings a new network to where the story begins, and stops it there. With `long` history, filling
+    /// it in takes enough pages for their indexes to be merged.
+    pub fn prepare(self, network: &mut Network, long: bool) -> Result<()> {
+        for validator in 0..VALIDATORS {
+            // With no delays, most windows in which a crash could do harm are microseconds wide.
+            network.configure(validator, "development", "delays = 'continents-half'")?;
+            let history = match (self, validator) {
+                (Self::Saving, _) | (_, 0) => format!("{FREQUENT_SNAPSHOTS}\nretention_mib = 0"),
+                (Self::Fetching, LAGGARD) => format!("{NO_SNAPSHOTS}\nmax_replay_mib = 0"),
+                (Self::Budget, LAGGARD) => {
+                    format!("{FREQUENT_SNAPSHOTS}\nmax_replay_mib = 0\nretention_mib = 1")
+                }
+                _ => NO_SNAPSHOTS.into(),
+            };
+            network.configure(validator, "history", &history)?;
+        }
+        network.start(&[0, 1, 2], None)?;
+        for _ in 0..if long && self == Self::Fetching { 16 } else { 0 } {
+            network.load(25_000, 1)?;
+        }
+        let began = Instant::now();
+        // It has a few blocks from the network's first start, which the others must leave far behind.
+        let left_at = loop {
+            ensure!(began.elapsed() < MAX_PLAY, "the network does not start");
+            if network.pays(1)? {
+                break network.status(1).certified;
+            }
+        };
+        while self.pruners().iter().any(|&it| network.status(it).oldest <= left_at + 5) {
+            ensure!(began.elapsed() < MAX_PLAY, "the validators do not prune");
+            network.load(2_000, 1)?;
+        }
+        // So that the newest snapshot's certificate is in the chain, for versions that look there.
+        network.configure(0, "history", if self == Self::Saving { "" } else { NO_SNAPSHOTS })?;
+        network.kill_all();
+        network.start(&[0, 1, 2], None)?;
+        for _ in 0..3 {
+            while !network.pays(1)? {
+                ensure!(began.elapsed() < MAX_PLAY, "the network does not start again");
+            }
+        }
+        network.kill_all();
+
+        for &pruner in self.pruners() {
+            fs::write(network.site(pruner).join("data/snapshots/left-by-a-crash"), "")?;
+        }
+        if self == Self::Saving { Ok(()) } else { network.wipe(LAGGARD) }
+    }
+
+    fn pruners(self) -> &'static [usize] {
+        if self == Self::Saving { &[0, 1, 2] } else { &[0] }
+    }
+
+    fn victims(self) -> &'static [usize] {
+        if self == Self::Saving { &[0, 1, 2] } else { &[LAGGARD] }
+    }
+
+    /// Plays it until the trap springs or the story ends, and then kills whoever is left. Returns the
+    /// highest height that was seen certified.
+    pub fn play(self, network: &mut Network, trap: &Arc<Trap>) -> Result<u64> {
+        let (began, mut certified) = (Instant::now(), 0);
+        let mut until = |network: &Network, payments, done: &dyn Fn(&Network) -> bool| {
+            while *trap.kills.lock() == 0 && began.elapsed() < MAX_PLAY && !done(network) {
+                match payments {
+                    0 => thread::sleep(Duration::from_millis(50)),
+                    _ => network.load(payments, 1)?,
+                }
+                let heights = (0..VALIDATORS).map(|it| network.status(it).certified);
+                certified = heights.fold(certified, u64::max);
+            }
+            anyhow::Ok(())
+        };
+        network.start(self.victims(), Some(trap))?;
+        if self != Self::Saving {
+            // The other two start later, or it would replay from them.
+            network.start(&[0], None)?;
+            until(network, 0, &|network| network.status(LAGGARD).executed > 0)?;
+            if *trap.kills.lock() == 0 {
+                network.start(&[1, 2], None)?;
+            }
+        }
+        let victim = self.victims()[0];
+        until(network, 0, &|network| network.status(victim).complaint.is_none())?;
+        let (joined_at, joined) = (network.status(victim).executed, Instant::now());
+        match self {
+            // A version that fills nothing in would keep it waiting.
+            Self::Fetching => until(network, 0, &|network| {
+                network.status(victim).oldest == 1 || joined.elapsed() > MAX_PLAY / 6
+            })?,
+            Self::Saving => until(network, 2_000, &|it| it.status(victim).oldest > joined_at + 30)?,
+            Self::Budget => until(network, 8_000, &|it| it.status(victim).oldest > joined_at)?,
+        }
+        thread::sleep(STRAGGLERS);
+        network.kill_all();
+        Ok(certified)
+    }
+
+    /// Starts the network again, and says what is wrong with it once `patience` has run out.
+    pub fn judge(
+        self,
+        network: &mut Network,
+        aftermath: Aftermath,
+        certified_before: u64,
+        patience: Duration,
+    ) -> Result<Option<String>> {
+        let mut running = vec![1, 2, LAGGARD];
+        if let Aftermath::DiskLost = aftermath {
+            network.wipe(0)?;
+            running.push(0);
+        }
+        network.start(&running, None)?;
+        let deadline = Instant::now() + patience;
+        let mut fault = self.fault(network, &running, certified_before)?;
+        while fault.is_some() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(100));
+            fault = self.fault(network, &running, certified_before)?;
+        }
+        network.kill_all();
+        for &victim in self.victims().iter().filter(|victim| running.contains(victim)) {
+            let audit = if fault.is_none() { network.audit(victim)? } else { None };
+            fault = fault.or(audit.map(|said| format!("DAMAGE: validator {victim}: {said}")));
+        }
+        Ok(fault)
+    }
+
+    fn fault(self, network: &Network, running: &[usize], before: u64) -> Result<Option<String>> {
+        if let Some(dead) = running.iter().find(|&&validator| !network.is_running(validator)) {
+            return Ok(Some(format!("EXIT: validator {dead} has stopped")));
+        }
+        let (pays, now) = (network.pays(1)?, network.status(1).certified);
+        for &validator in running.iter().rev() {
+            let status = network.status(validator);
+            if status.complaint.is_some() || status.certified <= before.max(now.saturating_sub(20))
+            {
+                let what = if pays { "LEFT BEHIND" } else { "STALL" };
+                let says = status.complaint.unwrap_or("nothing".into());
+                return Ok(Some(format!("{what}: validator {validator} says: {says}")));
+            }
+        }
+        let oldest = network.status(LAGGARD).oldest;
+        Ok(match self {
+            _ if !pays => Some("STALL: no payment is certified".into()),
+            Self::Fetching if oldest > 1 => Some(format!("GAP: history begins at height {oldest}")),
+            _ => None,
+        })
+    }
+}
+
+impl fmt::Display for Story {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl fmt::Display for Aftermath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::OnlyAQuorum => "with only a quorum",
+            Self::DiskLost => "with one disk lost",
+        })
+    }
+}
