@@ -12,7 +12,7 @@
 //! | `transfer` | `sync::snapshots::state_sync` | takes a snapshot from peers when far behind |
 //! | `backfill` | `sync::backfill::filler` | fetches the history that a snapshot skipped |
 //!
-//! They meet in `shared`. `certification` and `tickets` wake a client when its answer is ready.
+//! `shared` says what they have in common, and who writes it. `certification` and `tickets` wake a client when its answer is ready.
 //!
 //! Every error that leaves this crate is one line, which names the problem and the remedy.
 

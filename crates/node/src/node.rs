@@ -1,39 +1,32 @@
 //! Starting a validator's threads, and stopping them.
 
-use std::sync::{Arc, mpsc as std_mpsc};
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use parking_lot::Mutex;
 use tallyrun_consensus::Message;
-use tallyrun_ledger::Registry;
 use tallyrun_net::{DelayProfile, Delays, Network};
 use tallyrun_protocol::{Committee, Genesis, ValidatorId, ValidatorKeys};
 use tallyrun_store::{self as store, Store};
-use tokio::{runtime, sync::mpsc};
+use tokio::runtime;
 
 use crate::{
-    Config, Hooks, KeyFile,
-    admission::{holds::Holds, rescues::RescueBudget},
-    api,
-    execution::{certification::Certification, driver::Execution, sigverify::SigVerify},
-    metrics::Metrics,
+    Config, Hooks, KeyFile, api,
+    execution::{driver::Execution, queue::ExecutionQueue, sigverify::SigVerify},
     ordering::{
         disk,
         driver::{Helpers, Ordering},
+        input::Mailbox,
     },
-    runtime::{
-        health_log,
-        stop::{Stop, Threads},
-    },
+    runtime::stop::{Stop, Threads},
     setup::{
         first_start::{self, Finding},
         genesis_file,
     },
-    shared::Shared,
+    shared::{self, Parts},
     sync::{
         backfill::filler::{self, Filler},
         queries,
-        snapshots::{SnapshotStore, state_sync, writer::SnapshotWriter},
+        snapshots::{state_sync, writer::SnapshotWriter},
     },
 };
 
@@ -99,73 +92,62 @@ impl Node {
         if let Some(hook) = black_holes {
             hook(sender.black_holes());
         }
-        let (to_ordering, inputs) = mpsc::unbounded_channel();
-        let metrics = Metrics::default();
+        let (mailbox, inputs) = Mailbox::new();
         let mut node = Self { threads: Threads::default() };
-        let shared = Arc::new(Shared {
-            committee: Arc::new(Committee::new(&genesis)?),
+        let threads = &mut node.threads;
+        let (config, genesis) = (Arc::new(config), Arc::new(genesis));
+        let handles = shared::deal(Parts {
+            config: config.clone(),
+            genesis: genesis.clone(),
             me,
             identity: keys.identity.clone(),
-            links: sender,
+            links: sender.clone(),
             history: store.reader(),
-            ordering: to_ordering,
-            node_status: Mutex::default(),
-            sigverify: SigVerify::new(&genesis, config.execution.signature_threads)?,
-            execution_queue: Default::default(),
-            certification: Certification::new(metrics.stages.certificate.clone()),
-            registry: Mutex::new(Arc::new(Registry::new(&genesis)?)),
-            snapshot_store: SnapshotStore::new(&config.data),
-            snapshot_search: Mutex::default(),
-            old_blocks: Default::default(),
-            tickets: Default::default(),
-            holds: Holds::new(me, genesis.validators.len()),
-            rescues: Mutex::new(RescueBudget::new(genesis.validators.len())),
-            latest: Default::default(),
-            stop: node.threads.stop.clone(),
-            metrics,
-            genesis,
-            config,
-        });
+            ordering: mailbox,
+            stop: threads.stop.clone(),
+        })?;
 
         let (disk, results) = (store.disk(), store.results());
-        let (syncs, sync_requests) = std_mpsc::channel();
-        let (queries, asked) = queries::queue(shared.committee.size());
-        let (transfer, replies) = state_sync::queue(shared.committee.size());
-        let (snapshots, begun) = std_mpsc::channel();
+        let (syncs, sync_requests) = mpsc::channel();
+        let (queries, asked) = queries::queue(genesis.validators.len());
+        let (transfer, replies) = state_sync::queue(genesis.validators.len());
+        let (snapshots, begun) = mpsc::channel();
         let snapshot_writer =
-            SnapshotWriter::new(shared.clone(), disk.clone(), results.clone(), begun);
+            SnapshotWriter::new(handles.snapshots, disk.clone(), results.clone(), begun);
         let transfer_disk = disk.clone();
         let (backfill, replies_of_history) = filler::queue();
         let filler = Filler {
-            committee: shared.committee.clone(),
-            parameters: shared.genesis.parameters,
-            links: shared.links.clone(),
+            committee: handles.ordering.committee.clone(),
+            parameters: genesis.parameters,
+            links: sender,
             replies: replies_of_history,
             history: store.reader(),
             disk: disk.clone(),
-            retention_bytes: shared.config.history.retention_bytes(),
+            retention_bytes: config.history.retention_bytes(),
             // Old history must not bring the validator to the point of refusing new work.
-            min_free_bytes: shared.config.admission.min_free_mib.saturating_mul(2 << 20),
-            metrics: shared.metrics.backfill.clone(),
+            min_free_bytes: config.admission.min_free_mib.saturating_mul(2 << 20),
+            metrics: handles.ordering.metrics.backfill.clone(),
         };
+        let closing = Closing(handles.ordering.execution_queue.clone(), handles.signatures.clone());
         let helpers = Helpers { syncs, queries, transfer, backfill };
-        let ordering = Ordering::new(shared.clone(), keys, opened, helpers, messages);
-        let mut crew = Crew { threads: &mut node.threads, shared };
-        crew.spawn("ordering", move |shared| {
-            order(&shared, &runtime, ordering.run(receiver, inputs))
+        let ordering = Ordering::new(handles.ordering, keys, opened, helpers, messages);
+        let stop = threads.stop.clone();
+        threads.spawn("ordering", move || {
+            let _closing = closing;
+            order(&stop, &runtime, ordering.run(receiver, inputs))
         })?;
-        crew.spawn("disk", move |shared| disk::serve(&shared, &disk, sync_requests))?;
-        crew.spawn_infallible("queries", |shared| queries::serve(&shared, asked))?;
-        crew.spawn_infallible("signatures", |shared| shared.sigverify.run())?;
-        crew.spawn("execute", |shared| {
-            Execution::start(shared, results, snapshots, before_block)?.run()
+        threads.spawn("disk", move || disk::serve(&handles.disk, &disk, sync_requests))?;
+        threads.spawn_infallible("queries", move || queries::serve(&handles.queries, asked))?;
+        threads.spawn_infallible("signatures", move || handles.signatures.run())?;
+        threads.spawn("execute", move || {
+            Execution::start(handles.execute, results, snapshots, before_block)?.run()
         })?;
-        crew.spawn_infallible("snapshots", |_| snapshot_writer.run())?;
-        crew.spawn_infallible("transfer", move |shared| {
-            state_sync::run(&shared, &transfer_disk, replies)
+        threads.spawn_infallible("snapshots", || snapshot_writer.run())?;
+        threads.spawn_infallible("transfer", move || {
+            state_sync::run(&handles.transfer, &transfer_disk, replies)
         })?;
-        crew.spawn_infallible("backfill", |_| filler.run())?;
-        crew.spawn("api", |shared| api::serve(&shared, listener, router))?;
+        threads.spawn_infallible("backfill", || filler.run())?;
+        threads.spawn("api", move || api::serve(&Arc::new(handles.api), listener, router))?;
         Ok(node)
     }
 
@@ -189,59 +171,29 @@ impl Drop for Node {
     }
 }
 
-/// Starts threads that each get a handle to what they share.
-struct Crew<'a> {
-    threads: &'a mut Threads,
-    shared: Arc<Shared>,
-}
-
-impl Crew<'_> {
-    fn spawn(
-        &mut self,
-        name: &str,
-        work: impl FnOnce(Arc<Shared>) -> Result<()> + Send + 'static,
-    ) -> Result<()> {
-        let shared = self.shared.clone();
-        self.threads.spawn(name, || work(shared))
-    }
-
-    fn spawn_infallible(
-        &mut self,
-        name: &str,
-        work: impl FnOnce(Arc<Shared>) + Send + 'static,
-    ) -> Result<()> {
-        self.spawn(name, |shared| {
-            work(shared);
-            Ok(())
-        })
-    }
-}
-
 /// Runs `ordering` beside the links until it fails or the validator stops.
 fn order(
-    shared: &Shared,
+    stop: &Stop,
     runtime: &runtime::Runtime,
     ordering: impl Future<Output = Result<()>> + Send + 'static,
 ) -> Result<()> {
-    let _closing = Closing(shared);
     // As a spawned task, it wakes the links' task and is woken by it without a system call.
     let ordering = runtime.spawn(ordering);
     runtime.block_on(async {
         tokio::select! {
             ended = ordering => ended?,
-            () = shared.stop.requested() => Ok(()),
-            never = health_log::run(|| shared.health()) => match never {},
+            () = stop.requested() => Ok(()),
         }
     })
 }
 
 /// Releases the threads that wait for the ordering thread, however that ends.
-struct Closing<'a>(&'a Shared);
+struct Closing(Arc<ExecutionQueue>, Arc<SigVerify>);
 
-impl Drop for Closing<'_> {
+impl Drop for Closing {
     fn drop(&mut self) {
-        self.0.execution_queue.close();
-        self.0.sigverify.close();
+        self.0.close();
+        self.1.close();
     }
 }
 

@@ -1,92 +1,170 @@
-//! What the validator's threads have in common.
+//! What the validator's threads have in common, and which thread gets which part of it.
+//!
+//! The settings, the genesis and the committee do not change. Of the rest, each of these *values* has
+//! one writer, and whoever else has news for it sends that thread a message:
+//!
+//! | Value | Written by | Read by |
+//! |---|---|---|
+//! | `node_status` | `ordering` | `api` |
+//! | `registry`, `latest` | `execute` | `api` |
+//! | `snapshot_search` | `transfer` | `api` |
+//!
+//! And these are *meeting places*, where one thread leaves something for another:
+//!
+//! | Meeting place | Who leaves what | Who takes it |
+//! |---|---|---|
+//! | `ordering` | `api`, `execute` and `disk`: an [`Input`](crate::ordering::input::Input) | `ordering` |
+//! | `sigverify` | `ordering`: batches; `signatures`: verdicts | `execute` |
+//! | `execution_queue` | `ordering`: blocks; `api`: reads; `transfer`: a state | `execute` |
+//! | `certification` | `execute`: results; `ordering` and `execute`: certificates | `api`, `transfer` |
+//! | `tickets`, `holds` | `ordering` and `execute`: what became of an envelope | `api` |
+//! | `rescues` | `execute`: room for a standby's admissions | `api` |
+//! | `snapshot_store` | `snapshots` and `transfer`: files | `queries`, `execute` |
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
+use anyhow::Result;
 use parking_lot::Mutex;
 use tallyrun_ledger::Registry;
-use tallyrun_protocol::{
-    Committee, Genesis, Height, SecretKey, ValidatorId,
-    api::{Health, Problem},
-};
-use tokio::sync::mpsc;
+use tallyrun_protocol::{Committee, Genesis, SecretKey, ValidatorId};
 
 use crate::{
     Config,
-    admission::{holds::Holds, rescues::RescueBudget, rules::NodeStatus, tickets::Tickets},
-    api::{latest::Latest, old_blocks::OldBlocks},
-    execution::{certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
+    admission::{holds::Holds, rescues::RescueBudget, tickets::Tickets},
+    api::{self, latest::Latest},
+    execution::{self, certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
     metrics::Metrics,
-    ordering::input::Input,
-    runtime::stop::Stop,
-    sync::snapshots::{Search, SnapshotStore},
+    ordering::{self, input::Mailbox},
+    runtime::{published::Writer, stop::Stop},
+    sync::{
+        queries,
+        snapshots::{SnapshotStore, state_sync, writer},
+    },
 };
 
-/// A certificate normally follows execution within a fraction of a second.
-const MAX_CERTIFICATE_WAIT: Duration = Duration::from_secs(5);
-
-pub struct Shared {
-    pub config: Config,
-    pub genesis: Genesis,
-    pub committee: Arc<Committee>,
+/// What exists before any thread does.
+pub struct Parts {
+    pub config: Arc<Config>,
+    pub genesis: Arc<Genesis>,
     pub me: ValidatorId,
     pub identity: SecretKey,
     pub links: tallyrun_net::Sender,
     pub history: tallyrun_store::Reader,
-    /// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more
-    /// than the lane has room for.
-    pub ordering: mpsc::UnboundedSender<Input>,
-    pub node_status: Mutex<NodeStatus>,
-    pub sigverify: SigVerify,
-    pub execution_queue: ExecutionQueue,
-    pub certification: Certification,
-    pub registry: Mutex<Arc<Registry>>,
-    pub snapshot_store: SnapshotStore,
-    /// Written by the `transfer` thread alone.
-    pub snapshot_search: Mutex<Option<Search>>,
-    pub old_blocks: OldBlocks,
-    pub tickets: Tickets,
-    pub holds: Holds,
-    pub rescues: Mutex<RescueBudget>,
-    pub latest: Latest,
-    pub metrics: Metrics,
+    pub ordering: Mailbox,
     pub stop: Stop,
 }
 
-impl Shared {
-    pub fn tell_ordering(&self, input: Input) {
-        // It is gone only when the validator is stopping.
-        let _ = self.ordering.send(input);
-    }
+/// The handles of each thread, under its name.
+pub struct Dealt {
+    pub ordering: ordering::driver::Handles,
+    pub disk: ordering::disk::Handles,
+    pub queries: queries::Handles,
+    pub signatures: Arc<SigVerify>,
+    pub execute: execution::driver::Handles,
+    pub snapshots: writer::Handles,
+    pub transfer: state_sync::Handles,
+    pub api: api::shared::Shared,
+}
 
-    pub fn answering(&self) -> Result<(), Problem> {
-        let progress = self.certification.progress();
-        self.node_status.lock().answering(&progress)
-    }
+pub fn deal(parts: Parts) -> Result<Dealt> {
+    let Parts { config, genesis, me, identity, links, history, ordering, stop } = parts;
+    let committee = Arc::new(Committee::new(&genesis)?);
+    let metrics = Arc::new(Metrics::default());
 
-    pub fn nearly_answering(&self) -> Option<Height> {
-        let progress = self.certification.progress();
-        self.node_status.lock().nearly_answering(&progress)
-    }
+    let (node_status, snapshot_search) = (Writer::default(), Writer::default());
+    let registry = Writer::new(Arc::new(Registry::new(&genesis)?));
+    let latest = Writer::<Latest>::default();
 
-    pub fn health(&self) -> Health {
-        let node_status = self.node_status.lock().clone();
-        let reachable = 1 + self.links.links().iter().filter(|(_, link)| link.connected).count();
-        let quorum = self.committee.quorum();
-        let refusal = self.answering().and(node_status.accepting(&self.config.admission));
-        let reason = match refusal {
-            _ if reachable < quorum && !self.certification.progress().diverged => Some(format!(
-                "no quorum: {reachable} validators are connected, and it takes {quorum}"
-            )),
-            Err(problem) => Some(problem.message),
-            Ok(()) if !node_status.status.voting => Some("not voting yet after its start".into()),
-            Ok(()) => self.certification.waiting_for(MAX_CERTIFICATE_WAIT).map(|height| {
-                format!("waiting for {quorum} validators to execute and endorse height {height}")
-            }),
-        };
-        let reason = match (reason, *self.snapshot_search.lock()) {
-            (Some(reason), Some(search)) => Some(format!("{reason}; {search}")),
-            (reason, _) => reason,
-        };
-        Health { healthy: reason.is_none(), reason }
-    }
+    let sigverify = Arc::new(SigVerify::new(&genesis, config.execution.signature_threads)?);
+    let execution_queue = Arc::new(ExecutionQueue::default());
+    let certification = Arc::new(Certification::new(metrics.stages.certificate.clone()));
+    let tickets = Arc::new(Tickets::default());
+    let holds = Arc::new(Holds::new(me, committee.size()));
+    let rescues = Arc::new(Mutex::new(RescueBudget::new(committee.size())));
+    let snapshot_store = Arc::new(SnapshotStore::new(&config.data));
+
+    Ok(Dealt {
+        api: api::shared::Shared {
+            config: config.clone(),
+            genesis: genesis.clone(),
+            committee: committee.clone(),
+            me,
+            identity,
+            links: links.clone(),
+            history: history.clone(),
+            ordering: ordering.clone(),
+            node_status: node_status.reader(),
+            execution_queue: execution_queue.clone(),
+            certification: certification.clone(),
+            registry: registry.reader(),
+            snapshot_search: snapshot_search.reader(),
+            old_blocks: Default::default(),
+            tickets: tickets.clone(),
+            holds: holds.clone(),
+            rescues: rescues.clone(),
+            latest: latest.reader(),
+            metrics: metrics.clone(),
+            stop,
+        },
+        ordering: ordering::driver::Handles {
+            config: config.clone(),
+            genesis: genesis.clone(),
+            committee: committee.clone(),
+            me,
+            links: links.clone(),
+            node_status,
+            sigverify: sigverify.clone(),
+            execution_queue: execution_queue.clone(),
+            certification: certification.clone(),
+            holds: holds.clone(),
+            metrics: metrics.clone(),
+        },
+        disk: ordering::disk::Handles {
+            min_free_mib: config.admission.min_free_mib,
+            ordering: ordering.clone(),
+            metrics: metrics.clone(),
+        },
+        queries: queries::Handles {
+            committee: committee.clone(),
+            links: links.clone(),
+            history: history.clone(),
+            snapshot_store: snapshot_store.clone(),
+            metrics: metrics.clone(),
+        },
+        signatures: sigverify.clone(),
+        snapshots: writer::Handles {
+            config: config.clone(),
+            history: history.clone(),
+            snapshot_store: snapshot_store.clone(),
+        },
+        transfer: state_sync::Handles {
+            config: config.clone(),
+            genesis: genesis.clone(),
+            committee: committee.clone(),
+            links,
+            history: history.clone(),
+            execution_queue: execution_queue.clone(),
+            certification: certification.clone(),
+            snapshot_store: snapshot_store.clone(),
+            snapshot_search,
+        },
+        execute: execution::driver::Handles {
+            config,
+            genesis,
+            committee,
+            me,
+            history,
+            ordering,
+            sigverify,
+            execution_queue,
+            certification,
+            registry,
+            snapshot_store,
+            tickets,
+            holds,
+            rescues,
+            latest,
+            metrics,
+        },
+    })
 }

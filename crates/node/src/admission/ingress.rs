@@ -25,10 +25,10 @@ use crate::{
         address::{Address, timed},
         memory::Held,
         problem::{refuse, retry},
+        shared::Shared,
     },
     ordering::input::Input,
     runtime::clock,
-    shared::Shared,
 };
 
 const MAX_WAITING: usize = 4_096;
@@ -167,7 +167,7 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
         }
         if !admitted.is_empty() {
             shared.metrics.admitted_envelopes.inc_by(admitted.len() as u64);
-            shared.tell_ordering(Input::Submit(admitted, Instant::now()));
+            shared.ordering.tell(Input::Submit(admitted, Instant::now()));
         }
         tokio::task::yield_now().await;
     }

@@ -14,10 +14,7 @@ use super::{
     extract::{Path, Query, TimeoutMs},
     reply::{Format, Reply},
 };
-use crate::{
-    api::{address::Address, problem::retry},
-    shared::Shared,
-};
+use crate::api::{address::Address, problem::retry, shared::Shared};
 
 #[derive(Default, Deserialize)]
 #[serde(default)]

@@ -16,10 +16,7 @@ use super::{
     extract::{Query, TimeoutMs},
     reply::{Format, Reply},
 };
-use crate::{
-    api::{address::Address, history, problem::refuse},
-    shared::Shared,
-};
+use crate::api::{address::Address, history, problem::refuse, shared::Shared};
 
 const MAX_LIMIT: u64 = 1_024;
 /// A page ends with the block that takes its envelopes past this.

@@ -21,10 +21,10 @@ use crate::{
     api::{
         address::Address,
         history::{self, Search},
+        shared::Shared,
     },
     execution::certification::Place,
     runtime::clock,
-    shared::Shared,
 };
 
 #[derive(Default, Deserialize)]

@@ -12,13 +12,13 @@ use crate::{
     api::{
         address::Address,
         problem::{internal, refuse, retry},
+        shared::Shared,
     },
     execution::{
         certification::{ExecutedBlock, Place},
         sigverify,
     },
     runtime::clock,
-    shared::Shared,
 };
 
 pub enum Search {

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use parking_lot::Mutex;
 use schemars::JsonSchema;
 use serde::Serialize;
 use tallyrun_protocol::{Digest, Envelope, Height, Outcome, Transaction};
@@ -11,7 +10,7 @@ use tallyrun_state::Executed;
 const KEPT: usize = 12;
 
 #[derive(Default)]
-pub struct Latest(Mutex<VecDeque<Item>>);
+pub struct Latest(VecDeque<Item>);
 
 #[derive(Clone, Serialize, JsonSchema)]
 #[schemars(rename = "LatestTransaction")]
@@ -25,7 +24,7 @@ pub struct Item {
 
 impl Latest {
     /// `envelopes` are those that were given to be executed.
-    pub fn record(&self, executed: &Executed, envelopes: &[Envelope]) {
+    pub fn record(&mut self, executed: &Executed, envelopes: &[Envelope]) {
         let height = executed.checkpoint.height;
         let items = executed.results.iter().zip(&executed.kept).flat_map(|(result, &at)| {
             let entries = envelopes[at].content().entries.iter().zip(&result.outcomes);
@@ -38,12 +37,11 @@ impl Latest {
             })
         });
         let mut newest = VecDeque::from_iter(items.rev().take(KEPT));
-        let mut kept = self.0.lock();
-        newest.extend(kept.iter().take(KEPT - newest.len()).cloned());
-        *kept = newest;
+        newest.extend(self.0.iter().take(KEPT - newest.len()).cloned());
+        self.0 = newest;
     }
 
     pub fn newest_first(&self) -> VecDeque<Item> {
-        self.0.lock().clone()
+        self.0.clone()
     }
 }

@@ -14,7 +14,7 @@ use prometheus_client::{
 use tallyrun_net::{LinkStatus, Slowdown};
 use tallyrun_protocol::ValidatorId;
 
-use crate::{metrics::Label, shared::Shared};
+use crate::{api::shared::Shared, metrics::Label};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

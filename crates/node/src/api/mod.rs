@@ -19,6 +19,7 @@ pub mod problem;
 mod readers;
 mod reply;
 mod server;
+pub mod shared;
 mod socket;
 mod tls;
 
@@ -33,8 +34,8 @@ use axum::{
 use tallyrun_protocol::api::Code;
 
 pub use self::server::{bind, serve};
-use self::{problem::refuse, readers::Gate, reply::Refusal};
-use crate::{admission::ingress::Ingress, setup::config::Readers, shared::Shared};
+use self::{problem::refuse, readers::Gate, reply::Refusal, shared::Shared};
+use crate::{admission::ingress::Ingress, setup::config::Readers};
 
 fn router(shared: Arc<Shared>) -> Router {
     let ingress = Ingress::open(shared.clone());

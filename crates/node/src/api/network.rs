@@ -16,10 +16,9 @@ use super::{
     reply::{Format, Reply},
 };
 use crate::{
-    api::{history, problem::internal},
+    api::{history, problem::internal, shared::Shared},
     ordering::input::Input,
     runtime::clock,
-    shared::Shared,
 };
 
 const RECENT_SLOWDOWN: Duration = Duration::from_secs(10);
@@ -74,12 +73,12 @@ pub async fn assets(State(shared): State<Arc<Shared>>, format: Format) -> Reply 
 
 pub async fn latest(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     shared.answering()?;
-    Ok(format.reply(&shared.latest.newest_first()))
+    Ok(format.reply(&shared.latest.lock().newest_first()))
 }
 
 pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     let (reply, standings) = oneshot::channel();
-    shared.tell_ordering(Input::Standings(reply));
+    shared.ordering.tell(Input::Standings(reply));
     let standings = standings.await.map_err(internal)?;
     let links = shared.links.links();
     let validators = shared.committee.validators().zip(standings).map(|(id, standing)| {

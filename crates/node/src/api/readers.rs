@@ -14,7 +14,10 @@ use tallyrun_protocol::{
 };
 
 use super::reply::Reply;
-use crate::{api::problem::refuse, runtime::clock, shared::Shared};
+use crate::{
+    api::{problem::refuse, shared::Shared},
+    runtime::clock,
+};
 
 const REMEMBERED_PASSES: usize = 4_096;
 

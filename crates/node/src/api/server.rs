@@ -23,7 +23,7 @@ use super::{
     socket::Socket,
     tls,
 };
-use crate::{Hook, setup::config, shared::Shared};
+use crate::{Hook, api::shared::Shared, runtime::health_log, setup::config};
 
 /// Far more than any client of this API needs for a request's line and headers.
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -77,8 +77,10 @@ pub fn serve(
         let connections =
             Connections::new(shared.config.api.limits.clone(), shared.metrics.limited.clone());
         tokio::spawn(accept(tokio::net::TcpListener::from_std(socket)?, server, connections));
-        shared.stop.requested().await;
-        Ok(())
+        tokio::select! {
+            () = shared.stop.requested() => Ok(()),
+            never = health_log::run(|| shared.health()) => match never {},
+        }
     })
 }
 

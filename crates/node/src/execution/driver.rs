@@ -9,26 +9,34 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use tallyrun_executor::Executor;
+use tallyrun_ledger::Registry;
 use tallyrun_protocol::{
-    Batch, BatchBody, Block, CommittedBlock, Envelope, EnvelopeResult, Height,
+    Batch, BatchBody, Block, CommittedBlock, Committee, Envelope, EnvelopeResult, Genesis, Height,
+    ValidatorId,
 };
 use tallyrun_state::{Executed, Seal, Snapshot, State};
 use tallyrun_store::{self as store, Results};
 use tokio::sync::watch;
 
 use crate::{
+    Config,
+    admission::{holds::Holds, rescues::RescueBudget, tickets::Tickets},
+    api::latest::Latest,
     execution::{
         audit::DIVERGED_STATE,
-        certification::{Divergence, ExecutedBlock},
-        queue::{Read, Restoration, Task},
+        certification::{Certification, Divergence, ExecutedBlock},
+        queue::{ExecutionQueue, Read, Restoration, Task},
         replay::Replay,
+        sigverify::SigVerify,
         tentative::{Attempt, Tentative, UndoReason},
     },
     hooks::{BeforeBlock, Hook},
-    ordering::input::Input,
-    shared::Shared,
-    sync::snapshots::{Schedule, writer::Job},
+    metrics::Metrics,
+    ordering::input::{Input, Mailbox},
+    runtime::published::Writer,
+    sync::snapshots::{Schedule, SnapshotStore, writer::Job},
 };
 
 /// An account can hold any number of assets, so a turn of reads ends once it has listed this many.
@@ -37,8 +45,28 @@ const SNAPSHOT_POLL: Duration = Duration::from_millis(50);
 /// While catching up, a certificate is taken from the chain once in this many heights.
 const CERTIFICATE_STRIDE: u64 = 32;
 
+/// What this thread shares with others.
+pub struct Handles {
+    pub config: Arc<Config>,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub me: ValidatorId,
+    pub history: tallyrun_store::Reader,
+    pub ordering: Mailbox,
+    pub sigverify: Arc<SigVerify>,
+    pub execution_queue: Arc<ExecutionQueue>,
+    pub certification: Arc<Certification>,
+    pub registry: Writer<Arc<Registry>>,
+    pub snapshot_store: Arc<SnapshotStore>,
+    pub tickets: Arc<Tickets>,
+    pub holds: Arc<Holds>,
+    pub rescues: Arc<Mutex<RescueBudget>>,
+    pub latest: Writer<Latest>,
+    pub metrics: Arc<Metrics>,
+}
+
 pub struct Execution {
-    shared: Arc<Shared>,
+    shared: Handles,
     results: Results,
     before_block: Hook<BeforeBlock>,
     executor: Executor,
@@ -53,7 +81,7 @@ pub struct Execution {
 impl Execution {
     /// Loads the first state, which takes seconds for a large one. Ordering need not wait for it.
     pub fn start(
-        shared: Arc<Shared>,
+        shared: Handles,
         results: Results,
         snapshots: mpsc::Sender<Job>,
         before_block: Hook<BeforeBlock>,
@@ -102,7 +130,7 @@ impl Execution {
                 Task::ExecuteTentatively(block, batches) => {
                     self.attempt(&block, &batches);
                     let checkpoint = self.state.tip().checkpoint();
-                    self.shared.tell_ordering(Input::ExecutedTentatively(checkpoint));
+                    self.shared.ordering.tell(Input::ExecutedTentatively(checkpoint));
                 }
                 Task::ExecuteFromStore(height) => self.execute_from_store(height)?,
                 Task::Restore(restoration) => self.restore(*restoration),
@@ -156,7 +184,7 @@ impl Execution {
 
     fn take_snapshot(&mut self) {
         if let Some(snapshot) = self.begin_snapshot() {
-            // The keeper is gone only when the validator is stopping.
+            // The snapshot writer is gone only when the validator is stopping.
             let _ = self.snapshots.send((snapshot, self.last.clone()));
         }
     }
@@ -203,19 +231,20 @@ impl Execution {
         attempt: Attempt,
         committed_at: Option<Instant>,
     ) -> Result<()> {
-        let Shared { sigverify, certification, tickets, registry, metrics, .. } = &*self.shared;
+        let Handles { sigverify, certification, tickets, registry, metrics, .. } = &self.shared;
         let Attempt { executed, envelopes, took, shown, .. } = attempt;
         let work = committed.block.work - self.last.checkpoint.work;
         let kept = kept_share(committed, &envelopes, &executed);
-        self.shared.node_status.lock().overload.executed(work, kept, executed.transactions, took);
+        let transactions = executed.transactions;
+        self.shared.ordering.tell(Input::ExecutionTime { work, kept, transactions, took });
         metrics.unpaid(&executed.unpaid_work(
             self.shared.committee.size(),
             &committed.batches,
             &envelopes,
         ));
-        self.shared.latest.record(&executed, &envelopes);
-        let Executed { checkpoint, results, tree, transactions, .. } = executed;
-        self.shared.tell_ordering(Input::Executed(checkpoint));
+        self.shared.latest.lock().record(&executed, &envelopes);
+        let Executed { checkpoint, results, tree, .. } = executed;
+        self.shared.ordering.tell(Input::Executed(checkpoint));
 
         // In this order: whoever sees the height as executed must find its results in the store.
         self.results.append(&checkpoint, &results)?;
@@ -244,7 +273,7 @@ impl Execution {
 
     /// Consensus reports only new certificates, so old blocks are checked against those they carry.
     fn adopt_certificate(&self, block: &Block) {
-        let Shared { certification, committee, .. } = &*self.shared;
+        let Handles { certification, committee, .. } = &self.shared;
         let wanted = certification.progress().certified + CERTIFICATE_STRIDE;
         let carried = block.certificate.as_ref().filter(|it| it.checkpoint.height >= wanted);
         if let Some(certificate) = carried.filter(|it| it.verify(committee).is_ok()) {
@@ -264,7 +293,7 @@ impl Execution {
             "DIVERGED from the certified state: answering no more; run `tallyrun audit`"
         );
         let path = self.shared.config.data.join(DIVERGED_STATE);
-        // There is one snapshot at a time, and the keeper may still be writing its own.
+        // There is one snapshot at a time, and the snapshot writer may still be writing its own.
         let snapshot = loop {
             match self.begin_snapshot() {
                 Some(snapshot) => break snapshot,
@@ -280,14 +309,14 @@ impl Execution {
 
 /// Passes on what a snapshot's seal holds. After a crash the chain may end before its block, and
 /// no stored block may carry its certificate, without which the heights up to it have no proof.
-fn announce(shared: &Shared, results: &Results, Seal { proof, block }: Seal) {
-    shared.tell_ordering(Input::Restored(block));
+fn announce(shared: &Handles, results: &Results, Seal { proof, block }: Seal) {
+    shared.ordering.tell(Input::Restored(block));
     results.certify(&proof.certificate);
     shared.certification.certified(proof.certificate);
 }
 
 /// Tells the other threads of a state that did not come from executing the block before.
-fn begin_at(shared: &Shared, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
+fn begin_at(shared: &Handles, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
     let checkpoint = state.checkpoint();
     let block = Arc::new(match shared.history.results(checkpoint.height) {
         Ok(Some((stored, results))) if stored == checkpoint => {
@@ -298,7 +327,7 @@ fn begin_at(shared: &Shared, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
         _ => ExecutedBlock::loaded(checkpoint),
     });
     if checkpoint.height > Height(0) {
-        shared.tell_ordering(Input::Executed(checkpoint));
+        shared.ordering.tell(Input::Executed(checkpoint));
     }
     *shared.registry.lock() = state.registry().clone();
     shared.certification.executed(block.clone());

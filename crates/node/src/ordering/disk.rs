@@ -1,7 +1,10 @@
 //! The thread that waits for the disk, so that ordering never does.
 
 use std::{
-    sync::mpsc::{Receiver, RecvTimeoutError},
+    sync::{
+        Arc,
+        mpsc::{Receiver, RecvTimeoutError},
+    },
     time::{Duration, Instant},
 };
 
@@ -9,15 +12,25 @@ use anyhow::Result;
 use tallyrun_consensus::SyncId;
 use tallyrun_store::{Disk, Error};
 
-use crate::{ordering::input::Input, shared::Shared};
+use crate::{
+    metrics::Metrics,
+    ordering::input::{Input, Mailbox},
+};
 
 /// How often the free space is measured, and a sync that found none is tried again.
 const PERIOD: Duration = Duration::from_millis(250);
 
+/// What this thread shares with others.
+pub struct Handles {
+    pub min_free_mib: u64,
+    pub ordering: Mailbox,
+    pub metrics: Arc<Metrics>,
+}
+
 /// Serves all waiting requests with one sync, until the ordering thread has gone.
-pub fn serve(shared: &Shared, disk: &Disk, requests: Receiver<SyncId>) -> Result<()> {
-    let (mut wanted, mut next_measurement, mut low, mut was_full) =
-        (None, Instant::now(), false, false);
+pub fn serve(shared: &Handles, disk: &Disk, requests: Receiver<SyncId>) -> Result<()> {
+    let (mut wanted, mut next_measurement, mut free_bytes, mut was_full) =
+        (None, Instant::now(), u64::MAX, false);
     loop {
         match requests.recv_timeout(PERIOD) {
             Ok(first) => wanted = requests.try_iter().chain([first]).chain(wanted).max(),
@@ -28,7 +41,7 @@ pub fn serve(shared: &Shared, disk: &Disk, requests: Receiver<SyncId>) -> Result
         if let Some(id) = wanted {
             match disk.sync() {
                 Ok(()) => {
-                    shared.tell_ordering(Input::Synced(id));
+                    shared.ordering.tell(Input::Synced(id));
                     shared.metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
                     wanted = None;
                 }
@@ -36,15 +49,17 @@ pub fn serve(shared: &Shared, disk: &Disk, requests: Receiver<SyncId>) -> Result
                 Err(error) => return Err(error.into()),
             }
         }
-        if started >= next_measurement {
+        let measures = started >= next_measurement;
+        if measures {
             next_measurement = started + PERIOD;
-            let free_bytes = disk.free_bytes()?;
-            shared.node_status.lock().disk_free_bytes = free_bytes;
-            low = free_bytes >> 20 < shared.config.admission.min_free_mib;
+            free_bytes = disk.free_bytes()?;
         }
-        let full = low || wanted.is_some();
-        if full != std::mem::replace(&mut was_full, full) {
-            shared.node_status.lock().disk_full = full;
+        let full = free_bytes >> 20 < shared.min_free_mib || wanted.is_some();
+        let changed = full != std::mem::replace(&mut was_full, full);
+        if measures || changed {
+            shared.ordering.tell(Input::DiskSpace { free_bytes, full });
+        }
+        if changed {
             match full {
                 true => tracing::error!("the disk is nearly full: refusing submissions"),
                 false => tracing::info!("the disk has room again"),

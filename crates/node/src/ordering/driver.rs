@@ -11,21 +11,24 @@ use anyhow::Result;
 use bytes::Bytes;
 use tallyrun_consensus::{Action, Bls, Consensus, Event, Now, Record, Recovered, Setup, SyncId};
 use tallyrun_net::Receiver;
-use tallyrun_protocol::{BatchBody, Block, Timestamp, ValidatorId, ValidatorKeys};
+use tallyrun_protocol::{
+    BatchBody, Block, Committee, Genesis, Timestamp, ValidatorId, ValidatorKeys,
+};
 use tallyrun_store::{self as store, Results, Store};
 use tokio::sync::mpsc;
 
 use crate::{
-    Hook, Interceptor, Outgoing,
-    admission::lag::Lag,
+    Config, Hook, Interceptor, Outgoing,
+    admission::{holds::Holds, lag::Lag, rules::NodeStatus},
+    execution::{certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
+    metrics::Metrics,
     ordering::{
         attention::{self, Attention},
         input::Input,
         own_lane::OwnLane,
         peer_message::PeerMessage,
     },
-    runtime::clock,
-    shared::Shared,
+    runtime::{clock, published::Writer},
     sync::{backfill, queries::Query, snapshots::message::Reply},
 };
 
@@ -34,6 +37,21 @@ const MAX_SLEEP_MS: u64 = 1_000;
 const MEASURE_PERIOD_MS: u64 = 1_000;
 /// Longer than any vote, timeout or endorsement.
 const SHORT_FRAME_BYTES: usize = 512;
+
+/// What this thread shares with others.
+pub struct Handles {
+    pub config: Arc<Config>,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub me: ValidatorId,
+    pub links: tallyrun_net::Sender,
+    pub node_status: Writer<NodeStatus>,
+    pub sigverify: Arc<SigVerify>,
+    pub execution_queue: Arc<ExecutionQueue>,
+    pub certification: Arc<Certification>,
+    pub holds: Arc<Holds>,
+    pub metrics: Arc<Metrics>,
+}
 
 /// The ends of the queues to the threads that work for this one.
 pub struct Helpers {
@@ -44,7 +62,7 @@ pub struct Helpers {
 }
 
 pub struct Ordering {
-    shared: Arc<Shared>,
+    shared: Handles,
     core: Consensus,
     store: Store,
     results: Results,
@@ -67,7 +85,7 @@ pub struct Ordering {
 
 impl Ordering {
     pub fn new(
-        shared: Arc<Shared>,
+        shared: Handles,
         keys: ValidatorKeys,
         (store, recovered): (Store, Recovered),
         helpers: Helpers,
@@ -184,6 +202,13 @@ impl Ordering {
             Input::Synced(id) => {
                 self.held_back = false;
                 self.core.handle(now, Event::Synced(id));
+            }
+            Input::DiskSpace { free_bytes, full } => {
+                let mut node_status = self.shared.node_status.lock();
+                (node_status.disk_free_bytes, node_status.disk_full) = (free_bytes, full);
+            }
+            Input::ExecutionTime { work, kept, transactions, took } => {
+                self.shared.node_status.lock().overload.executed(work, kept, transactions, took);
             }
             Input::Executed(checkpoint) => {
                 self.lag.executed(checkpoint.work);

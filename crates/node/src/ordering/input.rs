@@ -1,15 +1,44 @@
 //! What the other threads tell the ordering thread.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tallyrun_consensus::{Standing, SyncId};
 use tallyrun_protocol::{Block, Checkpoint, Envelope};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
+
+/// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more than
+/// the lane has room for.
+#[derive(Clone)]
+pub struct Mailbox(mpsc::UnboundedSender<Input>);
+
+impl Mailbox {
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<Input>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    pub fn tell(&self, input: Input) {
+        // The ordering thread is gone only when the validator is stopping.
+        let _ = self.0.send(input);
+    }
+}
 
 pub enum Input {
     /// Envelopes that the ingress admitted, and when.
     Submit(Vec<Envelope>, Instant),
     Synced(SyncId),
+    /// `full` also holds while a sync finds no room.
+    DiskSpace {
+        free_bytes: u64,
+        full: bool,
+    },
+    /// How long a committed block took to execute. `kept` is the share of it that passed the filter.
+    ExecutionTime {
+        work: u64,
+        kept: f64,
+        transactions: usize,
+        took: Duration,
+    },
     /// Of a committed block.
     Executed(Checkpoint),
     ExecutedTentatively(Checkpoint),

@@ -3,4 +3,5 @@
 pub mod clock;
 pub mod health_log;
 pub mod process;
+pub mod published;
 pub mod stop;

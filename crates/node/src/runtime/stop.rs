@@ -45,6 +45,17 @@ impl Threads {
         Ok(())
     }
 
+    pub fn spawn_infallible(
+        &mut self,
+        name: &str,
+        work: impl FnOnce() + Send + 'static,
+    ) -> Result<()> {
+        self.spawn(name, || {
+            work();
+            Ok(())
+        })
+    }
+
     /// Waits for every thread, and returns the first failure.
     pub fn join(&mut self) -> Result<()> {
         let join = |handle: JoinHandle<_>| {

@@ -2,17 +2,24 @@
 //! budget, so that neither validators catching up nor liars slow anybody else.
 
 use std::{
-    sync::mpsc::{self, Receiver, SyncSender},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, SyncSender},
+    },
     time::{Duration, Instant},
 };
 
-use tallyrun_protocol::{Urgency, ValidatorId};
+use tallyrun_protocol::{Committee, Urgency, ValidatorId};
 
 use crate::{
+    metrics::Metrics,
     ordering::peer_message::PeerMessage,
     runtime::clock,
-    shared::Shared,
-    sync::{backfill, budget::Budget, snapshots::message::Request},
+    sync::{
+        backfill,
+        budget::Budget,
+        snapshots::{SnapshotStore, message::Request},
+    },
 };
 
 /// For all peers together.
@@ -23,6 +30,15 @@ const CPU_SHARE: f64 = 0.5;
 const QUERY_BYTES: usize = 16 << 10;
 /// A peer that has not taken this much of its earlier answers gets no more.
 const MAX_UNSENT_BYTES: u64 = 8 << 20;
+
+/// What this thread shares with others.
+pub struct Handles {
+    pub committee: Arc<Committee>,
+    pub links: tallyrun_net::Sender,
+    pub history: tallyrun_store::Reader,
+    pub snapshot_store: Arc<SnapshotStore>,
+    pub metrics: Arc<Metrics>,
+}
 
 pub enum Query {
     History(tallyrun_consensus::Query),
@@ -38,7 +54,7 @@ impl Query {
         }
     }
 
-    fn answer(&self, shared: &Shared) -> Vec<(Urgency, PeerMessage)> {
+    fn answer(&self, shared: &Handles) -> Vec<(Urgency, PeerMessage)> {
         match self {
             Self::History(query) => (query.answer(&shared.history).into_iter())
                 .map(|(urgency, message)| (urgency, PeerMessage::Consensus(message)))
@@ -65,7 +81,7 @@ pub fn queue(validators: usize) -> (SyncSender<Query>, Receiver<Query>) {
 }
 
 /// Runs until the ordering thread has gone.
-pub fn serve(shared: &Shared, queries: Receiver<Query>) {
+pub fn serve(shared: &Handles, queries: Receiver<Query>) {
     let mut budget = Budget::new(shared.committee.size(), 1.0, Instant::now());
     for query in queries {
         let (peer, now) = (query.asker(), Instant::now());

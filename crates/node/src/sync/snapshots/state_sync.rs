@@ -7,13 +7,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
 use rand::seq::SliceRandom;
-use tallyrun_protocol::{Checkpoint, Urgency, ValidatorId};
+use tallyrun_protocol::{Checkpoint, Committee, Genesis, Urgency, ValidatorId};
 use tallyrun_state::{Seal, State};
 use tallyrun_store::Disk;
 
@@ -21,9 +24,17 @@ use super::{
     download::Download,
     message::{Reply, Request},
     search::Search,
-    store::Origin,
+    store::{Origin, SnapshotStore},
 };
-use crate::{execution::queue::Restoration, ordering::peer_message::PeerMessage, shared::Shared};
+use crate::{
+    Config,
+    execution::{
+        certification::Certification,
+        queue::{ExecutionQueue, Restoration},
+    },
+    ordering::peer_message::PeerMessage,
+    runtime::published::Writer,
+};
 
 /// How long to gather offers, and how often to consider asking for them.
 const ROUND: Duration = Duration::from_secs(1);
@@ -43,11 +54,24 @@ pub fn queue(validators: usize) -> (SyncSender<(ValidatorId, Reply)>, Replies) {
     mpsc::sync_channel(256 + validators)
 }
 
+/// What this thread shares with others.
+pub struct Handles {
+    pub config: Arc<Config>,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub links: tallyrun_net::Sender,
+    pub history: tallyrun_store::Reader,
+    pub execution_queue: Arc<ExecutionQueue>,
+    pub certification: Arc<Certification>,
+    pub snapshot_store: Arc<SnapshotStore>,
+    pub snapshot_search: Writer<Option<Search>>,
+}
+
 /// The ordering thread has gone.
 struct Stopped;
 
 struct Transfer<'a> {
-    shared: &'a Shared,
+    shared: &'a Handles,
     disk: &'a Disk,
     replies: Replies,
     /// Those who took part in a failure. They get another chance when nobody else offers anything.
@@ -57,7 +81,7 @@ struct Transfer<'a> {
 }
 
 /// Runs until the ordering thread has gone.
-pub fn run(shared: &Shared, disk: &Disk, replies: Replies) {
+pub fn run(shared: &Handles, disk: &Disk, replies: Replies) {
     let mut transfer =
         Transfer { shared, disk, replies, distrusted: BTreeSet::new(), patience: FIRST_PATIENCE };
     let mut before = None;
@@ -67,7 +91,7 @@ pub fn run(shared: &Shared, disk: &Disk, replies: Replies) {
 impl Transfer<'_> {
     /// `before` is what had been executed a round ago.
     fn round(&mut self, before: &mut Option<Checkpoint>) -> Result<(), Stopped> {
-        let Shared { certification, history, links, .. } = self.shared;
+        let Handles { certification, history, links, .. } = self.shared;
         let executed = certification.last_executed().filter(|_| !certification.progress().diverged);
         let Some(executed) = executed else { return self.receive(ROUND / 10).map(drop) };
         let stuck = before.replace(executed).is_none_or(|before| before == executed);

@@ -16,8 +16,8 @@ use futures::FutureExt;
 use tallyrun_state::{Seal, Snapshot};
 use tallyrun_store::{Disk, Results};
 
-use super::store::Origin;
-use crate::{execution::certification::ExecutedBlock, shared::Shared};
+use super::store::{Origin, SnapshotStore};
+use crate::{Config, execution::certification::ExecutedBlock};
 
 const PRUNING_PERIOD: Duration = Duration::from_secs(1);
 const CERTIFICATE_POLL: Duration = Duration::from_millis(50);
@@ -28,8 +28,15 @@ const MAX_PROOF_LINKS: usize = 2_048;
 /// A snapshot, and the block after which it was begun.
 pub type Job = (Snapshot, Arc<ExecutedBlock>);
 
+/// What this thread shares with others.
+pub struct Handles {
+    pub config: Arc<Config>,
+    pub history: tallyrun_store::Reader,
+    pub snapshot_store: Arc<SnapshotStore>,
+}
+
 pub struct SnapshotWriter {
-    shared: Arc<Shared>,
+    shared: Handles,
     disk: Disk,
     results: Results,
     jobs: Receiver<Job>,
@@ -38,7 +45,7 @@ pub struct SnapshotWriter {
 }
 
 impl SnapshotWriter {
-    pub fn new(shared: Arc<Shared>, disk: Disk, results: Results, jobs: Receiver<Job>) -> Self {
+    pub fn new(shared: Handles, disk: Disk, results: Results, jobs: Receiver<Job>) -> Self {
         Self { shared, disk, results, jobs, next: None, stopping: false }
     }
 

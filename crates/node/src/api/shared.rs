@@ -1,0 +1,81 @@
+//! What the API's handlers have in common: the `api` thread's handles to the rest of the validator.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tallyrun_ledger::Registry;
+use tallyrun_protocol::{
+    Committee, Genesis, Height, SecretKey, ValidatorId,
+    api::{Health, Problem},
+};
+
+use crate::{
+    Config,
+    admission::{holds::Holds, rescues::RescueBudget, rules::NodeStatus, tickets::Tickets},
+    api::{latest::Latest, old_blocks::OldBlocks},
+    execution::{certification::Certification, queue::ExecutionQueue},
+    metrics::Metrics,
+    ordering::input::Mailbox,
+    runtime::{published::Reader, stop::Stop},
+    sync::snapshots::Search,
+};
+
+/// A certificate normally follows execution within a fraction of a second.
+const MAX_CERTIFICATE_WAIT: Duration = Duration::from_secs(5);
+
+pub struct Shared {
+    pub config: Arc<Config>,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub me: ValidatorId,
+    pub identity: SecretKey,
+    pub links: tallyrun_net::Sender,
+    pub history: tallyrun_store::Reader,
+    pub ordering: Mailbox,
+    pub node_status: Reader<NodeStatus>,
+    pub execution_queue: Arc<ExecutionQueue>,
+    pub certification: Arc<Certification>,
+    pub registry: Reader<Arc<Registry>>,
+    pub snapshot_search: Reader<Option<Search>>,
+    pub old_blocks: OldBlocks,
+    pub tickets: Arc<Tickets>,
+    pub holds: Arc<Holds>,
+    pub rescues: Arc<Mutex<RescueBudget>>,
+    pub latest: Reader<Latest>,
+    pub metrics: Arc<Metrics>,
+    pub stop: Stop,
+}
+
+impl Shared {
+    pub fn answering(&self) -> Result<(), Problem> {
+        let progress = self.certification.progress();
+        self.node_status.lock().answering(&progress)
+    }
+
+    pub fn nearly_answering(&self) -> Option<Height> {
+        let progress = self.certification.progress();
+        self.node_status.lock().nearly_answering(&progress)
+    }
+
+    pub fn health(&self) -> Health {
+        let node_status = self.node_status.lock().clone();
+        let reachable = 1 + self.links.links().iter().filter(|(_, link)| link.connected).count();
+        let quorum = self.committee.quorum();
+        let refusal = self.answering().and(node_status.accepting(&self.config.admission));
+        let reason = match refusal {
+            _ if reachable < quorum && !self.certification.progress().diverged => Some(format!(
+                "no quorum: {reachable} validators are connected, and it takes {quorum}"
+            )),
+            Err(problem) => Some(problem.message),
+            Ok(()) if !node_status.status.voting => Some("not voting yet after its start".into()),
+            Ok(()) => self.certification.waiting_for(MAX_CERTIFICATE_WAIT).map(|height| {
+                format!("waiting for {quorum} validators to execute and endorse height {height}")
+            }),
+        };
+        let reason = match (reason, *self.snapshot_search.lock()) {
+            (Some(reason), Some(search)) => Some(format!("{reason}; {search}")),
+            (reason, _) => reason,
+        };
+        Health { healthy: reason.is_none(), reason }
+    }
+}
