@@ -96,6 +96,34 @@ loom reported a deadlock in the new pool. Its model of `park` was blamed first, 
 stayed with a hand-written one. It comes from loom not ordering a plain store against a concurrent
 swap, and it went when that store became a swap.
 
+## The pool against rayon
+
+The executor has a pool of threads of its own, in 160 lines with one `unsafe` block, although the
+validator already uses rayon elsewhere. It stays because it is faster: on blocks of the usual size by
+half on 8 threads, and by three times on 32.
+
+    experiments/run rayon/pool
+
+I put rayon behind the same interface in two ways. *Iterator* is the usual one, a parallel iterator for
+which the caller waits. *Scope* is as near to our pool as rayon allows: the caller works too, and each
+thread starts on the shards that it had before. The table gives millions of transactions a second over
+5M accounts, for seeds 1, 2 and 3, at commit `be7f6b1`. The machine was a 32-core Xeon on which about ten
+other threads were running, and the build had no link-time optimisation. The serial loop did 0.44 to 0.77.
+
+| Workload, block | Threads | Our pool | Iterator | Scope |
+|---|---|---|---|---|
+| `market`, 8,000 | 2 | **0.91; 1.11; 0.78** | 0.58; 0.70; 0.63 | 0.73; 0.81; 0.74 |
+| | 8 | **2.26; 2.82; 2.12** | 1.02; 1.04; 0.98 | 1.46; 1.46; 1.45 |
+| | 32 | **2.73; 3.77; 2.96** | 0.58; 0.50; 0.48 | 0.88; 0.87; 0.83 |
+| `uniform`, 50,000 | 2 | 1.05; 1.06; 0.95 | 0.84; 0.86; 1.03 | 1.11; 0.96; 0.98 |
+| | 8 | **3.14; 2.88; 2.61** | 2.16; 2.19; 2.30 | 2.75; 2.61; 2.58 |
+| | 32 | **4.41; 3.24; 3.90** | 1.91; 1.86; 1.85 | 2.31; 2.19; 2.70 |
+
+The gap narrows as blocks grow, so it is a cost for each of a block's eight steps. My reading, which I did
+not test apart, is that rayon's threads fall asleep between two steps, and that a scope waits for every
+thread that it called, where ours waits only for those that have joined in. The other threads on the
+machine make that second cost larger than it would be on an idle one; a validator's machine is not idle either.
+
 ## The soak
 
 `tallyrun-lab soak` compares every outcome and root with serial execution, over random workloads,

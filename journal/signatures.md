@@ -1,5 +1,10 @@
 # Ed25519: which library, and what a bad signature costs
 
+Checking signatures is a validator's largest cost, and all validators must reach the same verdict on
+each. The default build checks them with `curve25519-dalek` on every processor. A library that is three
+times as fast with AVX-512 IFMA, but is an alpha release, is a feature that is off by default.
+[The last decision](#one-verifier-by-default) says why; the sections before it tell how we got there.
+
 ## The problem
 
 Every validator checks every envelope's signatures: 8,000 a second at 40,000 tx/s, and 70,000 if each
@@ -9,7 +14,7 @@ ZIP-215 rules, and leaves out `ed25519-dalek`, whose batched and single checks d
 
 ## The libraries
 
-    experiments/signatures/run
+    experiments/run signatures/libraries
 
 Microseconds for each signature, on a shared Xeon with AVX-512 IFMA. Half of the signatures are one
 venue's and the rest are 100 members'. Each figure is the best round of 0.4 s; a second run agreed
@@ -60,7 +65,7 @@ portable code above. The processor makes a difference of four times in the valid
 
 A group that is mostly bad costs twice as much as single checks would. That is why the validator does
 not rely on the search alone: an honest validator checks envelopes at its door, so a lane that has
-carried a bad signature is checked apart from then on (`node/src/screening.rs`). A liar spoils
+carried a bad signature is checked apart from then on (`node/src/execution/sigverify.rs`). A liar spoils
 everybody's group once, and after that only its own.
 
 Sealing an envelope of ten transactions takes 9.4 us for each signer, so a load generator needs under
@@ -86,13 +91,54 @@ I had hoped for more from adding up each key's terms and from 128-bit coefficien
 did both already. Using dalek everywhere would be simpler, and would triple the cost with IFMA. The price
 of two is that they must never disagree, so every test below gives its cases to both, on any processor.
 
+## One verifier by default
+
+After that change the processor chose which of two implementations gave a verdict that all validators
+must share, and one of the two was an alpha release. A single signature on which they differed would make
+the validators with one kind of processor diverge from the rest. Tests can look for such a signature, but
+cannot show that there is none. So the default build now has one implementation, `protocol/src/ed25519/dalek.rs`:
+both of ZIP-215's equations on `curve25519-dalek`, sharing the code that decodes a signature. Signing is
+`ed25519-dalek`'s. No byte of any signature changed.
+
+Microseconds for each signature, by the command above, at commit `ad93dc0` with the release profile, on a
+busy 32-core Xeon with IFMA. One run each:
+
+| Signatures | Default, all good | `commonware`, all good | Default, all bad | `commonware`, all bad |
+|---|---|---|---|---|
+| 2 | 40.1 | 18.0 | 31.2 | 18.1 |
+| 32 | 15.0 | 8.2 | 76.9 | 38.5 |
+| 400 | 11.6 | 4.3 | 104.8 | 52.7 |
+| 1,000 | 9.7 | 3.3 | 80.5 | 47.2 |
+| 4,000 | 8.1 | 2.7 | 92.5 | 56.4 |
+
+At 8,000 signatures a second in groups of 1,000 that is 0.078 of a core in place of 0.026. A validator
+with a machine to itself does not notice. A hundred on one machine with IFMA need five cores more, and
+without IFMA nothing changes.
+
+What else I considered, and left:
+
+- **`ed25519-zebra`** would spare us the 50 lines of equations, at the same speed. But it requires a
+  `curve25519-dalek` below 5.1, which is the release with a fix for wrong points and with machine-checked proofs of
+  the portable arithmetic.
+- **Dalek's own IFMA back end** gains 15 to 20% (the first table). It is where those wrong points came from, a
+  month before this was written, and it would again let the processor choose the newest code. Dalek still
+  chooses between AVX2 and its portable code, but those are one library's, and years old.
+- **Remembering decoded keys** between groups would spare one square root for each signer. A block has about a
+  hundred signers and over a thousand signatures, each of which needs a square root of its own.
+- **Coefficients of 64 bits** would halve the additions, and make a forgery pass once in 2^64 tries instead of 2^128.
+  We do not trade security for speed here.
+
+I was surprised by one thing. Without link-time optimisation, and built incrementally, Commonware's library cost 20 us
+in groups of 1,000, twice as much as the default in the same kind of build. Measure it only with the release profile
+as it is.
+
 ## How it is tested
 
-`protocol/src/ed25519/tests.rs` has ZIP-215 written out in ten lines on `curve25519-dalek`. That
-reference passes all of Wycheproof's 64-byte signatures, save that ZIP-215 allows a non-canonical `R`
-which Wycheproof forbids. Because of the framing only 13 of those vectors, all valid ones, can be
-given to the library unchanged. So the library is compared with the reference, single and batched,
-on our own messages: Wycheproof's keys and signatures, the 196 small-order pairs of ZIP-215, keys and
-nonces of mixed order, `s` plus multiples of the group order, every flipped bit, and errors that
-would cancel in a plain sum. Valgrind hides AVX-512, so running the tests under `valgrind --tool=none`
-covers the portable code on any machine; they pass there too.
+`protocol/src/ed25519/tests.rs` has ZIP-215 written out in ten lines. That reference passes all of
+Wycheproof's 64-byte signatures, save that ZIP-215 allows a non-canonical `R` which Wycheproof forbids.
+Because of the framing only 13 of those vectors, all valid ones, can be given to our checks unchanged. So
+the checks are compared with the reference, single and batched, on our own messages: Wycheproof's keys and
+signatures, the 196 small-order pairs of ZIP-215, keys and nonces of mixed order, `s` plus multiples of the
+group order, every flipped bit, and errors that would cancel in a plain sum. With
+`cargo test -p tallyrun-protocol --features commonware`, which CI runs, every case goes to Commonware's
+library too. That one shares no arithmetic with the reference.

@@ -12,6 +12,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -174,7 +175,10 @@ MODELS = ["--views 4 --restarts 1", "--views 3 --liars 0 --lost-disks 1 --restar
 
 def weakened_copy(copy, only):
     shutil.copytree(ROOT, copy, ignore=shutil.ignore_patterns("target", ".git"), dirs_exist_ok=True)
-    source = copy / "crates/consensus/src"
+    weaken(copy / "crates/consensus/src", only)
+
+
+def weaken(source, only):
     for number, (name, patches) in enumerate(WEAKENINGS.items(), 1):
         for file, text, replacement in patches if re.search(only, name) else []:
             code = (source / file).read_text()
@@ -195,7 +199,12 @@ def main():
     parser.add_argument("--threads", default=str(os.cpu_count()))
     parser.add_argument("--only", default="", help="those whose names match this pattern")
     parser.add_argument("--no-audit", action="store_true", help="demand harm, not just a broken rule")
+    parser.add_argument("--check", action="store_true", help="only check that every weakening applies")
     args = parser.parse_args()
+    if args.check:
+        with tempfile.TemporaryDirectory() as scratch:
+            weaken(shutil.copytree(ROOT / "crates/consensus/src", Path(scratch) / "src"), "")
+        return print(f"all {len(WEAKENINGS)} weakenings apply")
 
     copy = ROOT / "target/weakened"
     weakened_copy(copy, args.only)
