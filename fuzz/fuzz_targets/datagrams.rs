@@ -22,10 +22,22 @@ const CAPACITY: usize = 1_200;
 enum Step<'a> {
     Receive(&'a [u8]),
     /// A shard with small numbers, so that several of one parcel are likely to meet.
-    ReceiveShard { parcel: u8, length: u8, half_bytes: u8, parity: u8, index: u8, fill: u8 },
+    ReceiveShard {
+        parcel: u8,
+        length: u8,
+        half_bytes: u8,
+        parity: u8,
+        index: u8,
+        fill: u8,
+    },
     /// Gives the peer something to ask for and to report on.
-    Send { bytes: u16, urgent: bool },
-    Wait { ms: u16 },
+    Send {
+        bytes: u16,
+        urgent: bool,
+    },
+    Wait {
+        ms: u16,
+    },
 }
 
 fuzz_target!(|steps: Vec<Step>| {

@@ -22,6 +22,8 @@ const CONFIG: Config = Config {
     validator: ValidatorId(0),
     segment_bytes: 2_000,
     ids_per_run: 4,
+    stretch_bytes: u64::MAX,
+    reserved_bytes: 0,
 };
 
 struct Truth {

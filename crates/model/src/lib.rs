@@ -1,7 +1,7 @@
 //! Explores every way in which four validators can follow the safety rules for a few views.
 //!
-//! The rules are not modelled. [`table`] puts every question to the validator's own
-//! `tallyrun_consensus::rules`, and [`network`] plays the answers against an adversary who leads every
+//! The rules are not modelled. `table` puts every question to the validator's own
+//! `tallyrun_consensus::rules`, and `network` plays the answers against an adversary who leads every
 //! view and delivers every message. `docs/testing.md` says what that covers and what it leaves out.
 
 mod blocks;
