@@ -68,7 +68,7 @@ fn dispatch(command: Command) -> Result<bool> {
         Command::Validator(args) => run::validator::main(args).map(|()| true),
         #[cfg(target_os = "linux")]
         Command::CrashPoints(args) => tallyrun_lab::crash_points::run(&args),
-        Command::Sim(args) => Ok(sim::run(args)),
+        Command::Sim(args) => Ok(sim::run(&args)),
         Command::Forecast(args) => Ok(sim::forecast::run(&args)),
         Command::Exec(options) => exec::run(&options),
         Command::State(options) => exec::footprint::run(&options),

@@ -23,6 +23,8 @@ pub enum Role {
     /// One of two machines that run the honest code under the same keys.
     Twin,
     Liar(Kind),
+    /// Runs the honest code, but the searching adversary decides what comes of it.
+    Puppet,
 }
 
 /// One machine's part.
@@ -83,6 +85,7 @@ impl fmt::Display for Cast {
         write!(f, "{} validators", self.committee.size())?;
         self.faulty().into_iter().try_for_each(|id| match self.parts[id.index()].role {
             Role::Liar(kind) => write!(f, ", {id} {kind}"),
+            Role::Puppet => write!(f, ", {id} puppet"),
             _ => write!(f, ", {id} twin"),
         })
     }

@@ -5,7 +5,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tallyrun_consensus::{Config, ExecuteOn};
-use tallyrun_protocol::{BatchBody, Digest, Parameters};
+use tallyrun_protocol::{BatchBody, Digest, Parameters, ValidatorId};
 
 use super::{
     Dice, absence,
@@ -23,7 +23,7 @@ const RECOVERY_MS: u64 = 5_000;
 /// From then until every honest validator has proven all that was ever accepted.
 const SETTLING_MS: u64 = 10_000;
 /// The clocks of a healthy network are this close to the true time.
-const DRIFT_MS: i64 = 300;
+pub(super) const DRIFT_MS: i64 = 300;
 
 /// What the command line fixes. The seed decides the rest.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -143,7 +143,7 @@ fn draw_world(mut dice: Dice, options: Options) -> World {
     world
 }
 
-fn draw_config(dice: &mut Dice) -> Config {
+pub(super) fn draw_config(dice: &mut Dice) -> Config {
     Config {
         batch_period_ms: dice.random::<bool>().then(|| dice.random_range(1..200)),
         max_delay_ms: Config::default().max_delay_ms,
@@ -275,8 +275,27 @@ fn demand_settlement(world: &mut World) -> Checked {
     Ok(())
 }
 
-/// Whatever a peer sends, an honest validator keeps a bounded amount of it, and blames no friend.
 fn check_bounds(world: &World) -> Checked {
+    if let Some((id, peer)) = honest_suspicions(world).first() {
+        require!(false, Fairness, "{id} suspects {peer}");
+    }
+    check_memory(world)
+}
+
+/// Each honest validator that takes another for a liar, with that other.
+pub(super) fn honest_suspicions(world: &World) -> Vec<(ValidatorId, ValidatorId)> {
+    let mut pairs = Vec::new();
+    for machine in world.honest() {
+        let standings = machine.process.iter().flat_map(|process| process.core.standings());
+        let wronged = world.machines.iter().zip(standings);
+        let wronged = wronged.filter(|(peer, standing)| standing.misbehaviour.is_some() && peer.is_honest());
+        pairs.extend(wronged.map(|(peer, _)| (machine.part.id, peer.part.id)));
+    }
+    pairs
+}
+
+/// Whatever a peer sends, an honest validator keeps a bounded amount of it.
+pub(super) fn check_memory(world: &World) -> Checked {
     let Parameters { max_lane_work, max_block_work, .. } = world.cast.genesis.parameters;
     for machine in world.honest() {
         let (id, disk) = (machine.part.id, &machine.disk.synced);
@@ -287,15 +306,6 @@ fn check_bounds(world: &World) -> Checked {
             let work = disk.loose_work(lane);
             let limit = 4 * max_lane_work + max_block_work + ordered;
             require!(work <= limit, Bounds, "{id} keeps {work} of uncommitted work from {lane}");
-        }
-        let Some(process) = &machine.process else { continue };
-        for (peer, standing) in world.machines.iter().zip(process.core.standings()) {
-            require!(
-                !(standing.misbehaviour.is_some() && peer.is_honest()),
-                Fairness,
-                "{id} suspects {}",
-                peer.part.id
-            );
         }
     }
     Ok(())

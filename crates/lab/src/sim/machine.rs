@@ -124,7 +124,7 @@ impl Machine {
         };
         let liar = match role {
             Role::Liar(kind) => Some(Liar::new(kind, means(dice.random()))),
-            Role::Honest | Role::Twin => None,
+            Role::Honest | Role::Twin | Role::Puppet => None,
         };
         let committed = self.disk.synced.height();
         let snapshot = Height(committed.0.saturating_sub(dice.random_range(0..6)));

@@ -9,15 +9,19 @@ pub mod episode;
 mod executor;
 mod faults;
 pub mod forecast;
+mod gang;
 mod machine;
 mod narrate;
 mod network;
 mod scheme;
+pub mod search;
 mod violation;
+mod witness;
 mod world;
 
 use std::{
     cell::Cell,
+    fmt::Display,
     num::NonZero,
     ops::Range,
     panic,
@@ -26,6 +30,7 @@ use std::{
     time::Instant,
 };
 
+use clap::ValueEnum;
 use tallyrun_protocol::Digest;
 
 use episode::{Options, Summary};
@@ -43,6 +48,8 @@ pub struct Args {
     seeds: Range<u64>,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    search: search::Options,
     /// Stop after this many seeds have failed.
     #[arg(long, default_value_t = 10)]
     max_failures: usize,
@@ -52,42 +59,62 @@ pub struct Args {
 }
 
 /// Runs the seeds, reports on them, and says whether all passed.
-pub fn run(Args { seeds, options, max_failures, threads }: Args) -> bool {
-    let report_panic = panic::take_hook();
+pub fn run(args: &Args) -> bool {
+    let (report_panic, flags) = (panic::take_hook(), args.flags());
+    let replay = move |seed| format!("replay: tallyrun-lab sim --seeds {seed}{flags} --verbose");
+    let replay_panic = replay.clone();
     panic::set_hook(Box::new(move |panic| {
         report_panic(panic);
-        SEED.get().into_iter().for_each(|seed| report_failure(seed, options, "Panic"));
+        SEED.get()
+            .into_iter()
+            .for_each(|seed| println!("seed {seed}: Panic\n  {}", replay_panic(seed)));
     }));
 
+    let Args { options, search, .. } = args;
+    if search.adversary {
+        let play = |seed| search::run(seed, options.validators, search, options.verbose);
+        run_seeds(args, play, report_nearest)
+    } else {
+        let explain = |seed, violation| format!("{violation}\n  {}", replay(seed));
+        let play = |seed| episode::run(seed, *options).map_err(|found| explain(seed, found));
+        run_seeds(args, play, report_totals)
+    }
+}
+
+fn run_seeds<T: Send, E: Display>(
+    Args { seeds, max_failures, threads, .. }: &Args,
+    play: impl Fn(u64) -> Result<T, E> + Sync,
+    report: fn(&[(u64, T)]),
+) -> bool {
     let (began, next, failures) =
         (Instant::now(), AtomicU64::new(seeds.start), AtomicUsize::new(0));
     let work = || {
         let mut passed = Vec::new();
-        while failures.load(Ordering::Relaxed) < max_failures {
+        while failures.load(Ordering::Relaxed) < *max_failures {
             let seed = next.fetch_add(1, Ordering::Relaxed);
             if !seeds.contains(&seed) {
                 break;
             }
             SEED.set(Some(seed));
-            match episode::run(seed, options) {
+            match play(seed) {
                 Ok(summary) => passed.push((seed, summary)),
-                Err(violation) => {
+                Err(failure) => {
                     failures.fetch_add(1, Ordering::Relaxed);
-                    report_failure(seed, options, &violation.to_string());
+                    println!("seed {seed}: {failure}");
                 }
             }
         }
         passed
     };
     let mut passed: Vec<_> = thread::scope(|scope| {
-        let workers: Vec<_> = (0..thread_count(threads)).map(|_| scope.spawn(work)).collect();
+        let workers: Vec<_> = (0..thread_count(*threads)).map(|_| scope.spawn(work)).collect();
         workers.into_iter().flat_map(|worker| worker.join().expect("a seed panicked")).collect()
     });
     passed.sort_by_key(|&(seed, _)| seed);
 
     let failures = failures.into_inner();
     println!("{} seeds passed and {failures} failed in {:.1?}", passed.len(), began.elapsed());
-    report_totals(&passed);
+    report(&passed);
     failures == 0
 }
 
@@ -104,20 +131,41 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
     if seeds.is_empty() { Err("the range is empty: A..B leaves out B".into()) } else { Ok(seeds) }
 }
 
-fn report_failure(seed: u64, options: Options, what: &str) {
-    let Options { validators, twins, no_audit, absence, early_absence, liars, fast_clocks, .. } =
-        options;
-    let flags = [
-        validators.map(|validators| format!(" --validators {validators}")),
-        twins.map(|twins| format!(" --twins {twins}")),
-        liars.map(|kind| format!(" --liars {kind}")),
-        fast_clocks.then(|| " --fast-clocks".into()),
-        no_audit.then(|| " --no-audit".into()),
-        absence.then(|| " --absence".into()),
-        early_absence.then(|| " --early-absence".into()),
-    ];
-    let flags: String = flags.into_iter().flatten().collect();
-    println!("seed {seed}: {what}\n  replay: tallyrun-lab sim --seeds {seed}{flags} --verbose");
+impl Args {
+    /// Those that a replay needs.
+    fn flags(&self) -> String {
+        let Options {
+            validators, twins, no_audit, absence, early_absence, liars, fast_clocks, ..
+        } = self.options;
+        let search::Options { adversary, delta_ms, aim, patience, .. } = self.search;
+        let flags = [
+            validators.map(|validators| format!(" --validators {validators}")),
+            twins.map(|twins| format!(" --twins {twins}")),
+            liars.map(|kind| format!(" --liars {kind}")),
+            fast_clocks.then(|| " --fast-clocks".into()),
+            no_audit.then(|| " --no-audit".into()),
+            absence.then(|| " --absence".into()),
+            early_absence.then(|| " --early-absence".into()),
+            adversary.then(|| format!(" --adversary --delta-ms {delta_ms} --patience {patience}")),
+            aim.map(|aim| format!(" --aim {aim}")),
+        ];
+        flags.into_iter().flatten().collect()
+    }
+}
+
+/// Says how near the adversary came to each of its aims.
+fn report_nearest(passed: &[(u64, search::Summary)]) {
+    let total = |of: fn(&search::Summary) -> u64| passed.iter().map(|(_, it)| of(it)).sum::<u64>();
+    let (trials, seconds) = (total(|it| it.trials), total(|it| it.simulated_ms) / 1_000);
+    println!("{trials} strategies tried, {seconds} s simulated");
+    for &aim in search::Aim::value_variants() {
+        let harms = passed.iter().filter_map(|(seed, summary)| {
+            summary.nearest.iter().find(|(of, _)| *of == aim).map(|(_, harm)| (seed, harm))
+        });
+        if let Some((seed, harm)) = harms.max_by(|a, b| a.1.level(aim).total_cmp(&b.1.level(aim))) {
+            println!("at worst {} (seed {seed})", harm.describe(aim));
+        }
+    }
 }
 
 fn report_totals(passed: &[(u64, Summary)]) {

@@ -39,7 +39,7 @@ pub fn action(action: &Action) -> String {
     }
 }
 
-fn message(message: &Message) -> String {
+pub fn message(message: &Message) -> String {
     match message {
         Message::Proposal(proposal) => {
             format!("proposal {} {}", block(&proposal.block), certificates(&proposal.certificates))

@@ -10,7 +10,7 @@ use rand::RngExt;
 use tallyrun_consensus::Message;
 use tallyrun_protocol::{Urgency, View};
 
-use super::Dice;
+use super::{Dice, gang::view_of};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
@@ -88,6 +88,11 @@ impl Network {
         Self { weather: Weather::default(), writes: 0, lazy_ms, links }
     }
 
+    /// For a world in which the adversary decides how long each message takes.
+    pub fn without_delays(machines: usize) -> Self {
+        Self::new(&vec![vec![0; machines]; machines], 0)
+    }
+
     /// Cuts the links for which `cut(from, to)` holds, and mends the others.
     pub fn partition(&mut self, mut cut: impl FnMut(usize, usize) -> bool) {
         for (from, row) in self.links.iter_mut().enumerate() {
@@ -159,14 +164,5 @@ impl Network {
         let lost = link.cut || dice.random_bool(weather.loss_percent / 100.0);
         let arrivals = if lost { [None, None] } else { [Some(first), second] };
         Passage::Sent(mem::take(&mut link.waiting), arrivals)
-    }
-}
-
-fn view_of(message: &Message) -> Option<View> {
-    match message {
-        Message::Proposal(proposal) => Some(proposal.block.view),
-        Message::Vote(vote) => Some(vote.view),
-        Message::Timeout(timeout) => Some(timeout.view),
-        _ => None,
     }
 }

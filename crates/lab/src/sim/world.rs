@@ -17,9 +17,11 @@ use super::{
     audit::Audit,
     cast::Cast,
     chain::{Chain, Life, Submission},
+    gang::Gang,
     machine::{Machine, Process},
     network::{Network, Packet, Passage},
     violation::Checked,
+    witness::Witness,
 };
 
 /// How often a validator asks itself whether it needs a snapshot.
@@ -53,6 +55,9 @@ pub struct World {
     pub load: Option<Load>,
     pub chain: Chain,
     pub audit: Option<Audit>,
+    /// If there is one, it carries the messages in place of the network.
+    pub gang: Option<Gang>,
+    pub witness: Option<Witness>,
     /// Prints every event and action.
     pub verbose: bool,
     /// Prints the decisions that honest validators would log.
@@ -77,6 +82,8 @@ impl World {
             load: Some(load),
             chain: Chain::new(genesis.clone(), cast.genesis.parameters),
             audit: Some(Audit::new(genesis, enough)),
+            gang: None,
+            witness: None,
             cast,
             verbose: false,
             explains: false,
@@ -139,7 +146,9 @@ impl World {
         let (life, lane, at) = (host.life, host.part.id, self.now);
         let followed = host.is_honest().then_some(Submission { life, lane, at, height: None });
         let process = host.process.as_mut().filter(|_| host.paused_until <= at)?;
-        if process.liar.as_ref().is_some_and(|liar| !liar.takes_envelopes()) {
+        if process.liar.as_ref().is_some_and(|liar| !liar.takes_envelopes())
+            || self.gang.as_ref().is_some_and(|gang| gang.refuses_envelopes(lane))
+        {
             return None;
         }
         let waiting = process.inbox.iter().map(|event| match event {

@@ -12,6 +12,7 @@ use crate::sim::{
     audit::Signer,
     cast::EPOCH,
     chain::Life,
+    gang::Delivery,
     machine::Process,
     narrate,
     violation::{Checked, require},
@@ -22,6 +23,7 @@ impl World {
     pub(super) fn drive(&mut self, index: usize) -> Checked {
         let machine = &mut self.machines[index];
         let (life, now) = (machine.life, machine.clock(self.now));
+        let (id, honest) = (machine.part.id, machine.is_honest());
         let Some(process) = machine.process.as_mut().filter(|_| machine.paused_until <= now.ms)
         else {
             return Ok(());
@@ -35,6 +37,9 @@ impl World {
             }
             if let Event::Message { from, message } = &event {
                 process.liar.iter_mut().for_each(|liar| liar.received(now, *from, message));
+                if let Some(witness) = self.witness.as_mut().filter(|_| honest) {
+                    witness.given(id, *from, message);
+                }
                 if let Message::ProbeReply { .. } = message {
                     machine.old_replies.entry(*from).or_insert_with(|| message.clone());
                 }
@@ -47,9 +52,10 @@ impl World {
             }
         }
         let actions = process.core.poll(now);
-        let (Status { voting, answer_from, .. }, owed) = (process.core.status(), process.owed);
+        let (status @ Status { voting, answer_from, .. }, owed) =
+            (process.core.status(), process.owed);
         machine.stale &= !voting;
-        let fresh = !machine.is_honest() || answer_from.is_none_or(|from| from >= owed);
+        let fresh = !honest || answer_from.is_none_or(|from| from >= owed);
         require!(fresh, Freshness, "{index} would answer from {answer_from:?}, not from {owed}");
 
         let (mut outgoing, mut committed) = (Vec::new(), Vec::new());
@@ -62,11 +68,11 @@ impl World {
         let signed = outgoing
             .iter()
             .any(|sent| matches!(sent.message, Message::Vote(_) | Message::Timeout(_)));
-        self.send_all(life, now, outgoing)?;
-        if let Some(audit) = &self.audit
-            && self.machines[index].is_honest()
-        {
-            let id = self.machines[index].part.id;
+        if honest {
+            self.bear_witness(life, &status, &outgoing);
+        }
+        self.send_all(life, (now, &status), outgoing)?;
+        if let Some(audit) = self.audit.as_ref().filter(|_| honest) {
             committed.iter().try_for_each(|block| audit.committed(id, block))?;
         }
         self.set_alarm(life)?;
@@ -170,18 +176,36 @@ impl World {
         self.plan(done, Due::Synced { life, end, id });
     }
 
-    fn send_all(&mut self, life: Life, now: Now, mut outgoing: Vec<Outgoing>) -> Checked {
+    fn bear_witness(&mut self, life: Life, status: &Status, outgoing: &[Outgoing]) {
+        let (id, certified) = (self.machines[life.machine].part.id, self.running(life).certified);
+        let Some((witness, gang)) = self.witness.as_mut().zip(self.gang.as_ref()) else { return };
+        outgoing.iter().for_each(|sent| witness.given(id, id, &sent.message));
+        witness.judge(self.now, id, (status.view, certified), |peer| gang.has_forged(peer));
+    }
+
+    fn send_all(
+        &mut self,
+        life: Life,
+        (now, status): (Now, &Status),
+        mut outgoing: Vec<Outgoing>,
+    ) -> Checked {
         if let Some(liar) = &mut self.running(life).liar {
             outgoing = liar.send(now, outgoing);
         }
         if outgoing.is_empty() {
             return Ok(());
         }
-        let (from, view) = (life.machine, self.running(life).core.status().view);
+        let (from, view) = (life.machine, status.view);
         let size = self.cast.committee.size();
         for Outgoing { to, urgency, message } in outgoing {
             self.check_message(from, &to, &message)?;
             let message = Rc::new(message);
+            if let Some(gang) = &mut self.gang {
+                let sender = (self.machines[from].part.id, status);
+                let deliveries = gang.carry(now.ms, sender, &to, &message);
+                deliveries.into_iter().for_each(|delivery| self.deliver(delivery, &message));
+                continue;
+            }
             let twins = (size..self.machines.len())
                 .filter(|&twin| to.contains(&self.machines[twin].part.id));
             let twins: Vec<_> = twins.collect();
@@ -192,6 +216,24 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    fn deliver(
+        &mut self,
+        Delivery { from, to, after_ms, message }: Delivery,
+        genuine: &Rc<Message>,
+    ) {
+        if !Rc::ptr_eq(&message, genuine) {
+            if let (Some(audit), Message::Proposal(proposal)) = (&mut self.audit, &*message) {
+                audit.learn(&proposal.block);
+            }
+            if self.verbose {
+                let forged = narrate::message(&message);
+                println!("{:>6} m{from}     FORGES for {to}: {forged}", self.now);
+            }
+        }
+        let arrival = Due::Arrival { from: from.index(), to: to.index(), packet: vec![message] };
+        self.plan(self.now.saturating_add(after_ms), arrival);
     }
 
     fn check_message(&mut self, from: usize, to: &[ValidatorId], message: &Message) -> Checked {

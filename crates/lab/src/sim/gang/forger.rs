@@ -1,0 +1,172 @@
+//! All that the adversary knows of the protocol: who signs what, and which fields follow from others.
+//!
+//! Without the first its edits would only test the checks on signatures, and without the second
+//! hardly a changed block would be valid. It knows nothing of what any field is for.
+
+use std::collections::{HashMap, HashSet};
+
+use tallyrun_consensus::{Message, SignatureScheme, leader_election};
+use tallyrun_protocol::{
+    Batch, BatchBody, Block, BlockBody, Committee, Digest, SecretKey, Statement, Tip, ValidatorId,
+    View,
+};
+
+/// One liar's keys.
+pub struct Keys {
+    pub me: ValidatorId,
+    pub identity: SecretKey,
+    pub scheme: Box<dyn SignatureScheme>,
+}
+
+impl Keys {
+    pub fn sign(&self, committee: &Committee, message: &mut Message) {
+        let sign = |statement| self.scheme.sign(&committee.digest(statement));
+        match message {
+            Message::Proposal(proposal) => {
+                let signed = committee.digest(Statement::Proposal(proposal.block.id()));
+                proposal.signature = self.identity.sign(&signed);
+            }
+            Message::Vote(vote) => vote.signature = sign(vote.statement()),
+            Message::Timeout(timeout) => {
+                let high_qc = timeout.high_qc.as_ref().map_or(View(0), |qc| qc.view);
+                timeout.signature = sign(Statement::Timeout { view: timeout.view, high_qc });
+            }
+            Message::Endorsement(it) => it.signature = sign(it.checkpoint.statement()),
+            Message::Batch(batch) => self.seal(committee, batch),
+            Message::Batches(batches) => batches.iter_mut().for_each(|it| self.seal(committee, it)),
+            _ => {}
+        }
+    }
+
+    fn seal(&self, committee: &Committee, batch: &mut Batch) {
+        let BatchBody { lane, parent, envelopes, .. } = BatchBody::clone(batch);
+        *batch = BatchBody::seal(committee, &self.identity, lane, parent, envelopes);
+    }
+}
+
+/// Every block and batch that anybody has sent.
+#[derive(Default)]
+pub struct Memory {
+    blocks: HashMap<Digest, Block>,
+    /// Those that a core has proposed or voted for. The others may be of any shape.
+    lawful: HashSet<Digest>,
+    batches: HashMap<Digest, Batch>,
+    lane_ends: HashMap<ValidatorId, Tip>,
+    /// For a block or batch that a liar's core made, the forgery that went out in its place.
+    stand_ins: HashMap<Digest, Digest>,
+}
+
+impl Memory {
+    /// Returns the message's block, if it proposes a new one.
+    pub fn note(&mut self, message: &Message) -> Option<Block> {
+        match message {
+            Message::Proposal(proposal) => {
+                let block = &proposal.block;
+                return self
+                    .blocks
+                    .insert(block.id(), block.clone())
+                    .is_none()
+                    .then(|| block.clone());
+            }
+            Message::Batch(batch) => {
+                self.lane_ends.insert(batch.lane, batch.tip());
+                self.batches.insert(batch.id(), batch.clone());
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn note_genuine(&mut self, message: &Message) {
+        match message {
+            Message::Proposal(proposal) => drop(self.lawful.insert(proposal.block.id())),
+            Message::Vote(vote) => drop(self.lawful.insert(vote.block)),
+            _ => {}
+        }
+    }
+
+    pub fn note_stand_in(&mut self, original: &Message, forgery: &Message) {
+        self.stand_ins.extend(subject(original).zip(subject(forgery)));
+    }
+
+    /// The same vote, for the forgery that stands in for its block.
+    pub fn redirected_vote(&self, message: &Message) -> Option<Message> {
+        let Message::Vote(mut vote) = *message else { return None };
+        vote.block = *self.stand_ins.get(&vote.block)?;
+        Some(Message::Vote(vote))
+    }
+
+    /// Makes `me` the author, and sets what follows from the parent.
+    pub fn mend(&self, committee: &Committee, me: ValidatorId, message: &mut Message) {
+        match message {
+            Message::Proposal(proposal) => {
+                let body = BlockBody { author: me, ..BlockBody::clone(&proposal.block) };
+                proposal.block = Block::new(self.mend_block(committee, body));
+            }
+            Message::Batch(batch) => *batch = Batch::new(self.mend_batch(me, batch)),
+            _ => {}
+        }
+    }
+
+    /// Another's batch is moved to the end of the own lane, and one that is too large is cut to fit.
+    fn mend_batch(&self, me: ValidatorId, batch: &BatchBody) -> BatchBody {
+        let mut parent = match batch.lane == me {
+            true => batch.parent,
+            false => *self.lane_ends.get(&me).unwrap_or(&Tip::START),
+        };
+        parent.batch = *self.stand_ins.get(&parent.batch).unwrap_or(&parent.batch);
+        let mut batch = BatchBody { lane: me, parent, ..batch.clone() };
+        while let excess @ 1.. = batch.work().saturating_sub(BatchBody::MAX_WORK) as usize {
+            match batch.envelopes.last_mut().filter(|last| last.len() >= excess) {
+                Some(last) => last.truncate(last.len() - excess),
+                None => drop(batch.envelopes.pop()),
+            }
+        }
+        batch
+    }
+
+    fn mend_block(&self, committee: &Committee, mut block: BlockBody) -> BlockBody {
+        let is_sane =
+            |parent: &&Block| parent.view < block.view && self.lawful.contains(&parent.id());
+        let Some(parent) = self.blocks.get(&block.parent).filter(is_sane) else { return block };
+        (block.height, block.time) = (parent.height + 1, block.time.max(parent.time + 1));
+        block.schedule = leader_election::after(committee, parent, block.view, &Default::default());
+        block.work = parent.work;
+        block.cut.resize(parent.cut.len(), Tip::START);
+        for (tip, &from) in block.cut.iter_mut().zip(&parent.cut) {
+            tip.batch = *self.stand_ins.get(&tip.batch).unwrap_or(&tip.batch);
+            match self.work_between(from, *tip) {
+                Some(work) => block.work = block.work.saturating_add(work),
+                None => *tip = from,
+            }
+        }
+        block
+    }
+
+    fn work_between(&self, from: Tip, mut to: Tip) -> Option<u64> {
+        let mut work = 0;
+        while to != from {
+            let batch = self.batches.get(&to.batch).filter(|batch| batch.tip() == to)?;
+            (work, to) = (work + batch.work(), batch.parent);
+        }
+        Some(work)
+    }
+}
+
+/// The view that a message is about, if it says.
+pub fn view_of(message: &Message) -> Option<View> {
+    match message {
+        Message::Proposal(proposal) => Some(proposal.block.view),
+        Message::Vote(vote) => Some(vote.view),
+        Message::Timeout(timeout) => Some(timeout.view),
+        _ => None,
+    }
+}
+
+fn subject(message: &Message) -> Option<Digest> {
+    match message {
+        Message::Proposal(proposal) => Some(proposal.block.id()),
+        Message::Batch(batch) => Some(batch.id()),
+        _ => None,
+    }
+}

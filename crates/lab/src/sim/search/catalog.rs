@@ -1,0 +1,94 @@
+//! What there is to tamper with: the kinds of message and their fields, learnt by watching a run.
+
+use std::{collections::BTreeMap, sync::LazyLock};
+
+use rand::SeedableRng;
+use tallyrun_consensus::{Config, Message};
+use tallyrun_protocol::Parameters;
+
+use crate::sim::{
+    Dice,
+    cast::Cast,
+    gang::{
+        Gang,
+        strategy::{Strategy, Timing},
+        value::Value,
+    },
+    network::Network,
+    world::{Load, World},
+};
+
+pub static CATALOG: LazyLock<Catalog> = LazyLock::new(Catalog::learn);
+
+pub struct Catalog {
+    pub kinds: Vec<Kind>,
+    /// One of each kind. They are of another network, so their signatures are worth nothing.
+    pub specimens: Vec<Message>,
+}
+
+pub struct Kind {
+    pub name: &'static str,
+    /// Each with its path and an example.
+    pub fields: Vec<(Vec<String>, Value)>,
+}
+
+impl Catalog {
+    /// Each validator in turn is away for a while, so that timeouts and fetches are seen too.
+    fn learn() -> Self {
+        let parameters = Parameters { horizon_ms: 123_456, ..Parameters::for_validators(4) };
+        let cast = Cast::honest(4, parameters, Config::default());
+        let idle =
+            Strategy { seconds: 0, timing: Timing::Uneven(0), idle: false, rules: Vec::new() };
+        let gang = Gang::new(&cast, &idle, 100, &[]);
+        let load = Load { gap_ms: 20..=200, bytes: 8..=8 };
+        let mut world = World::new(cast, Network::without_delays(4), load, Dice::seed_from_u64(0));
+        world.gang = Some(gang);
+
+        let mut kinds = BTreeMap::<_, (Message, BTreeMap<_, _>)>::new();
+        for step in 0..80 {
+            if step % 20 == 5 {
+                world.lose_power(step / 20);
+                world.start_after(step / 20, 2_000);
+            }
+            world.run_for(250).expect("an honest network keeps its promises");
+            for message in world.gang.iter().flat_map(Gang::latest_messages) {
+                let value = Value::of(message);
+                let (_, fields) = kinds.entry(value.name()).or_insert((message.clone(), [].into()));
+                value.walk(&mut Vec::new(), &mut |path, field| {
+                    // What a variant holds comes after it, and says more.
+                    let known = fields.entry(path.to_vec()).or_insert_with(|| field.clone());
+                    if matches!(known, Value::Variant(..)) {
+                        *known = field.clone();
+                    }
+                });
+            }
+        }
+        let kind = |(name, (specimen, fields)): (_, (_, BTreeMap<_, _>))| {
+            (Kind { name, fields: fields.into_iter().collect() }, specimen)
+        };
+        let (kinds, specimens) = kinds.into_iter().map(kind).unzip();
+        Self { kinds, specimens }
+    }
+
+    pub fn kind(&self, name: &str) -> Option<&Kind> {
+        self.kinds.iter().find(|kind| kind.name == name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::codec;
+
+    use super::*;
+
+    #[test]
+    fn every_kind_of_message_is_seen_and_survives_the_way_through_a_tree() {
+        for specimen in &CATALOG.specimens {
+            assert_eq!(Value::of(specimen).decode().as_ref(), Some(specimen));
+        }
+        // A kind's number with nothing after it ends too early. Any other number is unknown.
+        let unknown = codec::decode::<Message>(&[127]);
+        let exists = |&number: &u8| codec::decode::<Message>(&[number]) != unknown;
+        assert_eq!(CATALOG.kinds.len(), (0..127).filter(exists).count());
+    }
+}

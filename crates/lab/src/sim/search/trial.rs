@@ -1,0 +1,125 @@
+//! One trial: a fresh network, the same for all trials of a seed, under one strategy.
+
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use tallyrun_consensus::Config;
+use tallyrun_protocol::{BatchBody, Parameters, View};
+
+use super::{
+    catalog::CATALOG,
+    harm::{Bounds, Harm},
+};
+use crate::sim::{
+    Dice,
+    cast::{Cast, Role},
+    episode::{DRIFT_MS, check_memory, draw_config, honest_suspicions},
+    gang::{Gang, strategy::Strategy},
+    network::Network,
+    violation::{Checked, require},
+    witness::Witness,
+    world::{Load, World},
+};
+
+/// A network that has not started by then never will.
+const START_MS: u64 = 20_000;
+/// The load of all honest lanes in a busy network, as bytes for each of a block's, a second.
+const BUSY_BLOCKS_PER_SECOND: f64 = 0.5;
+
+/// What a seed fixes, and no strategy can change.
+#[derive(Clone, Copy, Debug)]
+pub struct Arena {
+    pub seed: u64,
+    pub validators: u16,
+    pub bounds: Bounds,
+    /// Whether honest lanes take a fair part of each block. Otherwise they are nearly idle, which is
+    /// several times faster to simulate.
+    pub busy: bool,
+}
+
+impl Arena {
+    pub fn draw(seed: u64, validators: Option<u16>, delta_ms: u64, dice: &mut Dice) -> Self {
+        // A trial's cost grows with the square of the size.
+        let sizes = [(4, 24), (5, 2), (7, 4), (10, 2)];
+        let &(size, _) = sizes.choose_weighted(dice, |size| size.1).expect("sizes are listed");
+        let validators = validators.unwrap_or(size);
+        let bounds = Bounds::new(usize::from(validators - 1) / 3, delta_ms);
+        Self { seed, validators, bounds, busy: dice.random_ratio(1, 6) }
+    }
+
+    /// Returns the harm, and how long the trial lasted. An error is a broken promise of safety.
+    pub fn try_out(&self, strategy: &Strategy, verbose: bool) -> Checked<(Harm, u64)> {
+        let mut world = self.build(strategy);
+        world.verbose = verbose;
+        let began = start(&mut world)?;
+        world.run_for(strategy.seconds * 1_000)?;
+        // What is late is waited for until it is plainly too late.
+        let (accepted, end_ms) = (world.chain.submissions.len(), world.now);
+        let is_prompt = |world: &mut World| {
+            let mut waiting =
+                world.chain.submissions[..accepted].iter().filter(|it| it.height.is_none());
+            let usual_ms = 8 * self.bounds.delta_ms;
+            world.chain.head().at + usual_ms > end_ms && waiting.all(|it| it.at + usual_ms > end_ms)
+        };
+        let limit_ms = self.bounds.commit_gap_ms.max(self.bounds.batch_wait_ms);
+        world.run_until(2 * limit_ms, is_prompt)?;
+
+        check_memory(&world)?;
+        for (id, peer) in honest_suspicions(&world) {
+            let complaint = format!("{id} takes honest validator {peer} for a liar");
+            world.witness.iter_mut().for_each(|witness| witness.complain(id, complaint.clone()));
+        }
+        Ok((Harm::measure(&world, self.bounds, began), world.now))
+    }
+
+    fn build(&self, strategy: &Strategy) -> World {
+        let mut dice = Dice::seed_from_u64(self.seed);
+        let max_faulty = u64::from(self.validators - 1) / 3;
+        // The limits shrink with the network, so that a few liars can fill as much of a block, and
+        // of their lanes, as 33 can of those of a network of 100.
+        let parameters = Parameters {
+            max_block_work: max_faulty.div_ceil(2).max(1) * BatchBody::MAX_WORK,
+            ..Parameters::for_validators(100)
+        };
+        let mut cast = Cast::honest(self.validators, parameters, Config::default());
+        if dice.random_ratio(1, 3) {
+            cast.parts.iter_mut().for_each(|part| part.config = draw_config(&mut dice));
+        }
+        let mut suspects = Vec::from_iter(cast.committee.validators());
+        suspects.shuffle(&mut dice);
+        suspects[..max_faulty as usize].iter().for_each(|&id| cast.corrupt(id, Role::Puppet));
+
+        let each =
+            parameters.max_block_work as f64 * BUSY_BLOCKS_PER_SECOND / f64::from(self.validators);
+        let load = match self.busy {
+            true => Load { gap_ms: 50..=110, bytes: 8..=(each * 0.16) as usize },
+            false => Load { gap_ms: 1..=200 * u64::from(self.validators), bytes: 8..=200 },
+        };
+        let gang = Gang::new(&cast, strategy, self.bounds.delta_ms, &CATALOG.specimens);
+        let witness = Witness::new(cast.committee.quorum());
+        let mut world =
+            World::new(cast, Network::without_delays(self.validators.into()), load, dice);
+        (world.gang, world.witness) = (Some(gang), Some(witness));
+        let drift_ms = if world.dice.random() { DRIFT_MS } else { 0 };
+        for machine in &mut world.machines {
+            machine.skew_ms = world.dice.random_range(-drift_ms..=drift_ms);
+        }
+        world
+    }
+}
+
+/// Lets the liars loose once all are voting and a block has committed. Returns the time and the view.
+fn start(world: &mut World) -> Checked<(u64, View)> {
+    let view_if_ready = |world: &World| {
+        let statuses = world.machines.iter().map(|it| Some(it.process.as_ref()?.core.status()));
+        let views =
+            statuses.map(|it| it.filter(|it| it.voting && it.committed.0 > 0).map(|it| it.view));
+        views.collect::<Option<Vec<_>>>()?.into_iter().max()
+    };
+    world.run_until(START_MS, |world| view_if_ready(world).is_some())?;
+    let view = view_if_ready(world);
+    require!(view.is_some(), Progress, "the network never starts");
+    world.gang.iter_mut().for_each(|gang| gang.begin(world.now));
+    Ok((world.now, view.expect("just checked")))
+}
