@@ -34,6 +34,13 @@ pub struct Config {
     pub execute_on: ExecuteOn,
 }
 
+impl Config {
+    /// In ms. Every validator handles every batch, so in a larger network each seals fewer.
+    pub fn batch_period(&self, validators: usize) -> u64 {
+        self.batch_period_ms.unwrap_or((validators as u64 / 2).clamp(5, 100))
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {

@@ -46,9 +46,7 @@ impl Consensus {
         {
             return;
         }
-        // Every validator handles every batch, so each one's share of batches must shrink.
-        let by_size = (self.committee.size() as u64 / 2).clamp(5, 100);
-        self.lane_clock.seal_ms = self.now.ms + self.config.batch_period_ms.unwrap_or(by_size);
+        self.lane_clock.seal_ms = self.now.ms + self.config.batch_period(self.committee.size());
         while let Some(batch) = self.author.seal(&self.committee, &self.identity) {
             self.lanes.keep(&batch);
             self.lanes.receive_latest(&batch);

@@ -20,6 +20,7 @@ pub struct Submission {
     pub life: Life,
     pub lane: ValidatorId,
     pub at: u64,
+    pub work: u64,
     pub height: Option<Height>,
 }
 

@@ -15,6 +15,7 @@ mod narrate;
 mod network;
 mod scheme;
 pub mod search;
+mod timeline;
 mod violation;
 mod witness;
 mod world;
@@ -159,11 +160,9 @@ fn report_nearest(passed: &[(u64, search::Summary)]) {
     let (trials, seconds) = (total(|it| it.trials), total(|it| it.simulated_ms) / 1_000);
     println!("{trials} strategies tried, {seconds} s simulated");
     for &aim in search::Aim::value_variants() {
-        let harms = passed.iter().filter_map(|(seed, summary)| {
-            summary.nearest.iter().find(|(of, _)| *of == aim).map(|(_, harm)| (seed, harm))
-        });
+        let harms = passed.iter().map(|(seed, summary)| (seed, &summary.nearest));
         if let Some((seed, harm)) = harms.max_by(|a, b| a.1.level(aim).total_cmp(&b.1.level(aim))) {
-            println!("at worst {} (seed {seed})", harm.describe(aim));
+            println!("{aim:13}at worst {} (seed {seed})", harm.describe(aim));
         }
     }
 }

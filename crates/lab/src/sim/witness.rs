@@ -9,6 +9,8 @@ use std::collections::{BTreeSet, HashMap};
 use tallyrun_consensus::Message;
 use tallyrun_protocol::{Digest, Height, ValidatorId, View};
 
+use super::timeline::Timeline;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Subject {
     Votes(View, Digest),
@@ -21,10 +23,7 @@ pub struct Witness {
     signers: HashMap<(ValidatorId, Subject), Vec<ValidatorId>>,
     /// What has had a quorum's signatures since the last judgement.
     due: Vec<Subject>,
-    /// Each honest validator's view, and when it entered it.
-    entered: HashMap<ValidatorId, (View, u64)>,
-    /// The longest that an honest validator spent in each view.
-    pub stays_ms: HashMap<View, u64>,
+    pub timeline: Timeline,
     /// The first sign that a signature was ignored.
     pub complaint: Option<String>,
     /// The honest validators that have ignored one.
@@ -32,9 +31,9 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(quorum: usize) -> Self {
-        let (signers, due, entered, stays_ms, complaint, deaf) = Default::default();
-        Self { quorum, signers, due, entered, stays_ms, complaint, deaf }
+    pub fn new(quorum: usize, timeline: Timeline) -> Self {
+        let (signers, due, complaint, deaf) = Default::default();
+        Self { quorum, signers, due, timeline, complaint, deaf }
     }
 
     /// Also for a validator's own messages, as they leave.
@@ -57,7 +56,6 @@ impl Witness {
     /// At the end of the wake-up in which `id` was given them.
     pub fn judge(
         &mut self,
-        now_ms: u64,
         id: ValidatorId,
         (view, certified): (View, Height),
         has_forged: impl Fn(ValidatorId) -> bool,
@@ -73,15 +71,9 @@ impl Witness {
                 self.complain(id, format!("{id} does not count a quorum's {what} {number}"));
             }
         }
-        let (last, since_ms) = self.entered.entry(id).or_insert((view, now_ms));
-        let stay_ms = self.stays_ms.entry(*last).or_default();
-        *stay_ms = (now_ms - *since_ms).max(*stay_ms);
-        if view > *last {
-            (*last, *since_ms) = (view, now_ms);
-        }
     }
 
-    pub fn complain(&mut self, of: ValidatorId, complaint: String) {
+    fn complain(&mut self, of: ValidatorId, complaint: String) {
         self.deaf.insert(of);
         self.complaint.get_or_insert(complaint);
     }
@@ -98,9 +90,9 @@ mod tests {
     fn a_quorum_of_votes_must_end_the_view_unless_a_forger_is_among_them() {
         let vote = Vote { view: View(7), block: Digest::ZERO, signature: bls::Signature([0; 96]) };
         let complains = |view, forger| {
-            let (mut witness, me) = (Witness::new(3), ValidatorId(0));
+            let (mut witness, me) = (Witness::new(3, Timeline::default()), ValidatorId(0));
             (0..3).for_each(|from| witness.given(me, ValidatorId(from), &Message::Vote(vote)));
-            witness.judge(0, me, (View(view), Height(0)), |id| id.0 == forger);
+            witness.judge(me, (View(view), Height(0)), |id| id.0 == forger);
             witness.complaint.is_some()
         };
         assert_eq!([complains(7, 3), complains(8, 3), complains(7, 2)], [true, false, false]);

@@ -7,6 +7,7 @@ use std::{
     ops::RangeInclusive,
 };
 
+use bytes::Bytes;
 use rand::RngExt;
 use tallyrun_consensus::{Event, SyncId, genesis_block};
 use tallyrun_node::Interceptor;
@@ -144,7 +145,9 @@ impl World {
     pub fn submit(&mut self, machine: usize, bytes: usize) -> Option<usize> {
         let host = &mut self.machines[machine];
         let (life, lane, at) = (host.life, host.part.id, self.now);
-        let followed = host.is_honest().then_some(Submission { life, lane, at, height: None });
+        let work = bytes as u64 + BatchBody::envelope_work(&Bytes::new());
+        let followed =
+            host.is_honest().then_some(Submission { life, lane, at, work, height: None });
         let process = host.process.as_mut().filter(|_| host.paused_until <= at)?;
         if process.liar.as_ref().is_some_and(|liar| !liar.takes_envelopes())
             || self.gang.as_ref().is_some_and(|gang| gang.refuses_envelopes(lane))

@@ -4,6 +4,7 @@
 //! one that does most harm, and varies it for as long as that pays. If a strategy breaks an
 //! invariant, the search makes the most of it, and then strips it of all that it does not need.
 
+mod bounds;
 mod breed;
 mod catalog;
 mod harm;
@@ -14,14 +15,13 @@ use std::fmt;
 
 use clap::ValueEnum;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use tallyrun_consensus::Config;
 
 use super::{Dice, gang::strategy::Strategy, violation::Violation};
 use breed::Breeder;
 pub use harm::{Aim, Harm};
 use trial::Arena;
 
-/// The longest one-way delay of `continents`, with its jitter.
-const DELTA_MS: u64 = 220;
 const PATIENCE: u32 = 4;
 /// The patience grows with the harm, up to this many times.
 const MOST_PATIENCE: f64 = 10.0;
@@ -36,9 +36,9 @@ pub struct Options {
     /// Let f validators, and the timing of all messages, search for harm. There are no other faults.
     #[arg(long, conflicts_with_all = ["twins", "liars", "absence", "early_absence", "fast_clocks"])]
     pub adversary: bool,
-    /// Δ: the longest that a message between honest validators may take.
-    #[arg(long, requires = "adversary", default_value_t = DELTA_MS)]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    /// Δ: the longest that a message between honest validators may take, with the sync before it.
+    #[arg(long, requires = "adversary", default_value_t = Config::default().max_delay_ms)]
+    #[arg(value_parser = clap::value_parser!(u64).range(100..=2_000))]
     pub delta_ms: u64,
     /// Pursue this harm, and let the others pass [default: the seed picks one, and none passes]
     #[arg(long, requires = "adversary")]
@@ -54,7 +54,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { adversary: true, delta_ms: DELTA_MS, aim: None, patience: PATIENCE, strategy: None }
+        Self { adversary: true, delta_ms: Config::default().max_delay_ms, aim: None, patience: PATIENCE, strategy: None }
     }
 }
 
@@ -63,7 +63,7 @@ pub struct Summary {
     pub trials: u64,
     pub simulated_ms: u64,
     /// The nearest that any trial came to each aim.
-    pub nearest: Vec<(Aim, Harm)>,
+    pub nearest: Harm,
 }
 
 #[derive(Debug)]
@@ -98,7 +98,7 @@ pub fn run(
     let arena = Arena::draw(seed, validators, options.delta_ms, &mut dice);
     let judged = options.aim.map_or(Aim::value_variants().to_vec(), |aim| vec![aim]);
     let aim = *judged.choose(&mut dice).expect("there are aims");
-    let summary = Summary { trials: 0, simulated_ms: 0, nearest: Vec::new() };
+    let summary = Summary { trials: 0, simulated_ms: 0, nearest: Harm::default() };
     let mut search = Search { arena, aim, judged, summary };
     let strategy = match &options.strategy {
         Some(strategy) => strategy.clone(),
@@ -163,9 +163,7 @@ impl Search {
         self.summary.trials += 1;
         let (harm, simulated_ms) = self.arena.try_out(strategy, verbose)?;
         self.summary.simulated_ms += simulated_ms;
-        for &aim in &self.judged {
-            self.summary.note(aim, &harm);
-        }
+        self.summary.nearest.merge(&harm);
         let mut aims = [self.aim].into_iter().chain(self.judged.iter().copied());
         if let Some(broken) = aims.find(|&aim| harm.breaks(aim)).filter(|_| self.judged.len() > 1) {
             (self.aim, self.judged) = (broken, vec![broken]);
@@ -174,21 +172,11 @@ impl Search {
     }
 }
 
-impl Summary {
-    fn note(&mut self, aim: Aim, harm: &Harm) {
-        match self.nearest.iter_mut().find(|(known, _)| *known == aim) {
-            Some((_, nearest)) if harm.level(aim) > nearest.level(aim) => nearest.clone_from(harm),
-            Some(_) => {}
-            None => self.nearest.push((aim, harm.clone())),
-        }
-    }
-}
-
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Arena { seed, validators, bounds, busy } = self.arena;
+        let Arena { seed, validators, delta_ms, busy } = self.arena;
         let load = if busy { "busy" } else { "quiet" };
-        let (delta_ms, trials) = (bounds.delta_ms, self.trials);
+        let trials = self.trials;
         let mut flags = format!("--seeds {seed} --validators {validators} --delta-ms {delta_ms}");
         match &self.what {
             Broken::Promise(violation) => write!(f, "{violation}")?,

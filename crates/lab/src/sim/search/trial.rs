@@ -8,15 +8,16 @@ use tallyrun_consensus::Config;
 use tallyrun_protocol::{BatchBody, Parameters, View};
 
 use super::{
-    catalog::CATALOG,
-    harm::{Bounds, Harm},
+bounds, catalog::CATALOG, harm::Harm
 };
 use crate::sim::{
     Dice,
-    cast::{Cast, Role},
-    episode::{DRIFT_MS, check_memory, draw_config, honest_suspicions},
+    cast::{Cast, Part, Role},
+    episode::{DRIFT_MS, check_memory, draw_config},
     gang::{Gang, strategy::Strategy},
+    machine::Pace,
     network::Network,
+    timeline::Timeline,
     violation::{Checked, require},
     witness::Witness,
     world::{Load, World},
@@ -24,6 +25,8 @@ use crate::sim::{
 
 /// A network that has not started by then never will.
 const START_MS: u64 = 20_000;
+/// No view may last as long as this many Δ.
+const OVERTIME: u64 = 24;
 /// The load of all honest lanes in a busy network, as bytes for each of a block's, a second.
 const BUSY_BLOCKS_PER_SECOND: f64 = 0.5;
 
@@ -32,7 +35,7 @@ const BUSY_BLOCKS_PER_SECOND: f64 = 0.5;
 pub struct Arena {
     pub seed: u64,
     pub validators: u16,
-    pub bounds: Bounds,
+    pub delta_ms: u64,
     /// Whether honest lanes take a fair part of each block. Otherwise they are nearly idle, which is
     /// several times faster to simulate.
     pub busy: bool,
@@ -44,37 +47,34 @@ impl Arena {
         let sizes = [(4, 24), (5, 2), (7, 4), (10, 2)];
         let &(size, _) = sizes.choose_weighted(dice, |size| size.1).expect("sizes are listed");
         let validators = validators.unwrap_or(size);
-        let bounds = Bounds::new(usize::from(validators - 1) / 3, delta_ms);
-        Self { seed, validators, bounds, busy: dice.random_ratio(1, 6) }
+        Self { seed, validators, delta_ms, busy: dice.random_ratio(1, 6) }
     }
 
     /// Returns the harm, and how long the trial lasted. An error is a broken promise of safety.
     pub fn try_out(&self, strategy: &Strategy, verbose: bool) -> Checked<(Harm, u64)> {
         let mut world = self.build(strategy);
         world.verbose = verbose;
-        let began = start(&mut world)?;
-        world.run_for(strategy.seconds * 1_000)?;
-        // What is late is waited for until it is plainly too late.
-        let (accepted, end_ms) = (world.chain.submissions.len(), world.now);
-        let is_prompt = |world: &mut World| {
-            let mut waiting =
-                world.chain.submissions[..accepted].iter().filter(|it| it.height.is_none());
-            let usual_ms = 8 * self.bounds.delta_ms;
-            world.chain.head().at + usual_ms > end_ms && waiting.all(|it| it.at + usual_ms > end_ms)
-        };
-        let limit_ms = self.bounds.commit_gap_ms.max(self.bounds.batch_wait_ms);
-        world.run_until(2 * limit_ms, is_prompt)?;
+        Ok((self.play(&mut world, strategy)?, world.now))
+    }
 
-        check_memory(&world)?;
-        for (id, peer) in honest_suspicions(&world) {
-            let complaint = format!("{id} takes honest validator {peer} for a liar");
-            world.witness.iter_mut().for_each(|witness| witness.complain(id, complaint.clone()));
-        }
-        Ok((Harm::measure(&world, self.bounds, began), world.now))
+    fn play(&self, world: &mut World, strategy: &Strategy) -> Checked<Harm> {
+        let first = start(world)?;
+        world.run_for(strategy.seconds * 1_000)?;
+        // What is under way is waited for until it is plainly too late.
+        let height = world.chain.head().block.height + 1;
+        let is_proven = |world: &mut World| world.honest().all(|it| it.answerable_since(height).is_some());
+        world.run_until(OVERTIME * self.delta_ms, is_proven)?;
+        check_memory(world)?;
+        Ok(bounds::judge(world, self.delta_ms, first))
     }
 
     fn build(&self, strategy: &Strategy) -> World {
         let mut dice = Dice::seed_from_u64(self.seed);
+        let cast = self.cast(&mut dice);
+        self.stage(cast, strategy, dice)
+    }
+
+    fn cast(&self, dice: &mut Dice) -> Cast {
         let max_faulty = u64::from(self.validators - 1) / 3;
         // The limits shrink with the network, so that a few liars can fill as much of a block, and
         // of their lanes, as 33 can of those of a network of 100.
@@ -84,22 +84,32 @@ impl Arena {
         };
         let mut cast = Cast::honest(self.validators, parameters, Config::default());
         if dice.random_ratio(1, 3) {
-            cast.parts.iter_mut().for_each(|part| part.config = draw_config(&mut dice));
+            cast.parts.iter_mut().for_each(|part| part.config = draw_config(dice));
         }
+        cast.parts.iter_mut().for_each(|part| part.config.max_delay_ms = self.delta_ms);
         let mut suspects = Vec::from_iter(cast.committee.validators());
-        suspects.shuffle(&mut dice);
+        suspects.shuffle(dice);
         suspects[..max_faulty as usize].iter().for_each(|&id| cast.corrupt(id, Role::Puppet));
+        cast
+    }
 
+    fn stage(&self, cast: Cast, strategy: &Strategy, mut dice: Dice) -> World {
         let each =
-            parameters.max_block_work as f64 * BUSY_BLOCKS_PER_SECOND / f64::from(self.validators);
+            cast.genesis.parameters.max_block_work as f64 * BUSY_BLOCKS_PER_SECOND / f64::from(self.validators);
         let load = match self.busy {
             true => Load { gap_ms: 50..=110, bytes: 8..=(each * 0.16) as usize },
             false => Load { gap_ms: 1..=200 * u64::from(self.validators), bytes: 8..=200 },
         };
-        let gang = Gang::new(&cast, strategy, self.bounds.delta_ms, &CATALOG.specimens);
-        let witness = Witness::new(cast.committee.quorum());
-        let mut world =
-            World::new(cast, Network::without_delays(self.validators.into()), load, dice);
+        // Δ includes the sync before a message leaves, and a message comes before a timer that is due.
+        let longest_ms = self.delta_ms - Pace::BRISK.sync_ms - 1;
+        let gang = Gang::new(&cast, strategy, longest_ms, &CATALOG.specimens);
+        let honest = cast.parts.iter().filter(|part| part.role == Role::Honest).map(|part| part.id);
+        let witness = Witness::new(cast.committee.quorum(), Timeline::new(honest));
+        // The gang carries the messages, so these delays only decide whom a validator asks first.
+        let liars_ms = if dice.random_ratio(3, 4) { 1 } else { longest_ms };
+        let seeming = |part: &Part| if part.role == Role::Honest { longest_ms / 2 } else { liars_ms };
+        let delays = vec![Vec::from_iter(cast.parts.iter().map(seeming)); cast.parts.len()];
+        let mut world = World::new(cast, Network::new(&delays, 0), load, dice);
         (world.gang, world.witness) = (Some(gang), Some(witness));
         let drift_ms = if world.dice.random() { DRIFT_MS } else { 0 };
         for machine in &mut world.machines {
@@ -109,8 +119,8 @@ impl Arena {
     }
 }
 
-/// Lets the liars loose once all are voting and a block has committed. Returns the time and the view.
-fn start(world: &mut World) -> Checked<(u64, View)> {
+/// Lets the liars loose once all are voting and a block has committed. Returns the next view.
+fn start(world: &mut World) -> Checked<View> {
     let view_if_ready = |world: &World| {
         let statuses = world.machines.iter().map(|it| Some(it.process.as_ref()?.core.status()));
         let views =
@@ -121,5 +131,5 @@ fn start(world: &mut World) -> Checked<(u64, View)> {
     let view = view_if_ready(world);
     require!(view.is_some(), Progress, "the network never starts");
     world.gang.iter_mut().for_each(|gang| gang.begin(world.now));
-    Ok((world.now, view.expect("just checked")))
+    Ok(view.expect("just checked") + 1)
 }

@@ -122,11 +122,15 @@ impl World {
                 self.running(life).tentative.offer(block);
                 self.execute(life);
             }
-            Action::Notice(notice) => {
-                if self.explains && self.machines[life.machine].is_honest() {
+            Action::Notice(notice) if self.machines[life.machine].is_honest() => {
+                if self.explains {
                     println!("{:>6} m{} {notice:?}", self.now, life.machine);
                 }
+                if let Some(witness) = &mut self.witness {
+                    witness.timeline.note_notice(self.now, self.machines[life.machine].part.id, notice);
+                }
             }
+            Action::Notice(_) => {}
             Action::Query(query) => {
                 for (urgency, message) in query.answer(&self.machines[life.machine].disk.synced) {
                     outgoing.push(Outgoing { to: vec![query.from], urgency, message });
@@ -179,8 +183,12 @@ impl World {
     fn bear_witness(&mut self, life: Life, status: &Status, outgoing: &[Outgoing]) {
         let (id, certified) = (self.machines[life.machine].part.id, self.running(life).certified);
         let Some((witness, gang)) = self.witness.as_mut().zip(self.gang.as_ref()) else { return };
-        outgoing.iter().for_each(|sent| witness.given(id, id, &sent.message));
-        witness.judge(self.now, id, (status.view, certified), |peer| gang.has_forged(peer));
+        witness.timeline.note_status(self.now, id, status);
+        for Outgoing { message, .. } in outgoing {
+            witness.given(id, id, message);
+            witness.timeline.note_sent(self.now, status.view, message);
+        }
+        witness.judge(id, (status.view, certified), |peer| gang.has_forged(peer));
     }
 
     fn send_all(
