@@ -129,7 +129,7 @@ fn without_history(committee: &Committee, view: View) -> ValidatorId {
 }
 
 /// The rotation. It depends on the view alone, so no leader can grind it.
-fn order(committee: &Committee, view: View) -> Vec<ValidatorId> {
+pub fn order(committee: &Committee, view: View) -> Vec<ValidatorId> {
     let mut order = Vec::from_iter(committee.validators());
     order.sort_by_cached_key(|id| lot(committee, ("order", view.0 / SHUFFLE_EVERY_VIEWS, id)));
     order

@@ -20,6 +20,11 @@ pub struct BadSigner {
 }
 
 impl Lie for BadSigner {
+    /// A bad signature spoils a sum only if it is among the first.
+    fn drags_feet(&self) -> bool {
+        false
+    }
+
     fn hear(&mut self, rogue: &mut Rogue, from: ValidatorId, message: &Message) {
         if !rogue.honest.contains(&from) {
             return;

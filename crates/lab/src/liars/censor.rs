@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyrun_consensus::{Message, Proposal, leader_election};
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{Batch, BlockBody, Digest, Signers, Tip, ValidatorId};
+use tallyrun_protocol::{Batch, Block, BlockBody, Digest, Signers, Tip, ValidatorId};
 
 use super::{Lie, Rogue};
 
@@ -80,7 +80,7 @@ impl Censor {
             }
         }
         if self.ruthless {
-            let absent = slander(rogue);
+            let absent = slander(rogue, &parent);
             body.schedule = leader_election::after(&rogue.committee, &parent, body.view, &absent);
         }
         Some(rogue.proposal(body, proposal.certificates.clone()))
@@ -101,7 +101,12 @@ impl Censor {
     }
 }
 
-/// The whole gang calls the same honest validators absent.
-fn slander(rogue: &Rogue) -> Signers {
-    rogue.honest.iter().copied().take(rogue.committee.max_faulty()).collect()
+/// The gang calls absent the honest validators whose turns come next. Once it has written enough blocks
+/// in a row those are skipped, which gives it the next blocks too.
+fn slander(rogue: &Rogue, parent: &Block) -> Signers {
+    let order = leader_election::order(&rogue.committee, parent.view);
+    let place = order.iter().position(|&it| it == parent.schedule.cursor);
+    let coming = order.iter().cycle().skip(place.map_or(0, |place| place + 1));
+    let honest = coming.take(order.len()).filter(|it| rogue.honest.contains(it));
+    honest.copied().take(rogue.committee.max_faulty()).collect()
 }

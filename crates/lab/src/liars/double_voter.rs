@@ -15,6 +15,11 @@ pub struct DoubleVoter {
 }
 
 impl Lie for DoubleVoter {
+    /// Its signatures are meant to complete certificates for some and not for others.
+    fn drags_feet(&self) -> bool {
+        false
+    }
+
     /// Votes for every proposal on sight, and helps every timeout while denying all QCs.
     fn hear(&mut self, rogue: &mut Rogue, from: ValidatorId, message: &Message) {
         let (view, block) = match message {

@@ -10,6 +10,11 @@ use super::{Lie, Rogue};
 pub struct FalseRoot;
 
 impl Lie for FalseRoot {
+    /// A false endorsement should get there before the true ones.
+    fn drags_feet(&self) -> bool {
+        false
+    }
+
     fn say(&mut self, rogue: &mut Rogue, mut honest: Outgoing) {
         match &mut honest.message {
             Message::Endorsement(endorsement) => {

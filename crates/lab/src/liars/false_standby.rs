@@ -1,11 +1,11 @@
-//! Every kind of liar is also a false standby, since that is what leaves a member without help.
+//! A liar's [`Conduct`] over HTTP: what it does with the envelopes that it is to hold or to order.
 
 use std::future::pending;
 
 use axum::{
     Json, Router,
     extract::Request,
-    http::{HeaderValue, StatusCode, header},
+    http::{HeaderValue, Method, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
 };
@@ -14,18 +14,22 @@ use tallyrun_protocol::{
     codec,
 };
 
+use super::Conduct;
+
 const HOLD: &str = "hold=true";
 
-/// A liar that is not `loud` tells only the lie that no client can detect, and so stays a standby.
-pub fn wrap(router: Router, loud: bool) -> Router {
-    router.layer(middleware::from_fn(move |request, next| lie(loud, request, next)))
+pub fn wrap(router: Router, conduct: Conduct) -> Router {
+    router.layer(middleware::from_fn(move |request, next| lie(conduct, request, next)))
 }
 
-async fn lie(loud: bool, mut request: Request, next: Next) -> Response {
+async fn lie(conduct: Conduct, mut request: Request, next: Next) -> Response {
     if !request.uri().query().is_some_and(|query| query.contains(HOLD)) {
+        if request.method() == Method::POST && conduct.betrays(tallyrun_client::now()) {
+            return pending().await;
+        }
         return next.run(request).await;
     }
-    match rand::random_range(0..if loud { 16 } else { 1 }) {
+    match rand::random_range(0..if conduct.is_loud() { 16 } else { 1 }) {
         // It claims to have rescued the envelope, which accuses the lead.
         1..5 if request.headers().get(header::ACCEPT)
             == Some(&HeaderValue::from_static(BINARY)) =>

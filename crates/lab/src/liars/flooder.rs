@@ -110,7 +110,7 @@ fn junk_signatures(rogue: &mut Rogue) -> Vec<Message> {
     junk
 }
 
-fn greedy_requests(rogue: &mut Rogue) -> [Message; 4] {
+fn greedy_requests(rogue: &mut Rogue) -> [Message; 5] {
     let latest = rogue.latest_block();
     let lanes = rogue.committee.validators().zip(&latest.cut);
     let everything = lanes.map(|(lane, &tip)| BatchRange { lane, after: 0, tip }).collect();
@@ -121,6 +121,8 @@ fn greedy_requests(rogue: &mut Rogue) -> [Message; 4] {
         }),
         Message::Probe { nonce: rogue.dice.random() },
         Message::FetchBlocks { after: Height(0), toward: latest.parent },
+        // A request for the latest proposal is answered ahead of all others.
+        Message::FetchBlocks { after: latest.height, toward: latest.id() },
         Message::FetchBatches(everything),
     ]
 }

@@ -6,6 +6,7 @@
 mod bad_signer;
 mod censor;
 mod client_liar;
+mod conduct;
 mod double_voter;
 mod equivocator;
 mod false_root;
@@ -13,9 +14,12 @@ mod false_standby;
 mod flooder;
 mod junk;
 mod lane_forker;
-mod lazy_leaders;
+mod last_moment;
+mod mute;
 mod phantom;
+mod post_dater;
 mod rogue;
+mod thrifty;
 mod time_bomb;
 mod usurper;
 mod withholder;
@@ -30,6 +34,7 @@ use tallyrun_consensus::{Bls, Message, Now, SignatureScheme};
 use tallyrun_node::{Hooks, Interceptor, Outgoing};
 use tallyrun_protocol::{Committee, Genesis, ValidatorId, development};
 
+pub use conduct::Conduct;
 use rogue::Rogue;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -41,11 +46,11 @@ pub enum Kind {
     DoubleVoter,
     /// Votes, but never proposes.
     MuteLeader,
-    /// Proposes as late as it can get away with.
+    /// Makes its turns last as long as the timers allow, and never misses one.
     LastMomentLeader,
     /// As leader, orders nothing from most honest lanes.
     Censor,
-    /// Shows its batches to a few, and serves nobody's.
+    /// Shows its batches to a few, or as late as is forgiven, and serves nobody's.
     Withholder,
     /// Shows different lanes to different validators.
     LaneForker,
@@ -55,9 +60,9 @@ pub enum Kind {
     FalseRoot,
     /// Sends far more than anybody wants, mostly about the far future.
     Flooder,
-    /// Is honest to validators, and forges every kind of answer to clients.
+    /// Is honest to validators. Forges every kind of answer to clients, or betrays their trust.
     ClientLiar,
-    /// Baits the next leader with a block from the end of time, and falls silent if that works.
+    /// Baits the next leader with a block from the end of time, or makes voters wait for its date.
     TimeBomb,
     /// Claims room in every block with batches that are not signed.
     Phantom,
@@ -69,7 +74,7 @@ pub enum Kind {
 
 impl Kind {
     /// Those that a mixed gang is drawn from.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 15] = [
         Self::Equivocator,
         Self::DoubleVoter,
         Self::MuteLeader,
@@ -80,10 +85,14 @@ impl Kind {
         Self::BadSigner,
         Self::FalseRoot,
         Self::Flooder,
+        Self::TimeBomb,
+        Self::Phantom,
+        Self::Usurper,
+        Self::Junk,
         Self::ClientLiar,
     ];
     /// Those that lie to other validators.
-    pub const TO_PEERS: &[Self] = Self::ALL.split_at(10).0;
+    pub const TO_PEERS: &[Self] = Self::ALL.split_at(14).0;
 }
 
 impl fmt::Display for Kind {
@@ -115,17 +124,18 @@ pub fn hooks(
     let committee = Arc::new(Committee::new(genesis)?);
     let key = development::validator_keys(me).voting;
     let scheme = Box::new(Bls { committee: committee.clone(), key });
+    let conduct = Conduct::of(kind, me, gang);
     let (genesis, gang, seed) = (genesis.clone(), gang.to_vec(), me.0.into());
     let means = Means { genesis, committee, me, scheme, gang, seed, envelopes_are_read: true };
-    Ok(match kind {
-        Kind::ClientLiar => {
-            let rogue = Rogue::new(means);
-            let wrap = move |router| false_standby::wrap(client_liar::wrap(router, rogue), true);
+    let to_members = move |router| false_standby::wrap(router, conduct);
+    Ok(match conduct {
+        Conduct::Forger => {
+            let wrap = move |router| to_members(client_liar::wrap(router, Rogue::new(means)));
             Hooks { router: Some(Box::new(wrap)), ..Hooks::default() }
         }
         _ => Hooks {
             messages: Some(Box::new(Liar::new(kind, means))),
-            router: Some(Box::new(move |router| false_standby::wrap(router, me.0 % 4 == 1))),
+            router: Some(Box::new(to_members)),
             ..Hooks::default()
         },
     })
@@ -139,6 +149,12 @@ trait Lie: Send {
         rogue.pass(honest);
     }
 
+    /// Whether its votes for honest blocks and its endorsements come too late to help, so that each
+    /// certificate waits for the slowest honest validator. Unlike silence, that costs it no turn.
+    fn drags_feet(&self) -> bool {
+        true
+    }
+
     fn takes_envelopes(&self) -> bool {
         true
     }
@@ -150,7 +166,11 @@ trait Lie: Send {
 
 struct Truth;
 
-impl Lie for Truth {}
+impl Lie for Truth {
+    fn drags_feet(&self) -> bool {
+        false
+    }
+}
 
 pub struct Liar {
     rogue: Rogue,
@@ -159,11 +179,16 @@ pub struct Liar {
 
 impl Liar {
     pub fn new(kind: Kind, means: Means) -> Self {
+        // Where a kind has two ways, the gang shares them out. A liar on its own takes the first.
+        let is_second = means.gang.iter().filter(|&&it| it < means.me).count() % 2 == 1;
+        let max_skew_ms = means.genesis.parameters.max_skew_ms;
         let lie: Box<dyn Lie> = match kind {
+            Kind::Withholder if is_second => Box::<thrifty::Thrifty>::default(),
+            Kind::TimeBomb if is_second => Box::new(post_dater::PostDater::new(max_skew_ms)),
             Kind::Equivocator => Box::<equivocator::Equivocator>::default(),
             Kind::DoubleVoter => Box::<double_voter::DoubleVoter>::default(),
-            Kind::MuteLeader => Box::new(lazy_leaders::Mute),
-            Kind::LastMomentLeader => Box::<lazy_leaders::LastMoment>::default(),
+            Kind::MuteLeader => Box::new(mute::Mute),
+            Kind::LastMomentLeader => Box::<last_moment::LastMoment>::default(),
             Kind::Censor => Box::<censor::Censor>::default(),
             Kind::Withholder => Box::<withholder::Withholder>::default(),
             Kind::LaneForker => Box::<lane_forker::LaneForker>::default(),
@@ -189,7 +214,14 @@ impl Interceptor for Liar {
     fn send(&mut self, now: Now, outgoing: Vec<Outgoing>) -> Vec<Outgoing> {
         for honest in outgoing {
             self.rogue.note(now, &honest.message);
+            let could_help = match &honest.message {
+                Message::Vote(vote) => !self.rogue.is_by_gang(vote.block),
+                message => matches!(message, Message::Endorsement(_)),
+            };
+            self.rogue.lag_ms =
+                self.rogue.delta_ms * u64::from(could_help && self.lie.drags_feet());
             self.lie.say(&mut self.rogue, honest);
+            self.rogue.lag_ms = 0;
         }
         self.rogue.take_due(now)
     }

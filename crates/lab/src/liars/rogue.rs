@@ -6,9 +6,10 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_consensus::{
-    Certificates, Endorsement, Message, Now, Proposal, SignatureScheme, Timeout, Vote,
+    Certificates, Config, Endorsement, Message, Now, Proposal, SignatureScheme, Timeout, Vote,
     genesis_block,
 };
+use tallyrun_net::{DelayProfile, Delays};
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{
     Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Qc, SecretKey,
@@ -28,6 +29,10 @@ pub struct Rogue {
     pub now: Now,
     pub honest: Vec<ValidatorId>,
     pub accomplices: Vec<ValidatorId>,
+    /// Δ, as the honest have it unless their operators say otherwise.
+    pub delta_ms: u64,
+    /// Whatever is sent now waits this much longer.
+    pub lag_ms: u64,
     blocks: BTreeMap<(View, Digest), Block>,
     outbox: BTreeMap<u64, Vec<Outgoing>>,
 }
@@ -46,6 +51,8 @@ impl Rogue {
             now: Now { ms: 0, wall: genesis.time },
             honest,
             accomplices,
+            delta_ms: Config::default().max_delay_ms,
+            lag_ms: 0,
             blocks: [((first.view, first.id()), first)].into(),
             outbox: BTreeMap::new(),
         }
@@ -75,6 +82,15 @@ impl Rogue {
 
     pub fn block(&self, id: Digest) -> Option<Block> {
         self.recent_blocks().find(|block| block.id() == id).cloned()
+    }
+
+    pub fn is_by_gang(&self, block: Digest) -> bool {
+        self.block(block).is_some_and(|block| !self.honest.contains(&block.author))
+    }
+
+    /// One way, if the network has the delays of `continents`.
+    pub fn distance_ms(&self, to: ValidatorId) -> u64 {
+        Delays::from(DelayProfile::Continents).one_way(self.me, to).as_millis() as u64
     }
 
     /// The latest first.
@@ -113,7 +129,7 @@ impl Rogue {
 
     pub fn pass_after(&mut self, delay_ms: u64, outgoing: Outgoing) {
         if !outgoing.to.is_empty() {
-            self.outbox.entry(self.now.ms + delay_ms).or_default().push(outgoing);
+            self.outbox.entry(self.now.ms + self.lag_ms + delay_ms).or_default().push(outgoing);
         }
     }
 

@@ -9,6 +9,8 @@ use super::{Lie, Rogue};
 
 /// Long enough to earn trust back between attacks.
 const PHASE_MS: u64 = 1_500;
+/// A client takes its standbys from this many validators near its home.
+const STANDBYS: usize = 12;
 
 #[derive(Default)]
 pub struct Withholder {
@@ -32,10 +34,17 @@ impl Lie for Withholder {
     fn say(&mut self, rogue: &mut Rogue, mut honest: Outgoing) {
         if rogue.now.ms >= self.until {
             self.until = rogue.now.ms + PHASE_MS;
-            self.phase = match rogue.dice.random_range(0..6) {
+            self.phase = match rogue.dice.random_range(0..7) {
                 0 => Phase::Behaving,
                 1 => Phase::Late,
                 2 | 3 => Phase::Leaders,
+                // Its members' standbys, who might take that for a sign that all is well.
+                4 => {
+                    let mut nearest = rogue.honest.clone();
+                    nearest.sort_by_key(|&it| rogue.distance_ms(it));
+                    nearest.truncate(STANDBYS.min(rogue.committee.max_faulty()));
+                    Phase::Only(nearest)
+                }
                 _ => {
                     Phase::Only(rogue.divide().into_iter().min_by_key(Vec::len).unwrap_or_default())
                 }

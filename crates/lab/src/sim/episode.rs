@@ -12,6 +12,7 @@ use super::{
     cast::{Cast, Role},
     faults::{Fault, up_to_one_of},
     machine::{Machine, Pace},
+    members::{Habits, Members},
     network::{Network, Weather},
     violation::{Checked, Violation, require},
     world::{Load, World},
@@ -49,6 +50,9 @@ pub struct Options {
     /// Just before healing, all clocks are fast for a while.
     #[arg(long)]
     pub fast_clocks: bool,
+    /// Add members, who run the client's policy [default: in one seed of three]
+    #[arg(long)]
+    pub members: bool,
     /// Print every fault, event and action.
     #[arg(long)]
     pub verbose: bool,
@@ -61,11 +65,19 @@ pub struct Summary {
     pub faults: u64,
     pub blocks: u64,
     pub envelopes: u64,
+    /// Of the members' envelopes, how many were sent, admitted by a standby, and reported as refused.
+    pub members: [u64; 3],
     pub recovery_ms: u64,
 }
 
 pub fn run(seed: u64, options: Options) -> Checked<Summary> {
     let mut world = draw_world(Dice::seed_from_u64(seed), options);
+    // They have dice of their own, so a seed draws the same network with and without them.
+    let mut dice = Dice::seed_from_u64(!seed);
+    if dice.random_ratio(1, 3) || options.members {
+        let patience_ms = dice.random::<bool>().then(|| dice.random_range(100..3_000));
+        world.members = Some(Members::new(&world, Habits { gap_ms: 1..=1_000, patience_ms }, dice));
+    }
     play(&mut world, options).map_err(|Violation { promise, detail }| Violation {
         promise,
         detail: format!("{detail} (at {} ms; {})", world.now, world.cast),
@@ -91,6 +103,7 @@ fn play(world: &mut World, options: Options) -> Checked<Summary> {
         absence::play(world)?;
         demand_progress(world, RECOVERY_MS)?;
     }
+    demand_endings(world)?;
     demand_settlement(world)?;
     check_bounds(world)?;
     Ok(Summary {
@@ -102,6 +115,7 @@ fn play(world: &mut World, options: Options) -> Checked<Summary> {
         faults,
         blocks: world.chain.head().block.height.0,
         envelopes: world.chain.submissions.len() as u64,
+        members: world.members.as_ref().map_or([0; 3], Members::totals),
         recovery_ms,
     })
 }
@@ -246,6 +260,15 @@ fn demand_progress(world: &mut World, lost_disk_ms: u64) -> Checked<u64> {
     Ok(world.now - healed)
 }
 
+/// The members report a failure themselves, if an envelope expires.
+fn demand_endings(world: &mut World) -> Checked {
+    world.members.iter_mut().for_each(Members::stop_sending);
+    while world.members.as_ref().is_some_and(|members| members.oldest_open().is_some()) {
+        world.run_for(20)?;
+    }
+    Ok(())
+}
+
 fn demand_settlement(world: &mut World) -> Checked {
     world.load = None;
     let unordered = |world: &World| {
@@ -288,7 +311,8 @@ pub(super) fn honest_suspicions(world: &World) -> Vec<(ValidatorId, ValidatorId)
     for machine in world.honest() {
         let standings = machine.process.iter().flat_map(|process| process.core.standings());
         let wronged = world.machines.iter().zip(standings);
-        let wronged = wronged.filter(|(peer, standing)| standing.misbehaviour.is_some() && peer.is_honest());
+        let wronged =
+            wronged.filter(|(peer, standing)| standing.misbehaviour.is_some() && peer.is_honest());
         pairs.extend(wronged.map(|(peer, _)| (machine.part.id, peer.part.id)));
     }
     pairs

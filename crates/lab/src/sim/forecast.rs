@@ -13,6 +13,7 @@ use super::{
     cast::{Cast, Role},
     faults::Fault,
     machine::Machine,
+    members::{Habits, Members, Waits},
     network::Network,
     violation::Checked,
     world::{Load, World},
@@ -22,6 +23,17 @@ use crate::liars::Kind;
 const WARM_UP_MS: u64 = 4_000;
 const OUTAGE_MS: u64 = 6_000;
 const DRAIN_MS: u64 = 6_000;
+
+const VALIDATORS_HEADING: &str = "\
+Submit to certified, in ms, at the worst honest validator: from the fault's end, and
+late, in the second half. Writes are packets a second from each validator.
+
+                      p50    p99  late p50  late p99    gap  recovery  timeouts  blocks/s  writes";
+const MEMBERS_HEADING: &str = "\
+Submit to certified, in ms, from the fault's start: the median, and the p99 of the worst member, of the
+worst member in the second half, and of the worst second. Copies are for each 1,000 envelopes.
+
+                      p50    p99  late p99  worst second  copies  timeouts  liars' blocks";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -41,6 +53,9 @@ pub struct Args {
     seconds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Time members instead of validators: one next to each, with the client's policy and standbys.
+    #[arg(long)]
+    members: bool,
     #[arg(long, default_value_t = Config::default().max_delay_ms)]
     max_delay_ms: u64,
     #[arg(long)]
@@ -101,7 +116,7 @@ impl Case {
     ];
 
     fn all() -> Vec<Self> {
-        let liars = Kind::TO_PEERS.iter().copied().map(Self::Liars);
+        let liars = Kind::ALL.map(Self::Liars);
         Self::NAMED.into_iter().map(|(_, case)| case).chain(liars).collect()
     }
 
@@ -109,7 +124,7 @@ impl Case {
         match self {
             Self::Liars(kind) => std::slice::from_ref(kind),
             Self::PartitionMute => &[Kind::MuteLeader],
-            Self::Mixed => Kind::TO_PEERS,
+            Self::Mixed => &Kind::ALL,
             _ => &[],
         }
     }
@@ -135,21 +150,14 @@ impl fmt::Display for Case {
 
 /// Prints a line for each case as it finishes, and says whether all kept the promises.
 pub fn run(args: &Args) -> bool {
-    println!(
-        "Submit to certified, in ms, at the worst honest validator: from the fault's end, and"
-    );
-    println!("late, in the second half. Writes are packets a second from each validator.\n");
-    println!(
-        "{:19}   p50    p99  late p50  late p99    gap  recovery  timeouts  blocks/s  writes",
-        ""
-    );
+    println!("{}", if args.members { MEMBERS_HEADING } else { VALIDATORS_HEADING });
     let cases = Mutex::new(
         if args.cases.is_empty() { Case::all() } else { args.cases.clone() }.into_iter(),
     );
     let work = || {
         let mut kept = true;
         while let Some(case) = cases.lock().ok().and_then(|mut cases| cases.next()) {
-            let line = measure(case, args);
+            let line = if args.members { time_members(case, args) } else { measure(case, args) };
             kept &= line.is_ok();
             println!("{case:19}{}", line.unwrap_or_else(|violation| violation.to_string()));
         }
@@ -184,16 +192,7 @@ fn measure(case: Case, args: &Args) -> Checked<String> {
     })?;
 
     if args.explain {
-        println!("{}", world.cast);
-        for link in &world.chain.links {
-            let (block, at) = (&link.block, link.at);
-            let role = world.machines[block.author.index()].part.role;
-            let made = block.time.since(super::cast::EPOCH);
-            println!(
-                "{at:>6} commit of view {} made at {made} by {} {role:?}",
-                block.view, block.author
-            );
-        }
+        print_chain(&world);
     }
     let commits =
         world.chain.links.iter().map(|link| link.at).filter(|at| (from..end).contains(at));
@@ -208,6 +207,50 @@ fn measure(case: Case, args: &Args) -> Checked<String> {
     Ok(format!(
         "{p50:>6}{p99:>7}{late_p50:>10}{late_p99:>10}{gap:>7}{recovery:>10}{timeouts:>10}{rate:>10.1}{writes:>8}"
     ))
+}
+
+fn time_members(case: Case, args: &Args) -> Checked<String> {
+    let mut world = build(case, args);
+    let habits = Habits { gap_ms: 20..=30, patience_ms: None };
+    (world.load, world.explains) = (None, args.explain);
+    world.members = Some(Members::new(&world, habits, Dice::seed_from_u64(args.seed)));
+    // Liars lie from the start, so their members' first envelopes must count.
+    let from = if case.liars().is_empty() { WARM_UP_MS - 1_000 } else { 0 };
+    world.run_for(WARM_UP_MS)?;
+    strike(case, &mut world)?;
+    let end = world.now + args.seconds * 1_000;
+    world.run_for(end - world.now)?;
+    let has_drained =
+        |world: &mut World| world.members.iter().all(|it| it.oldest_open() >= Some(end));
+    world.run_until(DRAIN_MS, has_drained)?;
+    if args.explain {
+        print_chain(&world);
+    }
+
+    let waits = Waits::of(world.members.as_ref().expect("they were made above"), from..end);
+    let Waits { p50, worst_member_p99, late_worst_member_p99, worst_second_p99, copies } = waits;
+    let [p50, p99, late, second] =
+        [p50, worst_member_p99, late_worst_member_p99, worst_second_p99].map(show);
+    let (links, faulty) = (&world.chain.links, world.cast.faulty());
+    let share =
+        100 * links.iter().filter(|it| faulty.contains(&it.block.author)).count() / links.len();
+    Ok(format!(
+        "{p50:>6}{p99:>7}{late:>10}{second:>14}{copies:>8}{:>10}{share:>14}%",
+        timeouts(&world)
+    ))
+}
+
+fn print_chain(world: &World) {
+    println!("{}", world.cast);
+    for link in &world.chain.links {
+        let (block, at) = (&link.block, link.at);
+        let role = world.machines[block.author.index()].part.role;
+        let made = block.time.since(super::cast::EPOCH);
+        println!(
+            "{at:>6} commit of view {} made at {made} by {} {role:?}",
+            block.view, block.author
+        );
+    }
 }
 
 fn build(case: Case, args: &Args) -> World {

@@ -11,6 +11,7 @@ mod faults;
 pub mod forecast;
 mod gang;
 mod machine;
+mod members;
 mod narrate;
 mod network;
 mod scheme;
@@ -136,7 +137,15 @@ impl Args {
     /// Those that a replay needs.
     fn flags(&self) -> String {
         let Options {
-            validators, twins, no_audit, absence, early_absence, liars, fast_clocks, ..
+            validators,
+            twins,
+            no_audit,
+            absence,
+            early_absence,
+            liars,
+            fast_clocks,
+            members,
+            ..
         } = self.options;
         let search::Options { adversary, delta_ms, aim, patience, .. } = self.search;
         let flags = [
@@ -144,6 +153,7 @@ impl Args {
             twins.map(|twins| format!(" --twins {twins}")),
             liars.map(|kind| format!(" --liars {kind}")),
             fast_clocks.then(|| " --fast-clocks".into()),
+            members.then(|| " --members".into()),
             no_audit.then(|| " --no-audit".into()),
             absence.then(|| " --absence".into()),
             early_absence.then(|| " --early-absence".into()),
@@ -176,6 +186,12 @@ fn report_totals(passed: &[(u64, Summary)]) {
         total(|it| it.faults),
         total(|it| it.blocks),
         total(|it| it.envelopes),
+    );
+    println!(
+        "members sent {} more, of which standbys admitted {} and {} were refused",
+        total(|it| it.members[0]),
+        total(|it| it.members[1]),
+        total(|it| it.members[2]),
     );
     let mean = total(|it| it.recovery_ms) / passed.len() as u64;
     let mut all = Vec::from_iter(passed.iter().map(|(_, it)| it.recovery_ms));

@@ -48,7 +48,7 @@ impl Timeline {
         }
         if status.view > view {
             let lowest = self.places.values().map(|&(view, _)| view).min().unwrap_or(view);
-            for (_, stay) in self.views.range_mut(view..lowest) {
+            for (_, stay) in self.views.range_mut(view..lowest.max(view)) {
                 stay.ended_ms.get_or_insert(now_ms);
             }
         }

@@ -24,6 +24,10 @@ pub enum Promise {
     Rules,
     /// No signature leaves before what it promises is on disk.
     Durability,
+    /// A client reports no envelope as refused while an honest validator may still order it.
+    Refusal,
+    /// Once healed, every envelope of a member is certified or refused before it expires.
+    Ending,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -20,6 +20,7 @@ use super::{
     chain::{Chain, Life, Submission},
     gang::Gang,
     machine::{Machine, Process},
+    members::Members,
     network::{Network, Packet, Passage},
     violation::Checked,
     witness::Witness,
@@ -59,6 +60,7 @@ pub struct World {
     /// If there is one, it carries the messages in place of the network.
     pub gang: Option<Gang>,
     pub witness: Option<Witness>,
+    pub members: Option<Members>,
     /// Prints every event and action.
     pub verbose: bool,
     /// Prints the decisions that honest validators would log.
@@ -85,6 +87,7 @@ impl World {
             audit: Some(Audit::new(genesis, enough)),
             gang: None,
             witness: None,
+            members: None,
             cast,
             verbose: false,
             explains: false,
@@ -102,6 +105,18 @@ impl World {
 
     pub fn run_for(&mut self, ms: u64) -> Checked {
         let end = self.now + ms;
+        while let Some(step_ms) =
+            self.members.as_ref().map(Members::next_ms).filter(|&ms| ms <= end)
+        {
+            self.run_validators(step_ms)?;
+            let mut members = self.members.take().expect("they are due");
+            members.step(self)?;
+            self.members = Some(members);
+        }
+        self.run_validators(end)
+    }
+
+    fn run_validators(&mut self, end: u64) -> Checked {
         while let Some(next) = self.agenda.first_entry().filter(|next| *next.key() <= end) {
             let (time, all_due) = next.remove_entry();
             self.now = time;
@@ -165,6 +180,12 @@ impl World {
         process.inbox.push(Event::Submit(self.chain.envelope(followed, bytes)));
         self.plan(at, Due::Alarm(life));
         Some(number)
+    }
+
+    /// Gives a validator an envelope that the chain's own checks do not follow.
+    pub fn hand_over(&mut self, life: Life, envelope: Bytes) {
+        self.tell(life, Event::Submit(envelope));
+        self.plan(self.now, Due::Alarm(life));
     }
 
     fn plan(&mut self, at: u64, due: Due) {

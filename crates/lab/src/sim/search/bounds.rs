@@ -94,8 +94,11 @@ impl<'a> Judge<'a> {
     }
 
     fn bench(&mut self) {
-        let before = &self.links[0].block.schedule.benched;
-        for Link { block, .. } in self.links {
+        // The views that validators keep out of as they start are missed too.
+        let began = self.links.iter().position(|link| link.block.view + 1 >= self.first);
+        let Some([before, links @ ..]) = began.map(|place| &self.links[place..]) else { return };
+        let before = &before.block.schedule.benched;
+        for Link { block, .. } in links {
             let benched = block.schedule.benched.iter().filter(|id| !before.contains(id));
             let honest = Vec::from_iter(benched.filter(|&&id| self.is_honest(id)).map(|id| id.0));
             let account = || format!("honest {honest:?} are benched at height {}", block.height);
@@ -153,8 +156,9 @@ impl<'a> Judge<'a> {
                 by_liars += f64::from(u8::from(!self.is_honest(link.block.author)));
                 blocks += 1.0;
                 let (excess, allowed) = (by_liars - share * blocks, share * blocks + slack);
-                let account =
-                    || format!("liars write {by_liars} of {blocks} blocks, of {allowed:.1} allowed");
+                let account = || {
+                    format!("liars write {by_liars} of {blocks} blocks, of {allowed:.1} allowed")
+                };
                 self.harm.note(Aim::Share, excess / slack, account);
                 if excess <= 0.0 {
                     (by_liars, blocks) = (0.0, 0.0);
@@ -164,7 +168,8 @@ impl<'a> Judge<'a> {
     }
 
     fn commits(&mut self) {
-        let on_commit = self.world.honest().any(|it| it.part.config.execute_on == ExecuteOn::Commit);
+        let on_commit =
+            self.world.honest().any(|it| it.part.config.execute_on == ExecuteOn::Commit);
         let links = &self.world.chain.links;
         for (view, stay) in self.stays() {
             let last = if on_commit { view + 1 } else { view };
@@ -179,7 +184,9 @@ impl<'a> Judge<'a> {
             let waiting = waiting.take_while(|it| it.at >= stay.entered_ms).count() as u64;
             let allowed = ENDORSEMENTS + self.deltas(0, (waiting + 2) * Pace::BRISK.execute_ms);
             self.harm.note(Aim::CommitGap, took / allowed, || {
-                format!("the results of view {view} come {took:.1}Δ after it, of {allowed:.1} allowed")
+                format!(
+                    "the results of view {view} come {took:.1}Δ after it, of {allowed:.1} allowed"
+                )
             });
         }
     }
@@ -203,7 +210,8 @@ impl<'a> Judge<'a> {
             }
             for (lane, (work, oldest_ms)) in lanes {
                 let Some(oldest_ms) = oldest_ms.filter(|_| work <= share) else { continue };
-                let period_ms = world.machines[lane.index()].part.config.batch_period(size as usize);
+                let period_ms =
+                    world.machines[lane.index()].part.config.batch_period(size as usize);
                 let age = self.deltas(oldest_ms + period_ms + Pace::BRISK.sync_ms, made_ms);
                 self.harm.note(Aim::BatchWait, age / BATCH_REACH, || {
                     let view = block.view;
@@ -222,7 +230,8 @@ impl<'a> Judge<'a> {
 
     /// Whether each validator is proven or benched, so that the proven get no extra turns.
     fn are_all_tried(&self, block: &Block) -> bool {
-        let is_tried = |id| block.schedule.proven.contains(id) || block.schedule.benched.contains(&id);
+        let is_tried =
+            |id| block.schedule.proven.contains(id) || block.schedule.benched.contains(&id);
         self.world.cast.committee.validators().all(is_tried)
     }
 

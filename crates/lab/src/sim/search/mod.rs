@@ -34,7 +34,7 @@ const KEPT_BY_SHRINKING: f64 = 0.8;
 #[group(id = "search")]
 pub struct Options {
     /// Let f validators, and the timing of all messages, search for harm. There are no other faults.
-    #[arg(long, conflicts_with_all = ["twins", "liars", "absence", "early_absence", "fast_clocks"])]
+    #[arg(long, conflicts_with_all = ["twins", "liars", "absence", "early_absence", "fast_clocks", "members"])]
     pub adversary: bool,
     /// Δ: the longest that a message between honest validators may take, with the sync before it.
     #[arg(long, requires = "adversary", default_value_t = Config::default().max_delay_ms)]
@@ -54,7 +54,13 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { adversary: true, delta_ms: Config::default().max_delay_ms, aim: None, patience: PATIENCE, strategy: None }
+        Self {
+            adversary: true,
+            delta_ms: Config::default().max_delay_ms,
+            aim: None,
+            patience: PATIENCE,
+            strategy: None,
+        }
     }
 }
 

@@ -7,9 +7,7 @@ use rand::{
 use tallyrun_consensus::Config;
 use tallyrun_protocol::{BatchBody, Parameters, View};
 
-use super::{
-bounds, catalog::CATALOG, harm::Harm
-};
+use super::{bounds, catalog::CATALOG, harm::Harm};
 use crate::sim::{
     Dice,
     cast::{Cast, Part, Role},
@@ -62,7 +60,8 @@ impl Arena {
         world.run_for(strategy.seconds * 1_000)?;
         // What is under way is waited for until it is plainly too late.
         let height = world.chain.head().block.height + 1;
-        let is_proven = |world: &mut World| world.honest().all(|it| it.answerable_since(height).is_some());
+        let is_proven =
+            |world: &mut World| world.honest().all(|it| it.answerable_since(height).is_some());
         world.run_until(OVERTIME * self.delta_ms, is_proven)?;
         check_memory(world)?;
         Ok(bounds::judge(world, self.delta_ms, first))
@@ -94,8 +93,8 @@ impl Arena {
     }
 
     fn stage(&self, cast: Cast, strategy: &Strategy, mut dice: Dice) -> World {
-        let each =
-            cast.genesis.parameters.max_block_work as f64 * BUSY_BLOCKS_PER_SECOND / f64::from(self.validators);
+        let each = cast.genesis.parameters.max_block_work as f64 * BUSY_BLOCKS_PER_SECOND
+            / f64::from(self.validators);
         let load = match self.busy {
             true => Load { gap_ms: 50..=110, bytes: 8..=(each * 0.16) as usize },
             false => Load { gap_ms: 1..=200 * u64::from(self.validators), bytes: 8..=200 },
@@ -107,7 +106,8 @@ impl Arena {
         let witness = Witness::new(cast.committee.quorum(), Timeline::new(honest));
         // The gang carries the messages, so these delays only decide whom a validator asks first.
         let liars_ms = if dice.random_ratio(3, 4) { 1 } else { longest_ms };
-        let seeming = |part: &Part| if part.role == Role::Honest { longest_ms / 2 } else { liars_ms };
+        let seeming =
+            |part: &Part| if part.role == Role::Honest { longest_ms / 2 } else { liars_ms };
         let delays = vec![Vec::from_iter(cast.parts.iter().map(seeming)); cast.parts.len()];
         let mut world = World::new(cast, Network::new(&delays, 0), load, dice);
         (world.gang, world.witness) = (Some(gang), Some(witness));

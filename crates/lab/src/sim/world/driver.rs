@@ -97,6 +97,7 @@ impl World {
         match action {
             Action::Append(record) => {
                 self.check_record(life, &record)?;
+                self.members.iter_mut().for_each(|it| it.observe(self.now, life, &record));
                 let moves_root = matches!(record, Record::Commit(_) | Record::Restore(_));
                 if let Record::Commit(commit) = &record {
                     committed.push(commit.block.clone());
@@ -127,7 +128,11 @@ impl World {
                     println!("{:>6} m{} {notice:?}", self.now, life.machine);
                 }
                 if let Some(witness) = &mut self.witness {
-                    witness.timeline.note_notice(self.now, self.machines[life.machine].part.id, notice);
+                    witness.timeline.note_notice(
+                        self.now,
+                        self.machines[life.machine].part.id,
+                        notice,
+                    );
                 }
             }
             Action::Notice(_) => {}

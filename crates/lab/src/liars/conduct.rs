@@ -1,0 +1,43 @@
+//! How a liar treats members. Every kind is at least a false standby, since that is what leaves a
+//! member without help. Real processes and the simulator's members both go by this.
+
+use tallyrun_protocol::{Timestamp, ValidatorId};
+
+use super::Kind;
+
+/// A betrayer serves its members for this long, which earns their trust back, and fails them as long.
+const PHASE_MS: u64 = 6_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    /// As a standby it does nothing and never says so, which no client can hold against it.
+    Quiet,
+    /// As a standby it also claims rescues that it has not made, and denies some that it has.
+    Loud,
+    /// It is loud, and forges every other kind of answer too.
+    Forger,
+    /// It is quiet, and at times that all betrayers share it sits on every envelope that it is to
+    /// order. The honest standbys must then rescue them all at once, within their budgets.
+    Betrayer,
+}
+
+impl Conduct {
+    pub fn of(kind: Kind, me: ValidatorId, gang: &[ValidatorId]) -> Self {
+        match kind {
+            Kind::ClientLiar if gang.iter().filter(|&&it| it < me).count() % 2 == 1 => {
+                Self::Betrayer
+            }
+            Kind::ClientLiar => Self::Forger,
+            _ if me.0 % 4 == 1 => Self::Loud,
+            _ => Self::Quiet,
+        }
+    }
+
+    pub fn is_loud(self) -> bool {
+        matches!(self, Self::Loud | Self::Forger)
+    }
+
+    pub fn betrays(self, now: Timestamp) -> bool {
+        self == Self::Betrayer && now.0 / PHASE_MS % 2 == 1
+    }
+}

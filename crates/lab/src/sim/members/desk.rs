@@ -1,0 +1,225 @@
+//! What a simulated validator does with members' requests.
+
+use std::collections::BTreeSet;
+
+use tallyrun_client::policy::{Attempt, Reply, Role};
+use tallyrun_consensus::Record;
+use tallyrun_node::{Hold, Holds, Interceptor, RescueBudget, config::Admission};
+use tallyrun_protocol::{
+    BatchBody, Digest, Height, PublicKey, ValidatorId,
+    api::{Code, Problem, SHORTEST_HOLD_MS},
+};
+
+use super::Envelope;
+use crate::{
+    liars::Conduct,
+    sim::{cast, chain::Life, machine::Machine, world::World},
+};
+
+/// How long a client lets a validator keep a request, and how long it waits for one that overstays.
+const WAIT_MS: u64 = 5_000;
+const OVERSTAY_MS: u64 = 30_000;
+/// How long its pings take to find that a machine has stopped, which closes no connection.
+const SILENCE_MS: u64 = 3_500;
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub envelope: usize,
+    pub attempt: Attempt,
+}
+
+pub enum Answer {
+    Certified(Height),
+    Other(Reply),
+}
+
+pub struct Desk {
+    validators: usize,
+    open: Vec<Open>,
+    // The rest is in the memory of this run of the process.
+    life: Life,
+    holds: Holds,
+    rescues: RescueBudget,
+    admitted: BTreeSet<usize>,
+    executed: Height,
+    last_commit: u64,
+    /// How far the validator's clock is ahead.
+    skew_ms: i64,
+}
+
+struct Open {
+    request: Request,
+    since: u64,
+    /// The run of the process that got it, and when that last showed a sign of life.
+    life: Option<Life>,
+    alive_ms: u64,
+    hold: Option<Hold>,
+}
+
+impl Desk {
+    pub fn new(life: Life, validators: usize, now_ms: u64) -> Self {
+        Self {
+            validators,
+            open: Vec::new(),
+            life,
+            holds: Holds::new(ValidatorId(life.machine as u16), validators),
+            rescues: RescueBudget::new(validators),
+            admitted: BTreeSet::new(),
+            executed: Height(0),
+            last_commit: now_ms,
+            skew_ms: 0,
+        }
+    }
+
+    pub fn observe(&mut self, now_ms: u64, life: Life, record: &Record) {
+        self.follow(life, now_ms);
+        self.holds.observe(record, self.wall(now_ms));
+        if let Record::Commit(_) = record {
+            self.last_commit = now_ms;
+        }
+    }
+
+    pub fn receive(&mut self, world: &World, request: Request) {
+        let machine = &world.machines[self.life.machine];
+        let life = machine.process.as_ref().map(|_| machine.life);
+        self.open.push(Open { request, since: world.now, life, alive_ms: world.now, hold: None });
+    }
+
+    /// The requests that end now.
+    pub fn serve(&mut self, world: &mut World, all: &mut [Envelope]) -> Vec<(Request, Answer)> {
+        let machine = &world.machines[self.life.machine];
+        self.follow(machine.life, world.now);
+        self.skew_ms = machine.skew_ms;
+        if let Some(process) = machine.process.as_ref().filter(|it| it.executed > self.executed) {
+            self.executed = process.executed;
+            self.holds.executed(self.executed);
+            self.rescues.executed(world.chain.link(self.executed).block.work);
+        }
+        let (is_honest, is_paused) = (machine.is_honest(), machine.paused_until > world.now);
+        let conduct = match machine.part.role {
+            cast::Role::Liar(kind) => {
+                Some(Conduct::of(kind, machine.part.id, &world.cast.faulty()))
+            }
+            _ => None,
+        };
+        let (mut open, mut answers) = (std::mem::take(&mut self.open), Vec::new());
+        open.retain_mut(|open| {
+            let envelope = &mut all[open.request.envelope];
+            let answer = match conduct {
+                _ if envelope.end.is_some() => return false,
+                _ if open.life != Some(self.life) || is_paused => (world.now
+                    >= open.alive_ms + SILENCE_MS)
+                    .then_some(Answer::Other(Reply::Failed)),
+                Some(conduct) => self.lie(world, conduct, open, envelope),
+                None => self.attend(world, open, envelope),
+            };
+            if open.life == Some(self.life) && !is_paused {
+                open.alive_ms = world.now;
+            }
+            let Some(answer) = answer else { return true };
+            envelope.offers -= usize::from(is_honest && !open.request.attempt.taken);
+            answers.push((open.request, answer));
+            false
+        });
+        self.open = open;
+        answers
+    }
+
+    fn follow(&mut self, life: Life, now_ms: u64) {
+        if life != self.life {
+            let open = std::mem::take(&mut self.open);
+            *self = Self { open, ..Self::new(life, self.validators, now_ms) };
+        }
+    }
+
+    fn attend(&mut self, world: &mut World, open: &mut Open, it: &mut Envelope) -> Option<Answer> {
+        let Request { envelope: number, attempt } = open.request;
+        let (now, waited) = (world.now, world.now - open.since);
+        let pending = || Some(Answer::Other(Reply::Pending));
+        if let Some(height) = it.height.filter(|&height| height <= self.executed) {
+            let certified = world.machines[self.life.machine].answerable_since(height);
+            let late = || pending().filter(|_| waited >= WAIT_MS);
+            return certified.map(|_| Answer::Certified(height)).or_else(late);
+        }
+        if attempt.taken || self.admitted.contains(&number) {
+            return pending().filter(|_| waited >= WAIT_MS);
+        }
+        let stalled = now > self.last_commit + Admission::default().max_commit_gap_ms;
+        if attempt.role == Role::Standby {
+            if stalled && open.hold.is_none() {
+                return refusal(Code::NoQuorum, Some(1_000));
+            }
+            let hold =
+                open.hold.get_or_insert_with(|| self.holds.begin(it.bytes.clone(), self.wall(now)));
+            if waited < SHORTEST_HOLD_MS || !hold.overdue().initialized() {
+                return refusal(Code::HoldEnded, Some(0)).filter(|_| waited >= WAIT_MS);
+            }
+            let party = PublicKey(Digest::of("member", &it.member).0);
+            if !self.rescues.spend(party, BatchBody::envelope_work(&it.bytes)) {
+                return refusal(Code::HoldEnded, Some(0));
+            }
+        }
+        if stalled || !self.admit(world, number, it) {
+            return refusal(Code::NoQuorum, Some(100));
+        }
+        it.rescued |= attempt.role == Role::Standby;
+        pending().filter(|_| attempt.role == Role::Standby)
+    }
+
+    /// As the lab's liars do over HTTP. A forged answer fails its check, and so is no answer.
+    fn lie(
+        &mut self,
+        world: &mut World,
+        conduct: Conduct,
+        open: &mut Open,
+        it: &mut Envelope,
+    ) -> Option<Answer> {
+        let Request { envelope: number, attempt } = open.request;
+        let silence =
+            (world.now >= open.since + OVERSTAY_MS).then_some(Answer::Other(Reply::Failed));
+        let roll = (number as u64 ^ open.since).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 60;
+        if attempt.role == Role::Standby && !attempt.taken {
+            return match roll {
+                1..5 if conduct.is_loud() => Some(Answer::Other(Reply::Pending)),
+                5 if conduct.is_loud() => {
+                    self.admit(world, number, it);
+                    refusal(Code::HoldEnded, Some(0))
+                }
+                _ => silence,
+            };
+        }
+        match conduct {
+            _ if conduct.betrays(self.wall(open.since)) => silence,
+            Conduct::Forger if roll < 2 => silence,
+            Conduct::Forger => self.attend(world, open, it).and_then(|truth| match roll {
+                2 => refusal(Code::BadSignature, None),
+                3 => refusal(Code::Backlog, Some(86_400_000)),
+                4..12 => Some(Answer::Other(Reply::Failed)),
+                _ => Some(truth),
+            }),
+            _ => self.attend(world, open, it),
+        }
+    }
+
+    fn admit(&mut self, world: &mut World, number: usize, envelope: &mut Envelope) -> bool {
+        let machine @ Machine { process, .. } = &world.machines[self.life.machine];
+        let Some(process) = process else { return false };
+        if process.core.status().lane_room < BatchBody::envelope_work(&envelope.bytes) {
+            return false;
+        }
+        envelope.admissions += u64::from(machine.is_honest());
+        if process.liar.as_ref().is_none_or(|liar| liar.takes_envelopes()) {
+            world.hand_over(self.life, envelope.bytes.clone());
+        }
+        self.admitted.insert(number);
+        true
+    }
+
+    fn wall(&self, now_ms: u64) -> tallyrun_protocol::Timestamp {
+        cast::EPOCH + now_ms.saturating_add_signed(self.skew_ms)
+    }
+}
+
+fn refusal(code: Code, retry_after_ms: Option<u64>) -> Option<Answer> {
+    Some(Answer::Other(Reply::Refused(Problem { code, message: String::new(), retry_after_ms })))
+}

@@ -1,0 +1,347 @@
+//! Members in the simulator. Each runs the client's own policy, against validators that run a real
+//! validator's rules for standbys on top of the real consensus core. Only HTTP is left out.
+
+mod desk;
+mod waits;
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use bytes::Bytes;
+use rand::RngExt;
+use tallyrun_client::policy::{Attempt, Delivery, Roster, Terms};
+use tallyrun_consensus::Record;
+use tallyrun_protocol::Height;
+
+use self::desk::{Answer, Desk, Request};
+pub use self::waits::Waits;
+use super::{
+    Dice,
+    cast::EPOCH,
+    chain::Life,
+    violation::{Checked, require},
+    world::World,
+};
+
+/// How often members and their requests are attended to.
+const STEP_MS: u64 = 4;
+/// By then the validators have found each other, as they have when the lab begins its load.
+const START_MS: u64 = 1_500;
+const ENVELOPE_BYTES: usize = 500;
+/// Far longer than any seed's faults last.
+const LIFETIME_MS: u64 = 120_000;
+/// An envelope begins with this, so that the chain's own checks pass it over, and then its number.
+const MARK: [u8; 8] = [0xff; 8];
+
+#[derive(Clone, Debug)]
+pub struct Habits {
+    /// The time between a member's envelopes.
+    pub gap_ms: RangeInclusive<u64>,
+    /// When a member gives up on an envelope that nobody has taken.
+    pub patience_ms: Option<u64>,
+}
+
+/// One for each validator, next to it. They reach every validator that runs, whatever the partitions.
+pub struct Members {
+    habits: Option<Habits>,
+    dice: Dice,
+    /// From each member to each validator, without the jitter.
+    delays_ms: Vec<Vec<u64>>,
+    rosters: Vec<Roster>,
+    desks: Vec<Desk>,
+    envelopes: Vec<Envelope>,
+    /// Every envelope before this one has ended.
+    first_open: usize,
+    agenda: BTreeMap<u64, Vec<Due>>,
+    next_ms: u64,
+    /// The highest block whose envelopes have been noted.
+    noted: Height,
+}
+
+struct Envelope {
+    member: usize,
+    sent: u64,
+    bytes: Bytes,
+    /// Absent once it has ended.
+    delivery: Option<Delivery>,
+    end: Option<End>,
+    height: Option<Height>,
+    /// The requests that offer it to honest validators, on their way there or held.
+    offers: usize,
+    /// How many times honest validators have put it into their lanes, and whether one was a standby.
+    admissions: u64,
+    rescued: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    /// When its member had the result.
+    Certified(u64),
+    Refused,
+}
+
+enum Due {
+    Send(usize),
+    Deadline(usize),
+    Request(Request),
+    Answer(Request, Answer),
+}
+
+impl Members {
+    /// They have surveyed the validators already.
+    pub fn new(world: &World, habits: Habits, mut dice: Dice) -> Self {
+        let size = world.cast.committee.size();
+        let delay =
+            |from, to| if from == to { 0 } else { world.network.round_trip_ms(from, to) / 2 };
+        let row = |from| Vec::from_iter((0..size).map(|to| delay(from, to)));
+        let delays_ms = Vec::from_iter((0..size).map(row));
+        let roster = |home: usize| Roster::new(home, delays_ms[home].iter().map(|ms| 2 * ms));
+        let mut agenda = BTreeMap::<_, Vec<_>>::new();
+        for member in 0..size {
+            let first_ms = START_MS + dice.random_range(habits.gap_ms.clone());
+            agenda.entry(first_ms).or_default().push(Due::Send(member));
+        }
+        Self {
+            habits: Some(habits),
+            dice,
+            rosters: (0..size).map(roster).collect(),
+            delays_ms,
+            desks: (0..size).map(|it| Desk::new(world.machines[it].life, size, 0)).collect(),
+            envelopes: Vec::new(),
+            first_open: 0,
+            agenda,
+            next_ms: world.now,
+            noted: Height(0),
+        }
+    }
+
+    pub fn next_ms(&self) -> u64 {
+        self.next_ms
+    }
+
+    pub fn stop_sending(&mut self) {
+        self.habits = None;
+    }
+
+    /// When the oldest envelope that has not ended was sent.
+    pub fn oldest_open(&self) -> Option<u64> {
+        self.envelopes.get(self.first_open).map(|it| it.sent)
+    }
+
+    /// How many envelopes were sent, admitted by a standby, and reported as refused.
+    pub fn totals(&self) -> [u64; 3] {
+        let count = |is: fn(&&Envelope) -> bool| self.envelopes.iter().filter(is).count() as u64;
+        [count(|_| true), count(|it| it.rescued), count(|it| it.end == Some(End::Refused))]
+    }
+
+    /// Follows what a validator appends to its log.
+    pub fn observe(&mut self, now_ms: u64, life: Life, record: &Record) {
+        if let Some(desk) = self.desks.get_mut(life.machine) {
+            desk.observe(now_ms, life, record);
+        }
+        if let Record::Commit(committed) = record
+            && committed.block.height > self.noted
+        {
+            self.noted = committed.block.height;
+            for bytes in committed.batches.iter().flat_map(|batch| &batch.envelopes) {
+                let number = bytes.strip_prefix(&MARK).and_then(|rest| rest.first_chunk());
+                let found = number.and_then(|&it| self.envelopes.get_mut(usize::from_le_bytes(it)));
+                if let Some(envelope) = found.filter(|envelope| envelope.bytes == bytes) {
+                    envelope.height.get_or_insert(self.noted);
+                }
+            }
+        }
+    }
+
+    pub fn step(&mut self, world: &mut World) -> Checked {
+        self.next_ms = world.now + STEP_MS;
+        for validator in 0..self.desks.len() {
+            for (request, answer) in self.desks[validator].serve(world, &mut self.envelopes) {
+                let arrival = self.arrival(world, request);
+                self.plan(arrival, Due::Answer(request, answer));
+            }
+        }
+        while let Some(next) = self.agenda.first_entry().filter(|it| *it.key() <= world.now) {
+            next.remove().into_iter().try_for_each(|due| self.happen(world, due))?;
+        }
+        while self.envelopes.get(self.first_open).is_some_and(|it| it.end.is_some()) {
+            self.first_open += 1;
+        }
+        let ends = self.oldest_open().is_none_or(|sent| world.now < sent + LIFETIME_MS);
+        require!(ends, Ending, "envelope {} of a member expires", self.first_open);
+        Ok(())
+    }
+
+    fn happen(&mut self, world: &World, due: Due) -> Checked {
+        match due {
+            Due::Send(member) => self.send(world, member),
+            Due::Deadline(envelope) => self.poll(world, envelope, None),
+            Due::Request(request) => {
+                self.desks[request.attempt.validator].receive(world, request);
+                Ok(())
+            }
+            Due::Answer(request, answer) => self.hear(world, request, answer),
+        }
+    }
+
+    fn send(&mut self, world: &World, member: usize) -> Checked {
+        let Some(Habits { gap_ms, patience_ms }) = self.habits.clone() else { return Ok(()) };
+        let (number, sent) = (self.envelopes.len(), world.now);
+        let mut bytes = [&MARK[..], &number.to_le_bytes()].concat();
+        bytes.resize(ENVELOPE_BYTES, 0);
+        let terms = Terms {
+            bytes: ENVELOPE_BYTES as u64,
+            max_faulty: world.cast.committee.max_faulty(),
+            expires: sent + LIFETIME_MS,
+            gives_up: patience_ms.map_or(u64::MAX, |ms| sent + ms),
+        };
+        self.envelopes.push(Envelope {
+            member,
+            sent,
+            bytes: bytes.into(),
+            delivery: Some(Delivery::new(terms, sent)),
+            end: None,
+            height: None,
+            offers: 0,
+            admissions: 0,
+            rescued: false,
+        });
+        let next_ms = sent + self.dice.random_range(gap_ms);
+        self.plan(next_ms, Due::Send(member));
+        self.poll(world, number, None)
+    }
+
+    fn hear(&mut self, world: &World, request: Request, answer: Answer) -> Checked {
+        let envelope = &mut self.envelopes[request.envelope];
+        let roster = &mut self.rosters[envelope.member];
+        let Some(delivery) = &mut envelope.delivery else { return Ok(()) };
+        match answer {
+            Answer::Certified(height) => {
+                let ordered = world.chain.link(height).block.time.since(EPOCH);
+                delivery.certified(roster, ordered, world.now);
+                envelope.finish(roster, End::Certified(world.now));
+                Ok(())
+            }
+            Answer::Other(reply) => {
+                let going_on = delivery.replied(roster, request.attempt, reply, world.now);
+                self.poll(world, request.envelope, going_on)
+            }
+        }
+    }
+
+    /// A caller may stop waiting at any moment, so a refusal is judged whenever there is one.
+    fn poll(&mut self, world: &World, number: usize, going_on: Option<Attempt>) -> Checked {
+        let envelope = &mut self.envelopes[number];
+        let roster = &mut self.rosters[envelope.member];
+        let Some(delivery) = &mut envelope.delivery else { return Ok(()) };
+        if delivery.refusal(roster).is_some() {
+            require!(
+                envelope.offers == 0,
+                Refusal,
+                "envelope {number} is refused while it is held"
+            );
+            require!(
+                envelope.admissions == 0,
+                Refusal,
+                "envelope {number} is refused and admitted"
+            );
+            if delivery.is_over(roster, world.now) {
+                envelope.finish(roster, End::Refused);
+                return Ok(());
+            }
+        }
+        // The verdict is that nobody knows. A member then submits the same envelope again.
+        if delivery.is_over(roster, world.now) {
+            delivery.close(roster);
+            let terms = Terms {
+                bytes: ENVELOPE_BYTES as u64,
+                max_faulty: world.cast.committee.max_faulty(),
+                expires: envelope.sent + LIFETIME_MS,
+                gives_up: u64::MAX,
+            };
+            *delivery = Delivery::new(terms, world.now);
+        }
+        let (begun, deadline) = (delivery.poll(roster, world.now), delivery.deadline());
+        require!(deadline > world.now, Contract, "member {} would spin", envelope.member);
+        envelope.offers +=
+            begun.iter().filter(|it| world.machines[it.validator].is_honest()).count();
+        self.plan(deadline, Due::Deadline(number));
+        for attempt in going_on.into_iter().chain(begun) {
+            let request = Request { envelope: number, attempt };
+            let arrival = self.arrival(world, request);
+            self.plan(arrival, Due::Request(request));
+        }
+        Ok(())
+    }
+
+    /// Of a request that leaves now, or of its answer.
+    fn arrival(&mut self, world: &World, Request { envelope, attempt }: Request) -> u64 {
+        let member = self.envelopes[envelope].member;
+        let jitter_ms =
+            if member == attempt.validator { 0 } else { world.network.weather.jitter_ms };
+        world.now
+            + self.delays_ms[member][attempt.validator]
+            + self.dice.random_range(0..=jitter_ms)
+    }
+
+    fn plan(&mut self, at: u64, due: Due) {
+        self.agenda.entry(at).or_default().push(due);
+    }
+}
+
+impl Envelope {
+    fn finish(&mut self, roster: &mut Roster, end: End) {
+        self.delivery.take().into_iter().for_each(|mut delivery| delivery.close(roster));
+        self.end = Some(end);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tallyrun_client::policy::{Reply, Role};
+    use tallyrun_consensus::Config;
+    use tallyrun_protocol::{
+        Parameters,
+        api::{Code, Problem},
+    };
+
+    use super::*;
+    use crate::sim::{Promise, cast::Cast, network::Network, world::Load};
+
+    fn world() -> World {
+        let cast = Cast::honest(4, Parameters::for_validators(4), Config::default());
+        let load = Load { gap_ms: 500..=500, bytes: 8..=8 };
+        let network = Network::new(&vec![vec![50; 4]; 4], 0);
+        let mut world = World::new(cast, network, load, Dice::seed_from_u64(0));
+        let habits = Habits { gap_ms: 5_000..=5_000, patience_ms: Some(0) };
+        world.members = Some(Members::new(&world, habits, Dice::seed_from_u64(0)));
+        world
+    }
+
+    #[test]
+    fn a_standby_that_says_no_and_goes_on_holding_is_caught() {
+        let mut world = world();
+        world.run_for(START_MS + 5_000).unwrap();
+        let began = world.now;
+        for role in [Role::Lead, Role::Standby] {
+            for validator in 0..4 {
+                let attempt = Attempt { validator, role, began, taken: false };
+                let problem =
+                    Problem { code: Code::Backlog, message: "".into(), retry_after_ms: None };
+                let answer = Answer::Other(Reply::Refused(problem));
+                let planted = Due::Answer(Request { envelope: 0, attempt }, answer);
+                world.members.as_mut().unwrap().plan(began, planted);
+            }
+        }
+        assert_eq!(world.run_for(1_000).unwrap_err().promise, Promise::Refusal);
+    }
+
+    #[test]
+    fn an_envelope_that_never_ends_is_caught() {
+        let mut world = world();
+        world.run_for(START_MS + 5_000).unwrap();
+        world.members.iter_mut().for_each(Members::stop_sending);
+        (0..4).for_each(|machine| world.lose_power(machine));
+        assert_eq!(world.run_for(LIFETIME_MS + 100).unwrap_err().promise, Promise::Ending);
+    }
+}

@@ -1,0 +1,53 @@
+//! What simulated members waited, as the lab would report it.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use super::{End, Envelope, Members};
+
+/// In ms. An envelope without a result counts as `u64::MAX`.
+#[derive(Clone, Copy, Debug)]
+pub struct Waits {
+    pub p50: u64,
+    pub worst_member_p99: u64,
+    /// The same for what was sent in the second half of the time.
+    pub late_worst_member_p99: u64,
+    pub worst_second_p99: u64,
+    /// Admissions by honest validators beyond each envelope's first, for each 1,000 envelopes.
+    pub copies: u64,
+}
+
+impl Waits {
+    pub fn of(members: &Members, sent: Range<u64>) -> Self {
+        let all = Vec::from_iter(members.envelopes.iter().filter(|it| sent.contains(&it.sent)));
+        let half = sent.start.midpoint(sent.end);
+        let copies: u64 = all.iter().map(|it| it.admissions.saturating_sub(1)).sum();
+        Self {
+            p50: worst(&all, 50, |_| Some(0)),
+            worst_member_p99: worst(&all, 99, |it| Some(it.member as u64)),
+            late_worst_member_p99: worst(&all, 99, |it| {
+                (it.sent >= half).then_some(it.member as u64)
+            }),
+            worst_second_p99: worst(&all, 99, |it| Some((it.sent - sent.start) / 1_000)),
+            copies: 1_000 * copies / all.len().max(1) as u64,
+        }
+    }
+}
+
+/// The highest percentile of any group.
+fn worst(envelopes: &[&Envelope], percent: usize, group: impl Fn(&Envelope) -> Option<u64>) -> u64 {
+    let mut groups = BTreeMap::<u64, Vec<u64>>::new();
+    for envelope in envelopes {
+        if let Some(group) = group(envelope) {
+            let wait = match envelope.end {
+                Some(End::Certified(at_ms)) => at_ms - envelope.sent,
+                Some(End::Refused) | None => u64::MAX,
+            };
+            groups.entry(group).or_default().push(wait);
+        }
+    }
+    let percentile = |mut waits: Vec<u64>| {
+        let place = waits.len() * percent / 100;
+        *waits.select_nth_unstable(place).1
+    };
+    groups.into_values().map(percentile).max().unwrap_or(0)
+}
