@@ -125,19 +125,24 @@ impl Peers {
         active
     }
 
-    /// Whom to ask for something: one that is `likely` to have it if any is, of those one that has
-    /// been answering, and of those the nearest.
-    pub fn source(
+    /// Whom to ask for something: first those that are `likely` to have it, of those the ones that
+    /// have been answering, and of those the nearest. Each goes to the very back of the line.
+    pub fn sources(
         &mut self,
+        count: usize,
         likely: impl Fn(ValidatorId, &Peer) -> bool,
         now_ms: u64,
-    ) -> Option<ValidatorId> {
-        let (source, _) = self.others().min_by_key(|&(id, peer)| {
-            let unlikely = self.is_silent(id) || !likely(id, peer);
-            (unlikely, peer.unanswered_ms.max(now_ms), self.distance(id))
-        })?;
-        self[source].unanswered_ms = now_ms + UNANSWERED_MS;
-        Some(source)
+    ) -> Vec<ValidatorId> {
+        let mut line = Vec::from_iter(self.others().map(|(id, _)| id));
+        line.sort_by_cached_key(|&id| {
+            let unlikely = self.is_silent(id) || !likely(id, &self[id]);
+            (unlikely, self[id].unanswered_ms.max(now_ms), self.distance(id))
+        });
+        line.truncate(count);
+        for &id in &line {
+            self[id].unanswered_ms = self[id].unanswered_ms.max(now_ms + UNANSWERED_MS) + 1;
+        }
+        line
     }
 
     /// How many batches at the start of `run` may be ordered: those of which at most `max_faulty`

@@ -24,7 +24,7 @@ pub struct Assembly {
     pub late_ms: u64,
     /// When to ask for what is missing, and how often we have.
     pub ask_ms: u64,
-    pub asked: u64,
+    pub asked: u32,
     /// When an honest leader will have answered our first request, or sent more of its answer.
     pub due_ms: u64,
 }

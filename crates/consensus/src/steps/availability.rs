@@ -128,10 +128,15 @@ impl Consensus {
         let has_voted = |id, peer: &Peer| {
             signers.map_or(certified || peer.voted.1 == block.id(), |signers| signers.contains(id))
         };
-        let voter = self.peers.source(has_voted, self.now.ms);
+        // The nearest may all be liars, so each request goes to twice as many as the last, until one
+        // must be honest. One who is catching up has many requests open, and widens only the oldest.
+        let is_awaited = self.is_voting() || block.parent == self.chain.root().id();
+        let most = if is_awaited { self.committee.max_faulty() + 1 } else { 1 };
+        let count = 2_usize.saturating_pow(assembly.asked).min(most);
+        let voters = self.peers.sources(count, has_voted, self.now.ms);
         let leader = (!certified && assembly.asked.is_multiple_of(2)).then_some(block.author);
         let request = Message::FetchBatches(assembly.missing().collect());
-        self.outbox.send(leader.into_iter().chain(voter), Urgency::Urgent, request);
+        self.outbox.send(leader.into_iter().chain(voters), Urgency::Urgent, request);
         if assembly.asked == 0 {
             assembly.due_ms = self.now.ms + self.pacemaker.round_trip_ms();
         }

@@ -45,9 +45,8 @@ impl Consensus {
             && self.is_due(self.catch_up.blocks_ms)
             && let Some(qc) = &self.rules.certificates().qc
         {
-            let sources = (0..BLOCK_SOURCES).filter_map(|_| {
-                self.peers.source(|id, _| qc.quorum.signers.contains(id), self.now.ms)
-            });
+            let has_voted = |id, _: &Peer| qc.quorum.signers.contains(id);
+            let sources = self.peers.sources(BLOCK_SOURCES, has_voted, self.now.ms);
             self.outbox.send(
                 sources,
                 Urgency::Urgent,
@@ -69,7 +68,7 @@ impl Consensus {
         };
         self.catch_up.saw_unknown_block = self.peers.active().any(|(id, peer)| shows_one(id, peer));
         if self.catch_up.saw_unknown_block
-            && let Some(voter) = self.peers.source(shows_one, self.now.ms)
+            && let Some(voter) = self.peers.sources(1, shows_one, self.now.ms).pop()
         {
             let (after, toward) = (self.chain.decided().height, self.peers[voter].voted.1);
             self.outbox.send([voter], Urgency::Urgent, Message::FetchBlocks { after, toward });
