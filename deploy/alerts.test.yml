@@ -42,3 +42,14 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="TallyrunNoValidatorToSpare", instance="a"}', value: 1 }
+
+  - name: one misbehaviour raises an alert with its reason
+    interval: 5s
+    input_series:
+      - { series: 'tallyrun_misbehaviours_total{reason="double_vote"}', values: 0+0x12 1+0x48 }
+      - { series: 'tallyrun_misbehaviours_total{reason="malformed"}', values: 0+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, reason) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TallyrunSuspect", reason="double_vote"}', value: 1 }

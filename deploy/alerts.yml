@@ -115,7 +115,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the views at {{ $labels.instance }} time out"
-          runbook: docs/operating.md#slow-results
+          runbook: docs/operating.md#timeouts-skipped-leaders-and-suspects
+
+      - alert: TallyrunSuspect
+        expr: increase(tallyrun_misbehaviours_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} caught a peer at {{ $labels.reason }}; its console says which"
+          runbook: docs/operating.md#timeouts-skipped-leaders-and-suspects
 
       - alert: TallyrunSlowResults
         expr: >-

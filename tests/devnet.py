@@ -74,9 +74,7 @@ class Devnet:
         config = self._config(validator, settings)
         lab = [BINARIES / "tallyrun-lab", "validator", config, str(validator), *options]
         process = self._launch(validator, lab)
-        return lambda **orders: print(
-            json.dumps({"unreachable": [], **orders}), file=process.stdin, flush=True
-        )
+        return lambda **orders: print(json.dumps(orders), file=process.stdin, flush=True)
 
     def wait_until_healthy(self, validator: int) -> None:
         eventually(lambda: self.get(validator, "/v1/status")["health"]["healthy"])

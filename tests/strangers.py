@@ -18,7 +18,6 @@ import tallyrun as t
 
 DATA, HEADERS, RESET, SETTINGS, WINDOW_UPDATE = 0, 1, 3, 4, 8
 END_STREAM, END_HEADERS = 1, 4
-POST_ENVELOPE = b"\x83\x86\x04\x0d/v1/envelopes\x01\x01x\x0f\x10\x18application/octet-stream"
 
 
 def frame(kind: int, flags: int, stream: int, body: bytes) -> bytes:
@@ -27,6 +26,10 @@ def frame(kind: int, flags: int, stream: int, body: bytes) -> bytes:
 
 def get(path: str) -> bytes:
     return b"\x82\x86\x04" + bytes([len(path)]) + path.encode() + b"\x01\x01x"
+
+
+def post(path: str) -> bytes:
+    return b"\x83" + get(path)[1:] + b"\x0f\x10\x18application/octet-stream"
 
 
 class Connection:
@@ -86,17 +89,22 @@ def read_nothing(url: str, address: str) -> None:
         connection.request(head, 1_000)
 
 
-def cancel_pages(url: str, address: str, height: int) -> None:
-    """Asks for large pages of blocks, and cancels before the answers come."""
+def cancel(url: str, address: str, path: str) -> None:
+    """Asks for something costly, and cancels before the answers come."""
     connection = Connection(url, address, reply_window=65_535)
     while True:
-        streams = connection.request(get(f"/v1/blocks?height={height}&limit=1024"), 60)
+        streams = connection.request(get(path), 60)
         time.sleep(0.03)
         connection.send(*(frame(RESET, 0, stream, struct.pack(">I", 8)) for stream in streams))
         time.sleep(0.01)
 
 
-def forge(url: str, address: str, genesis: t.Genesis) -> None:
+def hold_forgeries(url: str, address: str, genesis: t.Genesis) -> None:
+    """Has the validator hold forgeries as a standby, until one block makes them all overdue."""
+    forge(url, address, genesis, "/v1/envelopes?hold=true")
+
+
+def forge(url: str, address: str, genesis: t.Genesis, path: str = "/v1/envelopes") -> None:
     """Sends envelopes in the name of every party, with signatures that take a full check.
 
     It opens all its requests first, in case the validator judges an address only at that moment.
@@ -107,7 +115,7 @@ def forge(url: str, address: str, genesis: t.Genesis) -> None:
     content = t.Content(genesis.network, int(time.time() * 1e3) + 110_000, 0, signers, entries)
     body = bytes(t.Envelope(content, signatures))
     connection = Connection(url, address, reply_window=65_535)
-    streams = connection.request(POST_ENVELOPE, 3_000, flags=0)
+    streams = connection.request(post(path), 3_000, flags=0)
     time.sleep(0.5)
     for count, stream in enumerate(streams, 1):
         connection.wait_until(lambda count=count: count * len(body) <= connection.window)

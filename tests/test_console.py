@@ -18,10 +18,11 @@ def busy_network(tmp_path):
         yield network
 
 
-def expect_diagnosis(page: Page, title: str, level: str) -> None:
+def expect_diagnosis(page: Page, title: str | re.Pattern, level: str) -> None:
     expect(page.locator(f"#diagnosis[data-level={level}] strong")).to_have_text(title)
     if folder := os.environ.get("SCREENSHOTS"):
-        page.screenshot(path=Path(folder) / f"{title}.png", full_page=True)
+        name = page.locator("#diagnosis strong").inner_text()
+        page.screenshot(path=Path(folder) / f"{name}.png", full_page=True)
 
 
 def look_up(page: Page, kind: str, what: object):
@@ -60,6 +61,10 @@ def test_a_dead_leader_is_obvious_and_so_is_a_lost_quorum(busy_network, page):
     expect(page.locator("#validators [data-level=bad]")).to_contain_text(["validator-2"])
     expect(page.locator("#links tr").nth(1)).to_contain_text(re.compile("validator-2.*firewall"))
     expect(page.locator("#links tr").nth(2)).to_contain_text(re.compile(r"\d+ ms.*up"))
+    expect(page.locator("#timeouts")).to_contain_text(
+        re.compile("validator-2(Nothing had come|No proposal|More than f others)")
+    )
+    expect(page.locator("#standings")).to_contain_text(re.compile(r"validator-2\s*skipped\s*The "))
     expect_diagnosis(page, "validator-2 is down", "bad")
     busy_network.kill(3)
     expect_diagnosis(page, "No quorum", "bad")
@@ -68,6 +73,18 @@ def test_a_dead_leader_is_obvious_and_so_is_a_lost_quorum(busy_network, page):
     expect(page.locator("#diagnosis strong")).to_have_text("Healthy")
     busy_network.kill(0)
     expect_diagnosis(page, "This validator is not answering", "bad")
+
+
+def test_a_suspect_is_named_with_what_it_did(network, page):
+    page.goto(network.urls[0])
+    expect(page.locator("#diagnosis strong")).to_have_text("Healthy")
+    expect(page.locator("#standings [data-level=bad]")).to_have_count(0)
+
+    network.kill(3)
+    network.start_in_lab(3, "--liar", "bad-signer", "--gang", "3")
+    suspicion = re.compile(r"validator-3\s*suspect\s*It sent a \w+ that does not verify")
+    expect(page.locator("#standings")).to_contain_text(suspicion)
+    expect_diagnosis(page, re.compile("^validator-3 is suspect"), "bad")
 
 
 def test_a_backlog_is_obvious(busy_network, page):

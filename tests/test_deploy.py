@@ -64,7 +64,7 @@ def test_a_live_validator_has_every_metric_and_fills_every_panel(query):
 
 def test_every_alert_has_its_runbook():
     headings = re.findall(r"^#+ (.+)$", GUIDE.read_text(), re.MULTILINE)
-    anchors = {heading.lower().replace(" ", "-") for heading in headings}
+    anchors = {heading.lower().replace(",", "").replace(" ", "-") for heading in headings}
     assert set(re.findall(r"operating\.md#(\S+)", (DEPLOY / "alerts.yml").read_text())) <= anchors
 
 

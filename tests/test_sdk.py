@@ -5,6 +5,7 @@ import os
 import signal
 import ssl
 import subprocess
+import time
 from collections import Counter
 from contextlib import aclosing
 
@@ -12,7 +13,7 @@ import pytest
 import trustme
 
 import tallyrun as t
-from devnet import PATIENCE, TALLYRUN
+from devnet import PATIENCE, TALLYRUN, eventually
 
 pytestmark = pytest.mark.anyio
 
@@ -142,3 +143,15 @@ def test_a_party_reads_over_tls_and_a_stranger_does_not(network, tmp_path):
             client.account(PAYER)
     with connect(reader=MEMBER) as client, pytest.raises(t.DeadlineError, match="certificate"):
         client.account(PAYER, timeout=2)
+
+
+async def test_a_new_client_reads_no_balance_that_is_older_than_it_allows(network):
+    network.wait_until_healthy(0)
+    async with t.Client(network.genesis, network.urls[:1]) as client:
+        await client.account(100)
+    network.kill(2)
+    network.kill(3)
+    eventually(lambda: time.time() - network.get(0, "/v1/status")["time"] / 1e3 > 2)
+    async with t.Client(network.genesis, network.urls[:1], max_age=1) as client:
+        with pytest.raises(t.DeadlineError, match=r"its state is \d+ s old"):
+            await client.account(100, timeout=3)

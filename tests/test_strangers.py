@@ -18,6 +18,7 @@ from devnet import Devnet
 from strangers import attacking
 
 MAX_GROWTH_MIB = 512
+LARGE_PAGE = "/v1/blocks?height=1&limit=1024"
 
 
 @pytest.fixture
@@ -78,17 +79,40 @@ def test_replies_that_nobody_takes_hold_little_memory(lone, seconds, attack):
 def test_cancelled_pages_take_a_share_of_a_core_and_leave_no_work_behind(lone, seconds):
     make_history(lone, 5)
     idle = cores_used(lone.pids[0], 0.5)
-    with attacking(strangers.cancel_pages, lone.urls, "127.0.0.3", 1):
+    with attacking(strangers.cancel, lone.urls, "127.0.0.3", LARGE_PAGE):
         assert cores_used(lone.pids[0], seconds) - idle < 0.7
     assert cores_used(lone.pids[0], 1) - idle < 0.3
     assert lone.get(0, "/v1/blocks?limit=1")
 
 
-def test_forgeries_with_many_signers_take_a_share_of_a_core(lone, seconds):
+def execution_seconds(network: Devnet) -> float:
+    page = network.text(0, "/metrics")
+    return float(page.partition('cpu_seconds_total{thread="execute"} ')[2].split()[0])
+
+
+def test_reads_of_a_huge_account_take_little_from_execution_and_refuse_nobody(lone, seconds):
+    issuer, key = 101, [t.SecretKey.development(101)]
+    with t.BlockingClient(t.Client.open(lone.folder)) as client:
+        symbols = [t.CreateAsset(issuer, f"J{number}", 0) for number in range(14_000)]
+        assets = client.submit(client.sign(symbols, key)).result.created
+        client.submit(client.sign([t.Issue(42, asset, 1) for asset in assets], key))
+    with attacking(strangers.cancel, lone.urls * 8, "127.0.0.5", "/v1/accounts/42"):
+        before, began = execution_seconds(lone), time.monotonic()
+        while time.monotonic() - began < seconds:
+            assert lone.get(0, "/v1/accounts/100")["state"]["id"] == 100
+        assert (execution_seconds(lone) - before) / (time.monotonic() - began) < 0.15
+
+
+@pytest.mark.parametrize("attack", [strangers.forge, strangers.hold_forgeries])
+def test_forgeries_with_many_signers_take_a_share_of_a_core(lone, seconds, attack):
     idle = cores_used(lone.pids[0], 0.5)
-    with attacking(strangers.forge, lone.urls * 4, "127.0.0.4", lone.genesis):
+    with attacking(attack, lone.urls * 4, "127.0.0.4", lone.genesis):
         assert cores_used(lone.pids[0], seconds) - idle < 0.45
-    assert 'tallyrun_refusals_total{code="bad_signature"}' in lone.text(0, "/metrics")
+    refused = {
+        strangers.forge: 'tallyrun_refusals_total{code="bad_signature"}',
+        strangers.hold_forgeries: 'tallyrun_holds_total{end="refused"}',
+    }
+    assert refused[attack] in lone.text(0, "/metrics")
 
 
 async def honest_waits(network: Devnet, seconds: int) -> list[float]:
@@ -117,7 +141,7 @@ def test_all_at_once_against_every_validator(tmp_path, seconds, delays, addresse
         idle, urls = [peak_mib(pid) for pid in network.pids], network.urls
         first, second, third = (f"127.0.0.{2 + count % addresses}" for count in range(3))
         attacks.enter_context(attacking(strangers.take_no_replies, urls * 8, first))
-        attacks.enter_context(attacking(strangers.cancel_pages, urls, second, 1))
+        attacks.enter_context(attacking(strangers.cancel, urls, second, LARGE_PAGE))
         attacks.enter_context(attacking(strangers.forge, urls * 8, third, network.genesis))
         attacked = asyncio.run(honest_waits(network, seconds))
         growth = watch_memory(network.pids, idle, 0.1)

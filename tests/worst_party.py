@@ -1,7 +1,7 @@
 """Measures what one member can cost a validator within its quotas, against docs/operating.md.
 
-Run it with the SDK installed, after `cargo build --release`: `python tests/worst_party.py`. It takes
-a few minutes and 4 GB of disk, and fails if a validator grows by more than the manual says.
+Run it with the SDK installed, after `cargo build --release`: `python tests/worst_party.py`.
+It takes minutes and 4 GB of disk, and fails if a validator grows by more than the manual says.
 """
 
 import random
@@ -124,7 +124,8 @@ def main(network: Devnet) -> bool:
         list(pool.map(lambda _: member.send(member.seal(smallest)), range(30_000)))
     report("small envelopes")
     with ThreadPoolExecutor(len(network.urls)) as pool:
-        # Of all transactions these have the most results for their bytes. Every validator gets a copy.
+        # Of all transactions these have the most results for their bytes.
+        # Every validator gets a copy.
         failing, answers = [entry(t.Freeze(0))] * 65_000, [""]
         while not all("bytes_quota" in answer for answer in answers):
             envelopes = [member.seal(failing)] * len(network.urls)

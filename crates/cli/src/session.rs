@@ -24,6 +24,10 @@ pub struct Connection {
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     #[arg(value_name = "TIME", global = true, help_heading = "Network")]
     timeout: Duration,
+    /// How old a state a balance may be read from. Raise it to read while the network is stalled
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(value_name = "TIME", global = true, help_heading = "Network")]
+    max_age: Duration,
     /// The authorities to trust for https, in place of the system's
     #[arg(long, env = "TALLYRUN_CA", value_name = "PEM", global = true, help_heading = "Network")]
     ca: Option<PathBuf>,
@@ -52,6 +56,7 @@ impl Connection {
         let reader = self.reader.as_deref().map(KeyFile::read).transpose()?;
         let config = Config {
             home: self.validator,
+            max_age: self.max_age,
             authorities: self.ca.clone(),
             reader: reader.map(|file| Arc::new(file.reader_key()) as Arc<dyn Signer>),
             ..Config::new(urls)

@@ -38,6 +38,9 @@ pub struct Config {
     /// How long to go on offering an envelope that nobody has taken, for a caller that would rather
     /// hear of an overload than wait it out. By default for as long as the call may last.
     pub patience: Option<Duration>,
+    /// How old a state an account may be read from, by this machine's clock. A proof says that a
+    /// balance was once true, and a new client has verified no height that would rule out an old one.
+    pub max_age: Duration,
     /// A PEM file of the authorities to trust for `https`, in place of the system's.
     pub authorities: Option<PathBuf>,
     /// An admitted key, for validators that answer reads from parties only.
@@ -54,6 +57,7 @@ impl Config {
             home: 0,
             lifetime: Duration::from_secs(60),
             patience: None,
+            max_age: Duration::from_secs(60),
             authorities: None,
             reader: None,
             connector: None,
@@ -85,6 +89,7 @@ pub(crate) struct Shared {
     pub inquiries: Semaphore,
     pub observer: Option<Observer>,
     pub patience: Option<Duration>,
+    pub max_age: Duration,
     lifetime: Duration,
     min_height: AtomicU64,
     submissions: AtomicU64,
@@ -108,6 +113,7 @@ impl Client {
             inquiries: Semaphore::new(MAX_INQUIRIES),
             observer: config.observer,
             patience: config.patience,
+            max_age: config.max_age,
             lifetime: config.lifetime.min(longest),
             min_height: AtomicU64::new(0),
             submissions: AtomicU64::new(0),

@@ -58,7 +58,8 @@ impl Follower {
 }
 
 impl Client {
-    /// The account, or proof that there is none, at or above [`Client::min_height`].
+    /// The account, or proof that there is none, at or above [`Client::min_height`] and no older
+    /// than [`Config::max_age`](crate::Config::max_age).
     pub async fn account(
         &self,
         id: AccountId,
@@ -75,7 +76,19 @@ impl Client {
         within: Duration,
     ) -> Result<CertifiedAccount, ReadError> {
         let min_height = min_height.max(self.min_height());
-        self.read(false, within, |validator| self.ask_account(validator, id, min_height)).await
+        let ask = |validator| async move {
+            let account = self.ask_account(validator, id, min_height).await?;
+            let age = Duration::from_millis(now().since(account.proof.checkpoint().time));
+            if age > self.0.max_age {
+                // It is no lie: that validator may be cut off, or the chain may have stalled.
+                let message =
+                    format!("its state is {} s old by this machine's clock", age.as_secs());
+                let problem = Problem { code: Code::Behind, message, retry_after_ms: Some(250) };
+                return Err(Failure::Refused(problem));
+            }
+            Ok(account)
+        };
+        self.read(false, within, ask).await
     }
 
     /// One or more consecutive blocks, with every transaction from `height` and `index` on. The

@@ -1,7 +1,7 @@
 //! The decisions that an operator could ask about, each with its reason. The driver logs and counts
 //! them. Nothing in the protocol reads them back.
 
-use strum::IntoStaticStr;
+use strum::{IntoStaticStr, VariantNames};
 use tallyrun_protocol::{ValidatorId, View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +18,7 @@ pub enum Notice {
     ClockJumped { ms: i64 },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
 pub enum TimeoutReason {
     /// We have just started, and may have voted in this view before (rule 6).
@@ -40,7 +40,7 @@ pub enum TimeoutReason {
 }
 
 /// Something that no honest validator does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
 pub enum Misbehaviour {
     /// A message has a shape that the protocol never gives it.
@@ -52,7 +52,7 @@ pub enum Misbehaviour {
     DoubleProposal,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
 pub enum SkipReason {
     /// The recent blocks all say that it is not voting.

@@ -14,10 +14,10 @@ export const inWords = (reason) => reason.replaceAll("_", " ");
 
 /** How one validator looks from here. */
 export function judge({ misbehaviour, connected, active, skipped, late_batches }) {
-  if (misbehaviour) return { level: "bad", state: `caught lying (${inWords(misbehaviour)})` };
+  if (misbehaviour) return { level: "bad", state: `suspect (${inWords(misbehaviour)})` };
   if (!connected) return { level: "bad", state: "down" };
   if (!active) return { level: "bad", state: "silent" };
-  if (skipped) return { level: "warning", state: `passed over as leader (${inWords(skipped)})` };
+  if (skipped) return { level: "warning", state: `skipped as leader (${inWords(skipped)})` };
   if (late_batches) return { level: "warning", state: "late with its batches" };
   return { level: "good", state: "active" };
 }
@@ -26,7 +26,7 @@ export function diagnose({ status, validators, metrics, stalledS }) {
   const { health } = status;
   const bad = (title, detail) => ({ level: "bad", title, detail });
   const at = (level) => validators.filter((validator) => judge(validator).level === level);
-  const [failed, benched] = [at("bad"), at("warning").filter(({ skipped }) => skipped)];
+  const [failed, passedOver] = [at("bad"), at("warning").filter(({ skipped }) => skipped)];
   const [up, quorum] = [validators.length - failed.length, quorumOf(validators.length)];
   const connected = validators.filter((validator) => validator.connected).length;
 
@@ -82,9 +82,7 @@ export function diagnose({ status, validators, metrics, stalledS }) {
     return { level: "warning", title: "Falling behind", detail: `${waiting}.` };
   }
   const resting =
-    benched.length > 0
-      ? ` ${names(benched)} passed over as leader for now, after an absence or a missed turn.`
-      : "";
+    passedOver.length > 0 ? ` ${names(passedOver)} skipped as leader for now.` : "";
   return {
     level: "good",
     title: "Healthy",

@@ -7,6 +7,7 @@ import { showLatest, showLookup } from "./ledger.js";
 import { showLinks } from "./links.js";
 import { recordTurns, showPipeline, showValidators } from "./network.js";
 import { $, html, show } from "./page.js";
+import { showStandings, showTimeouts } from "./standing.js";
 
 const STATUS_PERIOD_MS = 250;
 /** Everything else is fetched with every so many statuses. */
@@ -30,6 +31,8 @@ async function poll() {
   show($("#identity"), `${name} · network `, html("code", {}, status.network.slice(0, 12)));
   showPipeline(status, seen.metrics.get("backlogged"));
   showValidators(seen.validators, status);
+  showTimeouts(status, seen.validators);
+  showStandings(seen.validators);
   announce(diagnose({ ...seen, stalledS: (performance.now() - seen.committedAt) / 1000 }));
 }
 

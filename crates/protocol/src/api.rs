@@ -141,6 +141,8 @@ pub struct Status {
     pub leaders: Vec<ValidatorId>,
     /// Views that ended without a block since this validator started.
     pub timeouts: u64,
+    /// The last few views in which this validator sent a timeout, newest first.
+    pub given_up: Vec<ViewGivenUp>,
     pub proposed: Height,
     pub committed: Height,
     pub executed: Height,
@@ -151,6 +153,18 @@ pub struct Status {
     pub time: Timestamp,
     /// Committed work that is not yet executed.
     pub lag_work: u64,
+}
+
+/// A view that a validator gave up on. It ended without a block only if a quorum did the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ViewGivenUp {
+    pub view: View,
+    /// Who was to lead it, if that was known.
+    pub leader: Option<ValidatorId>,
+    /// Such as `leader_silent`, `no_proposal` or `no_quorum`.
+    pub reason: String,
+    /// By that validator's clock.
+    pub time: Timestamp,
 }
 
 /// How one validator looks to another.

@@ -97,6 +97,22 @@ async fn a_false_stale_or_substituted_account_is_caught() {
 }
 
 #[tokio::test]
+async fn a_new_client_does_not_believe_a_balance_that_was_true_an_hour_ago() {
+    let an_hour_old = Act::ForgeAccount(|chain, read| {
+        let mut checkpoint = *read.proof.checkpoint();
+        checkpoint.time.0 -= 3_600_000;
+        read.proof = chain.certify(checkpoint, chain.committee.quorum());
+    });
+    let mut stage = Stage::with_home(an_hour_old).await;
+    let truth = stage.script.lock().chain.account(AccountId(7));
+    assert_eq!(stage.client().account(AccountId(7), AMPLE).await.unwrap(), truth);
+
+    stage.config.max_age *= 120;
+    let old = stage.client().account(AccountId(7), AMPLE).await.unwrap();
+    assert!(old.proof.checkpoint().time < truth.proof.checkpoint().time);
+}
+
+#[tokio::test]
 async fn a_follower_misses_and_repeats_nothing() {
     let forgeries = [
         Act::ForgeBlocks(|page| drop(page.remove(0))),

@@ -240,6 +240,7 @@ async fn status(State((script, me)): Actor) -> Response {
         view: View(height.0),
         leaders: Vec::new(),
         timeouts: 0,
+        given_up: Vec::new(),
         proposed: height,
         committed: height,
         executed: height,

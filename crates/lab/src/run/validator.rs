@@ -35,6 +35,7 @@ pub struct Args {
 
 /// What the lab writes to a validator's input, as a line of JSON. Each replaces the last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Orders {
     /// Nothing that it sends reaches these peers.
     pub unreachable: Vec<ValidatorId>,

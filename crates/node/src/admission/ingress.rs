@@ -33,8 +33,8 @@ use crate::{
 
 const MAX_WAITING: usize = 4_096;
 const MAX_GROUP: usize = 256;
-/// About what a good signature takes to check. The sender's address pays it in advance.
-const SIGNATURE_TIME: Duration = Duration::from_micros(25);
+/// About what a good signature takes to check alone. The sender's address pays it in advance.
+const SIGNATURE_TIME: Duration = Duration::from_micros(50);
 /// An idle party saves up this much of its rate.
 const BURST: Duration = Duration::from_secs(1);
 
@@ -44,8 +44,18 @@ pub struct Ingress {
     queue: mpsc::Sender<Submission>,
 }
 
+/// Why this validator is to order an envelope.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// The client asked it to.
+    Submission,
+    /// It held the envelope as a standby, and the chain has left it out.
+    Rescue,
+}
+
 struct Submission {
     envelope: Envelope,
+    purpose: Purpose,
     payer: Payer,
     ticket: Arc<Ticket>,
     /// Charged for a forgery here, because its client need not stay for the verdict.
@@ -67,17 +77,20 @@ impl Ingress {
     pub async fn admit(
         &self,
         envelope: Envelope,
+        purpose: Purpose,
         ticket: Arc<Ticket>,
         address: Arc<Address>,
     ) -> Result<(), Problem> {
         let payer = self.inspect(&envelope)?;
         self.shared.node_status.lock().accepting(&self.shared.config.admission)?;
+        // Now too, which spares the signature checks of what would be refused anyway.
+        check_budget(&self.shared, envelope.payer(), purpose)?;
         let (verdict, answer) = oneshot::channel();
         let full = || retry(Code::QueueFull, "too many submissions are being checked", 100);
         let entries = &envelope.content().entries;
         let _held = address.hold(envelope.bytes().len() + size_of_val(entries.as_slice()))?;
         address.charge(SIGNATURE_TIME * envelope.claims().count() as u32);
-        let submission = Submission { envelope, payer, ticket, address, _held, verdict };
+        let submission = Submission { envelope, purpose, payer, ticket, address, _held, verdict };
         self.queue.try_send(submission).map_err(|_| full())?;
         answer.await.map_err(|_| full())?
     }
@@ -126,7 +139,8 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
         }
         let mut admitted = Vec::with_capacity(group.len());
         for (submission, well_signed) in group.drain(..).zip(well_signed) {
-            let Submission { envelope, payer, ticket, address, _held, verdict } = submission;
+            let Submission { envelope, purpose, payer, ticket, address, _held, verdict } =
+                submission;
             let party = *envelope.payer();
             if !well_signed {
                 // It takes many checks to find a forgery in a group, so the forgers pay for them all.
@@ -139,6 +153,7 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
                 rates.entry(party).or_insert_with(|| TokenBucket::new(per_second, BURST, now));
             let outcome = match well_signed {
                 true => (today.check(payer, work, clock::wall()))
+                    .and(check_budget(&shared, &party, purpose))
                     .and(rate.debt(now).map_or(Ok(()), |debt| Err(too_fast(per_second, debt))))
                     .and(node_status.check_lane_room(limits, admitted_work, held.work, work))
                     .and(node_status.check_execution_capacity(
@@ -156,7 +171,10 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
             let load = Load { work, transactions };
             let pending = Pending { party, load, expiry: envelope.content().expiry };
             if outcome.is_ok() && ticket.admit(pending) {
-                // Only here: neither a forgery nor a repeat uses up the party's rate.
+                // Only here: neither a forgery nor a repeat uses up anything of the party's.
+                if purpose == Purpose::Rescue {
+                    shared.rescues.lock().spend(party, work);
+                }
                 rate.charge(transactions, now);
                 today.charge(payer, work);
                 admitted_work += work;
@@ -171,6 +189,14 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
         }
         tokio::task::yield_now().await;
     }
+}
+
+/// Refuses a rescue for a party that has had its share of them.
+fn check_budget(shared: &Shared, party: &PublicKey, purpose: Purpose) -> Result<(), Problem> {
+    if purpose == Purpose::Rescue && !shared.rescues.lock().allows(party) {
+        return Err(retry(Code::HoldEnded, "this standby has admitted its share of envelopes", 0));
+    }
+    Ok(())
 }
 
 fn too_fast(per_second: NonZeroU64, debt: Duration) -> Problem {

@@ -42,22 +42,19 @@ impl RescueBudget {
 
     /// A party may have spent as much as is left, and no more. So one that has everything rescued
     /// stops at half of the budget, and does not take the standbys away from the others.
-    pub fn spend(&mut self, party: PublicKey, work: u64) -> bool {
+    pub fn allows(&self, party: &PublicKey) -> bool {
         let budget = FLOOR_WORK + self.recent_work / self.validators / SHARE;
-        let allowed = self.spent + self.spent_by.get(&party).unwrap_or(&0) < budget;
+        self.spent + self.spent_by.get(party).unwrap_or(&0) < budget
+    }
+
+    /// Only for an envelope whose signatures hold, or a stranger could spend a party's budget.
+    pub fn spend(&mut self, party: PublicKey, work: u64) -> bool {
+        let allowed = self.allows(&party);
         if allowed {
             self.spent += work;
             *self.spent_by.entry(party).or_default() += work;
         }
         allowed
-    }
-
-    /// The envelope was not admitted after all. It may have been forged in the party's name.
-    pub fn refund(&mut self, party: PublicKey, work: u64) {
-        if let Some(spent) = self.spent_by.get_mut(&party) {
-            let work = work.min(*spent);
-            (*spent, self.spent) = (*spent - work, self.spent - work);
-        }
     }
 }
 
@@ -74,8 +71,7 @@ mod tests {
     fn a_party_gets_half_of_what_the_others_leave() {
         let mut budget = RescueBudget::new(4);
         assert_eq!([0, 1].map(|party| exhaust(&mut budget, party)), [64 << 10, 32 << 10]);
-        budget.refund(PublicKey([1; 32]), 32 << 10);
-        assert_eq!(exhaust(&mut budget, 2), 32 << 10);
+        assert_eq!(exhaust(&mut budget, 2), 16 << 10);
     }
 
     #[test]

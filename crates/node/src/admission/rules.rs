@@ -1,8 +1,11 @@
 //! When the validator answers, and when it takes new work.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use tallyrun_consensus::Status;
+use tallyrun_consensus::{Standing, Status};
 use tallyrun_protocol::{
     Height, Timestamp,
     api::{Code, Problem},
@@ -27,6 +30,8 @@ const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(200);
 #[derive(Clone, Debug, Default)]
 pub struct NodeStatus {
     pub status: Status,
+    /// Of each validator. There are none before the ordering thread's first turn.
+    pub standings: Arc<[Standing]>,
     pub last_commit: Option<Instant>,
     /// When a quorum had said how far the chain has got.
     pub joined: Option<Instant>,

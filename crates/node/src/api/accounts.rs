@@ -45,14 +45,11 @@ pub async fn read(
 /// Proves the account in the latest state that commits, then waits until that state is certified.
 async fn certified(
     shared: &Shared,
-    address: &Address,
+    address: &Arc<Address>,
     id: AccountId,
     min_height: Height,
 ) -> Result<CertifiedAccount, Problem> {
     shared.certification.wait_for(|progress| progress.executed >= min_height).await;
-    let busy = || retry(Code::QueueFull, "too many reads are waiting", 100);
-    let (state, block) = shared.execution_queue.read(id).await.ok_or_else(busy)?;
-    let holdings = state.account.as_ref().map_or(0, |it| size_of_val(it.holdings.as_slice()));
-    let _held = address.hold(holdings)?;
+    let (state, _held, block) = shared.execution_queue.read(address, id).await?;
     Ok(CertifiedAccount { state, proof: block.proof().await })
 }

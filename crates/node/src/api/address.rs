@@ -1,16 +1,17 @@
 //! The account to which everything that the clients at one address cause is charged.
 //!
 //! Anybody can connect, and most requests prove no identity, so the sender is the address. It uses
-//! three things, and there is no way to use one but through its [`Address`]:
+//! four things, and there is no way to use one but through its [`Address`]:
 //!
 //! | Resource | Charged by | Past its share |
 //! |---|---|---|
 //! | [memory](super::memory) | a [`Held`], until that is dropped | it is refused, then cut off |
 //! | time on the API's threads | [`Address::pace`], around each of its tasks | its tasks wait |
 //! | time on the threads that read history | [`Address::read_history`] | its jobs wait |
+//! | time on the execution thread, which proves accounts | [`Address::prove`] | its reads wait |
 //!
 //! Time is measured, not priced by the kind of request, so a new or an unexpectedly costly request
-//! needs no rule of its own. The two kinds of time are apart so that a member's export, catching up,
+//! needs no rule of its own. The kinds of time are apart so that a member's export, catching up,
 //! does not delay that member's trades. A party's own rate is charged at the ingress, once its
 //! signature has been checked.
 
@@ -39,11 +40,14 @@ pub const HISTORY_THREADS: usize = 8;
 /// An idle address saves up this much of its rate. It is short, because everybody else may have to
 /// wait while those savings are spent at once.
 const BURST: Duration = Duration::from_millis(100);
+/// Every result waits for the one execution thread, so an address gets only this part of its rate there.
+const PROVING_PART: u64 = 5;
 
 pub struct Address {
     pub memory: Arc<Share>,
     serving: Arc<Time>,
     reading: Arc<Time>,
+    proving: Arc<Time>,
     /// How many of its jobs may be on the history threads, or in their queue.
     jobs: Arc<Semaphore>,
 }
@@ -60,15 +64,16 @@ struct Time {
 impl Address {
     /// `waits` counts how often it is made to wait.
     pub fn new(memory: Arc<Share>, cpu_ms_per_second: Option<NonZeroU64>, waits: &Counter) -> Self {
-        let rate =
-            cpu_ms_per_second.map(|ms| ms.saturating_mul(NonZeroU64::new(1_000_000).unwrap()));
-        let time = || {
+        let time = |part: u64| {
+            let rate = cpu_ms_per_second
+                .map(|ms| ms.saturating_mul(NonZeroU64::new(1_000_000 / part).unwrap()));
             let nanoseconds = rate.map(|rate| TokenBucket::new(rate, BURST, Instant::now()).into());
             Arc::new(Time { nanoseconds, line: Default::default(), waits: waits.clone() })
         };
         // One job at a time keeps the overdraft to one job, and lets addresses take turns.
-        let jobs = if rate.is_some() { 1 } else { HISTORY_THREADS };
-        Self { memory, serving: time(), reading: time(), jobs: Semaphore::new(jobs).into() }
+        let jobs = if cpu_ms_per_second.is_some() { 1 } else { HISTORY_THREADS };
+        let (serving, reading, proving) = (time(1), time(1), time(PROVING_PART));
+        Self { memory, serving, reading, proving, jobs: Semaphore::new(jobs).into() }
     }
 
     /// Runs a task step by step. Each step is timed and charged, and none begins while the address
@@ -107,6 +112,16 @@ impl Address {
         result
     }
 
+    pub async fn wait_until_it_may_prove(&self) {
+        self.proving.wait_until_solvent().await;
+    }
+
+    /// Runs `proof` on the caller's thread, which must not wait. So if the address is in debt, the
+    /// proof is dropped instead. Either way the time is charged.
+    pub fn prove<T>(&self, proof: impl FnOnce() -> T) -> Option<T> {
+        self.proving.spend(move || self.proving.debt().is_none().then(proof))
+    }
+
     pub fn hold(&self, bytes: usize) -> Result<Held, Problem> {
         self.memory.hold(bytes)
     }
@@ -116,7 +131,7 @@ impl Address {
         // Whatever holds memory or runs a job has a reference of its own.
         Arc::strong_count(&self.memory) > 1
             || Arc::strong_count(&self.reading) > 1
-            || !(self.serving.is_full(now) && self.reading.is_full(now))
+            || ![&self.serving, &self.reading, &self.proving].iter().all(|time| time.is_full(now))
     }
 }
 

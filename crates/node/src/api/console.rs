@@ -25,6 +25,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "/main.js" SCRIPT,
         "/network.js" SCRIPT,
         "/page.js" SCRIPT,
+        "/standing.js" SCRIPT,
     };
     files.into_iter().fold(Router::new(), |router, (path, content_type, text)| {
         let headers = [

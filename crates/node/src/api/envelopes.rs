@@ -17,7 +17,10 @@ use super::{
     reply::{Format, Reply},
 };
 use crate::{
-    admission::{ingress::Ingress, tickets::Ticket},
+    admission::{
+        ingress::{Ingress, Purpose},
+        tickets::Ticket,
+    },
     api::{
         address::Address,
         history::{self, Search},
@@ -95,7 +98,7 @@ impl<'a> Inquiry<'a> {
         }
         let search = self.look_up().await?;
         if let Search::NotFound = search {
-            ingress.admit(envelope, self.ticket.clone(), self.address.clone()).await?;
+            self.admit(ingress, envelope, Purpose::Submission).await?;
         }
         self.follow(search).await
     }
@@ -103,10 +106,16 @@ impl<'a> Inquiry<'a> {
     /// Whether it went into the lane. A refusal now might rest on an old state, so none is given.
     async fn admit_early(&self, ingress: &Ingress, envelope: &Envelope) -> bool {
         matches!(self.search().await, Ok(Search::NotFound))
-            && ingress
-                .admit(envelope.clone(), self.ticket.clone(), self.address.clone())
-                .await
-                .is_ok()
+            && self.admit(ingress, envelope.clone(), Purpose::Submission).await.is_ok()
+    }
+
+    async fn admit(
+        &self,
+        ingress: &Ingress,
+        envelope: Envelope,
+        purpose: Purpose,
+    ) -> Result<(), Problem> {
+        ingress.admit(envelope, purpose, self.ticket.clone(), self.address.clone()).await
     }
 
     async fn look_up(&self) -> Result<Search, Problem> {

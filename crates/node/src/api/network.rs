@@ -9,17 +9,12 @@ use axum::{
 };
 use tallyrun_net::LinkStatus;
 use tallyrun_protocol::api::{PeerLink, Status, ValidatorStatus};
-use tokio::sync::oneshot;
 
 use super::{
     metrics,
     reply::{Format, Reply},
 };
-use crate::{
-    api::{history, problem::internal, shared::Shared},
-    ordering::input::Input,
-    runtime::clock,
-};
+use crate::{api::{history, shared::Shared}, runtime::clock};
 
 const RECENT_SLOWDOWN: Duration = Duration::from_secs(10);
 
@@ -33,6 +28,7 @@ pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Respon
         view: node_status.status.view,
         leaders: node_status.status.leaders,
         timeouts: node_status.status.timeouts,
+        given_up: shared.metrics.notices.views_given_up(),
         proposed: node_status.status.proposed,
         committed: node_status.status.committed.max(progress.executed),
         executed: progress.executed,
@@ -77,11 +73,10 @@ pub async fn latest(State(shared): State<Arc<Shared>>, format: Format) -> Reply 
 }
 
 pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
-    let (reply, standings) = oneshot::channel();
-    shared.ordering.tell(Input::Standings(reply));
-    let standings = standings.await.map_err(internal)?;
+    let standings = shared.node_status.read().standings.clone();
     let links = shared.links.links();
-    let validators = shared.committee.validators().zip(standings).map(|(id, standing)| {
+    let validators = shared.committee.validators().map(|id| {
+        let standing = standings.get(id.index()).copied().unwrap_or_default();
         let link = links.iter().find(|(peer, _)| *peer == id).map(|(_, link)| link);
         ValidatorStatus {
             id,

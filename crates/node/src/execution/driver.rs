@@ -27,7 +27,7 @@ use crate::{
     execution::{
         audit::DIVERGED_STATE,
         certification::{Certification, Divergence, ExecutedBlock},
-        queue::{ExecutionQueue, Read, Restoration, Task},
+        queue::{ExecutionQueue, Proven, Read, Restoration, Task},
         replay::Replay,
         sigverify::SigVerify,
         tentative::{Attempt, Tentative, UndoReason},
@@ -39,7 +39,7 @@ use crate::{
     sync::snapshots::{Schedule, SnapshotStore, writer::Job},
 };
 
-/// An account can hold any number of assets, so a turn of reads ends once it has listed this many.
+/// An account can hold half a million assets, so a turn of reads ends once it has listed this many.
 const MAX_HOLDINGS_PER_TURN: usize = 1 << 20;
 const SNAPSHOT_POLL: Duration = Duration::from_millis(50);
 /// While catching up, a certificate is taken from the chain once in this many heights.
@@ -139,7 +139,7 @@ impl Execution {
         Ok(())
     }
 
-    /// Reads that do not fit the turn are dropped, which refuses them.
+    /// Reads that do not fit the turn are dropped, and asked again.
     fn prove(&mut self, reads: Vec<Read>) {
         if reads.iter().any(|read| read.committed_only) {
             self.undo_beyond(0, UndoReason::Read);
@@ -151,11 +151,19 @@ impl Execution {
             _ => watch::channel(Some(self.last.clone())).1,
         };
         let mut holdings = 0;
-        for Read { id, reply, .. } in reads {
-            let proof = self.state.tip().prove(id);
-            holdings += proof.account.as_ref().map_or(0, |account| account.holdings.len());
-            // The client may have gone.
-            let _ = reply.send((proof, block.clone()));
+        for Read { id, address, mut held, reply, .. } in reads {
+            if reply.is_closed() {
+                continue;
+            }
+            let proven = address.prove(|| {
+                let proof = self.state.tip().prove(id);
+                let listed = proof.account.as_ref().map_or(&[][..], |account| &account.holdings);
+                let (count, charged) = (listed.len(), held.grow(size_of_val(listed)));
+                // The client may have gone meanwhile.
+                let _ = reply.send(charged.map(|()| Proven { proof, held, block: block.clone() }));
+                count
+            });
+            holdings += proven.unwrap_or(0);
             if holdings >= MAX_HOLDINGS_PER_TURN {
                 break;
             }

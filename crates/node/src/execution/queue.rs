@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex};
 use tallyrun_protocol::{
-    AccountId, AccountProof, Batch, Block, Checkpoint, CommittedBlock, Digest, Height,
+    AccountId, AccountProof, Batch, Block, Checkpoint, CommittedBlock, Digest, Height, api::Problem,
 };
 use tallyrun_state::{Seal, State};
 use tokio::{
@@ -16,25 +16,38 @@ use tokio::{
     time::timeout,
 };
 
-use crate::execution::certification::ExecutedBlock;
+use crate::{
+    api::{address::Address, memory::Held},
+    execution::certification::ExecutedBlock,
+};
 
 /// Past either of these, committed blocks wait in the store instead of in memory.
 const MAX_QUEUED_WORK: u64 = 32 << 20;
 const MAX_QUEUED_BLOCKS: usize = 1_024;
-const MAX_QUEUED_READS: usize = 4_096;
+const MAX_READS_PER_TURN: usize = 4_096;
+/// What a read and its proof take, apart from the account's holdings.
+const READ_BYTES: usize = 2 << 10;
 /// A block commits within two message delays of its execution, unless the chain has stalled. Taking a
 /// slow chain for a stalled one costs only a second execution.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 
+/// A read that is dropped unanswered is asked again, if its client is still there.
 pub struct Read {
     pub id: AccountId,
     /// Whether tentative blocks must be undone for it.
     pub committed_only: bool,
-    pub reply: oneshot::Sender<Proven>,
+    /// Who pays for the proof's time and memory.
+    pub address: Arc<Address>,
+    pub held: Held,
+    pub reply: oneshot::Sender<Result<Proven, Problem>>,
 }
 
-/// A proof, and the block that it is for, which comes only if that block commits.
-type Proven = (AccountProof, watch::Receiver<Option<Arc<ExecutedBlock>>>);
+pub struct Proven {
+    pub proof: AccountProof,
+    pub held: Held,
+    /// The block that the proof is for, which comes only if that block commits.
+    pub block: watch::Receiver<Option<Arc<ExecutedBlock>>>,
+}
 
 /// A state from peers, which has been saved with its seal.
 pub struct Restoration {
@@ -108,32 +121,36 @@ impl ExecutionQueue {
         self.changed.notify_one();
     }
 
-    /// The account in the state after a committed block, the latest executed one or a later one,
-    /// unless too many are waiting.
+    /// The account in the state after a committed block, the latest executed one or a later one.
     ///
     /// It is proven in the state as it is, and the proof stays here until its block has committed. If
     /// that block is undone or takes too long, the account is proven again without tentative blocks.
-    pub async fn read(&self, id: AccountId) -> Option<(AccountProof, Arc<ExecutedBlock>)> {
-        let (proof, mut block) = self.prove(id, false).await?;
-        if let Ok(Ok(block)) = timeout(READ_PATIENCE, block.wait_for(Option::is_some)).await {
-            return Some((proof, block.clone()?));
+    pub async fn read(
+        &self,
+        address: &Arc<Address>,
+        id: AccountId,
+    ) -> Result<(AccountProof, Held, Arc<ExecutedBlock>), Problem> {
+        let mut committed_only = false;
+        loop {
+            address.wait_until_it_may_prove().await;
+            let (reply, answer) = oneshot::channel();
+            let held = address.hold(READ_BYTES)?;
+            self.ask(Read { id, committed_only, address: address.clone(), held, reply });
+            let Ok(proven) = answer.await else { continue };
+            let Proven { proof, held, mut block } = proven?;
+            let committed = timeout(READ_PATIENCE, block.wait_for(Option::is_some)).await;
+            if let Some(block) = committed.ok().and_then(|block| block.ok()?.clone()) {
+                return Ok((proof, held, block));
+            }
+            committed_only = true;
         }
-        let (proof, block) = self.prove(id, true).await?;
-        Some((proof, block.borrow().clone()?))
     }
 
-    async fn prove(&self, id: AccountId, committed_only: bool) -> Option<Proven> {
-        let (reply, answer) = oneshot::channel();
-        {
-            let mut items = self.items.lock();
-            if items.reads.len() >= MAX_QUEUED_READS {
-                return None;
-            }
-            items.reads.push(Read { id, committed_only, reply });
-            items.stalled |= committed_only;
-        }
+    fn ask(&self, read: Read) {
+        let mut items = self.items.lock();
+        items.stalled |= read.committed_only;
+        items.reads.push(read);
         self.changed.notify_one();
-        answer.await.ok()
     }
 
     pub fn close(&self) {
@@ -153,7 +170,8 @@ impl ExecutionQueue {
             let behind = height <= items.committed;
             let candidate = items.next_candidate(last, tentative).filter(|_| !behind);
             if !items.reads.is_empty() && (may_read || !behind && candidate.is_none()) {
-                return Some(Task::Prove(std::mem::take(&mut items.reads)));
+                let turn = items.reads.len().min(MAX_READS_PER_TURN);
+                return Some(Task::Prove(items.reads.drain(..turn).collect()));
             }
             if let Some((block, batches)) = candidate.cloned() {
                 return Some(Task::ExecuteTentatively(block, batches));

@@ -35,6 +35,8 @@ use crate::{
 /// The longest sleep, whatever the core's deadline.
 const MAX_SLEEP_MS: u64 = 1_000;
 const MEASURE_PERIOD_MS: u64 = 1_000;
+/// The API shows a copy of the standings, so that no client can make work for this thread.
+const STANDINGS_PERIOD_MS: u64 = 100;
 /// Longer than any vote, timeout or endorsement.
 const SHORT_FRAME_BYTES: usize = 512;
 
@@ -74,6 +76,7 @@ pub struct Ordering {
     started: Duration,
     measure_ms: u64,
     last_sync: SyncId,
+    standings_ms: u64,
     /// The disk is full, so no frames are taken until a sync succeeds.
     held_back: bool,
     last_commit: Option<Instant>,
@@ -113,6 +116,7 @@ impl Ordering {
             started: clock::uptime(),
             measure_ms: 0,
             last_sync: SyncId::default(),
+            standings_ms: 0,
             held_back: false,
             last_commit: None,
             committed_time: shared.genesis.time,
@@ -150,7 +154,7 @@ impl Ordering {
             self.measure_links(now);
             self.take_frames(now, &mut frames, &receiver);
             self.act(now)?;
-            self.publish();
+            self.publish(now);
 
             let deadline_ms = self.deadline_ms(now);
             if std::mem::replace(&mut timer_ms, deadline_ms) != deadline_ms || timer.is_elapsed() {
@@ -223,8 +227,6 @@ impl Ordering {
                 }
             }
             Input::Restored(block) => self.core.handle(now, Event::Restore(block)),
-            // The client may have gone.
-            Input::Standings(reply) => drop(reply.send(self.core.standings())),
         }
     }
 
@@ -361,7 +363,7 @@ impl Ordering {
         self.lag.committed(committed.work, self.now().ms);
     }
 
-    fn publish(&self) {
+    fn publish(&mut self, now: Now) {
         let status = self.core.status();
         self.shared.metrics.wakeups.inc();
         let mut node_status = self.shared.node_status.lock();
@@ -370,6 +372,10 @@ impl Ordering {
         }
         if status.answer_from.is_some() {
             node_status.joined.get_or_insert_with(Instant::now);
+        }
+        if now.ms >= self.standings_ms {
+            self.standings_ms = now.ms + STANDINGS_PERIOD_MS;
+            node_status.standings = self.core.standings().into();
         }
         node_status.status = status;
         node_status.last_commit = self.last_commit;

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use tallyrun_consensus::{Standing, SyncId};
+use tallyrun_consensus::SyncId;
 use tallyrun_protocol::{Block, Checkpoint, Envelope};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 /// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more than
 /// the lane has room for.
@@ -44,5 +44,4 @@ pub enum Input {
     ExecutedTentatively(Checkpoint),
     /// The state now comes from a snapshot taken after this block.
     Restored(Block),
-    Standings(oneshot::Sender<Vec<Standing>>),
 }

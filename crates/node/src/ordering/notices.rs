@@ -1,11 +1,20 @@
 //! Logs and counts the consensus core's decisions, so that an operator can see why each was taken.
 
+use std::{collections::VecDeque, sync::Arc};
+
+use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family},
     registry::Registry,
 };
-use tallyrun_consensus::Notice;
+use strum::VariantNames;
+use tallyrun_consensus::{Misbehaviour, Notice, SkipReason, TimeoutReason};
+use tallyrun_protocol::api::ViewGivenUp;
 use tracing::{info, warn};
+
+use crate::runtime::clock;
+
+const REMEMBERED_VIEWS: usize = 8;
 
 type ByReason = Family<[(&'static str, &'static str); 1], Counter>;
 
@@ -16,6 +25,7 @@ pub struct Notices {
     skipped_leaders: ByReason,
     late_batches: Family<[(&'static str, u16); 1], Counter>,
     clock_jumps: Counter,
+    given_up: Arc<Mutex<VecDeque<ViewGivenUp>>>,
 }
 
 impl Notices {
@@ -28,6 +38,10 @@ impl Notices {
             Notice::TimedOut { view, leader, reason } => {
                 let reason = count(&self.timeouts, reason.into());
                 info!(view = view.0, leader = leader.map(|id| id.0), reason, "timed out");
+                let mut given_up = self.given_up.lock();
+                given_up.truncate(REMEMBERED_VIEWS - 1);
+                let (reason, time) = (reason.into(), clock::wall());
+                given_up.push_front(ViewGivenUp { view, leader, reason, time });
             }
             Notice::Misbehaved { peer, reason } => {
                 let reason = count(&self.misbehaviours, reason.into());
@@ -48,7 +62,20 @@ impl Notices {
         }
     }
 
+    /// The last few, newest first.
+    pub fn views_given_up(&self) -> Vec<ViewGivenUp> {
+        self.given_up.lock().iter().cloned().collect()
+    }
+
     pub fn register(&self, page: &mut Registry) {
+        // Prometheus sees a rise only in a series that was there before it rose.
+        for (family, reasons) in [
+            (&self.timeouts, TimeoutReason::VARIANTS),
+            (&self.misbehaviours, Misbehaviour::VARIANTS),
+            (&self.skipped_leaders, SkipReason::VARIANTS),
+        ] {
+            reasons.iter().for_each(|&reason| drop(family.get_or_create(&[("reason", reason)])));
+        }
         for (name, help, family) in [
             ("timeouts_sent", "Views that this validator gave up on", &self.timeouts),
             ("misbehaviours", "Peers caught doing what no honest one does", &self.misbehaviours),

@@ -1,7 +1,8 @@
 //! Each way in which a hold ends.
 
+use futures::future::{join, join_all};
 use tallyrun_protocol::{
-    Envelope, Signature,
+    Content, Envelope, Signature,
     api::{Code, Fate},
 };
 
@@ -39,6 +40,24 @@ async fn an_envelope_that_the_chain_leaves_out_is_admitted_through_the_usual_che
     })
     .await;
     assert!(standby_reports(&network, r#"tallyrun_holds_total{end="admitted"} 1"#).await);
+}
+
+/// One block makes the forgeries and the true envelope overdue together.
+#[tokio::test]
+async fn forgeries_in_a_partys_name_do_not_use_up_its_rescues() {
+    let network = Network::running(4).await;
+    for _ in 0..3 {
+        let envelope = network.payment(1, 100_000);
+        let entries = vec![envelope.content().entries[0].clone(); 10_000];
+        let forgeries = Vec::from_iter((0..16).map(|nonce| {
+            let content = Content { nonce, entries: entries.clone(), ..envelope.content().clone() };
+            Envelope::new(content, vec![Signature([1; 64])]).unwrap()
+        }));
+        let forging = join_all(forgeries.iter().map(|forged| hold(&network, forged, 60_000)));
+        let (forged, honest) = join(forging, hold(&network, &envelope, 60_000)).await;
+        assert_eq!(honest, Ok(Fate::Pending));
+        assert_eq!(forged, vec![Err(Code::BadSignature); 16]);
+    }
 }
 
 #[tokio::test]

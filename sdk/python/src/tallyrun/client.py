@@ -21,7 +21,7 @@ from ._link import Link, clock_ms
 from ._roster import Roster
 from .accounts import CertifiedAccount
 from .envelope import Entry, Envelope
-from .errors import DeadlineError, MalformedError, RefusedError
+from .errors import DeadlineError, MalformedError, Problem, RefusedError
 from .genesis import Genesis
 from .keys import Signer, read_pass
 from .proofs import Certified, CertifiedBlock, Executed, ExpiryStatement, Fate
@@ -53,6 +53,8 @@ class Client:
             liars, and 2f+1 to be sure of proving an expiry.
         lifetime: How long after signing an envelope expires, if the network allows that long.
         min_height: A verified height carried over from an earlier run.
+        max_age: How old a state an account may be read from, by this machine's clock. A new client
+            has verified no height that would rule out a balance that was true long ago.
         reader: Your key, for validators that answer reads from admitted parties only.
         tls: Whom to trust for ``https``, in place of the system's authorities.
     """
@@ -64,6 +66,7 @@ class Client:
         *,
         lifetime: float = 60.0,
         min_height: int = 0,
+        max_age: float = 60.0,
         reader: Signer | None = None,
         tls: ssl.SSLContext | None = None,
     ) -> None:
@@ -78,6 +81,7 @@ class Client:
         # Block time trails the clock, so an expiry at the very horizon would be too far ahead.
         self._lifetime_ms = min(int(lifetime * 1e3), genesis.parameters.horizon_ms * 3 // 4)
         self._min_height = min_height
+        self._max_age = max_age
         self._reader = reader
         self._pass = (0, "")
         self._tls = tls
@@ -195,7 +199,7 @@ class Client:
             return Unknown(str(failure))
 
     async def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:
-        """The account, or proof that there is none, at or above ``min_height``."""
+        """The account or proof that there is none, within ``min_height`` and ``max_age``."""
         encode(account, U64)
         min_height = self._min_height
 
@@ -210,6 +214,10 @@ class Client:
             )
             read = await _examine(check, answer)
             self._saw(read.height)
+            if (age := (_now_ms() - read.proof.checkpoint.time) / 1e3) > self._max_age:
+                # It is no lie: that validator may be cut off, or the chain may have stalled.
+                message = f"its state is {age:.0f} s old by this machine's clock"
+                raise RefusedError(Problem("behind", message, 250))
             return read
 
         return await self._read(ask, timeout)

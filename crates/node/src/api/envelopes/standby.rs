@@ -7,23 +7,20 @@
 use std::time::Duration;
 
 use tallyrun_protocol::{
-    BatchBody, Envelope,
+    Envelope,
     api::{Code, Fate, Problem, SHORTEST_HOLD_MS},
 };
 use tokio::time::{Instant, sleep_until};
 
 use super::Inquiry;
 use crate::{
-    admission::ingress::Ingress,
-    api::{
-        history::Search,
-        problem::{internal, retry},
-    },
+    admission::ingress::{Ingress, Purpose},
+    api::{history::Search, problem::retry},
     execution::certification::Place,
     runtime::clock,
 };
 
-/// How a hold ended, unless it was by a refusal that any submission might get.
+/// How a hold ended, unless it was by a refusal at the ingress.
 enum End {
     /// Another validator got the envelope ordered.
     Executed(Place),
@@ -31,7 +28,6 @@ enum End {
     Admitted,
     /// It was not overdue in the time that the client gave.
     TimedOut,
-    OverBudget,
 }
 
 impl Inquiry<'_> {
@@ -45,20 +41,22 @@ impl Inquiry<'_> {
             Ok(End::Executed(_)) => "executed",
             Ok(End::Admitted) => "admitted",
             Ok(End::TimedOut) => "timed_out",
-            Ok(End::OverBudget) => "over_budget",
+            Err(Problem { code: Code::HoldEnded, .. }) => "over_budget",
             Err(_) => "refused",
         };
         tracing::trace!(envelope = %self.id, end = name, "a hold has ended");
         self.shared.metrics.hold_ended(name);
-        let ended = |why| Err(retry(Code::HoldEnded, why, 0));
         match end {
             Ok(End::Executed(place)) => self.follow(Search::Found(place)).await,
             // At once, so that the client learns that its first choice has failed it.
             Ok(End::Admitted) => Ok(Fate::Pending),
             // What it has taken from another request, it may not be said to refuse.
             _ if self.ticket.is_pending() => Ok(Fate::Pending),
-            Ok(End::TimedOut) => ended("the envelope was not overdue before the time was up"),
-            Ok(End::OverBudget) => ended("this standby has admitted its share of envelopes"),
+            Ok(End::TimedOut) => Err(retry(
+                Code::HoldEnded,
+                "the envelope was not overdue before the time was up",
+                0,
+            )),
             Err(problem) => Err(problem),
         }
     }
@@ -92,18 +90,6 @@ impl Inquiry<'_> {
 
     async fn rescue(&self, ingress: &Ingress, envelope: Envelope) -> Result<End, Problem> {
         self.check_load()?;
-        // Beforehand, because one block makes many envelopes overdue at once.
-        let (party, work) = (*envelope.payer(), BatchBody::envelope_work(envelope.bytes()));
-        if !self.shared.rescues.lock().spend(party, work) {
-            return Ok(End::OverBudget);
-        }
-        // In a task of its own, so that a forger who hangs up does not leave the party with the bill.
-        let (shared, ingress, ticket) = (self.shared.clone(), ingress.clone(), self.ticket.clone());
-        let address = self.address.clone();
-        let admission = tokio::spawn(async move {
-            let admitted = ingress.admit(envelope, ticket, address).await;
-            admitted.inspect_err(|_| shared.rescues.lock().refund(party, work))
-        });
-        admission.await.map_err(internal)?.map(|()| End::Admitted)
+        self.admit(ingress, envelope, Purpose::Rescue).await.map(|()| End::Admitted)
     }
 }
