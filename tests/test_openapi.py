@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from dataclasses import replace
 
 import jsonschema_rs
 import schemathesis
@@ -63,11 +64,21 @@ def test_answers_that_fuzzing_cannot_reach_match_the_document(network):
     def ask(method: str, path: str, **parts):
         return api[path][method].Case(**parts).call_and_validate().json()
 
-    # The vector has a transaction of every kind.
-    entries = t.Envelope.parse(bytes.fromhex(vectors["envelopes"][1]["bytes"])).content.entries
+    # The vector has a transaction of every kind, but its proofs of possession are for its network.
+    vector = vectors["envelopes"][1]
+    content = vector["json"]["content"]
+    parsed = t.Envelope.parse(bytes.fromhex(vector["bytes"])).content.entries
+    pairs = zip(parsed, content["entries"], strict=True)
+    pairs = [(entry, text) for entry, text in pairs if '"proof"' not in json.dumps(text)]
+    new = t.SecretKey.generate().prove(network.genesis.network, t.ForRecovery(0))
+    naming = {"party": 0, "key": {"key": new.key.hex(), "proof": new.proof.hex()}}
+    entry, text = pairs[0]
+    entry = replace(entry, transaction=t.SetRecoveryKey(0, new))
+    pairs.append((entry, text | {"transaction": {"set_recovery_key": naming}}))
+    entries, content["entries"] = map(list, zip(*pairs, strict=True))
+
     keys, now = [t.SecretKey.development(party) for party in (0, 100)], int(time.time() * 1e3)
     envelope = t.Envelope.sign(network.genesis.network, now + 60_000, 1, entries, keys)
-    content = vectors["envelopes"][1]["json"]["content"]
     content |= {"network": network.genesis.network.hex(), "expiry": now + 60_000, "nonce": "1"}
     body = {"content": content, "signatures": [it.hex() for it in envelope.signatures]}
     submit = {"body": body, "media_type": "application/json"}

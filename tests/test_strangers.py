@@ -14,7 +14,7 @@ import pytest
 
 import strangers
 import tallyrun as t
-from devnet import Devnet
+from devnet import Devnet, eventually
 from strangers import attacking
 
 MAX_GROWTH_MIB = 512
@@ -100,19 +100,23 @@ def test_reads_of_a_huge_account_take_little_from_execution_and_refuse_nobody(lo
         before, began = execution_seconds(lone), time.monotonic()
         while time.monotonic() - began < seconds:
             assert lone.get(0, "/v1/accounts/100")["state"]["id"] == 100
-        assert (execution_seconds(lone) - before) / (time.monotonic() - began) < 0.15
+        share = (execution_seconds(lone) - before) / (time.monotonic() - began)
+    print(f"the execution thread was busy for {share:.0%} of the time")
+    assert share < 0.15
 
 
 @pytest.mark.parametrize("attack", [strangers.forge, strangers.hold_forgeries])
 def test_forgeries_with_many_signers_take_a_share_of_a_core(lone, seconds, attack):
-    idle = cores_used(lone.pids[0], 0.5)
-    with attacking(attack, lone.urls * 4, "127.0.0.4", lone.genesis):
-        assert cores_used(lone.pids[0], seconds) - idle < 0.45
     refused = {
         strangers.forge: 'tallyrun_refusals_total{code="bad_signature"}',
         strangers.hold_forgeries: 'tallyrun_holds_total{end="refused"}',
     }
-    assert refused[attack] in lone.text(0, "/metrics")
+    idle = cores_used(lone.pids[0], 0.5)
+    with attacking(attack, lone.urls * 4, "127.0.0.4", lone.genesis):
+        assert cores_used(lone.pids[0], seconds) - idle < 0.45
+        # Holds are checked only once they are overdue, which a busy machine may put off.
+        eventually(lambda: refused[attack] in lone.text(0, "/metrics"))
+        assert cores_used(lone.pids[0], 2) - idle < 0.45
 
 
 async def honest_waits(network: Devnet, seconds: int) -> list[float]:

@@ -14,7 +14,10 @@ use super::{
     metrics,
     reply::{Format, Reply},
 };
-use crate::{api::{history, shared::Shared}, runtime::clock};
+use crate::{
+    api::{history, shared::Shared},
+    runtime::clock,
+};
 
 const RECENT_SLOWDOWN: Duration = Duration::from_secs(10);
 
@@ -73,7 +76,7 @@ pub async fn latest(State(shared): State<Arc<Shared>>, format: Format) -> Reply 
 }
 
 pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
-    let standings = shared.node_status.read().standings.clone();
+    let standings = shared.node_status.lock().standings.clone();
     let links = shared.links.links();
     let validators = shared.committee.validators().map(|id| {
         let standing = standings.get(id.index()).copied().unwrap_or_default();

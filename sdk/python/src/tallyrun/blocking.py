@@ -60,6 +60,9 @@ class BlockingClient:
     def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:
         return self._run(self._client.account(account, timeout=timeout))
 
+    def unverified(self, path: str, *, timeout: float = DEFAULT_TIMEOUT) -> Any:
+        return self._run(self._client.unverified(path, timeout=timeout))
+
     def follow(
         self, height: int = 1, index: int = 0, *, timeout: float = DEFAULT_TIMEOUT
     ) -> Iterator[Executed]:

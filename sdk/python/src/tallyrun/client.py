@@ -246,6 +246,18 @@ class Client:
             # Changing the source keeps a liar from holding us back by trickling true blocks.
             behind = _now_ms() - page[-1].proof.checkpoint.time > _BEHIND_MS
 
+    async def unverified(self, path: str, *, timeout: float = DEFAULT_TIMEOUT) -> Any:
+        """The JSON of another page of the API, such as ``/v1/parties``, on one validator's word."""
+
+        async def ask(validator: int) -> Any:
+            answer = await self._request(validator, path, {}, accept="application/json")
+            try:
+                return json.loads(answer)
+            except (ValueError, RecursionError):
+                raise MalformedError("the answer is not JSON") from None
+
+        return await self._read(ask, timeout)
+
     async def _fate(self, answer: bytes, envelope: bytes, expiry: int | None) -> Fate:
         def check(answer: bytes) -> Fate:
             fate: Fate = decode_as(Fate, answer)
@@ -302,7 +314,12 @@ class Client:
             raise DeadlineError(message) from None
 
     async def _request(
-        self, validator: int, path: str, query: Mapping[str, int | str], body: bytes | None = None
+        self,
+        validator: int,
+        path: str,
+        query: Mapping[str, int | str],
+        body: bytes | None = None,
+        accept: str | None = None,
     ) -> bytes:
         if self._session is None:
             connector = aiohttp.TCPConnector(
@@ -311,9 +328,8 @@ class Client:
             self._session = aiohttp.ClientSession(
                 connector=connector, auto_decompress=False, skip_auto_headers=["Accept-Encoding"]
             )
-        return await self._links[validator].request(
-            self._session, path, query, self._authorization(), body
-        )
+        headers = self._authorization() | ({"Accept": accept} if accept else {})
+        return await self._links[validator].request(self._session, path, query, headers, body)
 
     def _authorization(self) -> dict[str, str]:
         if self._reader is None:
