@@ -111,7 +111,7 @@ def forge(url: str, address: str, genesis: t.Genesis, path: str = "/v1/envelopes
     """
     signers = tuple(party.key for party in genesis.parties[:128])
     signatures = tuple(t.SecretKey.development(0).sign(os.urandom(32)) for _ in signers)
-    entries = (t.Entry(0, False, t.Transfer(0, 1, 0, 1)),)
+    entries = (t.Entry("", False, t.Transfer(0, 1, 0, 1)),)
     content = t.Content(genesis.network, int(time.time() * 1e3) + 110_000, 0, signers, entries)
     body = bytes(t.Envelope(content, signatures))
     connection = Connection(url, address, reply_window=65_535)

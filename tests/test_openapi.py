@@ -47,7 +47,7 @@ def test_an_envelope_survives_a_reader_that_keeps_numbers_as_doubles(network):
             return json.load(answer)["certified"]
 
     large, expiry = 2**63 + 1, int(time.time() * 1e3) + 60_000
-    entries = [t.Entry(0, False, t.Transfer(0, large, large, large))]
+    entries = [t.Entry("", False, t.Transfer(0, large, large, large))]
     keys = [t.SecretKey.development(0)]
     envelope = t.Envelope.sign(network.genesis.network, expiry, large, entries, keys)
     proof = post(bytes(envelope), "application/octet-stream")["proof"]

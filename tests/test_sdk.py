@@ -32,7 +32,7 @@ async def references_on_chain(client: t.Client) -> Counter:
             if executed.envelope == last.id:
                 break
             if executed.entry.transaction == PAYMENT:
-                references[executed.entry.reference] += 1
+                references[int(executed.entry.reference)] += 1
     return references
 
 
@@ -98,7 +98,7 @@ async def test_each_payment_settles_once_while_its_validator_is_killed(distant_n
 
     async def pay(count: int) -> None:
         for _ in range(count):
-            payments.append(batcher.add(PAYMENT, reference=len(payments)))
+            payments.append(batcher.add(PAYMENT, reference=str(len(payments))))
             await asyncio.sleep(0.002)
 
     async with t.Client(network.genesis, network.urls) as client:

@@ -25,7 +25,9 @@ MIB = 1 << 20
 MEMBER = 7
 MARKET_ACCOUNT = 7
 OPENING_ACCOUNTS = 1_000
-QUOTAS = t.Quotas(accounts=1_000_000, holdings=4_000_000, assets=0, bytes_per_day=512 * MIB)
+QUOTAS = t.Quotas(
+    accounts=1_000_000, holdings=4_000_000, assets=0, instructions=0, bytes_per_day=512 * MIB
+)
 
 # The manual's figures.
 ACCOUNT_BYTES, HOLDING_BYTES, ID_BYTES, DISK_PER_BYTE = 150, 200, 64, 1.5
@@ -71,7 +73,7 @@ class Party:
 
 
 def entry(transaction: t.Transaction) -> bytes:
-    return encode(t.Entry(0, False, transaction))
+    return encode(t.Entry("", False, transaction))
 
 
 def forever(transaction: t.Transaction) -> Iterable[bytes]:

@@ -39,7 +39,7 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
 
     let (from, to) = (AccountId(100), AccountId(101));
     let transaction = Transaction::Transfer { from, to, asset: AssetId::CASH, quantity: 1 };
-    let entries = vec![Entry { reference: 0, linked: false, transaction }];
+    let entries = vec![Entry::new(transaction)];
     let (network, expiry) = (layout.genesis.network(), layout.genesis.time + 100_000);
     let envelope =
         Envelope::sign(network, expiry, 0, entries, &[&development::party_key(PartyId(0))])

@@ -13,7 +13,7 @@ use tallyrun_consensus::{Record, Safety, genesis_block};
 use tallyrun_fuzz::{Edit, edited};
 use tallyrun_protocol::{
     Batch, BatchBody, Block, BlockBody, Checkpoint, CommittedBlock, Committee, Digest,
-    EnvelopeResult, Outcome, Signature, Timestamp, ValidatorId,
+    BlockResults, EnvelopeResult, Outcome, Signature, Timestamp, ValidatorId,
 };
 use tallyrun_store::{Config, Lookup, Store};
 
@@ -28,7 +28,7 @@ const CONFIG: Config = Config {
 
 struct Truth {
     files: Vec<(PathBuf, Vec<u8>)>,
-    heights: Vec<(CommittedBlock, Checkpoint, Vec<EnvelopeResult>)>,
+    heights: Vec<(CommittedBlock, Checkpoint, BlockResults)>,
 }
 
 static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
@@ -70,8 +70,9 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
             previous: parent,
         };
         let outcomes = vec![Outcome::Settled];
-        let results =
+        let envelopes =
             vec![EnvelopeResult { envelope: id, first_index: 0, outcomes, created: vec![] }];
+        let results = BlockResults { envelopes, notices: Vec::new() };
         store.results().append(&checkpoint, &results).unwrap();
         store.disk().sync().and_then(|()| store.results().sync()).unwrap();
         heights.push((commit, checkpoint, results));
@@ -111,7 +112,7 @@ fuzz_target!(|damage: Vec<(u8, Option<Vec<Edit>>)>| {
         }
         if let Ok(Some((read, read_results))) = reader.results(checkpoint.height) {
             assert_eq!((&read, &read_results), (checkpoint, results));
-            let found = reader.find(&results[0].envelope, Timestamp(1_000_000));
+            let found = reader.find(&results.envelopes[0].envelope, Timestamp(1_000_000));
             assert!(!matches!(found, Ok(Lookup::Absent { .. })), "an executed envelope is denied");
         }
     }

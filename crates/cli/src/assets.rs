@@ -90,7 +90,7 @@ impl Assets {
         }
     }
 
-    fn with_decimals(&self, asset: AssetId) -> Unit {
+    pub fn with_decimals(&self, asset: AssetId) -> Unit {
         Unit { asset, decimals: self.get(asset).map(|asset| asset.decimals) }
     }
 

@@ -10,12 +10,12 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use serde_json::json;
 use tallyrun_client::Verdict;
-use tallyrun_protocol::{Digest, Entry, Height, Outcome};
+use tallyrun_protocol::{Digest, Entry, Height, Outcome, Reference};
 
 use self::journal::Journal;
 use crate::{
     assets::Assets,
-    files,
+    files, instructions,
     output::{Exit, Output},
     session::{Connection, Session},
     signers::Signers,
@@ -24,9 +24,13 @@ use crate::{
 /// Send a CSV file of transactions, in order; interrupted and run again, it pays nothing twice
 ///
 /// The header names the columns: kind (transfer, trade or sweep), from, to, asset, quantity, cash,
-/// and if you like reference (by default the row's number) and linked (true ties a row to the
-/// next). Where the asset is a symbol, amounts have decimals; where an id, they count the smallest
-/// units.
+/// and if you like reference (by default the row's number), to_reference and linked (true ties a
+/// row to the next). Where the asset is a symbol, amounts have decimals; where an id, they count the
+/// smallest units.
+///
+/// An instruction has the kind deliver or receive, and in place of from and to the columns member,
+/// account, counterparty, trade, valid_until and if you like hold. The kind cancel has member,
+/// counterparty and trade.
 ///
 /// FILE.journal records what has been sent. Keep it with the file: without it, every row is paid
 /// again.
@@ -35,7 +39,12 @@ use crate::{
   kind,from,to,asset,quantity,cash
   trade,100,101,S101,10,523.00
   transfer,101,102,USD,12.50,
-  sweep,102,103,USD,,")]
+  sweep,102,103,USD,,
+
+Another:
+  kind,member,account,counterparty,trade,asset,quantity,cash,valid_until,hold
+  deliver,0,100,1,T-1,S101,10,523.00,2027-03-01T16:00:00Z,true
+  cancel,0,,2,T-2,,,,,")]
 pub struct Args {
     /// The CSV file
     file: PathBuf,
@@ -51,12 +60,14 @@ pub struct Args {
 #[derive(Serialize)]
 struct RowResult {
     row: usize,
-    reference: u64,
+    reference: Reference,
     /// The outcome, or `unknown` or `unsent`.
     result: String,
     height: Option<Height>,
     index: Option<u32>,
     envelope: Option<Digest>,
+    /// The id by which `tallyrun ending` finds the end of an instruction.
+    instruction: Option<Digest>,
 }
 
 pub async fn run(args: Args, output: Output) -> Result<Exit> {
@@ -97,8 +108,13 @@ pub async fn run(args: Args, output: Output) -> Result<Exit> {
         "stopped": reason,
     });
     output.print(&value, text);
-    let all_settled = counts.get(&Outcome::Settled.to_string()) == Some(&entries.len());
-    Ok(exit.unwrap_or(if all_settled { Exit::Done } else { Exit::NotSettled }))
+    let done =
+        [Outcome::Settled, Outcome::Pending].map(|it| counts.get(&it.to_string()).unwrap_or(&0));
+    Ok(exit.unwrap_or(if done[0] + done[1] == entries.len() {
+        Exit::Done
+    } else {
+        Exit::NotSettled
+    }))
 }
 
 /// Sends one envelope at a time, because a later row may spend what an earlier one brings. Returns
@@ -155,6 +171,7 @@ fn results(entries: &[Entry], journal: &Journal) -> impl Iterator<Item = RowResu
     let fates = certified.chain(in_doubt).chain(std::iter::repeat(("unsent".into(), None, None)));
     entries.iter().zip(fates).zip(1..).map(|((entry, (result, place, envelope)), row)| {
         let (height, index) = place.unzip();
-        RowResult { row, reference: entry.reference, result, height, index, envelope }
+        let instruction = instructions::id_of(entry);
+        RowResult { row, reference: entry.reference, result, height, index, envelope, instruction }
     })
 }

@@ -53,7 +53,7 @@ parties.csv                            assets.csv                balances.csv
   board,governor,e4f2..,9d..,
 
 Each party prints its own line with `genesis enrol`. The first asset is cash.
-`venues` lists, with spaces between, those that a member mandates.
+`venues` lists, with spaces between, those that a member mandates, each as NAME or NAME:CASH:UNITS.
 Balances are in the smallest units, with accounts rising from 0 without gaps.")]
 pub struct Assemble {
     /// The network's name, as in the descriptors
@@ -86,6 +86,9 @@ pub struct Assemble {
     /// How many assets an issuer may have
     #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.assets, help_heading = "Quotas")]
     max_assets: u64,
+    /// How many instructions a member may have pending or remembered
+    #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.instructions, help_heading = "Quotas")]
+    max_instructions: u64,
     /// How many bytes of envelopes a party may send in a day
     #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.bytes_per_day, help_heading = "Quotas")]
     max_bytes_per_day: u64,
@@ -128,6 +131,7 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
             accounts: args.max_accounts,
             holdings: args.max_holdings,
             assets: args.max_assets,
+            instructions: args.max_instructions,
             bytes_per_day: args.max_bytes_per_day,
         },
         parties: parties.parties,

@@ -192,7 +192,7 @@ async fn sample_trade(client: &Client, plan: &Plan) -> Result<EnvelopeReport> {
     let transaction =
         Transaction::Trade { from, to, asset: AssetId(1), quantity: 10, cash: 52_300 };
     let keys = [development::member_of(from), development::VENUE].map(development::party_key);
-    let entries = vec![Entry { reference: 0, linked: false, transaction }];
+    let entries = vec![Entry::new(transaction)];
     let envelope = client.sign(entries, &keys.each_ref())?;
     let verdict = client.submit(&envelope, START_TIMEOUT).await;
     Ok(EnvelopeReport::of(envelope, verdict))

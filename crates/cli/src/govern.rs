@@ -32,6 +32,9 @@ pub enum Action {
         /// How many assets it may create
         #[arg(long, value_name = "N")]
         assets: u64,
+        /// How many instructions it may have pending or remembered
+        #[arg(long, value_name = "N")]
+        instructions: u64,
         /// How many bytes of envelopes it may send in a day
         #[arg(long, value_name = "N")]
         bytes_per_day: u64,
@@ -77,8 +80,16 @@ impl Action {
             Self::AdmitParty { role, proven_key: key, motion } => {
                 (Decision::AdmitParty { role, key }, motion)
             }
-            Self::SetQuotas { party, accounts, holdings, assets, bytes_per_day, motion } => {
-                let quotas = Quotas { accounts, holdings, assets, bytes_per_day };
+            Self::SetQuotas {
+                party,
+                accounts,
+                holdings,
+                assets,
+                instructions,
+                bytes_per_day,
+                motion,
+            } => {
+                let quotas = Quotas { accounts, holdings, assets, instructions, bytes_per_day };
                 (Decision::SetQuotas { party, quotas }, motion)
             }
             Self::Suspend { party, motion } => (Decision::Suspend { party }, motion),

@@ -8,6 +8,7 @@ mod draft;
 mod export;
 mod files;
 mod govern;
+mod instructions;
 mod keys;
 mod memory;
 mod network;

@@ -7,10 +7,11 @@ use clap::Subcommand;
 use futures::future::join_all;
 use serde_json::json;
 use tallyrun_client::now;
-use tallyrun_protocol::{AccountId, Digest, Height};
+use tallyrun_protocol::{AccountId, Digest, Height, PartyId};
 
 use crate::{
     assets::Assets,
+    instructions,
     output::{Exit, Output, table},
     registry,
     report::{AccountReport, EnvelopeReport},
@@ -41,10 +42,28 @@ pub enum Command {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Wait for an instruction to end, or find out how it did, with proof
+    ///
+    /// Exits with 0 if it settled, 3 if it was cancelled or expired, and 6 if it has not ended in time.
+    Ending {
+        /// The instruction's id, as `instruct` and `instructions` print it
+        id: Digest,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// List a member's pending instructions and those that wait for it, as one validator says
+    Instructions {
+        /// The member's party id
+        member: PartyId,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// List the assets
     Assets(Connection),
     /// List the parties, with how much of each quota they have used, as one validator says
     Parties(Connection),
+    /// List the mandates, with how much of each limit is used today, as one validator says
+    Mandates(Connection),
     /// List the governors' open motions, as one validator says
     Motions(Connection),
     /// Show what each validator says of itself; fails unless a quorum is healthy
@@ -71,6 +90,16 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
             };
             output.print(&report, report.text(&Assets::of_genesis(&session.genesis)));
             Ok(report.exit())
+        }
+        Command::Ending { id, connection } => {
+            let session = connection.open()?;
+            instructions::wait(id, &session, &Assets::current(&session).await, output).await
+        }
+        Command::Instructions { member, connection } => {
+            instructions::list(member, &connection.open()?, output).await.map(|()| Exit::Done)
+        }
+        Command::Mandates(connection) => {
+            registry::mandates(&connection.open()?, output).await.map(|()| Exit::Done)
         }
         Command::Assets(connection) => {
             let assets = Assets::current(&connection.open()?).await;

@@ -1,23 +1,39 @@
-//! Lists the parties and the governors' motions, on the word of one validator.
+//! Lists the parties, their mandates and the governors' motions, on the word of one validator.
 
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
-use tallyrun_protocol::{Motion, api::PartyStatus};
+use serde_json::json;
+use tallyrun_protocol::{
+    AssetId, Motion,
+    api::{MandateStatus, PartyStatus},
+};
 
 use crate::{
+    assets::Assets,
     govern,
+    instructions::show_time,
     output::{Output, table},
     session::Session,
 };
 
 pub async fn parties(session: &Session, output: Output) -> Result<()> {
     let parties: Vec<PartyStatus> = ask(session, "parties").await?;
-    let header = ["ID", "ROLE", "KEY", "ACCOUNTS", "HOLDINGS", "ASSETS", "BYTES TODAY", "NOTES"];
+    let header = [
+        "ID",
+        "ROLE",
+        "KEY",
+        "ACCOUNTS",
+        "HOLDINGS",
+        "ASSETS",
+        "INSTRUCTIONS",
+        "BYTES TODAY",
+        "NOTES",
+    ];
     let mut rows = vec![header.map(String::from)];
     rows.extend(parties.iter().enumerate().map(|(id, party)| {
-        let PartyStatus { role, key, recovery_key, suspended, quotas, used } = party;
+        let PartyStatus { role, key, recovery_key, suspended, quotas, used, .. } = party;
         let notes = [suspended.then_some("suspended"), recovery_key.map(|_| "has a recovery key")];
         [
             id.to_string(),
@@ -26,11 +42,34 @@ pub async fn parties(session: &Session, output: Output) -> Result<()> {
             format!("{}/{}", used.accounts, quotas.accounts),
             format!("{}/{}", used.holdings, quotas.holdings),
             format!("{}/{}", used.assets, quotas.assets),
+            format!("{}/{}", used.instructions, quotas.instructions),
             format!("{}/{}", used.bytes_per_day, quotas.bytes_per_day),
             Vec::from_iter(notes.into_iter().flatten()).join(", "),
         ]
     }));
     output.print(&parties, table(&rows));
+    Ok(())
+}
+
+pub async fn mandates(session: &Session, output: Output) -> Result<()> {
+    let parties: Vec<PartyStatus> = ask(session, "parties").await?;
+    let assets = Assets::of_genesis(&session.genesis);
+    let mut rows =
+        vec![["MEMBER", "VENUE", "CASH TODAY", "UNITS TODAY", "UNTIL"].map(String::from)];
+    let mut all = Vec::new();
+    for (member, party) in parties.iter().enumerate() {
+        for mandate @ &MandateStatus { venue, limits, cash_today, units_today } in &party.mandates {
+            let show = |amount| assets.show(AssetId::CASH, amount);
+            let cash =
+                limits.cash_per_day.map(|it| format!("{} of {}", show(cash_today), show(it)));
+            let units = limits.units_per_day.map(|it| format!("{units_today} of {it}"));
+            let [cash, units] = [cash, units].map(|it| it.unwrap_or("unlimited".into()));
+            let until = limits.until.map_or("revoked".into(), show_time);
+            rows.push([member.to_string(), venue.to_string(), cash, units, until]);
+            all.push(json!({ "member": member, "mandate": mandate }));
+        }
+    }
+    output.print(&all, table(&rows));
     Ok(())
 }
 

@@ -4,10 +4,10 @@ use serde::Serialize;
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
     Account, AccountId, AssetId, CertifiedAccount, CertifiedResult, CheckpointProof, Digest,
-    Envelope, Height, Outcome, Timestamp, Transaction,
+    Envelope, Height, Holding, Outcome, Timestamp, Transaction,
 };
 
-use crate::{assets::Assets, govern, output::Exit};
+use crate::{assets::Assets, govern, instructions, output::Exit};
 
 #[derive(Serialize)]
 pub struct EnvelopeReport {
@@ -19,6 +19,9 @@ pub struct EnvelopeReport {
     expiry: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
     envelope: Option<Envelope>,
+    /// The ids of the envelope's instructions, in order.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    instructions: Vec<Digest>,
     #[serde(flatten)]
     verdict: Verdict,
 }
@@ -37,7 +40,9 @@ impl EnvelopeReport {
         let report = Self::of_id(envelope.id(), verdict);
         // A result's proof says nothing about the expiry, and nobody needs it any more.
         let expiry = report.summary.is_none().then_some(envelope.content().expiry);
-        Self { expiry, envelope: Some(envelope), ..report }
+        let instructions =
+            envelope.content().entries.iter().filter_map(instructions::id_of).collect();
+        Self { expiry, envelope: Some(envelope), instructions, ..report }
     }
 
     pub fn of_id(id: Digest, verdict: Verdict) -> Self {
@@ -56,7 +61,7 @@ impl EnvelopeReport {
             Verdict::Refused(_) => ("refused", None),
             Verdict::Unknown(_) => ("unknown", None),
         };
-        Self { id, fate, summary, expiry: None, envelope: None, verdict }
+        Self { id, fate, summary, expiry: None, envelope: None, instructions: Vec::new(), verdict }
     }
 
     pub fn exit(&self) -> Exit {
@@ -100,6 +105,7 @@ impl EnvelopeReport {
             });
         }
         lines.extend(result.created.iter().map(|id| format!("  new id {id}")));
+        lines.extend(self.instructions.iter().map(|id| format!("  instruction {id}")));
         let (height, index) = (certified.height(), result.first_index);
         lines.push(format!("  height {height}, index {index}, {}", witnesses(&certified.proof)));
         lines.join("\n")
@@ -124,13 +130,21 @@ impl AccountReport {
     pub fn text(&self, assets: &Assets) -> String {
         let Self { id, height, account, certified } = self;
         let proof = format!("at height {height}, {}", witnesses(&certified.proof));
-        let Some(Account { member, frozen, holdings }) = account else {
+        let Some(account @ Account { member, frozen, holdings, .. }) = account else {
             return format!("there is no account {id} {proof}");
         };
         let frozen = if *frozen { ", frozen," } else { "" };
         let mut lines = vec![format!("account {id} of member {member}{frozen} {proof}")];
-        let amounts = holdings.iter().map(|holding| assets.show(holding.asset, holding.amount));
-        lines.extend(amounts.map(|amount| format!("  {amount}")));
+        lines.extend(holdings.iter().map(
+            |&Holding { asset, amount }| match account.on_hold(asset) {
+                0 => format!("  {}", assets.show(asset, amount)),
+                held => format!(
+                    "  {}, of which {} held",
+                    assets.show(asset, amount),
+                    assets.show(asset, held)
+                ),
+            },
+        ));
         if holdings.is_empty() {
             lines.push("  empty".into());
         }
@@ -138,7 +152,7 @@ impl AccountReport {
     }
 }
 
-fn witnesses(proof: &CheckpointProof) -> String {
+pub fn witnesses(proof: &CheckpointProof) -> String {
     format!("certified by {} validators", proof.certificate.quorum.signers.count())
 }
 
@@ -156,6 +170,11 @@ pub fn describe(transaction: &Transaction, assets: &Assets) -> String {
         Sweep { from, to, asset } => {
             format!("all {} from account {from} to account {to}", assets.name(asset))
         }
+        Instruct(ref instruction) => instructions::describe(instruction, assets),
+        Cancel(ref it) => format!(
+            "cancel member {}'s instruction for trade {:?} with member {}",
+            it.member, it.trade, it.counterparty
+        ),
         OpenAccount { member } => format!("open an account for member {member}"),
         Freeze { account } => format!("freeze account {account}"),
         Unfreeze { account } => format!("unfreeze account {account}"),
@@ -177,7 +196,16 @@ pub fn describe(transaction: &Transaction, assets: &Assets) -> String {
         SetRecoveryKey { party, ref key } => {
             format!("give party {party} the recovery key {}", key.key)
         }
-        GrantMandate { member, venue } => format!("let venue {venue} trade for member {member}"),
+        GrantMandate { member, venue, ref limits } => {
+            let cash =
+                limits.cash_per_day.map_or("any cash".into(), |it| assets.show(AssetId::CASH, it));
+            let units = limits.units_per_day.map_or("any".into(), |it| it.to_string());
+            let until = limits.until.map_or("it is revoked".into(), instructions::show_time);
+            format!(
+                "let venue {venue} trade for member {member}, for {cash} and {units} units of \
+                 securities a day, until {until}"
+            )
+        }
         RevokeMandate { member, venue } => {
             format!("stop venue {venue} trading for member {member}")
         }

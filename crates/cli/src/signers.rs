@@ -54,6 +54,8 @@ async fn development_keys(
         let (party, account) = match entry.transaction {
             Transfer { from, .. } | Sweep { from, .. } => (None, Some(from)),
             Trade { from, .. } => (Some(development::VENUE), Some(from)),
+            Instruct(ref instruction) => (Some(instruction.member), None),
+            Cancel(ref cancellation) => (Some(cancellation.member), None),
             Freeze { account } | Unfreeze { account } => (None, Some(account)),
             Issue { asset, .. } => (Some(issuer(asset)), None),
             Redeem { from, asset, .. } => (Some(issuer(asset)), Some(from)),

@@ -6,16 +6,17 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use tallyrun_node::genesis_file::development_keys;
 use tallyrun_protocol::{
-    AccountId, AssetId, Entry, PartyId, ProvenKey, PublicKey, Symbol, Transaction,
+    AccountId, AssetId, Cancellation, Entry, MandateLimits, PartyId, ProvenKey, PublicKey,
+    Reference, Symbol, Timestamp, TradeId, Transaction,
 };
 
 use crate::{
     assets::Assets,
     draft::Draft,
-    govern,
+    govern, instructions,
     output::{Exit, Output},
     send::send,
-    session::Connection,
+    session::{Connection, Session},
     signers::Signers,
 };
 
@@ -31,9 +32,38 @@ pub enum Command {
         #[command(flatten)]
         sending: Sending,
     },
-    /// Deliver a security against cash: both legs settle, or neither
+    /// Give your side of a trade. It settles when the other member gives the matching side
     ///
-    /// Each side's member signs, or a venue that the member has mandated.
+    /// The first of the two is `pending`. If the second differs, it is told in which term.
+    #[command(after_help = "Example:
+  tallyrun instruct deliver 10 S101 --cash 523 --account 100 --counterparty 1 --trade T-1 --hold
+  tallyrun instruct receive 10 S101 --cash 523 --account 101 --counterparty 0 --trade T-1")]
+    Instruct {
+        #[command(flatten)]
+        terms: instructions::Terms,
+        /// Also wait for the instruction to end, as `tallyrun ending` does
+        #[arg(long, conflicts_with = "draft")]
+        wait: bool,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Cancel a pending instruction, and release what it holds
+    #[command(after_help = "Example:\n  tallyrun cancel T-1 --member 0 --counterparty 1")]
+    Cancel {
+        /// The trade's id, which stays used
+        trade: TradeId,
+        /// Your own party id
+        #[arg(long)]
+        member: PartyId,
+        /// The other member's
+        #[arg(long, value_name = "MEMBER")]
+        counterparty: PartyId,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Deliver a security against cash in one transaction: both legs settle, or neither
+    ///
+    /// Each side's member signs it, or a venue that the member has mandated.
     #[command(after_help = "Example:\n  tallyrun trade 10 S101 --from 100 --to 101 --cash 523.00")]
     Trade {
         #[command(flatten)]
@@ -137,8 +167,22 @@ pub enum Upkeep {
         /// The new one, as `tallyrun keys prove FILE --recovery PARTY` prints it
         proven_key: ProvenKey,
     },
-    /// Let a venue sign trades for a member. The member signs
-    GrantMandate(Mandate),
+    /// Let a venue sign trades for a member, or change how far it may go. The member signs
+    ///
+    /// Without both daily limits, the venue can take all of the member's cash or securities.
+    GrantMandate {
+        #[command(flatten)]
+        parties: Mandate,
+        /// The most that the venue can make the member pay in a day (UTC), with decimals
+        #[arg(long, value_name = "AMOUNT")]
+        cash_per_day: Option<String>,
+        /// The most that it can make the member deliver in a day, in all securities' smallest units
+        #[arg(long, value_name = "N")]
+        units_per_day: Option<u64>,
+        /// When the mandate ends, such as 2027-12-31T23:59:59Z or, from now, 30d
+        #[arg(long, value_name = "TIME", value_parser = instructions::time_or_duration)]
+        until: Option<Timestamp>,
+    },
     /// Take a venue's mandate away. The member signs
     RevokeMandate(Mandate),
 }
@@ -148,7 +192,7 @@ pub struct Amount {
     /// With decimals if the asset is given by symbol; in the smallest units if by id
     amount: String,
     /// A symbol, or an id such as id:7
-    asset: String,
+    pub asset: String,
 }
 
 #[derive(clap::Args)]
@@ -173,9 +217,12 @@ pub struct Mandate {
 
 #[derive(clap::Args)]
 pub struct Sending {
-    /// Your own number for the transaction, which the ledger carries
-    #[arg(long, global = true, default_value_t = 0, value_name = "NUMBER")]
-    reference: u64,
+    /// Your own name for the transaction, of up to 35 characters, which the ledger carries
+    #[arg(long, global = true, value_name = "TEXT")]
+    reference: Option<Reference>,
+    /// The same for the member of the account that receives, if it has its own
+    #[arg(long, global = true, value_name = "TEXT")]
+    to_reference: Option<Reference>,
     #[command(flatten)]
     signers: Signers,
     /// Somebody else who must sign, by public key; repeat it for several
@@ -192,12 +239,14 @@ pub struct Sending {
 pub async fn run(command: Command, output: Output) -> Result<Exit> {
     let (Command::Transfer { sending, .. }
     | Command::Trade { sending, .. }
+    | Command::Instruct { sending, .. }
+    | Command::Cancel { sending, .. }
     | Command::Sweep { sending, .. }
     | Command::Upkeep { sending, .. }
     | Command::Govern { sending, .. }) = &command;
     let session = sending.connection.open()?;
     let assets = Assets::current(&session).await;
-    let transaction = command.transaction(&assets)?;
+    let transaction = command.transaction(&session, &assets).await?;
     transaction.check()?;
     if let Some((new, usage)) = transaction.new_key() {
         ensure!(
@@ -209,7 +258,10 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
             "everybody knows this development key; make a real one with `tallyrun keys new`"
         );
     }
-    let entries = vec![Entry { reference: sending.reference, linked: false, transaction }];
+    let entry = Entry::new(transaction).with_reference(sending.reference.unwrap_or_default());
+    let awaited = instructions::id_of(&entry)
+        .filter(|_| matches!(command, Command::Instruct { wait: true, .. }));
+    let entries = vec![Entry { to_reference: sending.to_reference.map(Box::new), ..entry }];
     let keys = sending.signers.keys_for(&entries, &session, &assets).await?;
     let envelope = session.client.sign(entries, &Vec::from_iter(&keys))?;
     match &sending.draft {
@@ -224,13 +276,22 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
             draft.sign(&keys)?;
             draft.save(path, output)
         }
-        None => Ok(send(envelope, &session, &assets, output).await),
+        None => match (send(envelope, &session, &assets, output).await, awaited) {
+            (Exit::Done, Some(id)) => instructions::wait(id, &session, &assets, output).await,
+            (exit, _) => Ok(exit),
+        },
     }
 }
 
 impl Command {
-    fn transaction(&self, assets: &Assets) -> Result<Transaction> {
+    async fn transaction(&self, session: &Session, assets: &Assets) -> Result<Transaction> {
         Ok(match *self {
+            Self::Instruct { ref terms, .. } => {
+                Transaction::Instruct(terms.instruction(session, assets).await?.into())
+            }
+            Self::Cancel { trade, member, counterparty, .. } => {
+                Transaction::Cancel(Cancellation { member, counterparty, trade }.into())
+            }
             Self::Transfer { ref amount, route: Route { from, to }, .. } => {
                 let (asset, quantity) = amount.resolve(assets)?;
                 Transaction::Transfer { from, to, asset, quantity }
@@ -272,8 +333,16 @@ impl Upkeep {
             Self::SetRecoveryKey { party, proven_key } => {
                 Transaction::SetRecoveryKey { party, key: proven_key.into() }
             }
-            Self::GrantMandate(Mandate { member, venue }) => {
-                Transaction::GrantMandate { member, venue }
+            Self::GrantMandate {
+                parties: Mandate { member, venue },
+                ref cash_per_day,
+                units_per_day,
+                until,
+            } => {
+                let cash = assets.with_decimals(AssetId::CASH);
+                let cash_per_day = cash_per_day.as_deref().map(|it| cash.amount(it)).transpose()?;
+                let limits = Box::new(MandateLimits { until, cash_per_day, units_per_day });
+                Transaction::GrantMandate { member, venue, limits }
             }
             Self::RevokeMandate(Mandate { member, venue }) => {
                 Transaction::RevokeMandate { member, venue }
@@ -283,7 +352,7 @@ impl Upkeep {
 }
 
 impl Amount {
-    fn resolve(&self, assets: &Assets) -> Result<(AssetId, u64)> {
+    pub fn resolve(&self, assets: &Assets) -> Result<(AssetId, u64)> {
         let unit = assets.unit(&self.asset)?;
         Ok((unit.asset, unit.amount(&self.amount)?))
     }

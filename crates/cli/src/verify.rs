@@ -8,18 +8,20 @@ use serde_json::{Value, json};
 use tallyrun_client::Verdict;
 use tallyrun_node::genesis_file;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedResult, Committee, Envelope, ExpiryStatement, ProofError,
+    CertifiedAccount, CertifiedNotice, CertifiedResult, Committee, Digest, Envelope,
+    ExpiryStatement, ProofError,
 };
 
 use crate::{
     assets::Assets,
     files,
+    instructions::EndingReport,
     network::NetworkArg,
     output::{Exit, Output},
     report::{AccountReport, EnvelopeReport},
 };
 
-/// Check a saved result, expiry or read offline, against the genesis
+/// Check a saved result, ending, expiry or read offline, against the genesis
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tallyrun transfer 1 USD --from 100 --to 101 --json > receipt.json
@@ -52,6 +54,8 @@ pub fn run(args: Args, output: Output) -> Result<Exit> {
     let (proven, text) = match saved.get("state") {
         Some(_) => account(&saved, &committee)
             .and_then(|report| Ok((agreed(&saved, &report)?, report.text(&assets)))),
+        None if saved.get("notice").is_some() => ending(&saved, &committee)
+            .and_then(|report| Ok((agreed(&saved, &report)?, report.text(&assets)))),
         None => envelope(&saved, &committee)
             .and_then(|report| Ok((agreed(&saved, &report)?, report.text(&assets)))),
     }
@@ -69,6 +73,14 @@ fn account(saved: &Value, committee: &Committee) -> Result<AccountReport> {
     certified.verify_inclusion()?;
     certified.proof.certificate.verify(committee)?;
     Ok(AccountReport::of(certified))
+}
+
+fn ending(saved: &Value, committee: &Committee) -> Result<EndingReport> {
+    let certified = CertifiedNotice::deserialize(saved)?;
+    certified.verify_inclusion()?;
+    certified.proof.certificate.verify(committee)?;
+    let id = saved.get("id").map(Digest::deserialize).transpose()?;
+    Ok(EndingReport::of(id, certified).ok_or(ProofError::WrongSubject)?)
 }
 
 fn envelope(saved: &Value, committee: &Committee) -> Result<EnvelopeReport> {

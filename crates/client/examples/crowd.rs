@@ -87,7 +87,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
 fn sign(client: &Client, member: u64, count: u32) -> Vec<Envelope> {
     let (from, to, key) = (AccountId(member), AccountId(member + 1), party_key(PartyId(member)));
     let transaction = Transaction::Transfer { from, to, asset: AssetId::CASH, quantity: 1 };
-    let entry = Entry { reference: 0, linked: false, transaction };
+    let entry = Entry::new(transaction);
     (0..count)
         .map(|_| client.sign(vec![entry.clone()], &[&key]).expect("it is well formed"))
         .collect()

@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use http::StatusCode;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyrun_protocol::{
-    AccountId, CertifiedAccount, CertifiedBlock, Digest, Envelope, Height, ProofError, Timestamp,
-    api::{BINARY, Fate, Problem, Status, Wait},
+    AccountId, CertifiedAccount, CertifiedBlock, CertifiedNotice, Digest, Envelope, Height,
+    PartyId, ProofError, Timestamp,
+    api::{BINARY, Fate, PendingInstruction, Problem, Status, Wait, Whose},
     codec,
 };
 use tokio::time::{Instant, timeout};
@@ -40,6 +41,20 @@ pub enum Question<'a> {
         height: Height,
         index: u32,
     },
+    Ending {
+        instruction: Digest,
+    },
+    Notices {
+        member: PartyId,
+        from: u64,
+    },
+    Instructions {
+        member: PartyId,
+        whose: Whose,
+        /// A height and an index.
+        from: (Height, u32),
+        min_height: Height,
+    },
     Status,
 }
 
@@ -48,6 +63,9 @@ pub enum Answer<'a> {
     Fate(&'a Fate),
     Account(&'a CertifiedAccount),
     Blocks(&'a [CertifiedBlock]),
+    /// None yet, or the one that was asked for, or a run of them.
+    Notices(&'a [CertifiedNotice]),
+    Instructions(&'a [PendingInstruction]),
     Status(&'a Status),
 }
 
@@ -98,6 +116,19 @@ impl Question<'_> {
             Self::Blocks { height, index } => format!(
                 "/v1/blocks?height={height}&index={index}&limit={PAGE_BLOCKS}&timeout_ms={wait_ms}"
             ),
+            Self::Ending { instruction } => {
+                format!("/v1/endings/{instruction}?timeout_ms={wait_ms}")
+            }
+            Self::Notices { member, from } => {
+                format!("/v1/members/{member}/notices?from={from}&timeout_ms={wait_ms}")
+            }
+            Self::Instructions { member, whose, from: (height, index), min_height } => {
+                let whose = if whose == Whose::Own { "own" } else { "others" };
+                format!(
+                    "/v1/members/{member}/instructions?whose={whose}&height={height}&index={index}\
+                     &min_height={min_height}&timeout_ms={wait_ms}"
+                )
+            }
             Self::Status => "/v1/status".into(),
         }
     }
@@ -176,6 +207,66 @@ impl Client {
         let reached = blocks.last().map(CertifiedBlock::height);
         exchange.conclude(Answer::Blocks(&blocks), checked, reached)?;
         Ok(blocks)
+    }
+
+    pub(crate) async fn ask_ending(
+        &self,
+        validator: usize,
+        instruction: Digest,
+    ) -> Result<Vec<CertifiedNotice>, Failure> {
+        let exchange = self.exchange(validator, Question::Ending { instruction });
+        let mut notice: Option<CertifiedNotice> = exchange.fetch().await?;
+        let checked = match &mut notice {
+            Some(notice) => self.0.verifier.ending(notice, instruction).await,
+            None => Ok(()),
+        };
+        let reached = notice.as_ref().map(CertifiedNotice::height);
+        exchange.conclude(Answer::Notices(notice.as_slice()), checked, reached)?;
+        Ok(Vec::from_iter(notice))
+    }
+
+    pub(crate) async fn ask_notices(
+        &self,
+        validator: usize,
+        member: PartyId,
+        from: u64,
+    ) -> Result<Vec<CertifiedNotice>, Failure> {
+        let exchange = self.exchange(validator, Question::Notices { member, from });
+        let mut notices: Vec<_> = exchange.fetch().await?;
+        let checked = self.0.verifier.notices(&mut notices, member, from).await;
+        let reached = notices.last().map(CertifiedNotice::height);
+        exchange.conclude(Answer::Notices(&notices), checked, reached)?;
+        Ok(notices)
+    }
+
+    /// The list is not proven. It is only checked to be an answer to the question.
+    pub(crate) async fn ask_instructions(
+        &self,
+        validator: usize,
+        member: PartyId,
+        whose: Whose,
+        from: (Height, u32),
+    ) -> Result<Vec<PendingInstruction>, Failure> {
+        let question =
+            Question::Instructions { member, whose, from, min_height: self.min_height() };
+        let exchange = self.exchange(validator, question);
+        let list: Vec<PendingInstruction> = exchange.fetch().await?;
+        let fits = |it: &PendingInstruction| {
+            let named = if whose == Whose::Own {
+                it.instruction.member
+            } else {
+                it.instruction.counterparty
+            };
+            named == member && (it.height, it.index) >= from && it.index < u32::MAX
+        };
+        let in_order = list.is_sorted_by(|a, b| (a.height, a.index) < (b.height, b.index));
+        let checked = (in_order && list.iter().all(fits)).then_some(());
+        exchange.conclude(
+            Answer::Instructions(&list),
+            checked.ok_or(ProofError::WrongSubject),
+            None,
+        )?;
+        Ok(list)
     }
 
     fn exchange<'a>(&'a self, validator: usize, question: Question<'a>) -> Exchange<'a> {

@@ -10,7 +10,8 @@
 //!
 //! let (from, to) = (AccountId(100), AccountId(101));
 //! let transaction = Transaction::Transfer { from, to, asset: AssetId::CASH, quantity: 12_50 };
-//! let envelope = client.sign(vec![Entry { reference: 1, linked: false, transaction }], &[&key])?;
+//! let entry = Entry::new(transaction).with_reference("INV-2027-0001".parse()?);
+//! let envelope = client.sign(vec![entry], &[&key])?;
 //! match client.submit(&envelope, Duration::from_secs(10)).await {
 //!     Verdict::Certified(certified) => println!("{}", certified.result.outcomes[0]),
 //!     Verdict::Expired(_) => println!("it will never commit, so it is safe to sign a new one"),
@@ -20,6 +21,7 @@
 //! ```
 
 mod client;
+mod endings;
 mod exchange;
 mod latest;
 mod link;
@@ -31,6 +33,7 @@ mod submit;
 mod verifier;
 
 pub use client::{Client, Config, ConfigError, now};
+pub use endings::NoticeFollower;
 pub use exchange::{Answer, Failure, Observation, Observer, Question};
 pub use link::{Connector, Socket};
 pub use read::{Follower, ReadError};

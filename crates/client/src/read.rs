@@ -5,8 +5,8 @@ use std::{collections::VecDeque, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IteratorRandom;
 use tallyrun_protocol::{
-    AccountId, CertifiedAccount, CertifiedBlock, Height,
-    api::{Code, Problem},
+    AccountId, CertifiedAccount, CertifiedBlock, Height, PartyId,
+    api::{Code, PendingInstruction, Problem, Whose},
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -16,9 +16,9 @@ use crate::{
 };
 
 /// How long a read waits for one validator before it also asks another.
-const PATIENCE: Duration = Duration::from_millis(1_200);
+pub(crate) const PATIENCE: Duration = Duration::from_millis(1_200);
 /// A follower whose last block is older than this is catching up.
-const BEHIND_MS: u64 = 5_000;
+pub(crate) const BEHIND_MS: u64 = 5_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
@@ -89,6 +89,28 @@ impl Client {
             Ok(account)
         };
         self.read(false, within, ask).await
+    }
+
+    /// The member's pending instructions, or those that wait for it, oldest first.
+    ///
+    /// This is the word of whichever validators answer, and is not proven. Nothing needs to rest on
+    /// it: an instruction is pending by its certified outcome, and has ended by its certified notice.
+    pub async fn instructions(
+        &self,
+        member: PartyId,
+        whose: Whose,
+        within: Duration,
+    ) -> Result<Vec<PendingInstruction>, ReadError> {
+        let (mut all, started) = (Vec::<PendingInstruction>::new(), Instant::now());
+        loop {
+            let from = all.last().map_or((Height(0), 0), |last| (last.height, last.index + 1));
+            let ask = |validator| self.ask_instructions(validator, member, whose, from);
+            let page = self.read(false, within.saturating_sub(started.elapsed()), ask).await?;
+            all.extend(&page);
+            if page.len() < PendingInstruction::PAGE {
+                return Ok(all);
+            }
+        }
     }
 
     /// One or more consecutive blocks, with every transaction from `height` and `index` on. The
@@ -191,7 +213,7 @@ impl Client {
     }
 
     /// The best of the `eligible` validators, or any that is not being avoided.
-    fn source(&self, anywhere: bool, eligible: impl Fn(usize) -> bool) -> Option<usize> {
+    pub(crate) fn source(&self, anywhere: bool, eligible: impl Fn(usize) -> bool) -> Option<usize> {
         let (roster, now) = (self.0.roster.lock(), self.0.ms());
         let ranked = || roster.ranked(now).filter(|&it| eligible(it));
         let trusted = ranked().take_while(|&it| anywhere && !roster.is_avoided(it, now));

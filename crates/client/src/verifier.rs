@@ -4,9 +4,9 @@ use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyrun_protocol::{
-    AccountId, Aggregate, CertifiedAccount, CertifiedBlock, CertifiedResult, Committee, Digest,
-    ExpiryStatement, Genesis, GenesisError, Height, Parameters, ProofError, StateCertificate,
-    Timestamp,
+    AccountId, Aggregate, CertifiedAccount, CertifiedBlock, CertifiedNotice, CertifiedResult,
+    Committee, Digest, ExpiryStatement, Genesis, GenesisError, Height, Parameters, PartyId,
+    ProofError, StateCertificate, Timestamp,
 };
 use tokio::sync::OnceCell;
 
@@ -60,6 +60,32 @@ impl Verifier {
         about(certified.state.id == id && certified.height() >= min_height)?;
         certified.verify_inclusion()?;
         self.certificate(&mut certified.proof.certificate).await
+    }
+
+    pub(crate) async fn ending(
+        &self,
+        certified: &mut CertifiedNotice,
+        instruction: Digest,
+    ) -> Result<(), ProofError> {
+        about(certified.notice.endings.iter().any(|it| it.instruction.id() == instruction))?;
+        certified.verify_inclusion()?;
+        self.certificate(&mut certified.proof.certificate).await
+    }
+
+    /// They must be the member's from the number `first` on, without a gap.
+    pub(crate) async fn notices(
+        &self,
+        notices: &mut [CertifiedNotice],
+        member: PartyId,
+        first: u64,
+    ) -> Result<(), ProofError> {
+        for (later, certified) in (0..).zip(notices) {
+            let number = first.checked_add(later);
+            about((certified.notice.member, Some(certified.notice.number)) == (member, number))?;
+            certified.verify_inclusion()?;
+            self.certificate(&mut certified.proof.certificate).await?;
+        }
+        Ok(())
     }
 
     /// The blocks must hold everything from `height` and `index` on, without a gap.

@@ -83,6 +83,12 @@ pub trait View<S: Store, F> {
     /// The counter's value, which makes this transaction depend on every earlier change to it.
     fn read(&mut self, key: S::Key) -> u64;
 
+    /// As [`View::read`], for a transaction that can tell what those before it will probably leave
+    /// in the counter. Its first run is shown `guess`, and stands if the guess was right.
+    fn read_expecting(&mut self, key: S::Key, _guess: u64) -> u64 {
+        self.read(key)
+    }
+
     /// Adds to the counter, modulo 2^64.
     fn credit(&mut self, key: S::Key, amount: u64);
 

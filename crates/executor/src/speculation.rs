@@ -168,6 +168,11 @@ impl<S: Store, F> View<S, F> for Recorder<'_, S, F> {
         value
     }
 
+    fn read_expecting(&mut self, key: S::Key, guess: u64) -> u64 {
+        self.record(key, guess, Kind::Read);
+        guess
+    }
+
     #[inline]
     fn credit(&mut self, key: S::Key, amount: u64) {
         self.record(key, amount, Kind::Credit);

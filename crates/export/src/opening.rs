@@ -48,10 +48,12 @@ async fn open(transaction: &Transaction<'_>, export: &Export<'_>) -> Result<(), 
     let accounts = || (0..).map_while(|id| Some((id, state.account(AccountId(id))?)));
 
     transaction.batch_execute(include_str!("schema.sql")).await?;
-    let Quotas { accounts: max_accounts, holdings, assets, bytes_per_day } = genesis.quotas;
+    let Quotas { accounts: max_accounts, holdings, assets, instructions, bytes_per_day } =
+        genesis.quotas;
     let defaults = format!(
         "ALTER TABLE parties ALTER max_accounts SET DEFAULT {max_accounts}, \
          ALTER max_holdings SET DEFAULT {holdings}, ALTER max_assets SET DEFAULT {assets}, \
+         ALTER max_instructions SET DEFAULT {instructions}, \
          ALTER max_bytes_per_day SET DEFAULT {bytes_per_day}"
     );
     transaction.batch_execute(&defaults).await?;

@@ -18,6 +18,7 @@ CREATE TABLE parties (
     max_accounts      numeric(20) NOT NULL,
     max_holdings      numeric(20) NOT NULL,
     max_assets        numeric(20) NOT NULL,
+    max_instructions  numeric(20) NOT NULL,
     max_bytes_per_day numeric(20) NOT NULL
 );
 
@@ -65,7 +66,7 @@ CREATE TABLE transactions (
     -- For a sweep, what it moved.
     quantity     numeric(20),
     cash         numeric(20),
-    reference    numeric(20) NOT NULL,
+    reference    text NOT NULL,
     linked       boolean     NOT NULL,
     kind         text        NOT NULL,
     outcome      text        NOT NULL,

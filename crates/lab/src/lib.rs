@@ -6,6 +6,8 @@ pub mod exec;
 pub mod keyring;
 pub mod liars;
 pub mod market;
+pub mod matched;
+mod reference;
 pub mod run;
 pub mod sim;
 pub mod trace;

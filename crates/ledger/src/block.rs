@@ -1,21 +1,24 @@
 //! From a block's envelopes to their results.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use tallyrun_executor::{Engine, Team};
-use tallyrun_protocol::{Digest, EnvelopeResult, Outcome, Timestamp};
+use tallyrun_protocol::{Digest, EnvelopeResult, Height, Notice, Outcome, Timestamp};
 
 use crate::changes::Done;
 use crate::holdings::{self, is_delivery};
+use crate::matching::{Matching, Request, Step};
 use crate::payment::{Failure, Group, is_payment};
-use crate::{Bill, Books, upkeep};
+use crate::{Bill, Books, kept, mandate, upkeep};
 
-/// The fewest envelopes that are worth handing to a thread.
+/// The fewest envelopes or notices that are worth handing to a thread.
 const LEAST_PIECE: usize = 16;
 
 pub struct Settlement {
     pub results: Vec<EnvelopeResult>,
-    /// Each result's hash, taken by the thread that had it at hand.
+    pub notices: Vec<Notice>,
+    /// Each result's hash and then each notice's, taken by the thread that had it at hand.
     pub leaves: Vec<Digest>,
     /// How many groups had to be executed a second time.
     pub reruns: usize,
@@ -25,12 +28,16 @@ pub struct Settlement {
 pub fn settle<B: Books>(
     books: &mut B,
     envelopes: &[Bill<'_>],
-    now: Timestamp,
+    (height, now): (Height, Timestamp),
     engine: &impl Engine,
 ) -> Settlement {
     books.registry_mut().close_motions_before(now);
     let team = engine.team(envelopes.iter().map(length).sum());
-    let plan = Plan::new(envelopes, team);
+    let matching = OnceLock::new();
+    let plan = Plan::new(envelopes, &matching, team);
+    mandate::open_counters(books, now);
+    let mut endings = kept::remove_overdue(books, now, plan.steps.len());
+    let matching = matching.get_or_init(|| Matching::new(books, plan.steps, now, team));
 
     let mut verdicts =
         Verdicts { results: Vec::with_capacity(plan.groups.len()), remarks: Vec::new() };
@@ -49,6 +56,14 @@ pub fn settle<B: Books>(
             verdicts.results.push(result.map(drop));
         }
     }
+    let succeeded = |step: &Step<'_>| verdicts.results[step.group].is_ok();
+    let pending = kept::record(books, matching, succeeded, height, &mut endings);
+    let done = Done { outcome: Outcome::Pending, created: None };
+    let remark = |Step { group, position, .. }| Remark { group, position, done };
+    verdicts.remarks.extend(pending.into_iter().map(remark));
+    verdicts.remarks.sort_by_key(|remark| remark.group);
+    let notices = endings.into_notices(books.registry_mut());
+    mandate::close_counters(books, now);
     let delivering = plan.delivering.iter().filter(|&&group| verdicts.results[group].is_ok());
     holdings::count(books, delivering.map(|&group| plan.groups[group]));
 
@@ -62,7 +77,9 @@ pub fn settle<B: Books>(
         leaves.extend(more_leaves);
         results.extend(more_results);
     }
-    Settlement { results, leaves, reruns }
+    let hash = |range: Range<usize>| Vec::from_iter(notices[range].iter().map(Notice::leaf));
+    leaves.extend(team.map(team.split(notices.len(), LEAST_PIECE), hash).into_iter().flatten());
+    Settlement { results, notices, leaves, reruns }
 }
 
 fn length(bill: &Bill<'_>) -> usize {
@@ -77,6 +94,7 @@ struct Plan<'a> {
     upkeep: Vec<usize>,
     /// Of those that have a delivery in them.
     delivering: Vec<usize>,
+    steps: Vec<Step<'a>>,
     pieces: Vec<Piece>,
 }
 
@@ -88,49 +106,71 @@ struct Piece {
 }
 
 impl<'a> Plan<'a> {
-    fn new(envelopes: &[Bill<'a>], team: Team<'_>) -> Self {
-        let parts = team.map(team.split(envelopes.len(), LEAST_PIECE), |range| {
+    fn new(envelopes: &[Bill<'a>], matching: &'a OnceLock<Matching<'a>>, team: Team<'_>) -> Self {
+        let mut indexed = 0;
+        let ranges = team.split(envelopes.len(), LEAST_PIECE).into_iter().map(|range| {
+            let first_index = u32::try_from(indexed).expect("a block's work is bounded");
             let transactions = envelopes[range.clone()].iter().map(length).sum();
-            let (mut groups, mut upkeep) = (Vec::with_capacity(transactions), Vec::new());
-            let mut delivering = Vec::new();
-            let running = envelopes[range.clone()].iter().filter(|bill| !bill.is_overdrawn);
-            for content in running.map(|bill| bill.envelope.content()) {
-                let mut start = 0;
-                for entries in content.entries.split_inclusive(|entry| !entry.linked) {
-                    if !entries.iter().all(|entry| is_payment(&entry.transaction)) {
-                        upkeep.push(groups.len());
-                    }
-                    if entries.iter().any(|entry| is_delivery(&entry.transaction)) {
-                        delivering.push(groups.len());
-                    }
-                    let end = start + entries.len() as u16;
-                    groups.push(Group { content, start, end });
-                    start = end;
+            indexed += transactions;
+            (range, first_index, transactions)
+        });
+        let parts = team.map(ranges, |(range, first_index, transactions)| {
+            let mut part = Self { groups: Vec::with_capacity(transactions), ..Self::default() };
+            let mut next_index = first_index;
+            for bill in &envelopes[range.clone()] {
+                if !bill.is_overdrawn {
+                    let content = bill.envelope.content();
+                    part.add(Group {
+                        content,
+                        matching,
+                        first_index: next_index,
+                        start: 0,
+                        end: 0,
+                    });
                 }
+                next_index += length(bill) as u32;
             }
-            (range, transactions, groups, upkeep, delivering)
+            (range, first_index, part)
         });
 
         let mut plan = Self::default();
-        plan.groups.reserve(parts.iter().map(|(_, _, groups, ..)| groups.len()).sum());
-        let mut indexed = 0;
-        for (envelopes, transactions, groups, upkeep, delivering) in parts {
+        plan.groups.reserve(parts.iter().map(|(.., part)| part.groups.len()).sum());
+        for (envelopes, first_index, Self { groups, upkeep, delivering, steps, .. }) in parts {
             let first_group = plan.groups.len();
-            let first_index = u32::try_from(indexed).expect("a block's work is bounded");
             plan.pieces.push(Piece { envelopes, first_group, first_index });
             plan.upkeep.extend(upkeep.iter().map(|position| first_group + position));
             plan.delivering.extend(delivering.iter().map(|position| first_group + position));
+            plan.steps.extend(steps.iter().map(|it| Step { group: first_group + it.group, ..*it }));
             plan.groups.extend(groups);
-            indexed += transactions;
         }
         plan
+    }
+
+    /// Adds all groups of an envelope, given an empty one at its start.
+    #[inline]
+    fn add(&mut self, mut group: Group<'a>) {
+        for entries in group.content.entries.split_inclusive(|entry| !entry.linked) {
+            (group.start, group.end) = (group.end, group.end + entries.len() as u16);
+            let (at, mut is_upkeep, mut delivers) = (self.groups.len(), false, false);
+            for (position, transaction) in group.transactions() {
+                is_upkeep |= !is_payment(transaction);
+                delivers |= is_delivery(transaction);
+                if let Some(request) = Request::of(transaction) {
+                    let index = group.first_index + u32::from(position);
+                    self.steps.push(Step { request, group: at, position, index });
+                }
+            }
+            self.upkeep.extend(is_upkeep.then_some(at));
+            self.delivering.extend(delivers.then_some(at));
+            self.groups.push(group);
+        }
     }
 }
 
 struct Verdicts {
     /// One for each group.
     results: Vec<Result<(), Failure>>,
-    /// In the block's order.
+    /// By rising group.
     remarks: Vec<Remark>,
 }
 

@@ -1,7 +1,8 @@
 //! What a group's upkeep has changed so far, so that it can be taken back if the group fails.
 
-use tallyrun_protocol::{AccountId, Asset, AssetId, Mandate, Motion, MotionId, Outcome, PartyId};
+use tallyrun_protocol::{AccountId, Asset, AssetId, Motion, MotionId, Outcome, PartyId};
 
+use crate::mandate::Grant;
 use crate::party::PartyRecord;
 use crate::payment::require;
 use crate::{Books, Registry};
@@ -36,7 +37,8 @@ enum Change {
     Frozen(AccountId, bool),
     Supply(AssetId, u64),
     Party(PartyId, Box<PartyRecord>),
-    Mandate(Mandate, bool),
+    /// From a member to a venue.
+    Mandate(PartyId, PartyId, Option<Box<Grant>>),
     /// With the number that the next motion was to get.
     Motion(MotionId, Option<Box<Motion>>, MotionId),
 }
@@ -79,8 +81,15 @@ impl Changes {
         self.0.push(Change::Party(party, Box::new(registry.replace_party(party, record))));
     }
 
-    pub fn set_mandate(&mut self, registry: &mut Registry, mandate: Mandate, in_force: bool) {
-        self.0.push(Change::Mandate(mandate, registry.set_mandate(mandate, in_force)));
+    pub fn set_mandate(
+        &mut self,
+        registry: &mut Registry,
+        member: PartyId,
+        venue: PartyId,
+        grant: Option<Grant>,
+    ) {
+        let before = registry.set_mandate(member, venue, grant);
+        self.0.push(Change::Mandate(member, venue, before.map(Box::new)));
     }
 
     /// Opens, changes or closes a motion.
@@ -104,8 +113,8 @@ impl Changes {
                 Change::Frozen(account, frozen) => books.set_frozen(account, frozen),
                 Change::Supply(asset, supply) => _ = books.registry_mut().set_supply(asset, supply),
                 Change::Party(id, record) => _ = books.registry_mut().replace_party(id, *record),
-                Change::Mandate(mandate, held) => {
-                    books.registry_mut().set_mandate(mandate, held);
+                Change::Mandate(member, venue, grant) => {
+                    books.registry_mut().set_mandate(member, venue, grant.map(|grant| *grant));
                 }
                 Change::Motion(id, motion, next) => {
                     books.registry_mut().set_motion(id, motion.map(|motion| *motion));

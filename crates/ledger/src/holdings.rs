@@ -1,7 +1,8 @@
 //! The quota of holdings, which bounds the memory that balances take.
 //!
-//! A *holding* is a balance above zero of one security in one account. Anybody can send a security
-//! to any account, so counting a holding against the account's member would let others use up that
+//! A *holding* is a balance above zero of one security in one account. What is on hold is left out,
+//! since the quota of instructions bounds it. Anybody can send a security to any account, so
+//! counting a holding against the account's member would let others use up that
 //! member's quota. Instead the party that opens a holding pays for its room: the buyer in a trade,
 //! the sender of a transfer or a sweep, or the issuer. Emptying the holding gives the room to the
 //! account's member. So all parties' counts add up to at least the holdings that there are.

@@ -1,11 +1,13 @@
 //! What each transaction does. Nothing here does I/O, reads a clock or knows how accounts are kept.
 //!
-//! *Payments* (transfers, trades and sweeps) change balances only, and run on the executor's
+//! *Payments* (transfers, trades, sweeps, instructions and cancellations) run on the executor's
 //! threads. *Upkeep* changes what payments take for granted: which accounts, assets and keys there
 //! are. It is rare, so it runs alone, between the payments before it and those after.
 //!
-//! A block goes through three steps: its envelopes are paid for (`bytes`), its transactions run
-//! (`payment` and `upkeep`), and the holdings that it opened are counted (`holdings`).
+//! A block goes through these steps: its envelopes are paid for (`bytes`), overdue instructions expire
+//! (`kept`), its own instructions are paired up (`matching`), its transactions run (`payment`,
+//! `instruction` and `upkeep`), and then the instructions, the use of mandates and the holdings that
+//! it opened are recorded (`kept`, `mandate` and `holdings`).
 
 mod assets;
 mod block;
@@ -13,17 +15,22 @@ mod bytes;
 mod changes;
 mod governance;
 mod holdings;
+mod instruction;
+mod kept;
+mod mandate;
+mod matching;
 mod party;
 mod payment;
 mod registry;
 mod upkeep;
 
-use tallyrun_executor::Store;
-use tallyrun_protocol::{AccountId, AssetId, PartyId};
+use tallyrun_executor::{Shard, Store};
+use tallyrun_protocol::{AccountId, AssetId, PartyId, Timestamp, record::HELD};
 
 pub use block::{Settlement, settle};
 pub use bytes::{Allowance, Bill};
 pub use holdings::HoldingChange;
+pub use kept::{Kept, REMOVALS_PER_BLOCK, Slot, TradeKey};
 pub use party::Holder;
 pub use registry::{Registry, RegistryError, RegistryOutline};
 
@@ -33,7 +40,8 @@ pub const MAX_IDS: u64 = u32::MAX as u64;
 /// sent some of every asset is still under 7 MB, which clients accept.
 pub const MAX_ASSETS: u64 = 1 << 19;
 
-/// Names what one account holds of one asset. Both exist, unless this is only a hint.
+/// Names what one account can spend of one asset. Both exist, unless this is only a hint. It can also
+/// name what the account has [on hold](Balance::held), or a [scratch counter](Books::scratch).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Balance(u64);
 
@@ -44,10 +52,26 @@ impl Balance {
     }
 
     #[inline]
+    pub fn held(self) -> Self {
+        Self(self.0 | u64::from(HELD))
+    }
+
+    /// No account has the id that this takes.
+    pub fn scratch(number: u32) -> Self {
+        Self(MAX_IDS << 32 | u64::from(number))
+    }
+
+    #[inline]
+    pub fn as_scratch(self) -> Option<usize> {
+        (self.0 >> 32 == MAX_IDS).then_some(self.asset() as usize)
+    }
+
+    #[inline]
     pub fn account(self) -> u32 {
         (self.0 >> 32) as u32
     }
 
+    /// With [`HELD`] added, if it is held.
     #[inline]
     pub fn asset(self) -> u32 {
         self.0 as u32
@@ -82,4 +106,29 @@ pub trait Books: Store<Key = Balance> {
     /// Each time in this block that a holding was opened or emptied, in any order. Changes that
     /// cancel out may be left out.
     fn holding_changes(&self) -> impl Iterator<Item = HoldingChange>;
+
+    /// A new counter, which is no part of the state and lasts until the block ends.
+    fn scratch(&mut self, value: u64) -> Balance;
+
+    /// One of the instructions that are kept for the trade.
+    fn find_kept(&self, trade: &TradeKey) -> Option<Slot>;
+
+    fn kept(&self, slot: Slot) -> &Kept;
+
+    fn keep(&mut self, kept: Kept) -> Slot;
+
+    /// The instruction is no longer pending.
+    fn end_kept(&mut self, slot: Slot);
+
+    /// Removes the instruction whose validity ended first, if that was before `now`. Of several with
+    /// one end, it is the one that came first.
+    fn take_overdue(&mut self, now: Timestamp) -> Option<Kept>;
+
+    fn value(&self, balance: Balance) -> u64 {
+        self.shards()[Self::shard_of(balance)].get(balance)
+    }
+
+    fn update(&mut self, balance: Balance, change: impl FnOnce(u64) -> u64) {
+        self.shards_mut()[Self::shard_of(balance)].update(balance, change);
+    }
 }

@@ -3,7 +3,10 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{PartyId, PublicKey, Quotas, Role, Timestamp, api::PartyStatus};
+use tallyrun_protocol::{
+    PartyId, PublicKey, Quotas, Role, Timestamp,
+    api::{MandateStatus, PartyStatus},
+};
 
 use crate::bytes::Meter;
 
@@ -40,6 +43,10 @@ pub(crate) struct PartyRecord {
     pub accounts: u64,
     pub holdings: u64,
     pub assets: u64,
+    /// Those that are kept. Like `holdings`, it does not change while transactions run.
+    pub instructions: u64,
+    /// How many it has been given.
+    pub notices: u64,
     pub bytes: Meter,
     pub recovery_bytes: Meter,
 }
@@ -56,6 +63,8 @@ impl PartyRecord {
             accounts: 0,
             holdings: 0,
             assets: 0,
+            instructions: 0,
+            notices: 0,
             bytes: Meter::default(),
             recovery_bytes: Meter::default(),
         }
@@ -66,11 +75,21 @@ impl PartyRecord {
         [(self.key, Holder::Party(id))].into_iter().chain(recovery)
     }
 
-    pub fn status(&self, now: Timestamp) -> PartyStatus {
+    pub fn status(&self, mandates: Vec<MandateStatus>, now: Timestamp) -> PartyStatus {
         let Self { role, key, suspended, recovery_key, quotas, accounts, holdings, assets, .. } =
             *self;
         let bytes_per_day = self.bytes.used(now, quotas.bytes_per_day);
-        let used = Quotas { accounts, holdings, assets, bytes_per_day };
-        PartyStatus { role, key, recovery_key, suspended, quotas, used }
+        let used =
+            Quotas { accounts, holdings, assets, instructions: self.instructions, bytes_per_day };
+        PartyStatus {
+            role,
+            key,
+            recovery_key,
+            suspended,
+            quotas,
+            used,
+            mandates,
+            notices: self.notices,
+        }
     }
 }

@@ -1,16 +1,24 @@
 //! The rules for moving assets. Each checks in the order in which outcomes take precedence.
 
+use std::sync::OnceLock;
+
 use tallyrun_executor::View;
 use tallyrun_protocol::{
-    AccountId, AssetId, Content, Envelope, Outcome, PartyId, PublicKey, Transaction,
+    AccountId, AssetId, Content, Envelope, Outcome, PartyId, PublicKey, Transaction, record::HELD,
 };
 
-use crate::{Balance, Books, Registry, Standing};
+use crate::mandate::Leg;
+use crate::matching::Matching;
+use crate::{Balance, Books, Registry, Standing, instruction};
 
 /// Transactions that settle together or not at all. Most groups are of one.
 #[derive(Clone, Copy)]
 pub(crate) struct Group<'a> {
     pub content: &'a Content,
+    /// It is set once all groups have been found, and before any runs.
+    pub matching: &'a OnceLock<Matching<'a>>,
+    /// The index in the block of the envelope's first transaction.
+    pub first_index: u32,
     /// Positions among its entries.
     pub start: u16,
     pub end: u16,
@@ -38,7 +46,11 @@ pub(crate) struct Failure {
 pub(crate) fn is_payment(transaction: &Transaction) -> bool {
     matches!(
         transaction,
-        Transaction::Transfer { .. } | Transaction::Trade { .. } | Transaction::Sweep { .. }
+        Transaction::Transfer { .. }
+            | Transaction::Trade { .. }
+            | Transaction::Sweep { .. }
+            | Transaction::Instruct(_)
+            | Transaction::Cancel(_)
     )
 }
 
@@ -49,8 +61,7 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
     #[inline]
     fn execute(&self, view: &mut impl View<B, Failure>) -> Result<(), Failure> {
         self.transactions().try_for_each(|(position, transaction)| {
-            pay(view, transaction, &self.content.signers, position)
-                .map_err(|outcome| Failure { position, outcome })
+            pay(view, self, transaction, position).map_err(|outcome| Failure { position, outcome })
         })
     }
 
@@ -63,6 +74,7 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
             | Transaction::Sweep { from, to, asset } => {
                 Some([from, to].map(|account| Balance::new(account, asset)))
             }
+            Transaction::Instruct(ref own) => Some([Balance::new(own.account, own.asset); 2]),
             _ => None,
         });
         sides.flatten()
@@ -72,17 +84,13 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
 #[inline]
 fn pay<B: Books, V: View<B, Failure>>(
     view: &mut V,
+    group: &Group<'_>,
     transaction: &Transaction,
-    signers: &[PublicKey],
     position: u16,
 ) -> Result<(), Outcome> {
+    let signers = &group.content.signers[..];
     let debit = |view: &mut V, from, asset, amount| {
-        let outcome = if asset == AssetId::CASH {
-            Outcome::InsufficientCash
-        } else {
-            Outcome::InsufficientSecurities
-        };
-        view.debit(Balance::new(from, asset), amount, Failure { position, outcome });
+        debit(view, Balance::new(from, asset), amount, position)
     };
     match *transaction {
         Transaction::Transfer { from, to, asset, quantity } => {
@@ -97,11 +105,25 @@ fn pay<B: Books, V: View<B, Failure>>(
             deliver(view, sender, to, asset, all)?;
         }
         Transaction::Trade { from, to, asset, quantity, cash } => {
-            let buyer = check_trade(view.store(), from, to, asset, signers)?;
+            let (buyer, limits) = check_trade(view.store(), from, to, asset, signers)?;
+            for (limit, amount) in limits.into_iter().zip([quantity, cash]) {
+                if let Some(left) = limit {
+                    view.debit(
+                        left,
+                        amount,
+                        Failure { position, outcome: Outcome::MandateExceeded },
+                    );
+                }
+            }
             debit(view, from, asset, quantity);
             debit(view, to, AssetId::CASH, cash);
             deliver(view, buyer, to, asset, quantity)?;
             view.credit(Balance::new(from, AssetId::CASH), cash);
+        }
+        Transaction::Instruct(_) | Transaction::Cancel(_) => {
+            let matching = group.matching.get().expect("it is set before any group runs");
+            let step = matching.step(group.first_index + u32::from(position));
+            instruction::run(view, matching, step, signers)?;
         }
         Transaction::Issue { to, asset, quantity } => {
             let issuer = view.store().registry().issuer_of(asset).ok_or(Outcome::UnknownAsset)?;
@@ -113,9 +135,24 @@ fn pay<B: Books, V: View<B, Failure>>(
     Ok(())
 }
 
+#[inline]
+pub(crate) fn debit<B: Books>(
+    view: &mut impl View<B, Failure>,
+    balance: Balance,
+    amount: u64,
+    position: u16,
+) {
+    let outcome = if u64::from(balance.asset() & !HELD) == AssetId::CASH.0 {
+        Outcome::InsufficientCash
+    } else {
+        Outcome::InsufficientSecurities
+    };
+    view.debit(balance, amount, Failure { position, outcome });
+}
+
 /// Credits an account, unless that would open a holding for which `payer` has no room.
 #[inline]
-fn deliver<B: Books>(
+pub(crate) fn deliver<B: Books>(
     view: &mut impl View<B, Failure>,
     payer: PartyId,
     to: AccountId,
@@ -144,7 +181,7 @@ fn check_transfer(
     require(!from.frozen && !to.frozen, Outcome::Frozen).map(|()| from.member)
 }
 
-/// Returns the member that buys.
+/// Returns the member that buys, and the counters of the seller's and the buyer's mandates.
 #[inline]
 fn check_trade(
     books: &impl Books,
@@ -152,11 +189,16 @@ fn check_trade(
     to: AccountId,
     asset: AssetId,
     signers: &[PublicKey],
-) -> Result<PartyId, Outcome> {
+) -> Result<(PartyId, [Option<Balance>; 2]), Outcome> {
     let (from, to) = find(books, from, to, asset)?;
-    let consent = |side: Standing| books.registry().consent_to_trade(side.member, signers);
-    Registry::both(consent(from), consent(to))?;
-    require(!from.frozen && !to.frozen, Outcome::Frozen).map(|()| to.member)
+    let consent = |side: Standing, leg| {
+        let mandate = books.registry().consent_to_trade(side.member, signers)?;
+        Ok(mandate.and_then(|mandate| mandate.left(leg)))
+    };
+    let (seller, buyer) = (consent(from, Leg::Units), consent(to, Leg::Cash));
+    Registry::both(seller.map(drop), buyer.map(drop))?;
+    require(!from.frozen && !to.frozen, Outcome::Frozen)?;
+    Ok((to.member, [seller?, buyer?]))
 }
 
 #[inline]

@@ -1,6 +1,6 @@
 //! The parties, their mandates, the assets and the governors' motions: who may do what, and how much.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
@@ -11,6 +11,7 @@ use tallyrun_protocol::{
 use crate::MAX_ASSETS;
 use crate::assets::Assets;
 use crate::bytes::{self, Meter};
+use crate::mandate::Grant;
 use crate::party::{Holder, PartyRecord};
 use crate::payment::require;
 
@@ -40,7 +41,7 @@ pub struct Registry {
     pub(crate) default_quotas: Quotas,
     pub(crate) overdraft: u64,
     /// Each party, with the venues that it has mandated.
-    parties: Vec<(PartyRecord, BTreeSet<PartyId>)>,
+    parties: Vec<(PartyRecord, BTreeMap<PartyId, Grant>)>,
     keys: BTreeMap<KeyWords, Holder>,
     assets: Assets,
 }
@@ -94,7 +95,7 @@ impl Registry {
             {
                 return Err(RegistryError::Mandate(mandate));
             }
-            registry.set_mandate(mandate, true);
+            registry.set_mandate(mandate.member, mandate.venue, Some(Grant::new(mandate.limits)));
         }
         if genesis.assets.len() as u64 > MAX_ASSETS {
             return Err(RegistryError::TooManyAssets);
@@ -145,7 +146,15 @@ impl Registry {
 
     /// In the order of their ids.
     pub fn parties(&self, now: Timestamp) -> impl ExactSizeIterator<Item = PartyStatus> {
-        self.parties.iter().map(move |(record, _)| record.status(now))
+        self.parties.iter().map(move |(record, grants)| {
+            let in_force = grants.iter().filter(|(_, grant)| !grant.has_ended(now));
+            record.status(in_force.map(|(&venue, grant)| grant.status(venue, now)).collect(), now)
+        })
+    }
+
+    /// How many notices the party has been given. One that does not exist has had none.
+    pub fn notices(&self, id: PartyId) -> u64 {
+        if self.has_party(id) { self.record(id).notices } else { 0 }
     }
 
     pub fn party_count(&self) -> usize {
@@ -250,26 +259,28 @@ impl Registry {
         require(!record.suspended, Outcome::Suspended)
     }
 
-    /// The same, but a venue that the member has mandated may sign in its place.
+    /// The same, but a venue that the member has mandated may sign in its place. It then returns the
+    /// mandate. Of several venues that have signed, it is that of the one with the lowest id.
     #[inline]
     pub(crate) fn consent_to_trade(
         &self,
         member: PartyId,
         signers: &[PublicKey],
-    ) -> Result<(), Outcome> {
-        let (record, venues) = &self.parties[member.0 as usize];
+    ) -> Result<Option<&Grant>, Outcome> {
+        let (record, grants) = &self.parties[member.0 as usize];
+        let mut mandate = None;
         if !signers.contains(&record.key) {
-            let mut consents = venues.iter().map(|&venue| self.consent(venue, signers));
             let mut refusal = Outcome::Unauthorized;
-            let any_consents = consents.any(|consent| {
+            let consenting = grants.iter().find(|&(&venue, _)| {
+                let consent = self.consent(venue, signers);
                 if consent == Err(Outcome::Suspended) {
                     refusal = Outcome::Suspended;
                 }
                 consent.is_ok()
             });
-            require(any_consents, refusal)?;
+            mandate = Some(consenting.ok_or(refusal)?.1);
         }
-        require(!record.suspended, Outcome::Suspended)
+        require(!record.suspended, Outcome::Suspended).map(|()| mandate)
     }
 
     /// Two consents as one. A missing signature takes precedence over a suspension.
@@ -282,7 +293,7 @@ impl Registry {
     }
 
     pub(crate) fn push_party(&mut self, record: PartyRecord) {
-        self.parties.push((record, BTreeSet::new()));
+        self.parties.push((record, BTreeMap::new()));
         self.index_keys(PartyId(self.parties.len() as u64 - 1));
     }
 
@@ -317,13 +328,35 @@ impl Registry {
         self.record_mut(issuer).assets -= 1;
     }
 
-    /// Returns whether the mandate was in force.
+    pub(crate) fn mandate(&self, member: PartyId, venue: PartyId) -> Option<Grant> {
+        self.parties[member.0 as usize].1.get(&venue).copied()
+    }
+
+    /// Returns the mandate that there was.
     pub(crate) fn set_mandate(
         &mut self,
-        Mandate { member, venue }: Mandate,
-        in_force: bool,
-    ) -> bool {
-        let venues = &mut self.parties[member.0 as usize].1;
-        if in_force { !venues.insert(venue) } else { venues.remove(&venue) }
+        member: PartyId,
+        venue: PartyId,
+        grant: Option<Grant>,
+    ) -> Option<Grant> {
+        let grants = &mut self.parties[member.0 as usize].1;
+        match grant {
+            Some(grant) => grants.insert(venue, grant),
+            None => grants.remove(&venue),
+        }
+    }
+
+    /// Those with a daily limit, each after its member and its venue.
+    pub(crate) fn counted_mandates(&self) -> Vec<(PartyId, PartyId, Grant)> {
+        let all = (0..).map(PartyId).zip(&self.parties).flat_map(|(member, (_, grants))| {
+            grants.iter().map(move |(&venue, grant)| (member, venue, *grant))
+        });
+        all.filter(|(.., grant)| grant.is_counted()).collect()
+    }
+
+    pub(crate) fn drop_ended_mandates(&mut self, now: Timestamp) {
+        for (_, grants) in &mut self.parties {
+            grants.retain(|_, grant| !grant.has_ended(now));
+        }
     }
 }

@@ -1,11 +1,10 @@
 //! The rules for everything but payments. Each checks in the order in which outcomes take precedence.
 
 use tallyrun_executor::Journal;
-use tallyrun_protocol::{
-    Asset, Mandate, Outcome, PartyId, PublicKey, Role, Timestamp, Transaction,
-};
+use tallyrun_protocol::{Asset, Outcome, PartyId, PublicKey, Role, Timestamp, Transaction};
 
 use crate::changes::{Changes, Done, next_id};
+use crate::mandate::Grant;
 use crate::payment::{Failure, Group, require};
 use crate::{Books, MAX_ASSETS, MAX_IDS, Registry, governance};
 
@@ -45,7 +44,11 @@ fn apply(
     let issuer_of = |asset| registry.issuer_of(asset).ok_or(Outcome::UnknownAsset);
 
     match *transaction {
-        Transaction::Transfer { .. } | Transaction::Trade { .. } | Transaction::Sweep { .. } => {}
+        Transaction::Transfer { .. }
+        | Transaction::Trade { .. }
+        | Transaction::Sweep { .. }
+        | Transaction::Instruct(_)
+        | Transaction::Cancel(_) => {}
         Transaction::OpenAccount { member } => {
             require_role(registry, member, Role::Member)?;
             signed_by(member)?;
@@ -101,13 +104,20 @@ fn apply(
             let key = Some(key.key);
             changes.edit_party(books.registry_mut(), party, |record| record.recovery_key = key);
         }
-        Transaction::GrantMandate { member, venue }
+        Transaction::GrantMandate { member, venue, .. }
         | Transaction::RevokeMandate { member, venue } => {
             require_role(registry, member, Role::Member)?;
             require_role(registry, venue, Role::Venue)?;
             signed_by(member)?;
-            let in_force = matches!(transaction, Transaction::GrantMandate { .. });
-            changes.set_mandate(books.registry_mut(), Mandate { member, venue }, in_force);
+            let earlier = registry.mandate(member, venue);
+            let grant = match transaction {
+                Transaction::GrantMandate { limits, .. } => {
+                    Some(Grant::replacing(earlier, **limits, books, now))
+                }
+                _ => None,
+            };
+            let grant = grant.filter(|grant| !grant.has_ended(now));
+            changes.set_mandate(books.registry_mut(), member, venue, grant);
         }
         Transaction::Propose { ref decision } => {
             return governance::approve(

@@ -14,7 +14,7 @@ fn main() {
     let seal = |nonce: usize| {
         let (from, to) = (AccountId(1), AccountId(2));
         let transaction = Transaction::Sweep { from, to, asset: AssetId::CASH };
-        let entries = vec![Entry { reference: 0, linked: false, transaction }; 10];
+        let entries = vec![Entry::new(transaction); 10];
         let signers = [&keys[nonce % 100], &keys[100]];
         Envelope::sign(Digest::ZERO, Timestamp(1), nonce as u64, entries, &signers).unwrap()
     };

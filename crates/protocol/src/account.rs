@@ -21,14 +21,30 @@ pub struct Holding {
 pub struct Account {
     pub member: PartyId,
     pub frozen: bool,
-    /// By rising asset, without empty ones.
+    /// All that it owns, by rising asset and without empty ones.
     pub holdings: Vec<Holding>,
+    /// The part of that which is held for pending instructions, in the same form.
+    pub held: Vec<Holding>,
 }
 
 impl Account {
+    /// With what is held.
     pub fn balance(&self, asset: AssetId) -> u64 {
-        self.holdings.iter().find(|holding| holding.asset == asset).map_or(0, |held| held.amount)
+        amount_of(asset, &self.holdings)
     }
+
+    pub fn on_hold(&self, asset: AssetId) -> u64 {
+        amount_of(asset, &self.held)
+    }
+
+    /// What it can spend.
+    pub fn available(&self, asset: AssetId) -> u64 {
+        self.balance(asset).saturating_sub(self.on_hold(asset))
+    }
+}
+
+fn amount_of(asset: AssetId, holdings: &[Holding]) -> u64 {
+    holdings.binary_search_by_key(&asset, |it| it.asset).map_or(0, |at| holdings[at].amount)
 }
 
 /// What a state root is the hash of: everything that execution depends on.
@@ -39,6 +55,8 @@ pub struct StateSummary {
     pub accounts_root: Digest,
     /// Parties, mandates and assets.
     pub registry: Digest,
+    /// The instructions that are pending or remembered.
+    pub instructions: Digest,
     /// The envelopes that must not commit again.
     pub seen: Digest,
 }

@@ -7,6 +7,9 @@
 //! | `POST /v1/envelopes` | `wait`, `timeout_ms`, `hold` | [`Fate`] |
 //! | `GET /v1/envelopes/{id}` | `wait`, `timeout_ms`, `expiry` | [`Fate`] |
 //! | `GET /v1/accounts/{id}` | `min_height`, `timeout_ms` | [`CertifiedAccount`](crate::CertifiedAccount) |
+//! | `GET /v1/endings/{instruction id}` | `timeout_ms` | a [`CertifiedNotice`](crate::CertifiedNotice), or none yet |
+//! | `GET /v1/members/{id}/notices` | `from`, `timeout_ms` | a list of [`CertifiedNotice`](crate::CertifiedNotice) |
+//! | `GET /v1/members/{id}/instructions` | `whose`, `height`, `index`, `min_height`, `timeout_ms` | a list of [`PendingInstruction`] |
 //! | `GET /v1/blocks` | `height`, `index`, `limit`, `timeout_ms` | a list of [`CertifiedBlock`](crate::CertifiedBlock) |
 //! | `GET /v1/blocks/stream` | `height`, `index` | the same without end: a line of JSON each, or a little-endian `u32` length and the bytes |
 //! | `GET /v1/status` | | [`Status`] |
@@ -22,8 +25,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertifiedResult, Digest, ExpiryStatement, Height, PublicKey, Quotas, Role, Timestamp,
-    ValidatorId, View,
+    CertifiedResult, Digest, ExpiryStatement, Height, Instruction, MandateLimits, PartyId,
+    PublicKey, Quotas, Role, Timestamp, ValidatorId, View,
+    json::{Count, Decimal},
 };
 
 pub const BINARY: &str = "application/octet-stream";
@@ -122,6 +126,45 @@ pub struct PartyStatus {
     pub suspended: bool,
     pub quotas: Quotas,
     pub used: Quotas,
+    /// Those that it has granted and that are in force.
+    pub mandates: Vec<MandateStatus>,
+    /// How many it has had, which is the number of its next.
+    #[serde(with = "Count")]
+    pub notices: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct MandateStatus {
+    pub venue: PartyId,
+    pub limits: MandateLimits,
+    /// What is not limited is not counted either.
+    #[serde(with = "Decimal")]
+    pub cash_today: u64,
+    #[serde(with = "Decimal")]
+    pub units_today: u64,
+}
+
+/// Which pending instructions a member asks for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Whose {
+    #[default]
+    Own,
+    /// Those of other members that wait for its side.
+    Others,
+}
+
+/// An instruction that waits for the other side, and the transaction that gave it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PendingInstruction {
+    pub height: Height,
+    pub index: u32,
+    pub instruction: Instruction,
+}
+
+impl PendingInstruction {
+    /// How many are listed in one answer. A shorter list is the last.
+    pub const PAGE: usize = 1_000;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -5,22 +5,10 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    Digest, Parameters, ProvenKey, PublicKey, SecretKey, Signature, Timestamp, Transaction,
+    Digest, Entry, Parameters, ProvenKey, PublicKey, SecretKey, Signature, Timestamp, Transaction,
     codec::{self, DecodeError},
     json::Decimal,
 };
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Entry {
-    /// The member's own reference. The ledger only carries it.
-    #[serde(with = "Decimal")]
-    pub reference: u64,
-    /// Ties this entry to the next: a run of linked entries and the one after it settle together
-    /// or not at all.
-    pub linked: bool,
-    pub transaction: Transaction,
-}
 
 /// What every signer signs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -79,6 +67,8 @@ pub enum Malformed {
     OpenLink,
     #[error("`from` and `to` must differ")]
     SameAccount,
+    #[error("an instruction's counterparty must be another member")]
+    SameMember,
     #[error("an amount must not be zero")]
     ZeroAmount,
     #[error("cash cannot be the security in a trade")]

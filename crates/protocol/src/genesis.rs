@@ -8,8 +8,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchBody, Digest, Epoch, PartyId, PublicKey, Quotas, Role, SecretKey, Symbol, Timestamp, bls,
-    json::Count,
+    BatchBody, Digest, Epoch, Mandate, PartyId, PublicKey, Quotas, Role, SecretKey, Symbol,
+    Timestamp, bls, json::Count,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -86,13 +86,6 @@ pub struct Governors {
 pub struct Party {
     pub role: Role,
     pub key: PublicKey,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Mandate {
-    pub member: PartyId,
-    pub venue: PartyId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

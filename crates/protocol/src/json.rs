@@ -9,7 +9,7 @@
 use std::{borrow::Cow, fmt};
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
-use serde::{Deserialize, Deserializer, Serializer, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// The largest integer that a double tells apart from its neighbours.
 pub const MAX_EXACT: u64 = (1 << 53) - 1;
@@ -43,6 +43,22 @@ impl Count {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
         Decimal::deserialize(from)
+    }
+}
+
+/// [`Decimal`], or `null`.
+pub struct OptionalDecimal;
+
+#[derive(Serialize, Deserialize)]
+struct Digits(#[serde(with = "Decimal")] u64);
+
+impl OptionalDecimal {
+    pub fn serialize<S: Serializer>(value: &Option<u64>, to: S) -> Result<S::Ok, S::Error> {
+        value.map(Digits).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+        Ok(Option::deserialize(from)?.map(|Digits(value)| value))
     }
 }
 
@@ -82,6 +98,16 @@ impl JsonSchema for Decimal {
             "pattern": DIGITS,
             "examples": ["52300"],
         })
+    }
+}
+
+impl JsonSchema for OptionalDecimal {
+    fn schema_name() -> Cow<'static, str> {
+        "OptionalDecimal".into()
+    }
+
+    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
+        Option::<Decimal>::json_schema(generator)
     }
 }
 

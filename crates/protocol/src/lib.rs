@@ -13,18 +13,23 @@ pub mod codec;
 mod committee;
 mod digest;
 pub mod ed25519;
+mod entry;
 mod envelope;
 mod expiry;
 mod genesis;
 mod governance;
 mod ids;
+mod instruction;
 pub mod json;
+mod mandate;
 pub mod merkle;
+mod notice;
 mod possession;
 mod quota;
 mod read_pass;
 pub mod record;
 mod result;
+mod text;
 mod transaction;
 mod urgency;
 
@@ -35,17 +40,24 @@ pub use checkpoint::{Checkpoint, CheckpointProof, StateCertificate};
 pub use committee::{Aggregate, Committee, ProofError, Signers, Statement};
 pub use digest::{Digest, Hashed, Identify};
 pub use ed25519::{PublicKey, SecretKey, Signature};
-pub use envelope::{Content, Entry, Envelope, Malformed};
+pub use entry::Entry;
+pub use envelope::{Content, Envelope, Malformed};
 pub use expiry::ExpiryStatement;
 pub use genesis::{
-    Asset, Genesis, GenesisError, Governors, Mandate, Opening, Parameters, Party, Validator,
-    ValidatorKeys, development,
+    Asset, Genesis, GenesisError, Governors, Opening, Parameters, Party, Validator, ValidatorKeys,
+    development,
 };
 pub use governance::{Decision, Motion};
 pub use ids::{AccountId, AssetId, Epoch, Height, MotionId, PartyId, Timestamp, ValidatorId, View};
+pub use instruction::{Cancellation, Instruction, Side};
+pub use mandate::{Mandate, MandateLimits};
+pub use notice::{CertifiedNotice, End, Ending, Notice};
 pub use possession::{KeyUse, ProvenKey};
 pub use quota::Quotas;
 pub use read_pass::ReadPass;
-pub use result::{CertifiedBlock, CertifiedResult, EnvelopeResult, Outcome};
+pub use result::{
+    BlockResults, CertifiedBlock, CertifiedResult, EnvelopeResult, Outcome, results_tree,
+};
+pub use text::{Reference, Text, TextError, TradeId};
 pub use transaction::{Role, Symbol, Transaction};
 pub use urgency::Urgency;

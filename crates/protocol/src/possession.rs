@@ -80,7 +80,7 @@ mod tests {
     fn rotations(keys: &[ProvenKey]) -> Result<Envelope, Malformed> {
         let entry = |&key: &ProvenKey| {
             let transaction = Transaction::RotateKey { party: PARTY, key: key.into() };
-            Entry { reference: 0, linked: false, transaction }
+            Entry::new(transaction)
         };
         let entries = keys.iter().map(entry).collect();
         Envelope::sign(Digest::ZERO, Timestamp(0), 0, entries, &[&development::party_key(PARTY)])

@@ -21,6 +21,9 @@ pub struct Quotas {
     /// The assets of an issuer.
     #[serde(with = "Count")]
     pub assets: u64,
+    /// A member's instructions that are pending, or are remembered until their validity ends.
+    #[serde(with = "Count")]
+    pub instructions: u64,
     /// The work of the envelopes whose first signer the party is, in one day of block time (UTC).
     #[serde(with = "Count")]
     pub bytes_per_day: u64,
@@ -29,16 +32,22 @@ pub struct Quotas {
 impl Quotas {
     /// What the ceremony proposes: about four times the average member's part of a network with 100
     /// members, 25 million accounts and 40,000 transactions a second.
-    pub const STANDARD: Self =
-        Self { accounts: 1_000_000, holdings: 4_000_000, assets: 10_000, bytes_per_day: 8 << 30 };
+    pub const STANDARD: Self = Self {
+        accounts: 1_000_000,
+        holdings: 4_000_000,
+        assets: 10_000,
+        instructions: 1_000_000,
+        bytes_per_day: 8 << 30,
+    };
 }
 
 impl fmt::Display for Quotas {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { accounts, holdings, assets, bytes_per_day } = self;
+        let Self { accounts, holdings, assets, instructions, bytes_per_day } = self;
         write!(
             f,
-            "{accounts} accounts, {holdings} holdings, {assets} assets, {bytes_per_day} bytes a day"
+            "{accounts} accounts, {holdings} holdings, {assets} assets, \
+             {instructions} instructions, {bytes_per_day} bytes a day"
         )
     }
 }

@@ -10,10 +10,13 @@
 //! | 8..16  | cash                              | the same            |
 //! | 16..64 | a 12-byte slot for each, in order | their digest, first |
 //!
+//! The cash and the securities are what the account can spend. What it has on hold of an asset, be it
+//! cash, counts as one more security, whose id is the asset's plus [`HELD`].
+//!
 //! All other bytes are zero. A leaf of the accounts' tree is the plain BLAKE3 hash of four
 //! consecutive records, in which an account that does not exist is all zeros.
 
-use crate::{Account, AssetId, Digest, codec::byte_array};
+use crate::{Account, AssetId, Digest, Holding, codec::byte_array};
 
 pub const PER_LEAF: usize = 4;
 /// The most securities that a record holds itself.
@@ -25,6 +28,9 @@ pub const PAGE: usize = 20;
 /// How many ways more than that are split.
 pub const BRANCHES: usize = 8;
 
+/// Marks a slot as what is held of an asset.
+pub const HELD: u32 = 1 << 31;
+
 pub const FROZEN_AT: usize = 4;
 pub const COUNT_AT: usize = 5;
 pub const CASH_AT: usize = 8;
@@ -35,21 +41,28 @@ byte_array!(Record, 64);
 impl Record {
     /// Nothing, if no ledger could hold this account.
     pub fn of(account: &Account) -> Option<Self> {
-        let holdings = &account.holdings;
-        if !holdings.is_sorted_by(|a, b| a.asset < b.asset)
-            || holdings.iter().any(|held| held.amount == 0)
+        let is_sound = |list: &[Holding]| {
+            list.is_sorted_by(|a, b| a.asset < b.asset)
+                && list.iter().all(|it| it.amount > 0 && it.asset.0 < HELD.into())
+        };
+        let Account { holdings, held, .. } = account;
+        if !is_sound(holdings)
+            || !is_sound(held)
+            || held.iter().any(|it| it.amount > account.balance(it.asset))
         {
             return None;
         }
-        let slots = (holdings.iter().filter(|held| held.asset != AssetId::CASH))
-            .map(|held| Some(slot(held.asset.0.try_into().ok()?, held.amount)))
-            .collect::<Option<Vec<_>>>()?;
+        let securities = holdings.iter().filter(|it| it.asset != AssetId::CASH);
+        let available =
+            securities.map(|it| slot(it.asset.0 as u32, it.amount - account.on_hold(it.asset)));
+        let on_hold = held.iter().map(|it| slot(it.asset.0 as u32 | HELD, it.amount));
+        let slots = Vec::from_iter(available.filter(|it| amount_in(it) > 0).chain(on_hold));
 
         let mut bytes = [0; 64];
         bytes[..FROZEN_AT].copy_from_slice(&u32::try_from(account.member.0).ok()?.to_le_bytes());
         bytes[FROZEN_AT] = account.frozen.into();
         bytes[CASH_AT..SECURITIES_AT]
-            .copy_from_slice(&account.balance(AssetId::CASH).to_le_bytes());
+            .copy_from_slice(&account.available(AssetId::CASH).to_le_bytes());
         if slots.len() <= INLINE {
             bytes[COUNT_AT] = slots.len() as u8;
             bytes[SECURITIES_AT..][..size_of_val(&slots[..])].copy_from_slice(slots.as_flattened());

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckpointProof, Digest, Envelope, Height, ProofError, merkle};
+use crate::{CheckpointProof, Digest, Envelope, Height, Notice, ProofError, merkle};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
@@ -26,7 +26,8 @@ pub enum Outcome {
     SupplyExceeded,
     /// All ids of that kind are taken.
     LedgerFull,
-    /// It is recorded, and waits for others: so far, too few governors approve the decision.
+    /// It is recorded, and waits for others: an instruction for the other side, or a motion for more
+    /// governors.
     Pending,
     /// A party whose consent it needs is suspended.
     Suspended,
@@ -38,6 +39,23 @@ pub enum Outcome {
     /// The envelope's first signer has used up its bytes for the day.
     BytesQuota,
     MotionsQuota,
+    /// The two members have already used that trade id.
+    DuplicateInstruction,
+    /// The member has no pending instruction with that counterparty and trade id.
+    UnknownInstruction,
+    /// The block's time is past the instruction's validity.
+    ValidityEnded,
+    /// The counterparty's pending instruction is for the same side.
+    MismatchSide,
+    /// The counterparty's pending instruction names another asset.
+    MismatchAsset,
+    /// The counterparty's pending instruction names another quantity.
+    MismatchQuantity,
+    /// The counterparty's pending instruction names other cash.
+    MismatchCash,
+    InstructionsQuota,
+    /// The venue has too little left today of what a member's mandate allows.
+    MandateExceeded,
 }
 
 impl Outcome {
@@ -68,9 +86,31 @@ impl EnvelopeResult {
     pub fn leaf(&self) -> Digest {
         Digest::of("result", self)
     }
+}
 
-    pub fn tree(results: &[Self]) -> merkle::Tree {
-        merkle::Tree::new(results.iter().map(Self::leaf).collect())
+/// The tree whose root is a checkpoint's `results_root`.
+pub fn results_tree(results: &[EnvelopeResult], notices: &[Notice]) -> merkle::Tree {
+    let results = results.iter().map(EnvelopeResult::leaf);
+    merkle::Tree::new(results.chain(notices.iter().map(Notice::leaf)).collect())
+}
+
+/// All the leaves of a block's results tree.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockResults {
+    pub envelopes: Vec<EnvelopeResult>,
+    /// By member, and then by number.
+    pub notices: Vec<Notice>,
+}
+
+impl BlockResults {
+    pub fn tree(&self) -> merkle::Tree {
+        results_tree(&self.envelopes, &self.notices)
+    }
+
+    /// The ids of its envelopes, its notices and the instructions that it ended.
+    pub fn ids(&self) -> impl Iterator<Item = Digest> {
+        let envelopes = self.envelopes.iter().map(|result| result.envelope);
+        envelopes.chain(self.notices.iter().flat_map(Notice::ids))
     }
 }
 
@@ -99,6 +139,8 @@ impl CertifiedResult {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CertifiedBlock {
     pub results: Vec<EnvelopeResult>,
+    /// The instructions that ended in it.
+    pub notices: Vec<Notice>,
     /// The envelopes of the last results: of all, unless the reader began inside this block.
     pub envelopes: Vec<Envelope>,
     pub proof: CheckpointProof,
@@ -118,7 +160,9 @@ impl CertifiedBlock {
     /// Ties every transaction from `from_index` on to the proof's certificate, which the caller
     /// must verify, and shows that none is left out.
     pub fn verify_inclusion(&self, from_index: u32) -> Result<(), ProofError> {
-        if EnvelopeResult::tree(&self.results).root() != self.proof.verify_links()?.results_root {
+        if results_tree(&self.results, &self.notices).root()
+            != self.proof.verify_links()?.results_root
+        {
             return Err(ProofError::WrongRoot);
         }
         let wanted = self.results.iter().filter(|result| {

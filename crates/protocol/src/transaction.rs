@@ -6,8 +6,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AssetId, Decision, KeyUse, Malformed, MotionId, Outcome, PartyId, ProvenKey,
-    json::Decimal,
+    AccountId, AssetId, Cancellation, Decision, Instruction, KeyUse, Malformed, MandateLimits,
+    MotionId, Outcome, PartyId, ProvenKey, json::Decimal,
 };
 
 /// What is large and rare is boxed, because every trade takes the room of the largest variant.
@@ -37,6 +37,9 @@ pub enum Transaction {
         to: AccountId,
         asset: AssetId,
     },
+    /// One side of a trade, to be matched with the other.
+    Instruct(Box<Instruction>),
+    Cancel(Box<Cancellation>),
     OpenAccount {
         member: PartyId,
     },
@@ -72,9 +75,12 @@ pub enum Transaction {
         party: PartyId,
         key: Box<ProvenKey>,
     },
+    /// It replaces the limits of a mandate that is in force, but not what that has used today.
     GrantMandate {
         member: PartyId,
         venue: PartyId,
+        #[serde(default)]
+        limits: Box<MandateLimits>,
     },
     RevokeMandate {
         member: PartyId,
@@ -115,6 +121,9 @@ impl Transaction {
             | Issue { quantity: 0, .. }
             | Redeem { quantity: 0, .. } => Err(Malformed::ZeroAmount),
             Trade { asset: AssetId::CASH, .. } => Err(Malformed::CashAsSecurity),
+            Instruct(ref it) if it.member == it.counterparty => Err(Malformed::SameMember),
+            Instruct(ref it) if it.quantity == 0 => Err(Malformed::ZeroAmount),
+            Instruct(ref it) if it.asset == AssetId::CASH => Err(Malformed::CashAsSecurity),
             CreateAsset { decimals, .. } if decimals > Self::MAX_DECIMALS => {
                 Err(Malformed::Decimals)
             }

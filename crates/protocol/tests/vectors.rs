@@ -8,20 +8,27 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tallyrun_protocol::{
     Account, AccountId, AccountProof, Aggregate, AssetId, CertifiedAccount, CertifiedBlock,
-    CertifiedResult, Checkpoint, CheckpointProof, Committee, Decision, Digest, Entry, Envelope,
-    EnvelopeResult, ExpiryStatement, Genesis, Height, Holding, KeyUse, MotionId, Opening, Outcome,
-    PartyId, ProvenKey, Quotas, ReadPass, Role, StateCertificate, StateSummary, Timestamp,
-    Transaction, ValidatorId,
+    CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Committee, Decision, Digest,
+    End, Ending, Entry, Envelope, EnvelopeResult, ExpiryStatement, Genesis, Height, Holding,
+    Instruction, KeyUse, MandateLimits, MotionId, Notice, Opening, Outcome, PartyId, ProvenKey,
+    Quotas, ReadPass, Role, Side, StateCertificate, StateSummary, Timestamp, Transaction,
+    ValidatorId,
     api::{Fate, Receipt},
     bls, codec,
     development::{self, VENUE, party_key, validator_keys},
     merkle,
     record::{self, Record},
+    results_tree,
 };
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/vectors.json");
 const TIME: Timestamp = Timestamp(1_800_000_000_000);
 const EXPIRY: Timestamp = Timestamp(TIME.0 + 60_000);
+const LIMITS: MandateLimits = MandateLimits {
+    until: Some(Timestamp(TIME.0 + 30 * Timestamp::DAY_MS)),
+    cash_per_day: Some(500_000_000),
+    units_per_day: None,
+};
 
 #[test]
 fn the_formats_match_the_published_vectors() {
@@ -37,7 +44,8 @@ fn vectors() -> Value {
     let committee = Committee::new(&genesis).unwrap();
     let envelopes = envelopes(genesis.network());
     let results = results(&envelopes);
-    let (tree, states) = (EnvelopeResult::tree(&results), account_proofs());
+    let notices = notices();
+    let (tree, states) = (results_tree(&results, &notices), account_proofs());
     let proof = certify(&committee, tree.root(), states[0].summary.root());
 
     let result = |at: usize| {
@@ -51,10 +59,17 @@ fn vectors() -> Value {
         read.verify_inclusion().unwrap();
         json!({ "id": read.state.id, "account": read.state.account, "bytes": bytes(&read) })
     });
+    let certified_notices = notices.iter().zip(results.len()..).map(|(notice, at)| {
+        let (path, proof) = (tree.path(at), proof.clone());
+        let certified = CertifiedNotice { notice: notice.clone(), path, proof };
+        certified.verify_inclusion().unwrap();
+        json!({ "notice": notice, "bytes": bytes(&certified) })
+    });
     let (signer, id) = (ValidatorId(2), envelopes[0].id());
     let identity = validator_keys(signer).identity;
     let block = CertifiedBlock {
         results: results.clone(),
+        notices: notices.clone(),
         envelopes: envelopes.clone(),
         proof: proof.clone(),
     };
@@ -73,6 +88,8 @@ fn vectors() -> Value {
             "expired": bytes(&Fate::Expired(ExpiryStatement::sign(&committee, &identity, signer, id, EXPIRY))),
         },
         "accounts": Vec::from_iter(accounts),
+        "instruction": { "json": instruction(), "id": instruction().id() },
+        "notices": Vec::from_iter(certified_notices),
         "block": bytes(&block),
         "read_pass": ReadPass::sign(genesis.network(), &party_key(PartyId(0)), EXPIRY).to_string(),
     })
@@ -86,6 +103,7 @@ fn genesis() -> Genesis {
     let mut genesis = development::genesis(4, 0, TIME);
     genesis.parties.drain(1..VENUE.0 as usize);
     genesis.mandates.truncate(1);
+    genesis.mandates[0].limits = LIMITS;
     genesis.assets.truncate(2);
     Genesis { opening: Opening::File { digest: Digest([7; 32]) }, ..genesis }
 }
@@ -102,6 +120,8 @@ fn envelopes(network: Digest) -> Vec<Envelope> {
         Transfer { from, to, asset, quantity: u64::MAX },
         trade(),
         Sweep { from, to, asset },
+        Instruct(instruction().into()),
+        Cancel(instruction().cancellation().into()),
         OpenAccount { member },
         Freeze { account: from },
         Unfreeze { account: from },
@@ -115,7 +135,7 @@ fn envelopes(network: Digest) -> Vec<Envelope> {
             }),
         },
         RotateKey { party, key: prove(KeyUse::Signing { party }).into() },
-        GrantMandate { member, venue: VENUE },
+        GrantMandate { member, venue: VENUE, limits: LIMITS.into() },
         RevokeMandate { member, venue: VENUE },
         approve(Decision::SetQuotas { party, quotas: Quotas::STANDARD }),
         approve(Decision::Suspend { party }),
@@ -129,12 +149,48 @@ fn envelopes(network: Digest) -> Vec<Envelope> {
     );
     let contents = [&[trade()][..], &every_kind, &[trade()], &[trade()], &[trade()]];
     let sign = |(transactions, nonce): (&[Transaction], u64)| {
-        let entry =
-            |(transaction, reference)| Entry { reference, linked: reference == 8, transaction };
-        let entries = transactions.iter().cloned().zip(7..).map(entry).collect();
+        let entry = |(transaction, position): (_, usize)| Entry {
+            reference: ["TRD-2027-0001", ""][position / 2 % 2].parse().unwrap(),
+            to_reference: (position < 2 && nonce == 2)
+                .then(|| Box::new("B/77 \"x\"".parse().unwrap())),
+            linked: position == 1 || position == 2,
+            transaction,
+        };
+        let entries = transactions.iter().cloned().zip(0..).map(entry).collect();
         Envelope::sign(network, EXPIRY, nonce, entries, &[&party_key(member), &party_key(VENUE)])
     };
     contents.into_iter().zip(1..).map(sign).collect::<Result<_, _>>().unwrap()
+}
+
+fn instruction() -> Instruction {
+    Instruction {
+        member: PartyId(0),
+        side: Side::Deliver,
+        account: AccountId(100),
+        counterparty: PartyId(1),
+        asset: AssetId(101),
+        quantity: 10,
+        cash: 52_300,
+        trade: "TRD-2027-0001".parse().unwrap(),
+        valid_until: TIME + Timestamp::DAY_MS,
+        hold: true,
+    }
+}
+
+/// One end of each kind, in two notices.
+fn notices() -> Vec<Notice> {
+    let other = |trade: &str, valid_until, end| {
+        let (side, trade) = (Side::Receive, trade.parse().unwrap());
+        Ending { instruction: Instruction { side, trade, valid_until, ..instruction() }, end }
+    };
+    let end = End::Settled { index: 300, other_account: AccountId(201) };
+    let first = vec![
+        other("TRD-2026-0931", Timestamp(TIME.0 - 1), End::Expired),
+        Ending { instruction: instruction(), end },
+    ];
+    let second = vec![other("TRD-2027-0002", TIME, End::Cancelled { index: 301 })];
+    let notice = |(endings, number)| Notice { member: PartyId(0), number, endings };
+    [first, second].into_iter().zip(41..).map(notice).collect()
 }
 
 fn outcomes() -> Vec<Outcome> {
@@ -156,13 +212,15 @@ fn results(envelopes: &[Envelope]) -> Vec<EnvelopeResult> {
     envelopes.iter().map(result).collect()
 }
 
-/// One account for each way of hashing securities, and one that does not exist.
+/// One account for each way of hashing securities, one with holds, and one that does not exist.
 fn account_proofs() -> Vec<AccountProof> {
-    let accounts = [0, 1, 4, 5, 20, 21].map(|count| {
+    let mut accounts = [0, 1, 4, 5, 20, 21, 2].map(|count| {
         let holding = |n: u64| Holding { asset: AssetId(n * n * 2), amount: 1_000 + n };
         let holdings = (u64::from(count == 1)..=count).map(holding).collect();
-        Account { member: PartyId(300 + count), frozen: count == 4, holdings }
+        Account { member: PartyId(300 + count), frozen: count == 4, holdings, held: Vec::new() }
     });
+    accounts[6].held = accounts[6].holdings[..2].to_vec();
+    accounts[6].held[0].amount = 300;
     let mut records = Vec::from_iter(accounts.iter().map(|account| Record::of(account).unwrap()));
     records.resize(2 * record::PER_LEAF, Record([0; 64]));
     let leaves = Vec::from_iter(records.chunks(record::PER_LEAF));
@@ -172,6 +230,7 @@ fn account_proofs() -> Vec<AccountProof> {
         accounts: accounts.len() as u64,
         accounts_root: tree.root(),
         registry: Digest([1; 32]),
+        instructions: Digest([5; 32]),
         seen: Digest([2; 32]),
     };
     let proof = |id: usize| {

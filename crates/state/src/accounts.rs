@@ -1,13 +1,16 @@
-//! All accounts, the tree over them, and the registry: the books that the ledger works on.
+//! All accounts with their tree, the instructions and the registry: the books that the ledger works on.
 
 use std::sync::Arc;
 
 use tallyrun_executor::{Store, Team};
-use tallyrun_ledger::{Balance, Books, HoldingChange, Registry, Standing};
+use tallyrun_ledger::{Balance, Books, HoldingChange, Kept, Registry, Slot, Standing, TradeKey};
 use tallyrun_protocol::record::{PER_LEAF, Record};
-use tallyrun_protocol::{Account, AccountId, AccountProof, Digest, PartyId, StateSummary, merkle};
+use tallyrun_protocol::{
+    Account, AccountId, AccountProof, Digest, PartyId, StateSummary, Timestamp, merkle,
+};
 
 use crate::hashing;
+use crate::instructions::{self, Instructions};
 use crate::memory::{Arena, prefetch};
 use crate::segment::{self, Segment};
 use crate::shard::{Overwritten, Place, SHARDS, Shard};
@@ -19,6 +22,7 @@ pub(crate) struct Accounts {
     shards: [Shard; SHARDS],
     /// The tree over the segments' roots, as of the last rehash.
     top: merkle::Tree,
+    pub instructions: Instructions,
     registry: Arc<Registry>,
     arena: Arena,
 }
@@ -27,6 +31,7 @@ pub(crate) struct Accounts {
 pub(crate) struct Undo {
     count: u64,
     shards: [Vec<Overwritten>; SHARDS],
+    instructions: instructions::Undo,
 }
 
 /// How many segments hold this many accounts.
@@ -45,13 +50,27 @@ pub(crate) fn top_tree(segment_roots: Vec<Digest>) -> merkle::Tree {
 
 impl Accounts {
     /// The segments must be hashed.
-    pub fn new(count: u64, segments: Vec<Segment>, registry: Registry, arena: Arena) -> Self {
+    pub fn new(
+        count: u64,
+        segments: Vec<Segment>,
+        instructions: Instructions,
+        registry: Registry,
+        arena: Arena,
+    ) -> Self {
         let top = top_tree(segments.iter().map(Segment::root).collect());
         let mut shards: [Shard; SHARDS] = std::array::from_fn(|_| Shard::default());
         for (index, segment) in segments.into_iter().enumerate() {
             shards[index % SHARDS].segments.push(segment);
         }
-        Self { count, count_before: count, shards, top, registry: Arc::new(registry), arena }
+        Self {
+            count,
+            count_before: count,
+            shards,
+            top,
+            instructions,
+            registry: Arc::new(registry),
+            arena,
+        }
     }
 
     pub fn shared_registry(&self) -> &Arc<Registry> {
@@ -79,6 +98,7 @@ impl Accounts {
     }
 
     pub fn rehash(&mut self, team: Team<'_>) {
+        self.instructions.rehash(team);
         let changed = self.shards.iter_mut().filter(|shard| shard.has_changed());
         if !team.map(changed, |shard| shard.rehash(self.count)).is_empty() {
             self.top = top_tree(self.segment_roots());
@@ -90,12 +110,14 @@ impl Accounts {
         Undo {
             count: std::mem::replace(&mut self.count_before, self.count),
             shards: self.shards.each_mut().map(Shard::take_overwritten),
+            instructions: self.instructions.end_block(),
         }
     }
 
     /// Takes back the last block, before which the registry was `earlier`.
     pub fn undo(&mut self, before: Undo, earlier: Arc<Registry>, team: Team<'_>) {
-        let Self { count, count_before, shards, top: _, registry, arena: _ } = self;
+        let Self { count, count_before, shards, top: _, instructions, registry, arena: _ } = self;
+        instructions.undo(before.instructions, team);
         let opened = before.count..*count;
         (*count, *count_before, *registry) = (before.count, before.count, earlier);
         team.map(shards.iter_mut().zip(before.shards), |(shard, log)| shard.undo(log));
@@ -215,6 +237,34 @@ impl Books for Accounts {
 
     fn holding_changes(&self) -> impl Iterator<Item = HoldingChange> {
         self.shards.iter().flat_map(|shard| &shard.holding_changes).copied()
+    }
+
+    fn scratch(&mut self, value: u64) -> Balance {
+        let scratch = &mut self.shards[Self::shard_of(Balance::scratch(0))].scratch;
+        scratch.push(value);
+        Balance::scratch(scratch.len() as u32 - 1)
+    }
+
+    #[inline]
+    fn find_kept(&self, trade: &TradeKey) -> Option<Slot> {
+        self.instructions.find(trade)
+    }
+
+    #[inline]
+    fn kept(&self, slot: Slot) -> &Kept {
+        self.instructions.get(slot)
+    }
+
+    fn keep(&mut self, kept: Kept) -> Slot {
+        self.instructions.keep(kept)
+    }
+
+    fn end_kept(&mut self, slot: Slot) {
+        self.instructions.end(slot);
+    }
+
+    fn take_overdue(&mut self, now: Timestamp) -> Option<Kept> {
+        self.instructions.take_overdue(now)
     }
 
     /// A segment that this leaves empty waits, outside the tree, for the next account.

@@ -23,6 +23,7 @@ pub struct Divergence {
     /// An account of that transaction that differs, or else the lowest that does.
     pub account: Option<AccountDifference>,
     pub registry_differs: bool,
+    pub instructions_differ: bool,
     pub seen_differs: bool,
 }
 
@@ -68,8 +69,17 @@ impl Divergence {
         let registry_differs =
             states.is_some_and(|(a, b)| a.summary.registry != b.summary.registry);
         let seen_differs = states.is_some_and(|(a, b)| a.summary.seen != b.summary.seen);
-        (transaction.is_some() || account.is_some() || registry_differs || seen_differs)
-            .then_some(Self { height, transaction, account, registry_differs, seen_differs })
+        let instructions_differ =
+            states.is_some_and(|(a, b)| a.summary.instructions != b.summary.instructions);
+        let others_differ = registry_differs || instructions_differ || seen_differs;
+        (transaction.is_some() || account.is_some() || others_differ).then_some(Self {
+            height,
+            transaction,
+            account,
+            registry_differs,
+            instructions_differ,
+            seen_differs,
+        })
     }
 }
 
@@ -164,6 +174,7 @@ fn accounts_of(transaction: &Transaction) -> Vec<AccountId> {
         | Unfreeze { account }
         | Issue { to: account, .. }
         | Redeem { from: account, .. } => vec![account],
+        Instruct(ref instruction) => vec![instruction.account],
         _ => Vec::new(),
     }
 }
@@ -182,6 +193,9 @@ impl fmt::Display for Divergence {
                 f,
                 "\n  the parties, their quotas, the mandates, the motions or the assets differ"
             )?;
+        }
+        if self.instructions_differ {
+            write!(f, "\n  the instructions that are kept differ")?;
         }
         if self.seen_differs {
             write!(f, "\n  the envelopes seen differ")?;
@@ -229,6 +243,9 @@ impl fmt::Display for AccountDifference {
                 "should belong to member {} but belongs to {}",
                 expected.member, found.member
             ),
+            None if expected.held != found.held => {
+                write!(f, "should have {:?} on hold but has {:?}", expected.held, found.held)
+            }
             None => f.write_str(if expected.frozen {
                 "should be frozen"
             } else {

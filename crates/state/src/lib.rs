@@ -9,6 +9,7 @@
 mod accounts;
 mod divergence;
 mod hashing;
+mod instructions;
 mod memory;
 mod opening;
 mod portfolio;
@@ -28,7 +29,9 @@ use tallyrun_executor::{Engine, Executor};
 use tallyrun_ledger::{Bill, Books, Registry, Settlement};
 use tallyrun_protocol::{
     Account, AccountId, AccountProof, Block, Checkpoint, Digest, Envelope, EnvelopeResult, Genesis,
-    Height, Parameters, StateSummary, Timestamp, merkle,
+    Height, Notice, Parameters, PartyId, StateSummary, Timestamp,
+    api::{PendingInstruction, Whose},
+    merkle,
 };
 
 use accounts::Accounts;
@@ -65,7 +68,8 @@ pub struct Executed {
     pub results: Vec<EnvelopeResult>,
     /// For each result, the position of its envelope among those given.
     pub kept: Vec<usize>,
-    /// The tree over the results.
+    pub notices: Vec<Notice>,
+    /// The tree over the results and the notices.
     pub tree: merkle::Tree,
     pub transactions: usize,
     /// How many executions were needed beyond one for each transaction or linked group.
@@ -142,8 +146,8 @@ impl State {
         let team = engine.team(transactions);
 
         let mut accounts = self.accounts.write();
-        let Settlement { results, leaves, reruns } =
-            tallyrun_ledger::settle(&mut *accounts, &bills, block.time, engine);
+        let Settlement { results, notices, leaves, reruns } =
+            tallyrun_ledger::settle(&mut *accounts, &bills, (block.height, block.time), engine);
         accounts.rehash(team);
         self.registry = accounts.shared_registry().clone();
         self.summary = summarize(&accounts, self.registry.digest(), &self.seen);
@@ -160,7 +164,8 @@ impl State {
             state_root: self.summary.root(),
             previous: self.checkpoint.id(),
         };
-        (Executed { checkpoint: self.checkpoint, results, kept, tree, transactions, reruns }, undo)
+        let checkpoint = self.checkpoint;
+        (Executed { checkpoint, results, kept, notices, tree, transactions, reruns }, undo)
     }
 
     /// The envelopes that may commit at this time, with their positions. They now count as seen, and
@@ -216,6 +221,26 @@ impl State {
         self.accounts.read().prove(id, self.summary)
     }
 
+    /// At most `limit` of a member's pending instructions, or of those that wait for it, in the order
+    /// of their arrival and from the height and index `first` on.
+    pub fn pending_for(
+        &self,
+        member: PartyId,
+        whose: Whose,
+        first: (Height, u32),
+        limit: usize,
+    ) -> Vec<PendingInstruction> {
+        self.accounts.read().instructions.pending_for(member, whose, first).take(limit).collect()
+    }
+
+    /// Those of all members.
+    pub fn pending_instructions(&self) -> Vec<PendingInstruction> {
+        let members = (0..self.registry.party_count() as u64).map(PartyId);
+        members
+            .flat_map(|it| self.pending_for(it, Whose::Own, (Height(0), 0), usize::MAX))
+            .collect()
+    }
+
     /// Begins a snapshot of the current state, unless an earlier one still exists.
     pub fn snapshot(&mut self) -> Option<Snapshot> {
         assert!(self.tentative.is_empty(), "a snapshot shows committed blocks alone");
@@ -228,6 +253,7 @@ fn summarize(accounts: &Accounts, registry: Digest, seen: &Seen) -> StateSummary
         accounts: accounts.accounts(),
         accounts_root: accounts.root(),
         registry,
+        instructions: accounts.instructions.digest(),
         seen: seen.digest(),
     }
 }

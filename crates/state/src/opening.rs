@@ -15,6 +15,7 @@ use tallyrun_protocol::{
 };
 
 use crate::accounts::{Accounts, accounts_in, segments_for};
+use crate::instructions::Instructions;
 use crate::memory::Arena;
 use crate::segment::{self, Segment};
 
@@ -57,7 +58,8 @@ pub(crate) fn accounts(
         }
     }
     let count = parts.iter().map(|part| part.len as u64).sum();
-    Ok(Accounts::new(count, parts.into_iter().map(|part| part.segment).collect(), registry, arena))
+    let segments = parts.into_iter().map(|part| part.segment).collect();
+    Ok(Accounts::new(count, segments, Instructions::from_pages(Vec::new()), registry, arena))
 }
 
 struct Part {
@@ -110,7 +112,12 @@ impl Builder<'_> {
                 if pending.len() == segment::ACCOUNTS {
                     parts.push(self.part(parts.len(), pending.drain(..))?);
                 }
-                pending.push(Account { member, frozen: false, holdings: Vec::new() });
+                pending.push(Account {
+                    member,
+                    frozen: false,
+                    holdings: Vec::new(),
+                    held: Vec::new(),
+                });
             }
             let account =
                 (pending.last_mut().filter(|_| id.0 == count || id.0 + 1 == count)).ok_or(

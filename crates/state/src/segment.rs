@@ -8,8 +8,8 @@ use foldhash::HashMap;
 use tallyrun_ledger::Standing;
 use tallyrun_protocol::merkle::ARITY;
 use tallyrun_protocol::record::{
-    self, CASH_AT, COUNT_AT, FROZEN_AT, INLINE, MANY, PER_LEAF, SECURITIES_AT, Slot, amount_in,
-    asset_in,
+    self, CASH_AT, COUNT_AT, FROZEN_AT, HELD, INLINE, MANY, PER_LEAF, SECURITIES_AT, Slot,
+    amount_in, asset_in,
 };
 use tallyrun_protocol::{Account, AssetId, Digest, Holding, PartyId};
 
@@ -128,21 +128,36 @@ impl Segment {
         let record = self.record(offset);
         let many = (record[COUNT_AT] == MANY).then(|| self.portfolios[&offset].slots());
         let slots = many.as_deref().unwrap_or(record[SECURITIES_AT..].as_chunks().0);
+        let holding = |slot: &Slot| Holding {
+            asset: AssetId((asset_in(slot) & !HELD).into()),
+            amount: amount_in(slot),
+        };
+        let is_held = |slot: &&Slot| asset_in(slot) >= HELD;
         let mut holdings = Vec::with_capacity(1 + slots.len());
         holdings.push(Holding { asset: AssetId::CASH, amount: self.balance(offset, CASH) });
-        holdings.extend(slots.iter().map(|slot| Holding {
-            asset: AssetId(asset_in(slot).into()),
-            amount: amount_in(slot),
-        }));
-        holdings.retain(|held| held.amount > 0);
-        Account { member, frozen, holdings }
+        holdings.extend(slots.iter().filter(|slot| !is_held(slot)).map(holding));
+        holdings.retain(|it| it.amount > 0);
+        let held = Vec::from_iter(slots.iter().filter(is_held).map(holding));
+        if !held.is_empty() {
+            holdings.extend(&held);
+            holdings.sort_by_key(|it| it.asset);
+            holdings.dedup_by(|next, first| {
+                let is_same = next.asset == first.asset;
+                first.amount += if is_same { next.amount } else { 0 };
+                is_same
+            });
+        }
+        Account { member, frozen, holdings, held }
     }
 
     /// Fills a record that was empty. The account's ids must fit 32 bits.
     pub fn insert(&mut self, offset: u16, account: &Account) {
         self.set_standing(offset, Standing { member: account.member, frozen: account.frozen });
-        for held in &account.holdings {
-            self.set_balance(offset, held.asset.0 as u32, held.amount);
+        for &Holding { asset, amount } in &account.holdings {
+            self.set_balance(offset, asset.0 as u32, amount.saturating_sub(account.on_hold(asset)));
+        }
+        for &Holding { asset, amount } in &account.held {
+            self.set_balance(offset, asset.0 as u32 | HELD, amount);
         }
     }
 

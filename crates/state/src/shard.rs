@@ -3,7 +3,7 @@
 use tallyrun_executor::Shard as _;
 use tallyrun_ledger::{Balance, HoldingChange, Standing};
 use tallyrun_protocol::merkle::ARITY;
-use tallyrun_protocol::record::PER_LEAF;
+use tallyrun_protocol::record::{HELD, PER_LEAF};
 
 use crate::hashing;
 use crate::segment::{self, Segment};
@@ -47,6 +47,8 @@ pub(crate) struct Shard {
     overwritten: Vec<Overwritten>,
     /// The holdings that the current block has opened or emptied.
     pub holding_changes: Vec<HoldingChange>,
+    /// The current block's scratch counters, which are all in one shard.
+    pub scratch: Vec<u64>,
 }
 
 impl Shard {
@@ -76,6 +78,7 @@ impl Shard {
     /// Ends the block.
     pub fn take_overwritten(&mut self) -> Vec<Overwritten> {
         self.holding_changes.clear();
+        self.scratch.clear();
         let next = Vec::with_capacity(self.overwritten.len());
         std::mem::replace(&mut self.overwritten, next)
     }
@@ -135,6 +138,9 @@ impl Shard {
 impl tallyrun_executor::Shard<Balance> for Shard {
     #[inline]
     fn get(&self, balance: Balance) -> u64 {
+        if let Some(number) = balance.as_scratch() {
+            return self.scratch[number];
+        }
         let Place { segment, offset, .. } = Place::of(balance.account());
         self.segments[segment].balance(offset, balance.asset())
     }
@@ -143,11 +149,13 @@ impl tallyrun_executor::Shard<Balance> for Shard {
     fn update(&mut self, balance: Balance, change: impl FnOnce(u64) -> u64) {
         let before = self.get(balance);
         let after = change(before);
-        if after != before {
+        if let Some(number) = balance.as_scratch() {
+            self.scratch[number] = after;
+        } else if after != before {
             self.overwritten.push(Overwritten::Balance(balance, before));
             let (segment, offset) = self.edit(balance.account());
             let is_in_portfolio = segment.set_balance(offset, balance.asset(), after);
-            if (before == 0 || after == 0) && balance.asset() != segment::CASH {
+            if (before == 0 || after == 0) && (1..HELD).contains(&balance.asset()) {
                 let member = segment.standing(offset).member.0 as u32;
                 self.holding_changes.push(HoldingChange { balance, member, opened: before == 0 });
             }
@@ -159,6 +167,7 @@ impl tallyrun_executor::Shard<Balance> for Shard {
 
     #[inline]
     fn prefetch(&self, balances: impl Iterator<Item = Balance>) {
+        let balances = balances.filter(|balance| balance.as_scratch().is_none());
         segment::prefetch_balances(balances.map(|balance| {
             let Place { segment, offset, .. } = Place::of(balance.account());
             (&self.segments[segment], offset, balance.asset())

@@ -1,8 +1,8 @@
 //! A state as a list of chunks, each of which can be checked on its own.
 //!
 //! Chunk 0 is the *manifest*. It hashes to the state root, and holds the digest of every other chunk:
-//! first the segments of accounts, then the pages of seen ids. All validators cut the same state into
-//! the same bytes, so chunks can come from different sources.
+//! first the segments of accounts, then the pages of seen ids, then those of instructions. All validators
+//! cut the same state into the same bytes, so chunks can come from different sources.
 //!
 //! No rule bounds the size of a chunk, and a source may lie. So every kind of chunk is either short, or
 //! proves as it goes that it is as long as it seems: the manifest by its [`Preface`], and a segment by
@@ -13,6 +13,7 @@ mod rebuild;
 mod seal;
 mod segment_chunk;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockWriteGuard};
@@ -26,6 +27,7 @@ pub use self::seal::Seal;
 pub use self::segment_chunk::Vetting;
 use crate::State;
 use crate::accounts::{Accounts, accounts_in, top_tree};
+use crate::instructions::{self, Lines};
 use crate::seen::{self, Page};
 
 /// The most that a chunk may have which can be checked only as a whole.
@@ -51,6 +53,7 @@ struct Manifest {
     accounts: u64,
     segments: Vec<Digest>,
     pages: Vec<Digest>,
+    instructions: Vec<Digest>,
     registry: Arc<Registry>,
 }
 
@@ -60,6 +63,7 @@ impl Manifest {
             accounts: self.accounts,
             accounts_root: top_tree(self.segments.clone()).root(),
             registry: self.registry.digest(),
+            instructions: instructions::digest_of(&self.instructions),
             seen: seen::digest_of(&self.pages),
         };
         summary.root()
@@ -76,6 +80,7 @@ pub struct Snapshot {
     manifest: Manifest,
     accounts: Arc<RwLock<Accounts>>,
     pages: Vec<Arc<Page>>,
+    instructions: VecDeque<Lines>,
 }
 
 impl Snapshot {
@@ -88,14 +93,17 @@ impl Snapshot {
             accounts: state.summary.accounts,
             segments: accounts.segment_roots(),
             pages: state.seen.page_digests().to_vec(),
+            instructions: accounts.instructions.page_roots(),
             registry: state.registry.clone(),
         };
+        let instructions = accounts.instructions.share_pages().into();
         Some(Self {
             network: state.network,
             checkpoint: state.checkpoint,
             manifest,
             accounts: state.accounts.clone(),
             pages: state.seen.pages(),
+            instructions,
         })
     }
 
@@ -104,12 +112,19 @@ impl Snapshot {
     }
 
     /// The chunks in order. Execution waits for at most the one that is being made.
-    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> {
+    pub fn into_chunks(mut self) -> impl Iterator<Item = Vec<u8>> {
         let (segments, pages) = (self.manifest.segments.len(), self.pages.len());
-        (0..=segments + pages).map(move |index| match index.checked_sub(1) {
-            None => codec::encode(&self.manifest),
-            Some(segment) if segment < segments => self.encode_segment(segment),
-            Some(later) => self.pages[later - segments].bytes().to_vec(),
+        (0..=segments + pages + self.instructions.len()).map(move |index| {
+            match index.checked_sub(1) {
+                None => codec::encode(&self.manifest),
+                Some(segment) if segment < segments => self.encode_segment(segment),
+                Some(later) if later < segments + pages => {
+                    self.pages[later - segments].bytes().to_vec()
+                }
+                Some(_) => {
+                    codec::encode(&self.instructions.pop_front().expect("they were counted"))
+                }
+            }
         })
     }
 

@@ -6,8 +6,8 @@ use std::{ops::RangeInclusive, path::Path, sync::Arc};
 
 use tallyrun_consensus::{Archive, Evidence};
 use tallyrun_protocol::{
-    Batch, Block, Checkpoint, CheckpointProof, CommittedBlock, Digest, EnvelopeResult, Height, Qc,
-    StateCertificate, Timestamp, ValidatorId,
+    Batch, Block, BlockResults, Checkpoint, CheckpointProof, CommittedBlock, Digest,
+    EnvelopeResult, Height, Qc, StateCertificate, Timestamp, ValidatorId,
 };
 
 use crate::{
@@ -114,7 +114,7 @@ impl Reader {
         }
     }
 
-    pub fn results(&self, height: Height) -> Result<Option<(Checkpoint, Vec<EnvelopeResult>)>> {
+    pub fn results(&self, height: Height) -> Result<Option<(Checkpoint, BlockResults)>> {
         match self.backfill.holding(height) {
             Some(stretch) => stretch.results(height).map(Some),
             None => self.executed.results(height),
@@ -152,7 +152,7 @@ impl Reader {
         for height in self.candidates(envelope, since)? {
             let results = match self.results(height) {
                 Err(Error::Pruned) => continue,
-                results => results?.into_iter().flat_map(|(_, results)| results),
+                results => results?.into_iter().flat_map(|(_, results)| results.envelopes),
             };
             if let Some(result) = { results }.find(|result| result.envelope == *envelope) {
                 return Ok(Lookup::Found { height, result });

@@ -33,6 +33,8 @@ def variant(fields: dict):
         "role": t.Role,
         "quantity": int,
         "cash": int,
+        "side": t.Side,
+        "limits": lambda limits: t.MandateLimits(**{k: v and int(v) for k, v in limits.items()}),
         "decision": variant,
         "quotas": lambda quotas: t.Quotas(**quotas),
     }
@@ -40,11 +42,17 @@ def variant(fields: dict):
         "from_" if name == "from" else name: readers.get(name, lambda same: same)(value)
         for name, value in values.items()
     }
-    return getattr(t, kind.title().replace("_", ""))(**arguments)
+    name = {"instruct": "instruction", "cancel": "cancellation"}.get(kind, kind)
+    return getattr(t, name.title().replace("_", ""))(**arguments)
 
 
 def entry(fields: dict) -> t.Entry:
-    return t.Entry(int(fields["reference"]), fields["linked"], variant(fields["transaction"]))
+    return t.Entry(
+        fields["reference"],
+        fields["linked"],
+        variant(fields["transaction"]),
+        fields.get("to_reference"),
+    )
 
 
 def corruptions(text: str) -> Iterator[bytes]:
@@ -103,7 +111,7 @@ def test_accounts_verify_for_their_own_id_and_height_only(vector):
     read = t.CertifiedAccount.parse(bytes.fromhex(vector["bytes"]))
     VERIFIER.account(read, vector["id"], 300)
     written = json.loads(json.dumps(read.account and asdict(read.account)))
-    for holding in written["holdings"] if written else []:
+    for holding in written["holdings"] + written["held"] if written else []:
         holding["amount"] = str(holding["amount"])
     assert written == vector["account"]
     for account, min_height in [(vector["id"] + 1, 0), (vector["id"], 301)]:
@@ -116,11 +124,29 @@ def test_a_block_must_hold_every_envelope_from_the_index_on():
     VERIFIER.blocks([block], 300)
     tail = replace(block, envelope_bytes=block.envelope_bytes[1:])
     VERIFIER.blocks([tail], 300, 3)
-    assert [executed.index for executed in tail.transactions(3)] == list(range(3, 25))
+    assert [executed.index for executed in tail.transactions(3)] == list(
+        range(3, len(t.Outcome) + 4)
+    )
     shuffled = replace(block, envelope_bytes=block.envelope_bytes[::-1])
     for page, height in [([tail], 300), ([shuffled], 300), ([block], 299), ([block, block], 300)]:
         with pytest.raises(t.ForgeryError):
             VERIFIER.blocks(page, height)
+
+
+def test_notices_verify_for_their_own_instructions_and_numbers_only():
+    instruction = variant({"instruct": VECTORS["instruction"]["json"]})
+    assert instruction.id.hex() == VECTORS["instruction"]["id"]
+    first, second = (
+        t.CertifiedNotice.parse(bytes.fromhex(it["bytes"])) for it in VECTORS["notices"]
+    )
+    VERIFIER.ending(first, instruction.id)
+    VERIFIER.notices([first, second], 0, 41)
+    assert first.end_of(instruction) == t.Settled(300, 201)
+    with pytest.raises(t.ForgeryError):
+        VERIFIER.ending(second, instruction.id)
+    for page, member, number in [([second], 0, 41), ([first], 1, 41), ([first, first], 0, 41)]:
+        with pytest.raises(t.ForgeryError):
+            VERIFIER.notices(page, member, number)
 
 
 def test_no_corruption_of_a_proof_is_believed():
@@ -133,6 +159,14 @@ def test_no_corruption_of_a_proof_is_believed():
     def expiry(data):
         VERIFIER.expiry(decode(t.ExpiryStatement, data), IDS[0], EXPIRY)
 
+    def notice(data):
+        VERIFIER.notices([t.CertifiedNotice.parse(data)], 0, 41)
+
+    def holds(data):
+        VERIFIER.account(t.CertifiedAccount.parse(data), 6)
+
+    assert not survivors(VECTORS["notices"][0]["bytes"], notice)
+    assert not survivors(VECTORS["accounts"][6]["bytes"], holds)
     assert not survivors(FATES["certified"][1][2:], result)
     assert not survivors(VECTORS["accounts"][5]["bytes"], account)
     assert not survivors(FATES["expired"][2:], expiry)
@@ -165,8 +199,10 @@ def test_an_amount_is_a_whole_number_of_64_bits(value):
         t.Transfer(1, 2, 0, 0),
         t.Trade(1, 2, 0, 5, 5),
         t.Trade(1, 2, 3, 5, 0),
+        t.Instruction(1, t.Side.DELIVER, 1, 1, 3, 5, 5, "T", 0),
+        t.Instruction(1, t.Side.DELIVER, 1, 2, 3, 5, 5, "T\n", 0),
     ],
 )
 def test_nonsense_is_not_signed(transaction):
     with pytest.raises(t.MalformedError):
-        t.Envelope.sign(GENESIS.network, EXPIRY, 0, [t.Entry(0, False, transaction)], KEYS)
+        t.Envelope.sign(GENESIS.network, EXPIRY, 0, [t.Entry("", False, transaction)], KEYS)

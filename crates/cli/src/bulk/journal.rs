@@ -121,7 +121,7 @@ mod tests {
         let path = folder.path().join("journal");
         let open = || Journal::open(&path, Digest::ZERO, Digest::ZERO).unwrap();
         let transaction = Transaction::OpenAccount { member: PartyId(0) };
-        let entries = vec![Entry { reference: 1, linked: false, transaction }];
+        let entries = vec![Entry::new(transaction)];
         let key = development::party_key(PartyId(0));
         let envelope = Envelope::sign(Digest::ZERO, Timestamp(1), 1, entries, &[&key]).unwrap();
         open().signed(&envelope).unwrap();

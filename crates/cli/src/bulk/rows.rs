@@ -2,90 +2,175 @@
 
 use std::{ops::Range, path::Path};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, de::IgnoredAny};
-use tallyrun_protocol::{AccountId, Entry, Malformed, Transaction};
+use tallyrun_protocol::{
+    AccountId, AssetId, Cancellation, Entry, Envelope, Instruction, Malformed, PartyId, Reference,
+    Side, TradeId, Transaction, codec,
+};
 
-use crate::{assets::Assets, files};
+use crate::{assets::Assets, files, instructions};
 
-/// So many of the largest entries fit in an envelope beside the most signers.
+/// What an envelope has for entries beside the most signers, each with a key and a signature.
+const ENVELOPE_BYTES: usize = Envelope::MAX_BYTES - 100 * Envelope::MAX_SIGNERS;
+/// However short the rows are, so that an interrupted run has little in doubt.
 const ENVELOPE_ROWS: usize = 3_500;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Row {
     kind: Kind,
-    from: AccountId,
-    to: AccountId,
-    asset: String,
+    from: Option<AccountId>,
+    to: Option<AccountId>,
+    asset: Option<String>,
     quantity: Option<String>,
     cash: Option<String>,
-    reference: Option<u64>,
+    member: Option<PartyId>,
+    account: Option<AccountId>,
+    counterparty: Option<PartyId>,
+    trade: Option<TradeId>,
+    valid_until: Option<String>,
+    hold: Option<bool>,
+    reference: Option<Reference>,
+    to_reference: Option<Reference>,
     linked: Option<bool>,
     /// Lets a trace serve as a bulk file. A trace has no symbols: its assets are ids.
     at_us: Option<IgnoredAny>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Kind {
     Transfer,
     Trade,
     Sweep,
+    Deliver,
+    Receive,
+    Cancel,
 }
 
 /// Checks every row, so that a mistake in the last one is found before the first is paid.
 pub fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<Entry>> {
-    let (mut number, mut group) = (0, 0);
+    let (mut number, mut group_rows, mut group_bytes) = (0, 0, 0);
     let entries = files::parse_csv(path, bytes, |row: Row| {
+        number += 1;
         let entry = Entry {
-            reference: row.reference.unwrap_or(number + 1),
+            reference: row.reference.unwrap_or(number.into()),
+            to_reference: row.to_reference.map(Box::new),
             linked: row.linked.unwrap_or(false),
             transaction: row.transaction(assets)?,
         };
-        (number, group) = (number + 1, if entry.linked { group + 1 } else { 0 });
-        ensure!(group < ENVELOPE_ROWS, "a linked group may have at most {ENVELOPE_ROWS} rows");
+        (group_rows, group_bytes) = (group_rows + 1, group_bytes + codec::encoded_len(&entry));
+        ensure!(
+            group_rows <= ENVELOPE_ROWS && group_bytes <= ENVELOPE_BYTES,
+            "a linked group may have at most {ENVELOPE_ROWS} rows and {ENVELOPE_BYTES} bytes"
+        );
+        if !entry.linked {
+            (group_rows, group_bytes) = (0, 0);
+        }
         Ok(entry)
     })?;
-    ensure!(group == 0, "{}: {}", path.display(), Malformed::OpenLink);
+    ensure!(group_rows == 0, "{}: {}", path.display(), Malformed::OpenLink);
     ensure!(!entries.is_empty(), "{} has no rows below its header", path.display());
     Ok(entries)
 }
 
 /// The rows from `start` that go into one envelope, which never splits a linked group.
 pub fn next_envelope(entries: &[Entry], start: usize) -> Range<usize> {
-    let most = &entries[start..entries.len().min(start + ENVELOPE_ROWS)];
+    let mut bytes = 0;
+    let fitting = entries[start..].iter().take(ENVELOPE_ROWS).take_while(|entry| {
+        bytes += codec::encoded_len(entry);
+        bytes <= ENVELOPE_BYTES
+    });
+    let most = &entries[start..][..fitting.count()];
     let last = most.iter().rposition(|entry| !entry.linked).expect("parse bounds the groups");
     start..start + last + 1
 }
 
+fn given<T>(value: Option<T>, column: &str) -> Result<T> {
+    value.with_context(|| format!("this kind of row needs `{column}`"))
+}
+
 impl Row {
-    fn transaction(&self, assets: &Assets) -> Result<Transaction> {
-        let prefix = if self.at_us.is_some() { "id:" } else { "" };
-        let (from, to, unit) =
-            (self.from, self.to, assets.unit(&format!("{prefix}{}", self.asset))?);
-        let asset = unit.asset;
-        let quantity = unit.amount(self.quantity.as_deref().unwrap_or("0"))?;
-        let cash = assets.cash_for(unit).amount(self.cash.as_deref().unwrap_or("0"))?;
+    /// A column that the kind does not use must be empty, lest its author believe that it counts.
+    fn transaction(mut self, assets: &Assets) -> Result<Transaction> {
         let transaction = match self.kind {
+            Kind::Transfer | Kind::Trade | Kind::Sweep => self.payment(assets)?,
+            Kind::Deliver | Kind::Receive => {
+                Transaction::Instruct(self.instruction(assets)?.into())
+            }
+            Kind::Cancel => Transaction::Cancel(self.trade_and_members()?.into()),
+        };
+        let unused = [
+            ("from", self.from.is_some()),
+            ("to", self.to.is_some()),
+            ("member", self.member.is_some()),
+            ("account", self.account.is_some()),
+            ("counterparty", self.counterparty.is_some()),
+            ("trade", self.trade.is_some()),
+            ("valid_until", self.valid_until.is_some()),
+            ("hold", self.hold == Some(true)),
+        ];
+        for (column, is_given) in unused {
+            ensure!(!is_given, "this kind of row has no `{column}`");
+        }
+        transaction.check()?;
+        Ok(transaction)
+    }
+
+    fn payment(&mut self, assets: &Assets) -> Result<Transaction> {
+        let (from, to) = (given(self.from.take(), "from")?, given(self.to.take(), "to")?);
+        let (asset, quantity, cash) = self.amounts(assets)?;
+        Ok(match self.kind {
             Kind::Trade => Transaction::Trade { from, to, asset, quantity, cash },
             Kind::Transfer => {
                 ensure!(cash == 0, "a transfer has no cash leg; its amount is the quantity");
                 Transaction::Transfer { from, to, asset, quantity }
             }
-            Kind::Sweep => {
+            _ => {
                 ensure!((quantity, cash) == (0, 0), "a sweep moves everything, so give no amount");
                 Transaction::Sweep { from, to, asset }
             }
-        };
-        transaction.check()?;
-        Ok(transaction)
+        })
+    }
+
+    fn instruction(&mut self, assets: &Assets) -> Result<Instruction> {
+        let Cancellation { member, counterparty, trade } = self.trade_and_members()?;
+        let (asset, quantity, cash) = self.amounts(assets)?;
+        Ok(Instruction {
+            member,
+            side: if self.kind == Kind::Deliver { Side::Deliver } else { Side::Receive },
+            account: given(self.account.take(), "account")?,
+            counterparty,
+            asset,
+            quantity,
+            cash,
+            trade,
+            valid_until: instructions::time(&given(self.valid_until.take(), "valid_until")?)?,
+            hold: self.hold.take().unwrap_or(false),
+        })
+    }
+
+    fn trade_and_members(&mut self) -> Result<Cancellation> {
+        Ok(Cancellation {
+            member: given(self.member.take(), "member")?,
+            counterparty: given(self.counterparty.take(), "counterparty")?,
+            trade: given(self.trade.take(), "trade")?,
+        })
+    }
+
+    fn amounts(&self, assets: &Assets) -> Result<(AssetId, u64, u64)> {
+        let prefix = if self.at_us.is_some() { "id:" } else { "" };
+        let unit = assets.unit(&format!("{prefix}{}", given(self.asset.as_ref(), "asset")?))?;
+        let quantity = unit.amount(self.quantity.as_deref().unwrap_or("0"))?;
+        let cash = assets.cash_for(unit).amount(self.cash.as_deref().unwrap_or("0"))?;
+        Ok((unit.asset, quantity, cash))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyrun_protocol::{AssetId, Envelope, PartyId, Timestamp, development};
+    use tallyrun_protocol::{Timestamp, development};
 
     use super::*;
 
@@ -110,17 +195,27 @@ mod tests {
     }
 
     #[test]
+    fn a_column_that_the_kind_lacks_or_does_not_use_is_named() {
+        let header = "kind,member,account,counterparty,trade,asset,quantity,valid_until,to";
+        let parse = |row| rows(&format!("{header}\n{row}\n")).map_err(|error| format!("{error:#}"));
+        assert!(parse("deliver,0,100,1,007,S1,5,2027-03-01T16:00:00Z,").is_ok());
+        assert!(parse("deliver,0,100,1,007,S1,5,,").unwrap_err().ends_with("needs `valid_until`"));
+        assert!(parse("cancel,0,,1,007,,,,101").unwrap_err().ends_with("has no `to`"));
+    }
+
+    #[test]
     fn the_fullest_envelope_fits_and_splits_no_group() {
         let (from, to, asset) = (AccountId(u64::MAX), AccountId(u64::MAX - 1), AssetId(u64::MAX));
         let transaction = Transaction::Trade { from, to, asset, quantity: !0, cash: !0 };
-        let mut entries = vec![Entry { reference: !0, linked: false, transaction }; 5_000];
+        let mut entries = vec![Entry::new(transaction).with_reference(u64::MAX.into()); 5_000];
         let keys: Vec<_> =
             (0..Envelope::MAX_SIGNERS as u64).map(|n| development::party_key(PartyId(n))).collect();
         let fullest = entries[next_envelope(&entries, 0)].to_vec();
         let network = tallyrun_protocol::Digest::ZERO;
         Envelope::sign(network, Timestamp(!0), !0, fullest, &Vec::from_iter(&keys)).unwrap();
 
-        entries[ENVELOPE_ROWS - 1].linked = true;
-        assert_eq!(next_envelope(&entries, 0), 0..ENVELOPE_ROWS - 1);
+        let last = next_envelope(&entries, 0).end - 1;
+        entries[last].linked = true;
+        assert_eq!(next_envelope(&entries, 0), 0..last);
     }
 }

@@ -4,11 +4,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyrun_node::KeyFile;
-use tallyrun_protocol::{Digest, PublicKey};
+use tallyrun_protocol::{Digest, MandateLimits, PublicKey};
 
 use crate::output::Output;
 
@@ -29,8 +29,9 @@ pub struct Args {
     /// What you are to be
     #[arg(long)]
     role: FounderRole,
-    /// A venue that may sign your trades, by name; repeat it for several
-    #[arg(long = "venue", value_name = "NAME")]
+    /// A venue that may sign your trades, and the most cash and units of securities that it may
+    /// make you give in a day, in the smallest units; repeat it for several
+    #[arg(long = "venue", value_name = "NAME[:CASH:UNITS]")]
     venues: Vec<String>,
 }
 
@@ -55,12 +56,28 @@ pub fn digest(
     Digest::of("enrolment", &(network_name, name, role, key, venues))
 }
 
+/// A venue's name and the limits of its mandate, from `NAME` or `NAME:CASH:UNITS`.
+pub fn mandate(venue: &str) -> Result<(&str, MandateLimits)> {
+    let Some((name, limits)) = venue.split_once(':') else {
+        return Ok((venue, Default::default()));
+    };
+    let limits = limits.split_once(':').and_then(|(cash, units)| {
+        let (cash_per_day, units_per_day) = (Some(cash.parse().ok()?), Some(units.parse().ok()?));
+        Some(MandateLimits { until: None, cash_per_day, units_per_day })
+    });
+    Ok((name, limits.with_context(|| format!("`{venue}` is neither NAME nor NAME:CASH:UNITS"))?))
+}
+
 pub fn run(Args { key, network_name, name, role, venues }: Args, output: Output) -> Result<()> {
     let file = KeyFile::read(&key)?;
     ensure!(!file.development, "everybody knows a development key; make one with `keys new`");
     let is_plain = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
+    let names = venues.iter().map(|venue| Ok(mandate(venue)?.0)).collect::<Result<Vec<_>>>()?;
     ensure!(
-        venues.iter().chain([&name]).all(|name| !name.is_empty() && name.chars().all(is_plain)),
+        names
+            .into_iter()
+            .chain([&*name])
+            .all(|name| !name.is_empty() && name.chars().all(is_plain)),
         "a name has only letters, digits and `._-`"
     );
     let (secret, venues) = (file.party_key()?, venues.join(" "));

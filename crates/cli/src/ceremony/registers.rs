@@ -52,7 +52,8 @@ impl Parties {
         files::parse_csv(path, &bytes, |row: PartyRow| {
             for venue in row.venues.split_whitespace() {
                 let member = all.find(&row.name, Role::Member)?;
-                all.mandates.push(Mandate { member, venue: all.find(venue, Role::Venue)? });
+                let (venue, limits) = enrolment::mandate(venue)?;
+                all.mandates.push(Mandate { member, venue: all.find(venue, Role::Venue)?, limits });
             }
             Ok(())
         })?;

@@ -34,7 +34,7 @@ pub async fn generate(clients: Vec<Client>, accounts: u64, rate: u32) {
             let Ok(permit) = in_flight.clone().try_acquire_owned() else { continue };
             let member = random_range(0..MEMBERS.min(accounts));
             let entry =
-                |reference| Entry { reference, linked: false, transaction: draw(member, accounts) };
+                |number: u64| Entry::new(draw(member, accounts)).with_reference(number.into());
             let client = clients[member as usize % clients.len()].clone();
             let signers = [&keys[member as usize], &keys[VENUE.0 as usize]];
             let envelope = client.sign(references.map(entry).collect(), &signers);

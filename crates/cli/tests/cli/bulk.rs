@@ -56,7 +56,7 @@ fn rows_whose_envelope_has_provably_expired_are_signed_anew() {
     let network: Digest = serde_json::from_value(shell.json("status")["network"].take()).unwrap();
     let (from, to, asset) = (AccountId(100), AccountId(101), AssetId::CASH);
     let transaction = Transaction::Transfer { from, to, asset, quantity: 1 };
-    let entries = vec![Entry { reference: 1, linked: false, transaction }];
+    let entries = vec![Entry::new(transaction)];
     let key = development::party_key(PartyId(0));
     let stale = Envelope::sign(network, tallyrun_client::now(), 1, entries, &[&key]).unwrap();
     let file = Digest::of_bytes("bulk-file", file.as_bytes());

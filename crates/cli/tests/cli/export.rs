@@ -144,8 +144,10 @@ fn a_decision_reaches_the_parties_only_with_its_last_approval() {
             shell.ok(&format!("keys new {name}.key"));
             shell.ok(&format!("keys prove {name}.key {usage}"))
         });
-    let quotas =
-        format!("set-quotas 0 --accounts 5 --holdings 6 --assets 7 --bytes-per-day {}", u64::MAX);
+    let quotas = format!(
+        "set-quotas 0 --accounts 5 --holdings 6 --assets 7 --instructions 8 --bytes-per-day {}",
+        u64::MAX
+    );
     shell.ok(&format!("upkeep set-recovery-key 1 {recovery} --key buyer.key"));
     shell.ok("govern suspend 0 --key chair.key");
     shell.ok(&format!("govern admit-party venue {new} --key chair.key"));

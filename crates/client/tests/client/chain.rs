@@ -40,11 +40,11 @@ impl Chain {
         let checkpoint = Checkpoint {
             height: Height(self.blocks.len() as u64 + 1),
             time: tallyrun_client::now(),
-            results_root: EnvelopeResult::tree(&results).root(),
+            results_root: tallyrun_protocol::results_tree(&results, &[]).root(),
             ..self.state.checkpoint()
         };
         let proof = self.certify(checkpoint, self.committee.quorum());
-        self.blocks.push(CertifiedBlock { results, envelopes, proof });
+        self.blocks.push(CertifiedBlock { results, notices: Vec::new(), envelopes, proof });
     }
 
     pub fn certify(&self, checkpoint: Checkpoint, signers: usize) -> CheckpointProof {
@@ -59,7 +59,7 @@ impl Chain {
     pub fn result(&self, id: Digest) -> Option<CertifiedResult> {
         let block =
             self.blocks.iter().find(|block| block.results.iter().any(|r| r.envelope == id))?;
-        let path = EnvelopeResult::tree(&block.results).path(0);
+        let path = tallyrun_protocol::results_tree(&block.results, &[]).path(0);
         Some(CertifiedResult { result: block.results[0].clone(), path, proof: block.proof.clone() })
     }
 

@@ -1,6 +1,6 @@
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
-    AccountId, CertifiedResult, Checkpoint, EnvelopeResult, Height, Outcome,
+    AccountId, CertifiedResult, Checkpoint, Height, Outcome,
     api::{Fate, Receipt},
 };
 
@@ -12,7 +12,7 @@ use crate::{
 /// A failure in place of the truth, with a root to match and a certificate by one validator.
 fn minority_result(chain: &Chain, mut forged: CertifiedResult) -> CertifiedResult {
     forged.result.outcomes[0] = Outcome::InsufficientCash;
-    let results_root = EnvelopeResult::tree(&[forged.result.clone()]).root();
+    let results_root = forged.result.leaf();
     let checkpoint = Checkpoint { results_root, ..*forged.proof.checkpoint() };
     forged.proof = chain.certify(checkpoint, 1);
     forged

@@ -115,7 +115,7 @@ pub async fn listen() -> (TcpListener, String) {
 
 pub fn envelope(client: &Client) -> Envelope {
     let transaction = Transaction::OpenAccount { member: PartyId(0) };
-    let entries = vec![Entry { reference: 0, linked: false, transaction }];
+    let entries = vec![Entry::new(transaction)];
     client.sign(entries, &[&development::party_key(PartyId(0))]).unwrap()
 }
 

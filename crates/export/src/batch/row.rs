@@ -35,11 +35,13 @@ impl Row<'_> {
         self.outcome == Outcome::Settled
     }
 
-    /// Nothing that a transaction can hold needs escaping in `COPY`'s text format.
+    /// Texts are printable, so of all that `COPY`'s text format escapes they can hold only backslashes.
     pub fn write(&self, out: &mut String, swept: Option<i128>) -> fmt::Result {
         use Transaction::*;
         let Self { checkpoint, index, envelope, entry, outcome, created } = self;
-        let Entry { reference, linked, transaction } = entry;
+        let Entry { reference, linked, transaction, .. } = entry;
+        let escaped = |text: &str| text.replace('\\', "\\\\");
+        let reference = escaped(reference.as_str());
         let (ids, quantity, cash) = match *transaction {
             Transfer { from, to, asset, quantity } => {
                 ([Some(from.0), Some(to.0), Some(asset.0)], Some(quantity), None)
@@ -57,7 +59,8 @@ impl Row<'_> {
             _ => ([None; 3], None, None),
         };
         let ids = ids.map(|id| i64::try_from(id?).ok());
-        let detail = ids.contains(&None).then(|| serde_json::json!(transaction));
+        let detail =
+            ids.contains(&None).then(|| escaped(&serde_json::json!(transaction).to_string()));
         let [from, to, asset] = ids.map(Nullable);
         let (quantity, cash) = (Nullable(quantity.map(i128::from).or(swept)), Nullable(cash));
         let (kind, created, detail) = (kind(transaction), Nullable(*created), Nullable(detail));
@@ -76,6 +79,8 @@ fn kind(transaction: &Transaction) -> &'static str {
         Transaction::Transfer { .. } => "transfer",
         Transaction::Trade { .. } => "trade",
         Transaction::Sweep { .. } => "sweep",
+        Transaction::Instruct(_) => "instruct",
+        Transaction::Cancel(_) => "cancel",
         Transaction::OpenAccount { .. } => "open_account",
         Transaction::Freeze { .. } => "freeze",
         Transaction::Unfreeze { .. } => "unfreeze",

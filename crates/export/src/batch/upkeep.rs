@@ -67,11 +67,12 @@ impl Upkeep {
                 self.set(("parties", "suspended", "boolean"), party.0, suspended);
             }
             Decision::SetQuotas { party, quotas } => {
-                let Quotas { accounts, holdings, assets, bytes_per_day } = quotas;
+                let Quotas { accounts, holdings, assets, instructions, bytes_per_day } = quotas;
                 for (column, quota) in [
                     ("max_accounts", accounts),
                     ("max_holdings", holdings),
                     ("max_assets", assets),
+                    ("max_instructions", instructions),
                     ("max_bytes_per_day", bytes_per_day),
                 ] {
                     self.set(("parties", column, "numeric"), party.0, quota);

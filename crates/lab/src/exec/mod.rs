@@ -87,6 +87,7 @@ struct Run {
     execution_speedup: f64,
     /// A linked group that runs again counts once. Only `mixed` has any.
     executions_per_tx: f64,
+    slowest_block_ms: f64,
     matches_serial: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     limit_speedup: Option<f64>,
@@ -97,6 +98,7 @@ struct Run {
 struct Pass {
     elapsed: Duration,
     executing: Duration,
+    slowest: Duration,
     reruns: usize,
     outcomes: Vec<Outcome>,
     /// Checkpoints are chained, so the last stands for every root.
@@ -113,13 +115,14 @@ pub fn run_with<E: Engine>(options: &Options, engine: impl Fn(Executor) -> E) ->
     let out = &options.out;
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
     let genesis = development::genesis(1, options.accounts, Timestamp(0));
+    let genesis = options.workload.into_iter().fold(genesis, |genesis, kind| kind.adapt(genesis));
     let (workload, blocks) = options.blocks(&genesis)?;
     let computation = options.work_us.map(Computation::of_about);
 
     let serial = Pass::measure(&genesis, &blocks, Burdened::new(Executor::serial(), computation))?;
     let transactions = serial.outcomes.len();
     let ns_per_tx = |time: Duration| time.as_nanos() as f64 / transactions as f64;
-    println!("threads       tx/s  speed-up  execution alone  executions/tx  limit");
+    println!("threads       tx/s  speed-up  execution alone  executions/tx  slowest block  limit");
     println!(
         " serial {:10.0} {:9} {:13.0} ns",
         1e9 / ns_per_tx(serial.elapsed),
@@ -141,6 +144,7 @@ pub fn run_with<E: Engine>(options: &Options, engine: impl Fn(Executor) -> E) ->
             speedup: serial.elapsed.div_duration_f64(pass.elapsed),
             execution_speedup: serial.executing.div_duration_f64(pass.executing),
             executions_per_tx: 1.0 + pass.reruns as f64 / transactions as f64,
+            slowest_block_ms: pass.slowest.as_secs_f64() * 1e3,
             matches_serial: pass.last == serial.last && pass.outcomes == serial.outcomes,
             limit_speedup: computation
                 .map(|computation| computation.limit(&executor(), transactions)),
@@ -213,6 +217,7 @@ impl Pass {
             let start = Instant::now();
             let executed = replica.execute(block, &engine);
             pass.elapsed += start.elapsed();
+            pass.slowest = pass.slowest.max(start.elapsed());
             pass.reruns += executed.reruns;
             pass.outcomes.extend(executed.results.iter().flat_map(|result| &result.outcomes));
             pass.last = Some(executed.checkpoint);
@@ -228,7 +233,7 @@ impl Run {
         let limit = self.limit_speedup.map(|limit| format!("{limit:5.1}x")).unwrap_or_default();
         let verdict = if self.matches_serial { "" } else { "  DIFFERS FROM SERIAL" };
         print!("{threads:7} {tx_per_second:10.0} {speedup:8.2}x {execution_speedup:15.2}x");
-        println!(" {executions_per_tx:14.3} {limit}{verdict}");
+        println!(" {executions_per_tx:14.3} {:11.1} ms {limit}{verdict}", self.slowest_block_ms);
     }
 }
 

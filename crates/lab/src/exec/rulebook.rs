@@ -3,15 +3,20 @@
 //! Serial and parallel execution share the ledger's code, so comparing them cannot find a wrong rule.
 //! This shares none of it, and is written to be plain, not fast. It works on a development genesis.
 
+mod instructions;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use tallyrun_protocol::{
-    AccountId, Asset, AssetId, Decision, Digest, Envelope, EnvelopeResult, Genesis, Opening,
+    AccountId, Asset, AssetId, BlockResults, Decision, Digest, Envelope, EnvelopeResult, Genesis,
+    Height, Opening,
     Outcome::{self, *},
     PartyId, PublicKey, Role, Timestamp, Transaction,
-    api::PartyStatus,
+    api::{MandateStatus, PartyStatus},
     development::{self, MARKET_ACCOUNTS, MEMBERS, SECURITIES},
 };
+
+use self::instructions::Instructions;
 
 type Place = (AccountId, AssetId);
 
@@ -20,9 +25,12 @@ pub struct Rulebook {
     network: Digest,
     opening_accounts: u64,
     seen: HashSet<Digest>,
-    /// Those that have been touched.
+    /// What can be spent, where that has been touched.
     balances: HashMap<Place, u64>,
     registry: Registry,
+    instructions: Instructions,
+    /// Of the transaction that is running.
+    now: (Timestamp, Height, u32),
     /// The bytes of each governor's and each recovery key's holder.
     small_meters: HashMap<(bool, usize), u64>,
     /// Which parties began the block without room for holdings.
@@ -34,7 +42,6 @@ pub struct Rulebook {
 #[derive(Clone)]
 struct Registry {
     parties: Vec<PartyStatus>,
-    mandates: BTreeSet<(PartyId, PartyId)>,
     assets: Vec<(Asset, u64)>,
     /// The members of the accounts that were opened later.
     opened: Vec<PartyId>,
@@ -64,7 +71,11 @@ impl Rulebook {
         assets[1..].iter_mut().for_each(|(_, supply)| *supply = MARKET_ACCOUNTS * 10_u64.pow(9));
         (MARKET_ACCOUNTS..accounts)
             .for_each(|id| assets[1 + (id % SECURITIES) as usize].1 += 1_000);
-        let mandates = genesis.mandates.iter().map(|it| (it.member, it.venue)).collect();
+        for it in &genesis.mandates {
+            let mandate =
+                MandateStatus { venue: it.venue, limits: it.limits, cash_today: 0, units_today: 0 };
+            parties[it.member.0 as usize].mandates.push(mandate);
+        }
         let (opened, frozen, motions) = Default::default();
         Self {
             genesis: genesis.clone(),
@@ -72,15 +83,9 @@ impl Rulebook {
             opening_accounts: accounts,
             seen: HashSet::new(),
             balances: HashMap::new(),
-            registry: Registry {
-                parties,
-                mandates,
-                assets,
-                opened,
-                frozen,
-                motions,
-                next_motion: 0,
-            },
+            registry: Registry { parties, assets, opened, frozen, motions, next_motion: 0 },
+            instructions: Instructions::default(),
+            now: (genesis.time, Height(0), 0),
             small_meters: HashMap::new(),
             full: Vec::new(),
             log: Vec::new(),
@@ -97,17 +102,22 @@ impl Rulebook {
     }
 
     /// All blocks must be of the genesis's day.
-    pub fn execute(&mut self, time: Timestamp, envelopes: &[Envelope]) -> Vec<EnvelopeResult> {
+    pub fn execute(&mut self, time: Timestamp, envelopes: &[Envelope]) -> BlockResults {
         assert_eq!(time.day(), self.genesis.time.day());
         self.full =
             self.parties().iter().map(|it| it.used.holdings >= it.quotas.holdings).collect();
         let paid =
             Vec::from_iter(envelopes.iter().filter_map(|it| Some((it, self.pay(it, time)?))));
+        self.now = (time, self.now.1 + 1, 0);
+        self.end_mandates();
+        let running = paid.iter().filter(|(_, within_quota)| *within_quota);
+        self.expire(running.flat_map(|(it, _)| &it.content().entries).map(|it| &it.transaction));
         let (mut results, mut first_index) = (Vec::new(), 0);
         for (envelope, within_quota) in paid {
             let (mut outcomes, mut created, content) = (Vec::new(), Vec::new(), envelope.content());
             for group in content.entries.split_inclusive(|entry| !entry.linked) {
                 let group = Vec::from_iter(group.iter().map(|entry| &entry.transaction));
+                self.now.2 = first_index + outcomes.len() as u32;
                 match within_quota {
                     true => outcomes.extend(self.run(&group, &content.signers, &mut created)),
                     false => outcomes.extend(group.iter().map(|_| BytesQuota)),
@@ -122,7 +132,13 @@ impl Rulebook {
             first_index += content.entries.len() as u32;
         }
         self.count_holdings();
-        results
+        BlockResults { envelopes: results, notices: self.close_instructions() }
+    }
+
+    fn end_mandates(&mut self) {
+        for party in &mut self.registry.parties {
+            party.mandates.retain(|it| it.limits.until.is_none_or(|until| self.now.0 <= until));
+        }
     }
 
     /// Nothing if the envelope is dropped, and otherwise whether it is within its payer's quota.
@@ -158,10 +174,14 @@ impl Rulebook {
         signers: &[PublicKey],
         created: &mut Vec<u64>,
     ) -> Vec<Outcome> {
-        use Transaction::{Sweep, Trade, Transfer};
-        let only_pays =
-            group.iter().all(|it| matches!(it, Transfer { .. } | Trade { .. } | Sweep { .. }));
-        let before = ((!only_pays).then(|| self.registry.clone()), self.log.len(), created.len());
+        use Transaction::{Cancel, Instruct, Sweep, Trade, Transfer};
+        // One of these changes the registry only once it can no longer fail.
+        let is_simple = matches!(
+            group,
+            [Transfer { .. } | Trade { .. } | Sweep { .. } | Instruct(_) | Cancel(_)]
+        );
+        let before = ((!is_simple).then(|| self.registry.clone()), self.log.len(), created.len());
+        let savepoint = self.instructions.savepoint();
         let mut outcomes = Vec::new();
         for (position, transaction) in group.iter().enumerate() {
             match self.apply(transaction, signers, created) {
@@ -172,11 +192,13 @@ impl Rulebook {
                         self.balances.insert(place, held);
                     }
                     created.truncate(before.2);
+                    self.instructions.roll_back(savepoint);
                     outcomes = vec![LinkedFailure; group.len()];
                     outcomes[position] = outcome;
                     break;
                 }
             }
+            self.now.2 += 1;
         }
         outcomes
     }
@@ -207,11 +229,20 @@ impl Rulebook {
                 self.authorize(&agents, signers)?;
                 need(!self.party(seller).suspended && !self.party(buyer).suspended, Suspended)?;
                 self.unfrozen(&[from, to])?;
+                let sold = self.mandate_used(seller, agents[0], 0, quantity)?;
+                let bought = self.mandate_used(buyer, agents[1], cash, 0)?;
                 self.debit((from, asset), quantity)?;
                 self.debit((to, AssetId::CASH), cash)?;
                 self.credit((to, asset), quantity, buyer, None)?;
                 self.credit((from, AssetId::CASH), cash, seller, None)?;
+                for (member, at, cash, units) in [sold, bought].into_iter().flatten() {
+                    let mandate = &mut self.party_mut(member).mandates[at];
+                    mandate.cash_today += cash;
+                    mandate.units_today += units;
+                }
             }
+            Instruct(ref instruction) => return self.instruct(**instruction, signers),
+            Cancel(ref cancellation) => self.cancel(**cancellation, signers)?,
             Issue { to, asset, quantity } => {
                 let (_, issuer) = (self.member(to)?, self.issuer(asset)?);
                 self.authorize(&[issuer], signers)?;
@@ -250,14 +281,23 @@ impl Rulebook {
                 created.push(self.registry.assets.len() as u64);
                 self.registry.assets.push((Asset { symbol, decimals, issuer }, 0));
             }
-            GrantMandate { member, venue } | RevokeMandate { member, venue } => {
-                let mandate =
-                    (self.in_role(member, Role::Member)?, self.in_role(venue, Role::Venue)?);
+            GrantMandate { member, venue, .. } | RevokeMandate { member, venue } => {
+                self.in_role(member, Role::Member).and(self.in_role(venue, Role::Venue))?;
                 self.authorize(&[member], signers)?;
-                self.registry.mandates.remove(&mandate);
-                self.registry
-                    .mandates
-                    .extend(matches!(transaction, GrantMandate { .. }).then_some(mandate));
+                let mandates = &mut self.party_mut(member).mandates;
+                let earlier = mandates.extract_if(.., |it| it.venue == venue).next();
+                let (cash_today, units_today) =
+                    earlier.map_or((0, 0), |it| (it.cash_today, it.units_today));
+                if let GrantMandate { limits, .. } = transaction {
+                    mandates.push(MandateStatus {
+                        venue,
+                        limits: **limits,
+                        cash_today,
+                        units_today,
+                    });
+                    mandates.sort_by_key(|it| it.venue);
+                }
+                self.end_mandates();
             }
             RotateKey { party, ref key } | SetRecoveryKey { party, ref key } => {
                 let recovery =
@@ -407,11 +447,31 @@ impl Rulebook {
     /// Who speaks for the member in a trade: of itself and its venues, one that signed, and if
     /// possible one that is not suspended.
     fn agent(&self, member: PartyId, signers: &[PublicKey]) -> PartyId {
-        let mandates =
-            self.registry.mandates.range((member, PartyId(0))..=(member, PartyId(u64::MAX)));
-        let agents = mandates.map(|&(_, venue)| venue).chain([member]);
+        let venues = self.party(member).mandates.iter().map(|it| it.venue);
+        let agents = [member].into_iter().chain(venues);
         let signed = agents.filter(|&it| signers.contains(&self.party(it).key));
         signed.min_by_key(|&it| self.party(it).suspended).unwrap_or(member)
+    }
+
+    /// If a venue is the agent: the member, its mandate's position, and what to add to its counts.
+    fn mandate_used(
+        &self,
+        member: PartyId,
+        agent: PartyId,
+        cash: u64,
+        units: u64,
+    ) -> Result<Option<(PartyId, usize, u64, u64)>, Outcome> {
+        let mandates = &self.party(member).mandates;
+        let Some(at) = mandates.iter().position(|it| it.venue == agent) else { return Ok(None) };
+        let counted = |limit: Option<u64>, used: u64, amount| match limit {
+            Some(limit) => {
+                need(amount <= limit.saturating_sub(used), MandateExceeded).map(|()| amount)
+            }
+            None => Ok(0),
+        };
+        let MandateStatus { limits, cash_today, units_today, .. } = mandates[at];
+        let cash = counted(limits.cash_per_day, cash_today, cash)?;
+        Ok(Some((member, at, cash, counted(limits.units_per_day, units_today, units)?)))
     }
 
     fn authorize(&self, parties: &[PartyId], signers: &[PublicKey]) -> Result<(), Outcome> {
@@ -444,5 +504,14 @@ impl Rulebook {
 
 fn party(role: Role, key: PublicKey, genesis: &Genesis) -> PartyStatus {
     let (quotas, used) = (genesis.quotas, Default::default());
-    PartyStatus { role, key, recovery_key: None, suspended: false, quotas, used }
+    PartyStatus {
+        role,
+        key,
+        recovery_key: None,
+        suspended: false,
+        quotas,
+        used,
+        mandates: Vec::new(),
+        notices: 0,
+    }
 }

@@ -23,7 +23,8 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use tallyrun_executor::{Engine, Executor};
 use tallyrun_protocol::{
-    AccountId, Envelope, Genesis, Governors, Outcome, SecretKey, Timestamp, development,
+    AccountId, BlockResults, Envelope, Genesis, Governors, Outcome, SecretKey, Timestamp,
+    development,
 };
 use tallyrun_state::{Divergence, Executed, Execution, State};
 
@@ -104,7 +105,7 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
         *Kind::value_variants().choose(rng).context("no kinds")?
     };
     let (accounts, threads) = (MIN_ACCOUNTS + any_scale(rng, 21) as u64, rng.random_range(1..=64));
-    let genesis = genesis(accounts, rng);
+    let genesis = kind.adapt(genesis(accounts, rng));
     let mut rulebook = Rulebook::new(&genesis);
     let (mut workload, mut packer) = (Workload::new(kind, &genesis, seed)?, Packer::new(&genesis));
     let (mut serial, mut parallel) = (Replica::new(&genesis)?, Replica::new(&genesis)?);
@@ -168,7 +169,8 @@ fn genesis(accounts: u64, rng: &mut ChaCha8Rng) -> Genesis {
     genesis
 }
 
-/// Fails unless the block's results, and the parties afterwards, are what the rules say.
+/// Fails unless the block's results, and the holds, instructions and parties afterwards, are what the
+/// rules say.
 fn hold_to(
     rulebook: &mut Rulebook,
     block: &[Bytes],
@@ -177,12 +179,24 @@ fn hold_to(
 ) -> Result<()> {
     let (height, time) = (found.checkpoint.height, found.checkpoint.time);
     let envelopes = Vec::from_iter(block.iter().cloned().flat_map(Envelope::parse));
-    let results = rulebook.execute(time, &envelopes);
+    let BlockResults { envelopes: results, notices } = rulebook.execute(time, &envelopes);
+    let notices_agree = notices == found.notices;
     let [expected, found] =
         [&results, &found.results].map(|results| Execution { results, state: None });
     if let Some(divergence) = Divergence::find(height, &envelopes, expected, found) {
         bail!("against the rules, {divergence}");
     }
+    ensure!(notices_agree, "at height {height}, the notices are against the rules");
+    if let Some((account, asset)) = rulebook.first_wrong_hold(|(id, _)| state.account(id)) {
+        bail!(
+            "at height {height}, account {account} has the wrong amount of asset {asset} on hold"
+        );
+    }
+    let pending = state.pending_instructions().into_iter().map(|it| it.instruction);
+    ensure!(
+        pending.eq(rulebook.pending_instructions()),
+        "at height {height}, other instructions are pending than should be"
+    );
     for (id, (found, expected)) in
         state.registry().parties(time).zip(rulebook.parties()).enumerate()
     {

@@ -1,21 +1,25 @@
 //! Workloads that each lean on the executor in a different way.
 
-use std::{fmt, num::NonZeroUsize, sync::LazyLock};
+mod mixed;
+
+use std::{collections::BTreeMap, fmt, num::NonZeroUsize};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
-use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_protocol::{
-    AccountId, AssetId, Content, Decision, Digest, Entry, Genesis, MotionId, Opening, PartyId,
-    ProvenKey, PublicKey, Quotas, Role, SecretKey, Signature, Timestamp, Transaction, codec,
-    development::{self, ISSUER, MARKET_ACCOUNTS, MEMBERS, VENUE, member_of, security_of},
+    AccountId, AssetId, Content, Decision, Digest, Entry, Genesis, Instruction, MandateLimits,
+    Opening, PartyId, PublicKey, Signature, Timestamp, Transaction, codec,
+    development::{MARKET_ACCOUNTS, MEMBERS, VENUE, member_of, security_of},
 };
 
 use super::replica::BLOCK_INTERVAL_MS;
 use crate::{
     market::{MARKET_ACCOUNT, Market},
+    matched::{Matched, Message},
+    reference,
     trace::{self, Row},
 };
 
@@ -40,8 +44,42 @@ pub enum Kind {
     Chain,
     /// Each sweep moves on what the one before brought: every read is a true dependency.
     Sweeps,
+    /// The trades of `market`, sent by the venue alone under limited mandates. The market account's runs out.
+    Mandated,
+    /// `market` with each trade as two instructions, up to 2 s apart. The market account holds its legs.
+    Matched,
+    /// `matched`, with the two sides of nearly every trade in one block.
+    BackToBack,
+    /// `matched`, but nobody answers an instruction, and all that are given in 40 s expire at once.
+    Expiring,
     /// Every kind of transaction, linked or not, among few accounts. Many fail.
     Mixed,
+}
+
+impl Kind {
+    /// The genesis on which it is meant to run.
+    pub fn adapt(self, mut genesis: Genesis) -> Genesis {
+        if let Self::Mandated = self {
+            let (cash_per_day, units_per_day) = (Some(50_000_000), Some(1_000_000_000));
+            let limits = MandateLimits { until: None, cash_per_day, units_per_day };
+            genesis.mandates.iter_mut().for_each(|mandate| mandate.limits = limits);
+        }
+        genesis
+    }
+
+    fn matched(self) -> Option<Matched> {
+        match self {
+            Self::Matched => Some(Matched::default()),
+            Self::BackToBack => Some(Matched { most_apart: 0.0, ..Matched::default() }),
+            Self::Expiring => Some(Matched {
+                abandoned: 1.0,
+                most_apart: 0.0,
+                all_expire_at: Some(40.0),
+                ..Matched::default()
+            }),
+            _ => None,
+        }
+    }
 }
 
 impl fmt::Display for Kind {
@@ -64,9 +102,7 @@ enum Signer {
 
 impl Draft {
     fn from_member(member: PartyId, transactions: impl Iterator<Item = Transaction>) -> Self {
-        let entries: Vec<_> = transactions
-            .map(|transaction| Entry { reference: 0, linked: false, transaction })
-            .collect();
+        let entries: Vec<_> = transactions.map(Entry::new).collect();
         let trades =
             entries.iter().any(|entry| matches!(entry.transaction, Transaction::Trade { .. }));
         Self {
@@ -120,7 +156,9 @@ impl Packer {
     fn encode(&mut self, Draft { signers, mut entries }: Draft) -> Bytes {
         let nonce = self.transactions;
         self.transactions += entries.len() as u64;
-        (nonce..).zip(&mut entries).for_each(|(reference, entry)| entry.reference = reference);
+        (nonce..)
+            .zip(&mut entries)
+            .for_each(|(number, entry)| entry.reference = reference::of(number));
         let key = |signer| match signer {
             Signer::Party(party) => self.keys[party.0 as usize],
             Signer::Key(key) => key,
@@ -147,6 +185,13 @@ pub struct Workload {
     upkeep_every: u32,
     /// In `mixed`, all decisions that were proposed.
     proposals: Vec<Decision>,
+    /// In `mixed`, all instructions that were not answers.
+    instructions: Vec<Instruction>,
+    /// Of the block that is being drawn.
+    time: Timestamp,
+    /// What the members of matched trades have yet to send, by its time and then its number.
+    messages: BTreeMap<(u64, u64), Message>,
+    drawn: u64,
 }
 
 impl Workload {
@@ -166,6 +211,10 @@ impl Workload {
             holder: DRY_ACCOUNT,
             governors: genesis.governors.keys.clone(),
             proposals: Vec::new(),
+            instructions: Vec::new(),
+            time: genesis.time,
+            messages: BTreeMap::new(),
+            drawn: 0,
             upkeep_every: [2_000, 200, 20][seed as usize % 3],
         })
     }
@@ -174,7 +223,12 @@ impl Workload {
         Self { envelope_len: transactions.get(), ..self }
     }
 
+    /// The next block.
     pub fn draw(&mut self, transactions: usize) -> Vec<Draft> {
+        self.time = self.time + BLOCK_INTERVAL_MS;
+        if let Some(matched) = self.kind.matched() {
+            return self.draw_matched(&matched, transactions);
+        }
         let len = self.envelope_len;
         (0..transactions)
             .step_by(len)
@@ -182,12 +236,43 @@ impl Workload {
             .collect()
     }
 
+    /// The block's transactions are spread over its interval, and each member gathers its own.
+    fn draw_matched(&mut self, matched: &Matched, transactions: usize) -> Vec<Draft> {
+        let (mut drafts, mut gathered) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for nth in 0..transactions as u64 {
+            let now_us =
+                1_000 * self.time.0 + 1_000 * BLOCK_INTERVAL_MS * nth / transactions as u64;
+            while self.messages.first_key_value().is_none_or(|((at_us, _), _)| *at_us > now_us) {
+                let story = matched.story(self.market.draw(), self.drawn, &mut self.rng);
+                for (message, number) in story.starting_at(now_us).zip(2 * self.drawn..) {
+                    self.messages.insert((message.at_us, number), message);
+                }
+                self.drawn += 1;
+            }
+            let (_, message) = self.messages.pop_first().expect("one is due");
+            let own = gathered.entry(message.member).or_default();
+            own.push(message.transaction(Timestamp(0)));
+            if own.len() == self.envelope_len {
+                drafts.push(Draft::from_member(message.member, own.drain(..)));
+            }
+        }
+        let rest = gathered.into_iter().filter(|(_, own)| !own.is_empty());
+        drafts.extend(rest.map(|(member, own)| Draft::from_member(member, own.into_iter())));
+        drafts
+    }
+
     fn envelope(&mut self, len: usize) -> Draft {
         let member = match self.kind {
-            Kind::Market => trace::sender(&self.market.draw()),
+            Kind::Mandated => {
+                let trades =
+                    self.market.by_ref().filter(|it| matches!(it, Transaction::Trade { .. }));
+                let entries = trades.take(len).map(Entry::new).collect();
+                return Draft { signers: vec![Signer::Party(VENUE)], entries };
+            }
             Kind::Chain | Kind::Sweeps => member_of(self.holder),
             Kind::Mixed => return self.mixed_envelope(len),
             Kind::Uniform | Kind::AllHot | Kind::Dry => self.any_member(),
+            _ => trace::sender(&self.market.draw()),
         };
         Draft::from_member(member, (1..=len).map(|nth| self.transaction(member, nth == len)))
     }
@@ -202,7 +287,6 @@ impl Workload {
             cash: 100 * quantity,
         };
         match self.kind {
-            Kind::Market => self.members[member.0 as usize].draw(),
             Kind::Uniform => {
                 let (from, counterpart) =
                     (self.account_of(member, MARKET_ACCOUNT), self.any_member());
@@ -237,8 +321,7 @@ impl Workload {
                     _ => Transaction::Sweep { from, to, asset },
                 }
             }
-            Kind::Mixed if self.rng.random_ratio(1, self.upkeep_every) => self.upkeep(member),
-            Kind::Mixed => self.mixed_payment(member),
+            _ => self.members[member.0 as usize].draw(),
         }
     }
 
@@ -257,156 +340,4 @@ impl Workload {
             }
         }
     }
-
-    /// Each member has a spare key to rotate to and back from, and a recovery key, and usually signs
-    /// with all three. Another member pays, whose key is never replaced.
-    fn mixed_envelope(&mut self, len: usize) -> Draft {
-        let member = PartyId(self.rng.random_range(14..24));
-        let mut signers = vec![Signer::Party(payer_for(member)), Signer::Party(member)];
-        let others = [
-            Signer::Key(spare_key(member)),
-            Signer::Key(recovery_key(member)),
-            Signer::Party(VENUE),
-            Signer::Party(ISSUER),
-            Signer::Key(*self.governors.choose(&mut self.rng).expect("there is a governor")),
-        ];
-        signers.extend(others.into_iter().filter(|_| self.rng.random_ratio(9, 10)));
-        let entry = |nth| Entry {
-            reference: 0,
-            linked: nth < len && self.rng.random_ratio(1, 8),
-            transaction: self.transaction(member, false),
-        };
-        Draft { signers, entries: (1..=len).map(entry).collect() }
-    }
-
-    /// One of the first few accounts, or of the first few to be opened, which may not exist yet.
-    fn mixed_account(&mut self, member: PartyId) -> AccountId {
-        match self.rng.random_range(0..20) {
-            0 => AccountId(self.accounts + self.rng.random_range(0..40)),
-            1..6 => self.account_of(member, MARKET_ACCOUNT),
-            _ => AccountId(member.0 + MEMBERS * self.rng.random_range(0..3)),
-        }
-    }
-
-    fn mixed_asset(&mut self) -> AssetId {
-        AssetId(match self.rng.random_range(0..20) {
-            0 => self.rng.random_range(999..1_004),
-            1..6 => self.rng.random_range(1..200),
-            _ => self.rng.random_range(15..25),
-        })
-    }
-
-    fn mixed_payment(&mut self, member: PartyId) -> Transaction {
-        let (from, counterpart) =
-            (self.mixed_account(member), PartyId(self.rng.random_range(14..24)));
-        let to = Some(self.mixed_account(counterpart))
-            .filter(|&to| to != from)
-            .unwrap_or(MARKET_ACCOUNT);
-        let (asset, quantity, cash) = (
-            self.mixed_asset(),
-            1 << self.rng.random_range(0..10),
-            1 << self.rng.random_range(0..27),
-        );
-        match self.rng.random_range(0..20) {
-            0 => Transaction::Sweep { from, to, asset: AssetId::CASH },
-            1..3 => Transaction::Sweep { from, to, asset },
-            3..8 => Transaction::Transfer { from, to, asset: AssetId::CASH, quantity: cash },
-            8..11 => Transaction::Transfer { from, to, asset, quantity },
-            11..15 => Transaction::Trade { from: AccountId(1), to: from, asset, quantity, cash },
-            _ => Transaction::Trade { from, to, asset, quantity, cash },
-        }
-    }
-
-    fn upkeep(&mut self, member: PartyId) -> Transaction {
-        let (account, asset, quantity) =
-            (self.mixed_account(member), self.mixed_asset(), 1 << self.rng.random_range(0..64));
-        let small = self.rng.random_range(0..30_u8);
-        match self.rng.random_range(0..34) {
-            0..4 => Transaction::OpenAccount { member },
-            4 => Transaction::Freeze { account },
-            5..11 => Transaction::Unfreeze { account },
-            11 => Transaction::CreateAsset {
-                issuer: ISSUER,
-                symbol: format!("X{small}").parse().expect("a valid symbol"),
-                decimals: 0,
-            },
-            12..14 => Transaction::Issue { to: account, asset, quantity },
-            14..16 => Transaction::Redeem { from: account, asset, quantity },
-            16 => Transaction::SetRecoveryKey {
-                party: member,
-                key: unproven(recovery_key(member)).into(),
-            },
-            17 => Transaction::RotateKey { party: member, key: unproven(spare_key(member)).into() },
-            18 => Transaction::RotateKey {
-                party: member,
-                key: unproven(development::party_key(member).public()).into(),
-            },
-            24..29 => {
-                let decision = self.decision(member, small);
-                self.proposals.push(decision.clone());
-                Transaction::Propose { decision: decision.into() }
-            }
-            29..33 => {
-                // A proposal that fails takes no number, so this is right mostly early in a run.
-                let motion = self.rng.random_range(0..=self.proposals.len().min(40));
-                let proposal = self.proposals.get(motion + self.rng.random_range(0..3)).cloned();
-                let decision = proposal.unwrap_or_else(|| self.decision(member, small)).into();
-                Transaction::Approve { motion: MotionId(motion as u64), decision }
-            }
-            33 => Transaction::Withdraw { motion: MotionId(small.into()) },
-            19 => Transaction::RevokeMandate { member, venue: VENUE },
-            _ => Transaction::GrantMandate { member, venue: VENUE },
-        }
-    }
-
-    /// Quotas are each either out of reach or about where the party stands.
-    fn decision(&mut self, member: PartyId, small: u8) -> Decision {
-        let party = match self.rng.random_range(0..10) {
-            0 => ISSUER,
-            1 => VENUE,
-            2..4 => payer_for(member),
-            _ => member,
-        };
-        match self.rng.random_range(0..10) {
-            0 => {
-                Decision::AdmitParty { role: Role::Member, key: unproven(KEYS[usize::from(small)]) }
-            }
-            1 => Decision::Suspend { party },
-            2..7 => Decision::Reinstate { party },
-            _ => {
-                let opening = self.accounts / MEMBERS;
-                let mut near = |used: u64, spread| match self.rng.random() {
-                    true => used + self.rng.random_range(0..spread),
-                    false => u64::MAX,
-                };
-                let (accounts, holdings) = (near(opening, 10), near(opening, 200));
-                let (assets, bytes_per_day) = (near(1_001, 10), near(0, 1 << 20));
-                Decision::SetQuotas {
-                    party,
-                    quotas: Quotas { accounts, holdings, assets, bytes_per_day },
-                }
-            }
-        }
-    }
-}
-
-/// Keys that no party has at first.
-static KEYS: LazyLock<[PublicKey; 100]> =
-    LazyLock::new(|| std::array::from_fn(|nth| SecretKey::from_seed([nth as u8; 32]).public()));
-
-fn payer_for(member: PartyId) -> PartyId {
-    PartyId(member.0 + 10)
-}
-
-fn spare_key(member: PartyId) -> PublicKey {
-    KEYS[30 + member.0 as usize]
-}
-
-fn recovery_key(member: PartyId) -> PublicKey {
-    KEYS[60 + member.0 as usize]
-}
-
-/// Proofs are checked with the signatures, before execution.
-fn unproven(key: PublicKey) -> ProvenKey {
-    ProvenKey { key, proof: Signature([0; 64]) }
 }

@@ -120,7 +120,7 @@ fn content(rogue: &mut Rogue, key: &SecretKey, expiry: Timestamp, entries: usize
         expiry,
         nonce: rogue.dice.random(),
         signers: vec![key.public()],
-        entries: vec![Entry { reference: 0, linked: false, transaction }; entries],
+        entries: vec![Entry::new(transaction); entries],
     }
 }
 

@@ -28,6 +28,7 @@ use super::{
     record::{Custody, End, Sent},
     tally::Tally,
 };
+use crate::reference;
 
 /// A member may gather for 25 ms, and timers ring up to a millisecond late.
 const GATHER_US: u64 = 24_000;
@@ -112,11 +113,10 @@ impl Member {
             self.run.clock.reach(closes_us).await;
             // An entry's reference is its intended time, so the chain itself tells it.
             let due = std::iter::from_fn(|| arrivals.next_if(|row| row.at_us <= closes_us));
-            let entries = Vec::from_iter(due.take(most).map(|row| Entry {
-                reference: row.at_us,
-                linked: false,
-                transaction: row.transaction,
-            }));
+            let entries =
+                Vec::from_iter(due.take(most).map(|row| {
+                    Entry::new(row.transaction).with_reference(reference::of(row.at_us))
+                }));
             self.offer(&entries);
             let expiry = now() + LIFETIME.as_millis() as u64;
             let envelope = self.run.keyring.seal(self.id, expiry, nonce, entries);
@@ -130,7 +130,9 @@ impl Member {
 
     fn offer(&self, entries: &[Entry]) {
         let mut diary = self.diary.lock();
-        entries.iter().for_each(|entry| diary.tallies[second(entry.reference)].offered += 1);
+        entries.iter().for_each(|entry| {
+            diary.tallies[second(reference::number(&entry.reference))].offered += 1
+        });
         if let Some(leg) = model::legs(&entries[0].transaction).next() {
             self.latest_account.store(leg.from.0, Relaxed);
         }
@@ -196,7 +198,8 @@ impl Diary {
         refused: bool,
         now_us: u64,
     ) {
-        for (position, &Entry { reference: intended_us, .. }) in entries.iter().enumerate() {
+        for (position, entry) in entries.iter().enumerate() {
+            let intended_us = reference::number(&entry.reference);
             let tally = &mut self.tallies[second(intended_us)];
             match sent.end {
                 End::Certified { .. } => tally.waits.record(now_us - intended_us),

@@ -89,6 +89,7 @@ impl Model {
             member: PartyId(id.0 % MEMBERS),
             frozen: false,
             holdings: holdings.collect(),
+            held: Vec::new(),
         })
     }
 

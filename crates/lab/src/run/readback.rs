@@ -13,7 +13,10 @@ use super::{
     context::Run,
     record::{Record, Sent},
 };
-use crate::trace::{COLUMNS, Row};
+use crate::{
+    reference,
+    trace::{COLUMNS, Row},
+};
 
 const PAGE_WITHIN: Duration = Duration::from_secs(30);
 const STRETCH_BLOCKS: u64 = 64;
@@ -105,7 +108,10 @@ fn write(csv: &mut csv::Writer<File>, block: &CertifiedBlock) -> Result<()> {
     for (envelope, result) in block.executed() {
         let executed = envelope.content().entries.iter().zip(&result.outcomes);
         for ((entry, outcome), index) in executed.zip(result.first_index..) {
-            let row = Row { at_us: entry.reference, transaction: entry.transaction.clone() };
+            let row = Row {
+                at_us: reference::number(&entry.reference),
+                transaction: entry.transaction.clone(),
+            };
             csv.serialize((row.fields()?, block.height(), index, outcome))?;
         }
     }

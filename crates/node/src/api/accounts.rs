@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{Extension, extract::State};
 use serde::Deserialize;
 use tallyrun_protocol::{
-    AccountId, CertifiedAccount, Height,
+    AccountId, Holding, CertifiedAccount, Height,
     api::{Code, Problem},
 };
 use tokio::time::timeout_at;
@@ -50,6 +50,11 @@ async fn certified(
     min_height: Height,
 ) -> Result<CertifiedAccount, Problem> {
     shared.certification.wait_for(|progress| progress.executed >= min_height).await;
-    let (state, _held, block) = shared.execution_queue.read(address, id).await?;
+    let prove = move |state: &tallyrun_state::State| {
+        let proof = state.prove(id);
+        let listed = proof.account.as_ref().map_or(0, |it| it.holdings.len() + it.held.len());
+        (proof, listed * size_of::<Holding>())
+    };
+    let (state, _held, block) = shared.execution_queue.read(address, prove).await?;
     Ok(CertifiedAccount { state, proof: block.proof().await })
 }

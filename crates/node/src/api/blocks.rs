@@ -19,7 +19,7 @@ use super::{
 use crate::api::{address::Address, history, problem::refuse, shared::Shared};
 
 const MAX_LIMIT: u64 = 1_024;
-/// A page ends with the block that takes its envelopes past this.
+/// A page ends with the block that takes its envelopes and notices past this.
 const PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Deserialize)]
@@ -101,6 +101,7 @@ fn read(shared: &Shared, params: Params) -> Result<Vec<CertifiedBlock>, Problem>
             block => block?,
         };
         bytes += block.envelopes.iter().map(|envelope| envelope.bytes().len()).sum::<usize>();
+        bytes += codec::encoded_len(&block.notices);
         blocks.push(block);
         if bytes >= PAGE_BYTES {
             break;

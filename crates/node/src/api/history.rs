@@ -3,7 +3,8 @@
 use std::{collections::HashMap, sync::Arc};
 
 use tallyrun_protocol::{
-    CertifiedBlock, CheckpointProof, Digest, Envelope, EnvelopeResult, Height, Timestamp,
+    BlockResults, CertifiedBlock, CheckpointProof, Digest, Envelope, EnvelopeResult, Height,
+    Timestamp,
     api::{Code, Problem},
 };
 use tallyrun_store as store;
@@ -58,6 +59,28 @@ pub async fn search(
     Ok(Search::NotFound)
 }
 
+/// Looks through all history for a notice that is filed under `id`, and that `look` finds in a block.
+pub async fn search_notices(
+    shared: &Arc<Shared>,
+    address: &Address,
+    id: Digest,
+    look: impl Fn(&ExecutedBlock) -> Option<usize>,
+) -> Result<Option<(Arc<ExecutedBlock>, usize)>, Problem> {
+    let consult =
+        move |shared: &Shared| shared.history.candidates(&id, Timestamp(0)).map_err(unreadable);
+    for height in off_thread(shared, address, consult).await? {
+        shared.certification.wait_for(|progress| progress.executed >= height).await;
+        let block = match executed_block(shared, address, height).await {
+            Err(Problem { code: Code::Pruned, .. }) => continue,
+            block => block?,
+        };
+        if let Some(position) = look(&block) {
+            return Ok(Some((block, position)));
+        }
+    }
+    Ok(None)
+}
+
 /// Whether this validator holds the results of every block that could have committed the envelope,
 /// and it is in none of them.
 pub async fn is_absent(
@@ -83,7 +106,7 @@ async fn executed_block(
     height: Height,
 ) -> Result<Arc<ExecutedBlock>, Problem> {
     // The block at which a snapshot was loaded may be in memory without its results.
-    if let Some(recent) = shared.certification.block(height).filter(|it| !it.results.is_empty()) {
+    if let Some(recent) = shared.certification.block(height).filter(|it| it.has_results()) {
         return Ok(recent);
     }
     if let Some(old) = shared.old_blocks.get(height) {
@@ -113,7 +136,7 @@ pub fn certified_block(
     height: Height,
     index: u32,
 ) -> Result<CertifiedBlock, Problem> {
-    let (proof, results) = proven(shared, height)?;
+    let (proof, BlockResults { envelopes: results, notices }) = proven(shared, height)?;
     let committed = shared.history.committed(height).map_err(unreadable)?;
     let mut ordered = HashMap::<Digest, Envelope>::with_capacity(results.len());
     for envelope in
@@ -127,7 +150,12 @@ pub fn certified_block(
     let end = |result: &EnvelopeResult| result.first_index as usize + result.outcomes.len();
     let wanted = results.iter().filter(|result| end(result) > index as usize);
     let envelopes: Option<_> = wanted.map(|result| ordered.remove(&result.envelope)).collect();
-    Ok(CertifiedBlock { envelopes: envelopes.ok_or_else(|| lacks(height))?, results, proof })
+    Ok(CertifiedBlock {
+        envelopes: envelopes.ok_or_else(|| lacks(height))?,
+        results,
+        notices,
+        proof,
+    })
 }
 
 /// The lowest height from which blocks and results are held without a gap.
@@ -145,10 +173,7 @@ pub fn check_held(shared: &Shared, height: Height) -> Result<(), Problem> {
     Ok(())
 }
 
-fn proven(
-    shared: &Shared,
-    height: Height,
-) -> Result<(CheckpointProof, Vec<EnvelopeResult>), Problem> {
+fn proven(shared: &Shared, height: Height) -> Result<(CheckpointProof, BlockResults), Problem> {
     let proof = shared.history.proof(height).map_err(unreadable)?;
     let results = shared.history.results(height).map_err(unreadable)?;
     let (_, results) = results.ok_or_else(|| lacks(height))?;

@@ -9,6 +9,7 @@ mod envelopes;
 mod extract;
 mod guard;
 mod history;
+mod instructions;
 pub mod latest;
 pub mod memory;
 mod metrics;
@@ -61,6 +62,9 @@ fn reads(shared: &Arc<Shared>) -> Router<Arc<Shared>> {
     let reads = Router::new()
         .route("/v1/envelopes/{id}", get(envelopes::fate))
         .route("/v1/accounts/{id}", get(accounts::read))
+        .route("/v1/endings/{id}", get(instructions::ending))
+        .route("/v1/members/{id}/notices", get(instructions::notices))
+        .route("/v1/members/{id}/instructions", get(instructions::pending))
         .route("/v1/blocks", get(blocks::page))
         .route("/v1/blocks/stream", get(blocks::stream))
         .route("/v1/latest", get(network::latest))

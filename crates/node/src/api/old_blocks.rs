@@ -8,7 +8,7 @@ use tallyrun_protocol::{Height, api::Problem};
 
 use crate::execution::certification::ExecutedBlock;
 
-/// How many envelopes' results the old blocks in memory may hold together, at some 200 bytes each.
+/// How many results and endings the old blocks in memory may hold together, at some 200 bytes each.
 const MAX_CACHED_RESULTS: u64 = 1 << 17;
 
 pub struct OldBlocks(Cache<Height, Arc<ExecutedBlock>, ByResults>);
@@ -18,7 +18,8 @@ struct ByResults;
 
 impl Weighter<Height, Arc<ExecutedBlock>> for ByResults {
     fn weight(&self, _: &Height, block: &Arc<ExecutedBlock>) -> u64 {
-        block.results.len() as u64 + 8
+        let endings: usize = block.notices.iter().map(|notice| notice.endings.len()).sum();
+        (block.results.len() + endings) as u64 + 8
     }
 }
 

@@ -8,8 +8,10 @@ use axum::{http::header, response::IntoResponse};
 use serde_json::{Value, json};
 use tallyrun_consensus::Evidence;
 use tallyrun_protocol::{
-    Asset, CertifiedAccount, CertifiedBlock, Digest, Envelope, Genesis, Motion,
-    api::{BINARY, Fate, Health, PartyStatus, Problem, Status, ValidatorStatus},
+    Asset, CertifiedAccount, CertifiedBlock, CertifiedNotice, Digest, Envelope, Genesis, Motion,
+    api::{
+        BINARY, Fate, Health, PartyStatus, PendingInstruction, Problem, Status, ValidatorStatus,
+    },
 };
 
 use self::components::Components;
@@ -18,8 +20,8 @@ use super::latest;
 const INTRODUCTION: &str = "\
 Submit envelopes to a Tallyrun validator, and read the ledger with proofs.
 
-Any one validator may lie. Believe a certified result, an account or a block only after checking \
-it against the genesis, and an expiry only from f+1 validators. Everything else is this \
+Any one validator may lie. Believe a certified result, a notice, an account or a block only \
+after checking it against the genesis, and an expiry only from f+1 validators. Everything else is this \
 validator's word. `docs/wire.md` says how to sign and how to verify.
 
 Bodies are JSON, or canonical bytes under `application/octet-stream`. Errors are always JSON. \
@@ -71,6 +73,9 @@ fn document() -> Value {
             "/v1/envelopes": { "post": submit(&mut types) },
             "/v1/envelopes/{id}": { "get": fate(&mut types) },
             "/v1/accounts/{id}": { "get": account(&mut types) },
+            "/v1/endings/{id}": { "get": ending(&mut types) },
+            "/v1/members/{id}/notices": { "get": notices(&mut types) },
+            "/v1/members/{id}/instructions": { "get": instructions(&mut types) },
             "/v1/blocks": { "get": blocks(&mut types) },
             "/v1/blocks/stream": { "get": stream(&mut types) },
             "/v1/latest": { "get": read("latest", "The last few transactions executed, newest first", types.of::<Vec<latest::Item>>()) },
@@ -129,6 +134,45 @@ fn account(types: &mut Components) -> Value {
     let min_height = query("min_height", integer(), "The answer is from this height or above.");
     account["parameters"] = json!([id(integer()), min_height, timeout()]);
     refusing(account, &["400", "404", "409"])
+}
+
+fn ending(types: &mut Components) -> Value {
+    let summary = "The notice that says how an instruction ended; null if there is none in time";
+    let mut ending = read("ending", summary, types.of::<Option<CertifiedNotice>>());
+    ending["description"] = json!(
+        "The id is the instruction's hash. Null proves nothing: the instruction may be pending, \
+         unknown, or in history that this validator lacks. To wait for many, follow the notices."
+    );
+    ending["parameters"] = json!([id(types.of::<Digest>()), timeout()]);
+    refusing(ending, &["400", "404"])
+}
+
+fn notices(types: &mut Components) -> Value {
+    let summary = "A member's consecutive notices; none if the first is not certified in time";
+    let mut notices = read("notices", summary, types.of::<Vec<CertifiedNotice>>());
+    let from = query("from", integer(), "The number of the first. A member's first notice is 0.");
+    notices["parameters"] = json!([id(integer()), from, timeout()]);
+    refusing(notices, &["400", "404", "410"])
+}
+
+fn instructions(types: &mut Components) -> Value {
+    let summary = "A member's pending instructions, or those that wait for it, oldest first";
+    let mut list = read("instructions", summary, types.of::<Vec<PendingInstruction>>());
+    list["description"] = json!(format!(
+        "A list of {} may have more after it: ask again from the last one's height and next index.",
+        PendingInstruction::PAGE
+    ));
+    let whose = json!({ "type": "string", "enum": ["own", "others"], "default": "own" });
+    let index = json!({ "type": "integer", "format": "int64", "minimum": 0, "maximum": u32::MAX });
+    list["parameters"] = json!([
+        id(integer()),
+        query("whose", whose, "The member's own, or those of others that name it as counterparty."),
+        query("height", integer(), "Those given before this height are left out."),
+        query("index", index, "So are those given at that height before this index."),
+        query("min_height", integer(), "The answer is from this height or above."),
+        timeout(),
+    ]);
+    refusing(list, &["400", "404", "409"])
 }
 
 fn blocks(types: &mut Components) -> Value {

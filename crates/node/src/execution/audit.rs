@@ -85,7 +85,7 @@ impl Replay<'_> {
         }
         match self.history.results(height) {
             Ok(Some((stored, results))) if stored != replayed.checkpoint => {
-                self.explain(height, &envelopes, &replayed.results, &results).map(Some)
+                self.explain(height, &envelopes, &replayed.results, &results.envelopes).map(Some)
             }
             Ok(_) | Err(Error::Pruned) => Ok(self.check_certificate(&block)),
             Err(error) => Err(error.into()),

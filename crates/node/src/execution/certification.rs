@@ -1,16 +1,16 @@
 //! Matches what this validator computed with what a quorum certified, whichever comes first.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyrun_protocol::{
-    CertifiedResult, Checkpoint, CheckpointProof, EnvelopeResult, Height, StateCertificate,
-    Timestamp, api::Receipt, merkle,
+    BlockResults, CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Digest,
+    EnvelopeResult, Height, Notice, PartyId, StateCertificate, Timestamp, api::Receipt, merkle,
 };
 use tokio::sync::{SetOnce, watch};
 
@@ -23,6 +23,10 @@ const MAX_AHEAD: usize = 1024;
 pub struct ExecutedBlock {
     pub checkpoint: Checkpoint,
     pub results: Vec<EnvelopeResult>,
+    /// By member, and then by number.
+    pub notices: Vec<Notice>,
+    /// The position of the notice for each instruction that ended, once somebody has asked for one.
+    endings: OnceLock<HashMap<Digest, usize>>,
     tree: merkle::Tree,
     executed_at: Instant,
     /// A proof of this checkpoint or of an earlier one, which its neighbours share.
@@ -30,19 +34,47 @@ pub struct ExecutedBlock {
 }
 
 impl ExecutedBlock {
-    pub fn new(checkpoint: Checkpoint, results: Vec<EnvelopeResult>, tree: merkle::Tree) -> Self {
-        Self { checkpoint, results, tree, executed_at: Instant::now(), proof: SetOnce::new() }
+    pub fn new(checkpoint: Checkpoint, results: BlockResults, tree: merkle::Tree) -> Self {
+        let BlockResults { envelopes: results, notices } = results;
+        let (endings, executed_at, proof) = (OnceLock::new(), Instant::now(), SetOnce::new());
+        Self { checkpoint, results, notices, endings, tree, executed_at, proof }
     }
 
     /// Stands for the block after which a state was loaded, if its results are not held.
     pub fn loaded(checkpoint: Checkpoint) -> Self {
-        Self::new(checkpoint, Vec::new(), EnvelopeResult::tree(&[]))
+        Self::new(checkpoint, BlockResults::default(), merkle::Tree::new(Vec::new()))
     }
 
-    pub fn proven(proof: CheckpointProof, results: Vec<EnvelopeResult>) -> Self {
-        let tree = EnvelopeResult::tree(&results);
+    pub fn proven(proof: CheckpointProof, results: BlockResults) -> Self {
+        let tree = results.tree();
         let block = Self::new(*proof.checkpoint(), results, tree);
         Self { proof: SetOnce::new_with(Some(Arc::new(proof))), ..block }
+    }
+
+    pub fn has_results(&self) -> bool {
+        !self.results.is_empty() || !self.notices.is_empty()
+    }
+
+    /// The position among its notices of the member's with that number.
+    pub fn notice(&self, member: PartyId, number: u64) -> Option<usize> {
+        self.notices.binary_search_by_key(&(member, number), |it| (it.member, it.number)).ok()
+    }
+
+    /// The position of the notice that says how the instruction with this id ended.
+    pub fn ending(&self, instruction: Digest) -> Option<usize> {
+        let endings = self.endings.get_or_init(|| {
+            let notices = self.notices.iter().enumerate();
+            notices
+                .flat_map(|(at, it)| it.endings.iter().map(move |it| (it.instruction.id(), at)))
+                .collect()
+        });
+        endings.get(&instruction).copied()
+    }
+
+    pub async fn certified_notice(&self, position: usize) -> CertifiedNotice {
+        let proof = self.proof().await;
+        let path = self.tree.path(self.results.len() + position);
+        CertifiedNotice { notice: self.notices[position].clone(), path, proof }
     }
 
     pub fn is_certified(&self) -> bool {
@@ -150,6 +182,11 @@ impl Certification {
     pub fn block(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
         let window = self.window.lock();
         window.position(height).map(|at| window.blocks[at].clone())
+    }
+
+    /// The first that `look` finds in the blocks that are in memory, from the newest back.
+    pub fn find_recent<T>(&self, look: impl Fn(&Arc<ExecutedBlock>) -> Option<T>) -> Option<T> {
+        self.window.lock().blocks.iter().rev().find_map(look)
     }
 
     pub fn last_executed(&self) -> Option<Checkpoint> {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tallyrun_executor::Executor;
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{
-    Batch, BatchBody, Block, CommittedBlock, Committee, Envelope, EnvelopeResult, Genesis, Height,
+    Batch, BatchBody, Block, BlockResults, CommittedBlock, Committee, Envelope, Genesis, Height,
     ValidatorId,
 };
 use tallyrun_state::{Executed, Seal, Snapshot, State};
@@ -39,8 +39,8 @@ use crate::{
     sync::snapshots::{Schedule, SnapshotStore, writer::Job},
 };
 
-/// An account can hold half a million assets, so a turn of reads ends once it has listed this many.
-const MAX_HOLDINGS_PER_TURN: usize = 1 << 20;
+/// An account can hold half a million assets, so a turn of reads ends once it has copied this much.
+const MAX_BYTES_PER_TURN: usize = 16 << 20;
 const SNAPSHOT_POLL: Duration = Duration::from_millis(50);
 /// While catching up, a certificate is taken from the chain once in this many heights.
 const CERTIFICATE_STRIDE: u64 = 32;
@@ -150,21 +150,10 @@ impl Execution {
             Some(attempt) if !is_committed => attempt.shown.subscribe(),
             _ => watch::channel(Some(self.last.clone())).1,
         };
-        let mut holdings = 0;
-        for Read { id, address, mut held, reply, .. } in reads {
-            if reply.is_closed() {
-                continue;
-            }
-            let proven = address.prove(|| {
-                let proof = self.state.tip().prove(id);
-                let listed = proof.account.as_ref().map_or(&[][..], |account| &account.holdings);
-                let (count, charged) = (listed.len(), held.grow(size_of_val(listed)));
-                // The client may have gone meanwhile.
-                let _ = reply.send(charged.map(|()| Proven { proof, held, block: block.clone() }));
-                count
-            });
-            holdings += proven.unwrap_or(0);
-            if holdings >= MAX_HOLDINGS_PER_TURN {
+        let mut bytes = 0;
+        for Read { answer, .. } in reads {
+            bytes += answer(self.state.tip(), block.clone());
+            if bytes >= MAX_BYTES_PER_TURN {
                 break;
             }
         }
@@ -251,7 +240,8 @@ impl Execution {
             &envelopes,
         ));
         self.shared.latest.lock().record(&executed, &envelopes);
-        let Executed { checkpoint, results, tree, .. } = executed;
+        let Executed { checkpoint, results, notices, tree, .. } = executed;
+        let results = BlockResults { envelopes: results, notices };
         self.shared.ordering.tell(Input::Executed(checkpoint));
 
         // In this order: whoever sees the height as executed must find its results in the store.
@@ -328,7 +318,7 @@ fn begin_at(shared: &Handles, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
     let checkpoint = state.checkpoint();
     let block = Arc::new(match shared.history.results(checkpoint.height) {
         Ok(Some((stored, results))) if stored == checkpoint => {
-            let tree = EnvelopeResult::tree(&results);
+            let tree = results.tree();
             ExecutedBlock::new(checkpoint, results, tree)
         }
         // Then no search finds an envelope at this height either.

@@ -7,9 +7,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use tallyrun_protocol::{
-    AccountId, AccountProof, Batch, Block, Checkpoint, CommittedBlock, Digest, Height, api::Problem,
-};
+use tallyrun_protocol::{Batch, Block, Checkpoint, CommittedBlock, Digest, Height, api::Problem};
 use tallyrun_state::{Seal, State};
 use tokio::{
     sync::{oneshot, watch},
@@ -33,21 +31,16 @@ const READ_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A read that is dropped unanswered is asked again, if its client is still there.
 pub struct Read {
-    pub id: AccountId,
     /// Whether tentative blocks must be undone for it.
     pub committed_only: bool,
-    /// Who pays for the proof's time and memory.
-    pub address: Arc<Address>,
-    pub held: Held,
-    pub reply: oneshot::Sender<Result<Proven, Problem>>,
+    pub answer: Box<Answer>,
 }
 
-pub struct Proven {
-    pub proof: AccountProof,
-    pub held: Held,
-    /// The block that the proof is for, which comes only if that block commits.
-    pub block: watch::Receiver<Option<Arc<ExecutedBlock>>>,
-}
+/// Looks at the state if the reader can pay for that, replies, and returns how many bytes it copied.
+type Answer = dyn FnOnce(&State, Shown) -> usize + Send;
+
+/// The block after which a state was read. It comes only if that block commits.
+type Shown = watch::Receiver<Option<Arc<ExecutedBlock>>>;
 
 /// A state from peers, which has been saved with its seal.
 pub struct Restoration {
@@ -121,26 +114,39 @@ impl ExecutionQueue {
         self.changed.notify_one();
     }
 
-    /// The account in the state after a committed block, the latest executed one or a later one.
+    /// What `look` finds in the state after a committed block, the latest executed one or a later one.
+    /// It also says how many bytes it has copied. The address pays for those, and for the time.
     ///
-    /// It is proven in the state as it is, and the proof stays here until its block has committed. If
-    /// that block is undone or takes too long, the account is proven again without tentative blocks.
-    pub async fn read(
+    /// It looks at the state as it is, and what it finds stays here until that block has committed. If
+    /// the block is undone or takes too long, it looks again without tentative blocks.
+    pub async fn read<T: Send + 'static>(
         &self,
         address: &Arc<Address>,
-        id: AccountId,
-    ) -> Result<(AccountProof, Held, Arc<ExecutedBlock>), Problem> {
+        look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
+    ) -> Result<(T, Held, Arc<ExecutedBlock>), Problem> {
         let mut committed_only = false;
         loop {
             address.wait_until_it_may_prove().await;
-            let (reply, answer) = oneshot::channel();
-            let held = address.hold(READ_BYTES)?;
-            self.ask(Read { id, committed_only, address: address.clone(), held, reply });
-            let Ok(proven) = answer.await else { continue };
-            let Proven { proof, held, mut block } = proven?;
+            let (reply, replied) = oneshot::channel();
+            let (mut held, payer) = (address.hold(READ_BYTES)?, address.clone());
+            let answer = Box::new(move |state: &State, block: Shown| {
+                if reply.is_closed() {
+                    return 0;
+                }
+                let copied = payer.prove(|| {
+                    let (found, bytes) = look(state);
+                    // The client may have gone meanwhile.
+                    let _ = reply.send(held.grow(bytes).map(|()| (found, held, block)));
+                    bytes
+                });
+                copied.unwrap_or(0)
+            });
+            self.ask(Read { committed_only, answer });
+            let Ok(replied) = replied.await else { continue };
+            let (found, held, mut block) = replied?;
             let committed = timeout(READ_PATIENCE, block.wait_for(Option::is_some)).await;
             if let Some(block) = committed.ok().and_then(|block| block.ok()?.clone()) {
-                return Ok((proof, held, block));
+                return Ok((found, held, block));
             }
             committed_only = true;
         }

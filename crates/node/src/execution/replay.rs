@@ -31,7 +31,7 @@ impl Replay {
         self.certified.as_ref().filter(|heights| heights.contains(&block.height))?;
         let (checkpoint, results) = self.history.results(block.height).ok()??;
         let ordered = batches.iter().flat_map(sigverify::parse);
-        (checkpoint.block == block.id()).then(|| select(ordered, &results))?
+        (checkpoint.block == block.id()).then(|| select(ordered, &results.envelopes))?
     }
 }
 
@@ -74,7 +74,7 @@ mod tests {
 
     fn envelope(nonce: u64) -> Envelope {
         let transaction = Transaction::Freeze { account: AccountId(0) };
-        let entries = vec![Entry { reference: 0, linked: false, transaction }];
+        let entries = vec![Entry::new(transaction)];
         let key = development::party_key(PartyId(0));
         Envelope::sign(Digest::ZERO, Timestamp(0), nonce, entries, &[&key]).unwrap()
     }

@@ -264,7 +264,7 @@ mod tests {
 
     fn envelope(nonce: u64) -> Envelope {
         let transaction = Transaction::Freeze { account: AccountId(0) };
-        let entries = vec![Entry { reference: 0, linked: false, transaction }];
+        let entries = vec![Entry::new(transaction)];
         let key = development::party_key(PartyId(0));
         Envelope::sign(Digest::ZERO, Timestamp(0), nonce, entries, &[&key]).unwrap()
     }

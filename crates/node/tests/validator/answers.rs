@@ -15,7 +15,7 @@ async fn a_trade_is_certified_and_every_validator_proves_its_effect() {
     let network = Network::running(4).await;
     let (client, asset) = (network.client(0), development::security_of(PAYER));
     let transaction = Transaction::Trade { from: PAYER, to: PAYEE, asset, quantity: 3, cash: 500 };
-    let entries = vec![Entry { reference: 7, linked: false, transaction }];
+    let entries = vec![Entry::new(transaction)];
     let envelope = client.sign(entries, &[&development::party_key(development::VENUE)]).unwrap();
     let certified = network.settle(0, &envelope).await;
     assert_eq!(certified.result.outcomes, [Outcome::Settled]);

@@ -17,7 +17,7 @@ fn unchecked(network: &Network, transaction: Transaction, signer: &SecretKey) ->
 }
 
 fn content(network: &Network, transaction: Transaction, signer: PublicKey) -> Content {
-    let entries = vec![Entry { reference: 0, linked: false, transaction }];
+    let entries = vec![Entry::new(transaction)];
     Content { signers: vec![signer], entries, ..network.payment(1, 60_000).content().clone() }
 }
 

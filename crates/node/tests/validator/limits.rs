@@ -32,7 +32,7 @@ fn client(network: &Network, config: client::Config) -> Client {
 /// Many payments from the account, signed by its member and the venue.
 fn bulk(network: &Network, from: AccountId) -> Envelope {
     let transaction = Transaction::Transfer { from, to: PAYEE, asset: AssetId::CASH, quantity: 1 };
-    let entries = vec![Entry { reference: 0, linked: false, transaction }; 1_000];
+    let entries = vec![Entry::new(transaction); 1_000];
     let keys = [development::member_of(from), development::VENUE].map(development::party_key);
     network.client(0).sign(entries, &keys.each_ref()).unwrap()
 }

@@ -81,7 +81,7 @@ impl Network {
     pub fn payment(&self, quantity: u64, lifetime_ms: u64) -> Envelope {
         let transaction =
             Transaction::Transfer { from: PAYER, to: PAYEE, asset: AssetId::CASH, quantity };
-        let entries = vec![Entry { reference: 0, linked: false, transaction }];
+        let entries = vec![Entry::new(transaction)];
         let key = development::party_key(development::member_of(PAYER));
         let (network, expiry) = (self.layout.genesis.network(), client::now() + lifetime_ms);
         Envelope::sign(network, expiry, rand::random(), entries, &[&key]).unwrap()
@@ -92,7 +92,7 @@ impl Network {
         transactions: impl IntoIterator<Item = Transaction>,
         key: &SecretKey,
     ) -> Envelope {
-        let entry = |transaction| Entry { reference: 0, linked: false, transaction };
+        let entry = Entry::new;
         let entries = transactions.into_iter().map(entry).collect();
         let (network, expiry) = (self.layout.genesis.network(), client::now() + 100_000);
         Envelope::sign(network, expiry, rand::random(), entries, &[key]).unwrap()

@@ -26,7 +26,7 @@ fn unalike() -> Network {
 
 /// Signed by the payer's member, the venue, the issuer and the governor.
 fn seal(network: &Network, transactions: impl IntoIterator<Item = Transaction>) -> Envelope {
-    let entry = |transaction| Entry { reference: u64::MAX, linked: false, transaction };
+    let entry = |transaction| Entry::new(transaction).with_reference(u64::MAX.into());
     let entries = transactions.into_iter().map(entry).collect();
     let [member, venue, issuer] =
         [development::member_of(PAYER), VENUE, ISSUER].map(development::party_key);
@@ -79,7 +79,11 @@ async fn the_order_of_no_map_reaches_a_root() {
         let symbol = format!("NEW{nth}").parse().unwrap();
         [
             Transaction::Propose { decision: Decision::AdmitParty { role, key }.into() },
-            Transaction::GrantMandate { member, venue: PartyId(first_venue + u64::from(nth)) },
+            Transaction::GrantMandate {
+                member,
+                venue: PartyId(first_venue + u64::from(nth)),
+                limits: Box::default(),
+            },
             Transaction::CreateAsset { issuer: ISSUER, symbol, decimals: 0 },
             Transaction::Issue {
                 to: PAYER,
@@ -164,7 +168,7 @@ async fn no_number_in_an_ordered_transaction_stops_a_validator_or_its_replay() {
             Transaction::Freeze { account: from },
             Transaction::Unfreeze { account: from },
             Transaction::CreateAsset { issuer: member, symbol: "-".parse().unwrap(), decimals: 18 },
-            Transaction::GrantMandate { member, venue },
+            Transaction::GrantMandate { member, venue, limits: Box::default() },
             Transaction::RevokeMandate { member, venue },
         ]
     });
@@ -176,7 +180,13 @@ async fn no_number_in_an_ordered_transaction_stops_a_validator_or_its_replay() {
     let governance = edges.into_iter().flat_map(|edge| {
         let (party, motion) = (PartyId(edge), MotionId(edge));
         let prove = |usage| ProvenKey::new(id, usage, &development::governor_key()).into();
-        let quotas = Quotas { accounts: edge, holdings: edge, assets: edge, bytes_per_day: edge };
+        let quotas = Quotas {
+            accounts: edge,
+            holdings: edge,
+            assets: edge,
+            instructions: edge,
+            bytes_per_day: edge,
+        };
         let largest = Quotas { bytes_per_day: u64::MAX, ..quotas };
         [
             Transaction::RotateKey { party, key: prove(KeyUse::Signing { party }) },

@@ -64,7 +64,7 @@ fn single(claim: &Claim, namespace: &[u8]) -> bool {
 fn content(signers: Vec<PublicKey>, nonce: u64) -> Content {
     let (from, to) = (AccountId(1), AccountId(2));
     let transaction = Transaction::Sweep { from, to, asset: AssetId::CASH };
-    let entries = vec![Entry { reference: 0, linked: false, transaction }];
+    let entries = vec![Entry::new(transaction)];
     Content { network: Digest::ZERO, expiry: Timestamp(1), nonce, signers, entries }
 }
 

@@ -1,9 +1,9 @@
 //! The generated genesis of development networks and benchmarks. Its keys are public knowledge.
 
-use super::{Asset, Genesis, Governors, Mandate, Opening, Parameters, Party, ValidatorKeys};
+use super::{Asset, Genesis, Governors, Opening, Parameters, Party, ValidatorKeys};
 use crate::{
-    Account, AccountId, AssetId, Digest, Epoch, Holding, PartyId, Quotas, Role, SecretKey,
-    Timestamp, ValidatorId,
+    Account, AccountId, AssetId, Digest, Epoch, Holding, Mandate, MandateLimits, PartyId, Quotas,
+    Role, SecretKey, Timestamp, ValidatorId,
 };
 
 /// Members are the parties from 0, however many validators there are.
@@ -32,7 +32,7 @@ pub fn opening_account(id: AccountId) -> Account {
     } else {
         vec![cash(10_u64.pow(8)), Holding { asset: security_of(id), amount: 1_000 }]
     };
-    Account { member: member_of(id), frozen: false, holdings }
+    Account { member: member_of(id), frozen: false, holdings, held: Vec::new() }
 }
 
 pub fn party_key(party: PartyId) -> SecretKey {
@@ -60,6 +60,7 @@ fn quotas(accounts: u64) -> Quotas {
         accounts: opening + 1_000_000,
         holdings: opening + 50_000_000,
         assets: 20_000,
+        instructions: 20_000_000,
         bytes_per_day: 32 << 30,
     }
 }
@@ -84,7 +85,9 @@ pub fn genesis(validators: u16, accounts: u64, time: Timestamp) -> Genesis {
         parties: (members.clone().map(|id| party(id, Role::Member)))
             .chain([party(VENUE, Role::Venue), party(ISSUER, Role::Issuer)])
             .collect(),
-        mandates: members.map(|member| Mandate { member, venue: VENUE }).collect(),
+        mandates: members
+            .map(|member| Mandate { member, venue: VENUE, limits: MandateLimits::default() })
+            .collect(),
         assets: [asset("USD", 2)]
             .into_iter()
             .chain((1..=SECURITIES).map(|number| asset(&format!("S{number}"), 0)))

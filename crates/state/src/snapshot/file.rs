@@ -15,7 +15,7 @@ use super::{ChunkError, Rebuild, Seal, Snapshot};
 use crate::State;
 
 /// Ends in the format's version.
-const MAGIC: &[u8] = b"tallyrun-state-2";
+const MAGIC: &[u8] = b"tallyrun-state-3";
 const TRAILER_LEN: u64 = 32 + 8;
 /// Syncing as it goes keeps a snapshot from holding up the log's syncs with one large flush.
 const SYNC_EVERY_BYTES: u64 = 4 << 20;

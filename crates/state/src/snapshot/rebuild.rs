@@ -8,12 +8,14 @@ use tallyrun_protocol::{Account, Checkpoint, Digest, Genesis, Parameters, codec}
 use super::{MAX_PLAIN_CHUNK_BYTES, Manifest, Preface, Vetting, segment_chunk};
 use crate::State;
 use crate::accounts::{Accounts, accounts_in, segments_for};
+use crate::instructions::{self, Instructions};
 use crate::memory::Arena;
 use crate::seen::{self, Page, Seen};
 use crate::segment::Segment;
 
 /// Room in a manifest for the digests of all the segments that there can be, which take 8 MiB, and
-/// of pages with 800 million seen ids, which would take 32 GB of memory.
+/// of pages with 800 million seen ids, which would take 32 GB of memory. A page of instructions
+/// takes more memory for its digest than a page of ids does.
 const MAX_MANIFEST_DIGEST_BYTES: u64 = 32 << 20;
 
 /// The chunk with this index is not that of the checkpoint's state. Another source may have it right.
@@ -30,6 +32,7 @@ pub struct Rebuild {
     arena: Arena,
     segments: Vec<OnceLock<Segment>>,
     pages: Vec<OnceLock<Page>>,
+    instructions: Vec<OnceLock<instructions::Page>>,
     /// Segments that bad chunks were read into. The arena takes nothing back, so they are reused.
     spare: parking_lot::Mutex<Vec<Segment>>,
 }
@@ -56,6 +59,7 @@ impl Rebuild {
             arena: Arena::default(),
             segments: manifest.segments.iter().map(|_| OnceLock::new()).collect(),
             pages: manifest.pages.iter().map(|_| OnceLock::new()).collect(),
+            instructions: manifest.instructions.iter().map(|_| OnceLock::new()).collect(),
             spare: Default::default(),
             manifest,
         })
@@ -87,15 +91,16 @@ impl Rebuild {
 
     /// How many chunks there are, the manifest included.
     pub fn chunk_count(&self) -> usize {
-        1 + self.segments.len() + self.pages.len()
+        1 + self.segments.len() + self.pages.len() + self.instructions.len()
     }
 
     /// The indexes of the chunks that are still needed, in order.
     pub fn missing(&self) -> impl Iterator<Item = usize> {
         let segments = self.segments.iter().map(|segment| segment.get().is_none());
         let pages = self.pages.iter().map(|page| page.get().is_none());
+        let instructions = self.instructions.iter().map(|page| page.get().is_none());
         (1..)
-            .zip(segments.chain(pages))
+            .zip(segments.chain(pages).chain(instructions))
             .filter_map(|(index, is_missing)| is_missing.then_some(index))
     }
 
@@ -108,7 +113,10 @@ impl Rebuild {
         let is_good = match index.checked_sub(1) {
             None => bytes == codec::encode(&self.manifest),
             Some(segment) if segment < self.segments.len() => self.add_segment(segment, bytes),
-            Some(later) => self.add_page(later - self.segments.len(), bytes),
+            Some(later) => match (later - self.segments.len()).checked_sub(self.pages.len()) {
+                None => self.add_page(later - self.segments.len(), bytes),
+                Some(page) => self.add_instructions(page, bytes),
+            },
         };
         is_good.then_some(()).ok_or(ChunkError(index))
     }
@@ -136,6 +144,12 @@ impl Rebuild {
         is_good
     }
 
+    fn add_instructions(&self, index: usize, bytes: &[u8]) -> bool {
+        let page = instructions::Page::from_bytes(bytes);
+        let page = page.filter(|page| self.manifest.instructions.get(index) == Some(&page.root()));
+        page.map(|page| self.instructions[index].set(page)).is_some()
+    }
+
     /// Fails with the first chunk that is missing.
     pub fn finish(self) -> Result<State, ChunkError> {
         if let Some(index) = self.missing().next() {
@@ -143,7 +157,10 @@ impl Rebuild {
         }
         let segments = self.segments.into_iter().filter_map(OnceLock::into_inner).collect();
         let registry = Arc::unwrap_or_clone(self.manifest.registry);
-        let accounts = Accounts::new(self.manifest.accounts, segments, registry, self.arena);
+        let instructions = self.instructions.into_iter().filter_map(OnceLock::into_inner);
+        let instructions = Instructions::from_pages(instructions.collect());
+        let accounts =
+            Accounts::new(self.manifest.accounts, segments, instructions, registry, self.arena);
         let seen = Seen::from_pages(
             self.pages.into_iter().filter_map(OnceLock::into_inner),
             self.checkpoint.time,

@@ -72,8 +72,8 @@ impl Vetting {
             return false;
         };
         let leaves: &[[u8; 32]] = start[1..][..leaves_bytes(len)].as_chunks().0;
-        // An asset's id takes at most five bytes, and an amount ten.
-        let max_account_bytes = 2 * size_of::<Account>() + assets * size_of::<Holding>();
+        // An asset's id takes at most five bytes, and an amount ten. Each asset can also be on hold.
+        let max_account_bytes = 2 * size_of::<Account>() + 2 * assets * size_of::<Holding>();
         while self.accounts < len {
             let unread = &all[self.bytes..];
             let next = &unread[..unread.len().min(max_account_bytes)];

@@ -110,9 +110,8 @@ impl Chain {
     ) -> Content {
         self.nonce += 1;
         let entry = |(at, transaction)| Entry {
-            reference: 0,
             linked: linked && at + 1 < transactions.len(),
-            transaction,
+            ..Entry::new(transaction)
         };
         Content {
             network: self.network,
@@ -144,8 +143,8 @@ impl Chain {
     }
 
     /// Executes an empty block, made this long after the last.
-    pub fn wait(&mut self, ms: u64) {
-        self.state.execute(&self.block_after(ms), [], &self.executor);
+    pub fn wait(&mut self, ms: u64) -> Executed {
+        self.state.execute(&self.block_after(ms), [], &self.executor)
     }
 
     /// Executes a block that can be undone, made this long after the last.

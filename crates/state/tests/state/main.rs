@@ -4,6 +4,8 @@ mod chain;
 mod divergence;
 mod extremes;
 mod governance;
+mod instructions;
+mod mandates;
 mod opening;
 mod proofs;
 mod quotas;

@@ -66,7 +66,7 @@ fn a_transfer_gets_the_first_outcome_that_applies() {
 #[test]
 fn a_trade_needs_both_sides_and_moves_both_legs_or_neither() {
     let revoke = || RevokeMandate { member: PartyId(21), venue: PartyId(VENUE) };
-    let grant = GrantMandate { member: PartyId(21), venue: PartyId(VENUE) };
+    let grant = GrantMandate { member: PartyId(21), venue: PartyId(VENUE), limits: Box::default() };
     let sale = || trade(20, 21, 21, 10, 500);
     let (chain, _) = check(&[
         (&[key(20)], &[sale()], &[Unauthorized]),
@@ -78,7 +78,11 @@ fn a_trade_needs_both_sides_and_moves_both_legs_or_neither() {
         (&[key(21)], &[revoke()], &[Settled]),
         (&[key(20), key(VENUE)], &[sale()], &[Unauthorized]),
         (&[key(20), key(21)], &[sale()], &[Settled]),
-        (&[key(21)], &[GrantMandate { member: PartyId(21), venue: PartyId(20) }], &[UnknownParty]),
+        (
+            &[key(21)],
+            &[GrantMandate { member: PartyId(21), venue: PartyId(20), limits: Box::default() }],
+            &[UnknownParty],
+        ),
         (&[key(21)], &[grant], &[Settled]),
         (&[key(VENUE)], &[sale()], &[Settled]),
     ]);
@@ -122,7 +126,7 @@ fn a_linked_group_settles_whole_or_leaves_no_trace() {
         CreateAsset { issuer: PartyId(ISSUER), symbol: "NEW".parse().unwrap(), decimals: 0 },
         Issue { to: AccountId(200), asset: AssetId(1001), quantity: 9 },
         admit(Role::Venue, new_key(7)),
-        GrantMandate { member: PartyId(20), venue: PartyId(102) },
+        GrantMandate { member: PartyId(20), venue: PartyId(102), limits: Box::default() },
         Freeze { account: AccountId(200) },
         rotate(20, new_key(8)),
         open(20),
@@ -211,7 +215,10 @@ fn only_live_and_new_envelopes_of_this_network_get_indexes() {
     let first = chain.execute(&envelopes);
     assert_eq!(first.kept, [2, 3]);
     assert_eq!([first.results[0].first_index, first.results[1].first_index], [0, 2]);
-    assert_eq!(first.checkpoint.results_root, EnvelopeResult::tree(&first.results).root());
+    assert_eq!(
+        first.checkpoint.results_root,
+        tallyrun_protocol::results_tree(&first.results, &[]).root()
+    );
     assert_eq!(chain.execute(&envelopes).kept, [5]);
     assert!((0..125).all(|_| chain.execute(&envelopes).kept.is_empty()));
     assert_eq!(chain.balance(21, 0), CASH + 6);

@@ -13,7 +13,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use tallyrun_protocol::{Checkpoint, CommittedBlock, EnvelopeResult, Height};
+use tallyrun_protocol::{BlockResults, Checkpoint, CommittedBlock, Height};
 
 pub use self::stretch::Stretch;
 use crate::{Config, Error, Result, error::At, folder, heights::Range};
@@ -23,7 +23,7 @@ use crate::{Config, Error, Result, error::At, folder, heights::Range};
 pub struct WholeHeight {
     pub committed: CommittedBlock,
     pub checkpoint: Checkpoint,
-    pub results: Vec<EnvelopeResult>,
+    pub results: BlockResults,
 }
 
 #[derive(Debug)]

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyrun_protocol::{
-    Batch, Block, Checkpoint, CommittedBlock, Digest, EnvelopeResult, Height, Qc, Timestamp,
+    Batch, Block, BlockResults, Checkpoint, CommittedBlock, Digest, Height, Qc, Timestamp,
     ValidatorId,
 };
 
@@ -158,7 +158,7 @@ impl Stretch {
         self.heading(height)
     }
 
-    pub fn results(&self, height: Height) -> Result<(Checkpoint, Vec<EnvelopeResult>)> {
+    pub fn results(&self, height: Height) -> Result<(Checkpoint, BlockResults)> {
         let (checkpoint, results) = self.heading(height)?;
         Ok((checkpoint, self.read(results)?))
     }

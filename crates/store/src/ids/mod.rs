@@ -1,4 +1,4 @@
-//! The index from an envelope's id to the heights that may hold it.
+//! The index from the id of an envelope, a notice or an ended instruction to the heights that may hold it.
 //!
 //! The latest entries are in memory, and the rest in runs over consecutive spans of heights.
 //! Four runs of one level merge into one of the next, so a search reads a few pages from each of
@@ -15,7 +15,7 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use tallyrun_protocol::{Digest, EnvelopeResult, Height, Timestamp};
+use tallyrun_protocol::{BlockResults, Digest, Height, Timestamp};
 
 use self::run::{Draft, Entry, Run, Span};
 use crate::{Error, Result, error::At, folder};
@@ -83,12 +83,13 @@ impl Ids {
         Ok((Self { dir: dir.into(), ids_per_run, parts: parts.into() }, next))
     }
 
-    pub fn add(&self, height: Height, time: Timestamp, results: &[EnvelopeResult]) {
+    pub fn add(&self, height: Height, time: Timestamp, results: &BlockResults) {
+        let entries = Vec::from_iter(results.ids().map(|id| (prefix(&id), height)));
         let mut parts = self.parts.write();
-        parts.recent.extend(results.iter().map(|it| (prefix(&it.envelope), height)));
+        parts.recent.extend(&entries);
         parts.recent_span.last = height;
         parts.recent_span.last_time = parts.recent_span.last_time.max(time);
-        parts.recent_weight += HEIGHT_WEIGHT + results.len() as u64;
+        parts.recent_weight += HEIGHT_WEIGHT + entries.len() as u64;
     }
 
     /// Every height with a time at or after `since` that holds `id`, and perhaps others.

@@ -6,7 +6,7 @@ use std::{path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyrun_protocol::{Checkpoint, Digest, EnvelopeResult, Height, StateCertificate, Timestamp};
+use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, StateCertificate, Timestamp};
 
 pub use self::upkeep::Upkeep;
 use crate::{
@@ -32,7 +32,7 @@ impl Results {
     ///
     /// A height that is already held is only compared. Skipping heights, as after a snapshot from
     /// a peer, makes them pruned until they are filled in.
-    pub fn append(&self, checkpoint: &Checkpoint, results: &[EnvelopeResult]) -> Result<()> {
+    pub fn append(&self, checkpoint: &Checkpoint, results: &BlockResults) -> Result<()> {
         self.executed.append(checkpoint, results)
     }
 
@@ -92,7 +92,7 @@ impl Executed {
             Ids::open(&dir.join(layout::IDS), config.staggered_ids_per_run(), floor, top)?;
         let mut next = executed.log.next_held(next)?;
         while let Some((height, place)) = next {
-            let (heading, results): (Heading, Vec<_>) = executed.log.read(place)?;
+            let (heading, results): (Heading, BlockResults) = executed.log.read(place)?;
             ids.add(height, heading.checkpoint.time, &results);
             // Opening the log synced it.
             match ids.flush(|| Ok(())) {
@@ -124,7 +124,7 @@ impl Executed {
         }
     }
 
-    fn append(&self, checkpoint: &Checkpoint, results: &[EnvelopeResult]) -> Result<()> {
+    fn append(&self, checkpoint: &Checkpoint, results: &BlockResults) -> Result<()> {
         let mut last_place = self.last_place.lock();
         let (height, last) = (checkpoint.height, *self.last.lock());
         let unbroken_from = match last {
@@ -188,7 +188,7 @@ impl Executed {
         Ok(self.record::<Heading>(height)?.map(|heading| heading.checkpoint))
     }
 
-    pub fn results(&self, height: Height) -> Result<Option<(Checkpoint, Vec<EnvelopeResult>)>> {
+    pub fn results(&self, height: Height) -> Result<Option<(Checkpoint, BlockResults)>> {
         let record = self.record::<(Heading, _)>(height)?;
         Ok(record.map(|(heading, results)| (heading.checkpoint, results)))
     }

@@ -42,7 +42,7 @@ fn check(reader: &Reader, chain: &[WholeHeight], held: &str) {
     assert_eq!(heights.to_string(), held);
     for WholeHeight { committed, checkpoint, results } in chain {
         let height = checkpoint.height;
-        let lookup = reader.find(&results[1].envelope, checkpoint.time).unwrap();
+        let lookup = reader.find(&results.envelopes[1].envelope, checkpoint.time).unwrap();
         if !heights.contains(height) {
             assert!(matches!(reader.committed(height), Err(Error::Pruned)));
             assert!(!matches!(lookup, Lookup::Absent { .. }), "height {height}: {lookup:?}");
@@ -50,7 +50,7 @@ fn check(reader: &Reader, chain: &[WholeHeight], held: &str) {
         }
         assert_eq!(reader.committed(height).unwrap().as_ref(), Some(committed));
         assert_eq!(reader.results(height).unwrap(), Some((*checkpoint, results.clone())));
-        assert_eq!(lookup, Lookup::Found { height, result: results[1].clone() });
+        assert_eq!(lookup, Lookup::Found { height, result: results.envelopes[1].clone() });
         for batch in &committed.batches {
             assert_eq!(
                 reader.batch(batch.lane, batch.tip().sequence).unwrap().as_ref(),

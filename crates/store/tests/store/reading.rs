@@ -97,7 +97,7 @@ fn a_height_is_proven_by_the_nearest_certificate_at_or_above_it() {
     let mut store = Store::open(dir.path(), config(3000)).unwrap().0;
     for height in 1..=1000 {
         store.append(&traffic.commit()).unwrap();
-        store.results().append(&checkpoint(height), &[]).unwrap();
+        store.results().append(&checkpoint(height), &Default::default()).unwrap();
     }
     let reader = store.reader();
     for height in (2..1000 - CERTIFICATE_LAG).step_by(2).take(200).chain([996]) {
@@ -111,7 +111,7 @@ fn a_height_is_proven_by_the_nearest_certificate_at_or_above_it() {
 
     store.results().certify(&certificate(1002));
     assert_eq!(reader.proof(Height(1000)).unwrap(), None, "1001 is not executed");
-    store.results().append(&checkpoint(1001), &[]).unwrap();
+    store.results().append(&checkpoint(1001), &Default::default()).unwrap();
     assert_eq!(reader.proof(Height(1000)).unwrap().unwrap().links.len(), 2);
 }
 

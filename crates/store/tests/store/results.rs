@@ -26,7 +26,10 @@ fn execute(store: &Store, heights: RangeInclusive<u64>) {
 }
 
 fn found(height: u64, index: u32) -> Lookup {
-    Lookup::Found { height: Height(height), result: results(height, index + 1).pop().unwrap() }
+    Lookup::Found {
+        height: Height(height),
+        result: results(height, index + 1).envelopes.pop().unwrap(),
+    }
 }
 
 fn check_found(reader: &Reader, heights: RangeInclusive<u64>) {
@@ -95,7 +98,10 @@ fn executing_again_changes_nothing_and_a_different_outcome_is_an_error() {
     assert_eq!(store.reader().executed_heights(), Height(1)..=Height(10));
 
     let other = Checkpoint { work: 1, ..checkpoint(4) };
-    assert!(matches!(store.results().append(&other, &[]), Err(Error::Conflict { .. })));
+    assert!(matches!(
+        store.results().append(&other, &Default::default()),
+        Err(Error::Conflict { .. })
+    ));
 }
 
 #[test]

@@ -9,9 +9,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_consensus::{Evidence, Record, Recovered, Safety, Vote};
 use tallyrun_protocol::{
-    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, CommittedBlock, Digest,
-    EnvelopeResult, Height, Outcome, Qc, Schedule, Signature, StateCertificate, Timestamp, Tip,
-    ValidatorId, View, bls,
+    Aggregate, Batch, BatchBody, Block, BlockBody, BlockResults, Checkpoint, CommittedBlock,
+    Digest, EnvelopeResult, Height, Outcome, Qc, Schedule, Signature, StateCertificate, Timestamp,
+    Tip, ValidatorId, View, bls,
 };
 use tallyrun_store::{Config, Error, Reader, Store};
 use tempfile::TempDir;
@@ -52,14 +52,14 @@ pub fn envelope(height: u64, index: u32) -> Digest {
     Digest::of("envelope", &(height, index))
 }
 
-pub fn results(height: u64, count: u32) -> Vec<EnvelopeResult> {
+pub fn results(height: u64, count: u32) -> BlockResults {
     let result = |index| EnvelopeResult {
         envelope: envelope(height, index),
         first_index: index,
         outcomes: vec![Outcome::Settled],
         created: Vec::new(),
     };
-    (0..count).map(result).collect()
+    BlockResults { envelopes: (0..count).map(result).collect(), notices: Vec::new() }
 }
 
 pub fn checkpoint(height: u64) -> Checkpoint {

@@ -1,7 +1,8 @@
 """Canonical bytes, derived from the type hints of dataclasses.
 
 A dataclass is its fields in order, a union or an enum is numbered by position, and
-``tuple[T, ...]`` is a list. See "Canonical bytes" in docs/wire.md.
+``tuple[T, ...]`` is a list. A class with another form has ``_write`` and ``_read``. See "Canonical
+bytes" in docs/wire.md.
 """
 
 import dataclasses
@@ -48,6 +49,14 @@ def decode_as(hint: Any, data: bytes) -> Any:
 def decode_start(hint: Any, data: bytes) -> Any:
     """Decodes a value from the first bytes, and ignores the rest."""
     return _codec(hint).read(_Source(data))
+
+
+def write_part(out: bytearray, value: object, hint: Any) -> None:
+    _codec(hint).write(out, value)
+
+
+def read_part(source: Any, hint: Any) -> Any:
+    return _codec(hint).read(source)
 
 
 class Canonical:
@@ -106,18 +115,20 @@ def _codec(hint: Any) -> _Codec:
         return _choices(list(arguments[0]))
     if origin is tuple:
         return _list(_codec(arguments[0]))
+    if origin in (types.UnionType, typing.Union) and arguments[1:] == (types.NoneType,):
+        return _option(_codec(arguments[0]))
     if origin in (types.UnionType, typing.Union):
         return _union(arguments)
-    if hint is types.NoneType:
-        return _Codec(lambda out, value: None, lambda source: None)
     if hint is bool:
         return _choice([False, True])
     if hint is bytes:
         return _Codec(_write_bytes, _read_bytes)
     if hint is str:
-        return _Codec(lambda out, text: _write_bytes(out, text.encode()), _read_text)
+        return _Codec(_write_text, _read_text)
     if issubclass(hint, enum.Enum):
         return _choice(list(hint))
+    if hasattr(hint, "_write"):
+        return _Codec(hint._write, hint._read)
     return _struct(hint)
 
 
@@ -149,6 +160,12 @@ def _write_bytes(out: bytearray, value: bytes) -> None:
 
 def _read_bytes(source: _Source) -> bytes:
     return source.take(source.varint())
+
+
+def _write_text(out: bytearray, text: str) -> None:
+    if not isinstance(text, str):
+        raise MalformedError(f"{text!r} is not a string")
+    _write_bytes(out, text.encode())
 
 
 def _read_text(source: _Source) -> str:
@@ -201,8 +218,19 @@ def _choices(options: list[Any]) -> _Codec:
     return _Codec(write, read)
 
 
+def _option(some: _Codec) -> _Codec:
+    is_some = _codec(bool)
+
+    def write(out: bytearray, value: Any) -> None:
+        is_some.write(out, value is not None)
+        if value is not None:
+            some.write(out, value)
+
+    return _Codec(write, lambda source: some.read(source) if is_some.read(source) else None)
+
+
 def _union(variants: tuple[type, ...]) -> _Codec:
-    tag = _choice(sorted(variants, key=lambda variant: variant is not types.NoneType))
+    tag = _choice(list(variants))
 
     def write(out: bytearray, value: Any) -> None:
         tag.write(out, type(value))

@@ -68,12 +68,14 @@ class HedgedRead(Generic[T]):
         done, _ = await asyncio.wait(self._open, timeout=seconds, return_when="FIRST_COMPLETED")
         for task in done:
             if (conclusion := task.result()) is not None:
-                # Those asked earlier have been overtaken.
-                for slow in list(self._open.values())[: list(self._open).index(task)]:
-                    self._roster.blame(slow, "slow", clock_ms(), clock_ms())
+                self._overtaken(list(self._open.values())[: list(self._open).index(task)])
                 return conclusion
             del self._open[task]
         return None
+
+    def _overtaken(self, asked_earlier: list[int]) -> None:
+        for slow in asked_earlier:
+            self._roster.blame(slow, "slow", clock_ms(), clock_ms())
 
     async def _hear(self, validator: int) -> T | None:
         asked = clock_ms()
@@ -88,3 +90,20 @@ class HedgedRead(Generic[T]):
             else:
                 self._roster.rest(validator, failure.problem.retry_after_ms, clock_ms())
             return None
+
+
+class HedgedWait(HedgedRead[T]):
+    """For what may not happen for days, so that a validator is not at fault for saying nothing.
+
+    A liar can hide behind that. So the best validator is always being asked, and others by turns.
+    """
+
+    def _choose(self) -> int | None:
+        best = next(
+            (it for it in self._roster.ranked(clock_ms()) if it not in self._refusals), None
+        )
+        is_first_of_any = self._anywhere and not self._asked
+        return super()._choose() if is_first_of_any or best in self._open.values() else best
+
+    def _overtaken(self, asked_earlier: list[int]) -> None:
+        pass

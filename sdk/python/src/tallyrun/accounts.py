@@ -13,6 +13,8 @@ from .transactions import CASH
 _RECORDS_PER_LEAF = 4
 _INLINE_SECURITIES = 4
 _PAGE_SECURITIES = 20
+# Added to an asset's id in a record, for what is held of it.
+_HELD = 1 << 31
 
 
 @dataclass(frozen=True)
@@ -26,9 +28,20 @@ class Account:
     member: U64
     frozen: bool
     holdings: tuple[Holding, ...]
+    """All that it owns."""
+    held: tuple[Holding, ...]
+    """The part of that which is held for pending instructions."""
 
     def balance(self, asset: int) -> int:
-        return next((held.amount for held in self.holdings if held.asset == asset), 0)
+        """With what is held."""
+        return next((it.amount for it in self.holdings if it.asset == asset), 0)
+
+    def on_hold(self, asset: int) -> int:
+        return next((it.amount for it in self.held if it.asset == asset), 0)
+
+    def available(self, asset: int) -> int:
+        """What it can spend."""
+        return self.balance(asset) - self.on_hold(asset)
 
 
 @dataclass(frozen=True)
@@ -36,6 +49,7 @@ class StateSummary:
     accounts: U64
     accounts_root: Bytes32
     registry: Bytes32
+    instructions: Bytes32
     seen: Bytes32
 
 
@@ -78,20 +92,26 @@ class CertifiedAccount(Canonical):
 
 def _record(account: Account) -> bytes | None:
     """The 64 bytes that stand for the account, unless no ledger could hold it."""
-    holdings = account.holdings
-    if (
-        account.member >> 32
-        or any(held.amount == 0 or held.asset >> 32 for held in holdings)
-        or any(earlier.asset >= later.asset for earlier, later in pairwise(holdings))
-    ):
+    if account.member >> 32 or not _is_sound(account.holdings) or not _is_sound(account.held):
         return None
-    securities = [held for held in holdings if held.asset != CASH]
+    available = {it.asset: it.amount for it in account.holdings}
+    for it in account.held:
+        if it.amount > available.get(it.asset, 0):
+            return None
+        available[it.asset] -= it.amount
+    securities = [Holding(*it) for it in available.items() if it[0] != CASH and it[1]]
+    securities += [Holding(it.asset + _HELD, it.amount) for it in account.held]
     if len(securities) <= _INLINE_SECURITIES:
         count, tail = len(securities), _slots(securities)
     else:
         count, tail = 255, _securities_digest(securities, 0)
-    cash = account.balance(CASH)
+    cash = available.get(CASH, 0)
     return struct.pack("<I?B2xQ48s", account.member, account.frozen, count, cash, tail)
+
+
+def _is_sound(holdings: Sequence[Holding]) -> bool:
+    rising = all(earlier.asset < later.asset for earlier, later in pairwise(holdings))
+    return rising and all(it.amount and it.asset < _HELD for it in holdings)
 
 
 def _slots(securities: Sequence[Holding]) -> bytes:

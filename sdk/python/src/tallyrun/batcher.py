@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Self
 
-from . import transactions
 from ._codec import encode
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
@@ -15,7 +14,7 @@ from .transactions import Transaction
 from .verdicts import Verdict
 
 # That many of the longest entries still fit in an envelope with the most signers.
-_MAX_ENTRIES = 2_000
+_MAX_ENTRIES = 1_200
 
 
 @dataclass(frozen=True)
@@ -66,11 +65,11 @@ class Batcher:
         self.flush()
         await asyncio.gather(*self._sending)
 
-    def add(self, transaction: Transaction, reference: int = 0) -> asyncio.Future[Batched]:
+    def add(self, transaction: Transaction, reference: str = "") -> asyncio.Future[Batched]:
         """Raises ``MalformedError`` at once, so that one bad transaction spoils no envelope."""
         entry = Entry(reference, False, transaction)
         encode(entry)
-        transactions.check(transaction)
+        entry.check()
         loop = asyncio.get_running_loop()
         future: asyncio.Future[Batched] = loop.create_future()
         self._gathered.append((entry, future))

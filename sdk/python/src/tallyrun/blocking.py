@@ -2,15 +2,16 @@
 
 import asyncio
 import threading
-from collections.abc import Coroutine, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, Self, TypeVar
 
 from .accounts import CertifiedAccount
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
 from .keys import Signer
-from .proofs import Executed
-from .transactions import Transaction
+from .notices import PendingInstruction
+from .proofs import CertifiedNotice, Executed
+from .transactions import Instruction, Transaction
 from .verdicts import Verdict
 
 T = TypeVar("T")
@@ -66,9 +67,25 @@ class BlockingClient:
     def follow(
         self, height: int = 1, index: int = 0, *, timeout: float = DEFAULT_TIMEOUT
     ) -> Iterator[Executed]:
-        stream = self._client.follow(height, index, timeout=timeout)
+        return self._iterate(self._client.follow(height, index, timeout=timeout))
 
-        async def step() -> Executed:
+    def ending(
+        self, instruction: Instruction | bytes, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> CertifiedNotice:
+        return self._run(self._client.ending(instruction, timeout=timeout))
+
+    def notices(
+        self, member: int, first: int = 0, *, timeout: float | None = None
+    ) -> Iterator[CertifiedNotice]:
+        return self._iterate(self._client.notices(member, first, timeout=timeout))
+
+    def instructions(
+        self, member: int, *, of_others: bool = False, timeout: float = DEFAULT_TIMEOUT
+    ) -> list[PendingInstruction]:
+        return self._run(self._client.instructions(member, of_others=of_others, timeout=timeout))
+
+    def _iterate(self, stream: AsyncIterator[T]) -> Iterator[T]:
+        async def step() -> T:
             return await anext(stream)
 
         while True:

@@ -16,7 +16,7 @@ import aiohttp
 from ._codec import U64, decode_as, encode
 from ._courier import Courier, on_clock
 from ._delivery import Attempt, Delivery, Terms
-from ._hedged_read import HedgedRead
+from ._hedged_read import HedgedRead, HedgedWait
 from ._link import Link, clock_ms
 from ._roster import Roster
 from .accounts import CertifiedAccount
@@ -24,8 +24,9 @@ from .envelope import Entry, Envelope
 from .errors import DeadlineError, MalformedError, Problem, RefusedError
 from .genesis import Genesis
 from .keys import Signer, read_pass
-from .proofs import Certified, CertifiedBlock, Executed, ExpiryStatement, Fate
-from .transactions import Transaction
+from .notices import PendingInstruction
+from .proofs import Certified, CertifiedBlock, CertifiedNotice, Executed, ExpiryStatement, Fate
+from .transactions import Instruction, Transaction
 from .verdicts import Expired, Unknown, Verdict
 from .verifier import Verifier
 
@@ -40,6 +41,8 @@ _SPREAD_MS = 20
 # A follower whose last block is older than this is catching up.
 _BEHIND_MS = 5_000
 _SHORT_ANSWER_BYTES = 8 << 10
+# A shorter list of instructions is the last.
+_INSTRUCTIONS_PAGE = 1_000
 _PASS_LIFETIME_MS = 600_000
 _MAX_CONNECTIONS_PER_VALIDATOR = 256
 
@@ -119,7 +122,7 @@ class Client:
 
     def sign(self, entries: Iterable[Entry | Transaction], keys: Sequence[Signer]) -> Envelope:
         """Makes a new envelope. To retry, submit it again: signing twice pays twice."""
-        whole = [it if isinstance(it, Entry) else Entry(0, False, it) for it in entries]
+        whole = [it if isinstance(it, Entry) else Entry("", False, it) for it in entries]
         expiry = _now_ms() + self._lifetime_ms
         return Envelope.sign(self.genesis.network, expiry, secrets.randbits(64), whole, keys)
 
@@ -222,6 +225,85 @@ class Client:
 
         return await self._read(ask, timeout)
 
+    async def ending(
+        self, instruction: Instruction | bytes, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> CertifiedNotice:
+        """The notice that says how the instruction, or the one with this id, ended or will end.
+
+        ``DeadlineError`` proves nothing. An instruction whose outcome was a failure has no end.
+        Each call keeps a request open, so to wait for hundreds at once, follow the ``notices``.
+        """
+        id_ = instruction.id if isinstance(instruction, Instruction) else instruction
+
+        def check(answer: bytes) -> CertifiedNotice | None:
+            certified: CertifiedNotice | None = decode_as(CertifiedNotice | None, answer)
+            if certified:
+                self.verifier.ending(certified, id_)
+            return certified
+
+        async def ask(validator: int) -> CertifiedNotice | None:
+            answer = await self._request(validator, f"/v1/endings/{id_.hex()}", {})
+            certified = await _examine(check, answer)
+            self._saw(certified.height if certified else 0)
+            return certified
+
+        return await _conclude(HedgedWait(self._roster, ask, anywhere=False), timeout)
+
+    async def notices(
+        self, member: int, first: int = 0, *, timeout: float | None = None
+    ) -> AsyncGenerator[CertifiedNotice, None]:
+        """The member's notices from the number ``first`` on, without a gap, a repeat or an end.
+
+        Raises ``DeadlineError`` if none arrives for ``timeout``. To resume, pass the number of the
+        last one that you handled plus 1.
+        """
+        encode(member, U64)
+
+        def check(answer: bytes) -> tuple[CertifiedNotice, ...]:
+            page: tuple[CertifiedNotice, ...] = decode_as(tuple[CertifiedNotice, ...], answer)
+            self.verifier.notices(page, member, first)
+            return page
+
+        async def ask(validator: int) -> tuple[CertifiedNotice, ...] | None:
+            path = f"/v1/members/{member}/notices"
+            answer = await self._request(validator, path, {"from": first})
+            return await _examine(check, answer) or None
+
+        behind = False
+        while True:
+            page = await _conclude(HedgedWait(self._roster, ask, anywhere=behind), timeout)
+            self._saw(page[-1].height)
+            for certified in page:
+                yield certified
+            first += len(page)
+            behind = _now_ms() - page[-1].proof.checkpoint.time > _BEHIND_MS
+
+    async def instructions(
+        self, member: int, *, of_others: bool = False, timeout: float = DEFAULT_TIMEOUT
+    ) -> list[PendingInstruction]:
+        """The member's pending instructions, or those of others that wait for it, oldest first.
+
+        This is the word of whichever validators answer, and is not proven.
+        """
+        encode(member, U64)
+        found: list[PendingInstruction] = []
+        deadline = time.monotonic() + timeout
+
+        async def ask(validator: int) -> tuple[PendingInstruction, ...]:
+            height, index = (found[-1].height, found[-1].index + 1) if found else (0, 0)
+            query = {"height": height, "index": index, "min_height": self._min_height}
+            whose = {"whose": "others" if of_others else "own"}
+            path = f"/v1/members/{member}/instructions"
+            answer = await self._request(validator, path, {**query, **whose})
+            page: tuple[PendingInstruction, ...] = decode_as(tuple[PendingInstruction, ...], answer)
+            return page
+
+        while True:
+            page = await self._read(ask, deadline - time.monotonic())
+            found += page
+            if len(page) < _INSTRUCTIONS_PAGE:
+                return found
+
     async def blocks(
         self, height: int, index: int = 0, *, timeout: float = DEFAULT_TIMEOUT
     ) -> tuple[CertifiedBlock, ...]:
@@ -305,13 +387,7 @@ class Client:
         timeout: float,
         anywhere: bool = False,
     ) -> T:
-        read = HedgedRead(self._roster, ask, anywhere)
-        try:
-            async with asyncio.timeout(timeout):
-                return await read.run()
-        except TimeoutError:
-            message = f"no verified answer in {timeout} s (last failure: {read.last_failure})"
-            raise DeadlineError(message) from None
+        return await _conclude(HedgedRead(self._roster, ask, anywhere), timeout)
 
     async def _request(
         self,
@@ -341,6 +417,15 @@ class Client:
 
     def _saw(self, height: int) -> None:
         self._min_height = max(self._min_height, height)
+
+
+async def _conclude(read: HedgedRead[T], timeout: float | None) -> T:
+    try:
+        async with asyncio.timeout(timeout):
+            return await read.run()
+    except TimeoutError:
+        message = f"no verified answer in {timeout} s (last failure: {read.last_failure})"
+        raise DeadlineError(message) from None
 
 
 async def _examine(check: Callable[[bytes], T], answer: bytes) -> T:

@@ -1,12 +1,23 @@
 """An envelope: transactions that are signed, ordered and applied together, at most once."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Self
+from typing import Any, Self
 
 from . import transactions
-from ._codec import U64, Bytes32, Bytes64, Canonical, decode_start, encode
+from ._codec import (
+    U8,
+    U64,
+    Bytes32,
+    Bytes64,
+    Canonical,
+    decode_start,
+    encode,
+    read_part,
+    write_part,
+)
 from ._hashing import digest
 from .errors import MalformedError
 from .keys import Signer, checked_signature
@@ -15,14 +26,44 @@ from .transactions import Transaction
 MAX_BYTES = 256 << 10
 MAX_SIGNERS = 128
 
+_REFERENCE = re.compile("[ -~]{0,35}")
+# The flags of an entry.
+_LINKED, _HAS_TO_REFERENCE = 1, 2
+
 
 @dataclass(frozen=True)
 class Entry:
-    reference: U64
-    """The member's own reference. The ledger only carries it."""
+    reference: str
+    """The member's own, in up to 35 characters. The ledger only carries it."""
     linked: bool
     """Ties this entry to the next, so that both settle or neither does."""
     transaction: Transaction
+    to_reference: str | None = None
+    """Where two members share an entry, as in a trade, the reference of the side of ``to``."""
+
+    def check(self) -> None:
+        """Refuses what makes no sense in any state of the ledger."""
+        for text in (self.reference, self.to_reference or ""):
+            if not isinstance(text, str) or not _REFERENCE.fullmatch(text):
+                raise MalformedError("a reference is up to 35 printable ASCII characters")
+        transactions.check(self.transaction)
+
+    @staticmethod
+    def _write(out: bytearray, entry: "Entry") -> None:
+        has_second = entry.to_reference is not None
+        write_part(out, entry.reference, str)
+        out.append(bool(entry.linked) * _LINKED + has_second * _HAS_TO_REFERENCE)
+        if has_second:
+            write_part(out, entry.to_reference, str)
+        write_part(out, entry.transaction, Transaction)
+
+    @staticmethod
+    def _read(source: Any) -> "Entry":
+        reference, flags = read_part(source, str), read_part(source, U8)
+        if flags > _LINKED + _HAS_TO_REFERENCE:
+            raise MalformedError("an entry has an unknown flag")
+        to_reference = read_part(source, str) if flags & _HAS_TO_REFERENCE else None
+        return Entry(reference, bool(flags & _LINKED), read_part(source, Transaction), to_reference)
 
 
 @dataclass(frozen=True)
@@ -61,7 +102,7 @@ class Envelope(Canonical):
         if entries[-1].linked:
             raise MalformedError("the last transaction is linked to nothing")
         for entry in entries:
-            transactions.check(entry.transaction)
+            entry.check()
 
     @classmethod
     def sign(

@@ -10,7 +10,7 @@ from typing import Any, Self
 from ._codec import U8, U16, U64, Bytes32, Bytes96, encode
 from ._hashing import digest
 from .errors import MalformedError
-from .parties import Quotas, Role
+from .parties import MandateLimits, Quotas, Role
 
 
 @dataclass(frozen=True)
@@ -46,6 +46,7 @@ class Party:
 class Mandate:
     member: U64
     venue: U64
+    limits: MandateLimits
 
 
 @dataclass(frozen=True)
@@ -103,7 +104,7 @@ class Genesis:
             Governors(tuple(map(unhex, governors["keys"])), governors["threshold"]),
             Quotas(**{name: int(value) for name, value in fields["quotas"].items()}),
             tuple(Party(Role(party["role"]), unhex(party["key"])) for party in fields["parties"]),
-            tuple(Mandate(**mandate) for mandate in fields["mandates"]),
+            tuple(map(_mandate, fields["mandates"])),
             tuple(Asset(**asset) for asset in fields["assets"]),
             FileOpening(unhex(opening["file"]["digest"]))
             if "file" in opening
@@ -114,3 +115,9 @@ class Genesis:
     def network(self) -> bytes:
         """The network's id, which every signature in it covers."""
         return digest("genesis", encode(self))
+
+
+def _mandate(fields: dict[str, Any]) -> Mandate:
+    given = fields.get("limits", {}).items()
+    limits = MandateLimits(**{name: int(limit) for name, limit in given if limit is not None})
+    return Mandate(fields["member"], fields["venue"], limits)

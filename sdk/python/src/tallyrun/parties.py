@@ -17,7 +17,20 @@ class Quotas:
     accounts: U64
     holdings: U64
     assets: U64
+    instructions: U64
     bytes_per_day: U64
+
+
+@dataclass(frozen=True)
+class MandateLimits:
+    """How far a venue may go. Without both daily limits it can take all cash or securities."""
+
+    until: U64 | None = None
+    """The last block time at which the mandate is in force, in milliseconds since 1970."""
+    cash_per_day: U64 | None = None
+    """The most that the venue can make the member pay in a day (UTC)."""
+    units_per_day: U64 | None = None
+    """The most units of securities that it can make the member deliver in a day."""
 
 
 @dataclass(frozen=True)

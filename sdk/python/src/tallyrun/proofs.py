@@ -8,6 +8,8 @@ from functools import cached_property
 from ._codec import U16, U32, U64, Bytes32, Bytes64, Bytes96, Canonical, encode
 from ._hashing import Path, digest
 from .envelope import Entry, Envelope
+from .notices import End, Notice
+from .transactions import Instruction
 
 
 class Outcome(enum.StrEnum):
@@ -32,6 +34,15 @@ class Outcome(enum.StrEnum):
     ASSETS_QUOTA = enum.auto()
     BYTES_QUOTA = enum.auto()
     MOTIONS_QUOTA = enum.auto()
+    DUPLICATE_INSTRUCTION = enum.auto()
+    UNKNOWN_INSTRUCTION = enum.auto()
+    VALIDITY_ENDED = enum.auto()
+    MISMATCH_SIDE = enum.auto()
+    MISMATCH_ASSET = enum.auto()
+    MISMATCH_QUANTITY = enum.auto()
+    MISMATCH_CASH = enum.auto()
+    INSTRUCTIONS_QUOTA = enum.auto()
+    MANDATE_EXCEEDED = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -107,6 +118,25 @@ class Certified(Canonical):
 
 
 @dataclass(frozen=True)
+class CertifiedNotice(Canonical):
+    """Some of a member's instructions have ended, in these ways. Proven and final."""
+
+    notice: Notice
+    path: Path
+    proof: CheckpointProof
+
+    @property
+    def height(self) -> int:
+        return self.proof.checkpoint.height
+
+    def end_of(self, instruction: Instruction) -> End | None:
+        return next((it.end for it in self.notice.endings if it.instruction == instruction), None)
+
+    def __repr__(self) -> str:
+        return f"CertifiedNotice(height={self.height}, {self.notice})"
+
+
+@dataclass(frozen=True)
 class ExpiryStatement:
     validator: U16
     envelope: Bytes32
@@ -149,6 +179,8 @@ class Executed:
 @dataclass(frozen=True)
 class CertifiedBlock:
     results: tuple[EnvelopeResult, ...]
+    notices: tuple[Notice, ...]
+    """The instructions that ended in it."""
     envelope_bytes: tuple[bytes, ...]
     proof: CheckpointProof
 

@@ -14,6 +14,7 @@ from .genesis import Genesis
 from .proofs import (
     Certified,
     CertifiedBlock,
+    CertifiedNotice,
     Checkpoint,
     CheckpointProof,
     ExpiryStatement,
@@ -48,12 +49,26 @@ class Verifier:
         _require(read.id == account and read.height >= min_height, _OTHER_SUBJECT)
         _require(read.state_root() == self._checkpoint(read.proof).state_root, _OTHER_ROOT)
 
+    def ending(self, certified: CertifiedNotice, instruction: bytes) -> None:
+        """``instruction`` is its id."""
+        ids = (ending.instruction.id for ending in certified.notice.endings)
+        _require(instruction in ids, _OTHER_SUBJECT)
+        self._notice(certified)
+
+    def notices(self, notices: Sequence[CertifiedNotice], member: int, first: int) -> None:
+        """They must be the member's from the number ``first`` on, without a gap."""
+        for number, certified in enumerate(notices, first):
+            notice = certified.notice
+            _require((notice.member, notice.number) == (member, number), _OTHER_SUBJECT)
+            self._notice(certified)
+
     def blocks(self, blocks: Sequence[CertifiedBlock], height: int, index: int = 0) -> None:
         """The blocks must hold every transaction from ``height`` and ``index`` on."""
         for block in blocks:
             _require(block.height == height, _OTHER_SUBJECT)
             results, root = block.results, self._checkpoint(block.proof).results_root
-            _require(tree_root([result.leaf for result in results]) == root, _OTHER_ROOT)
+            leaves = [it.leaf for it in results] + [it.leaf for it in block.notices]
+            _require(tree_root(leaves) == root, _OTHER_ROOT)
             wanted = sum(result.first_index + len(result.outcomes) > index for result in results)
             _require(wanted <= len(block.envelope_bytes) <= len(results), "envelopes are missing")
             pairs = zip(reversed(block.envelope_bytes), reversed(results), strict=False)
@@ -77,6 +92,10 @@ class Verifier:
         signed = self._statement(_CHECKPOINT + certificate.checkpoint.id)
         authentic = _bls.verifies(signers, signed, certificate.signature, _bls.SIGNATURE)
         _require(authentic, "the signature does not verify")
+
+    def _notice(self, certified: CertifiedNotice) -> None:
+        root = self._checkpoint(certified.proof).results_root
+        _require(certified.path.root(certified.notice.leaf) == root, _OTHER_ROOT)
 
     def _checkpoint(self, proof: CheckpointProof) -> Checkpoint:
         chain = pairwise([*proof.links, proof.certificate.checkpoint])

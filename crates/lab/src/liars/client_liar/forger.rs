@@ -6,6 +6,7 @@ use tallyrun_protocol::{
     CheckpointProof, Digest, EnvelopeResult, ExpiryStatement, Height, Holding, Outcome,
     StateCertificate, Timestamp, ValidatorId,
     api::{Fate, Receipt},
+    results_tree,
 };
 
 use crate::liars::Rogue;
@@ -100,8 +101,10 @@ impl Forger {
             (5, _) if !forged.results.is_empty() => forged.results.iter_mut().for_each(flip),
             _ => {
                 forged.results.iter_mut().for_each(flip);
-                let (root, state) =
-                    (EnvelopeResult::tree(&forged.results).root(), self.rogue.any_digest());
+                let (root, state) = (
+                    results_tree(&forged.results, &forged.notices).root(),
+                    self.rogue.any_digest(),
+                );
                 self.certify(&mut forged.proof, |it| {
                     (it.results_root, it.state_root) = (root, state)
                 });

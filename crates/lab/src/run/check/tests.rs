@@ -21,7 +21,7 @@ struct History {
 fn payment(nonce: u64) -> Envelope {
     let (to, asset) = (AccountId(121), AssetId::CASH);
     let transaction = Transaction::Transfer { from: PAYER, to, asset, quantity: 10 };
-    let entries = vec![Entry { reference: 0, linked: false, transaction }];
+    let entries = vec![Entry::new(transaction)];
     Keyring::new(Digest::ZERO).seal(PartyId(20), Timestamp(0), nonce, entries).unwrap()
 }
 
@@ -74,7 +74,7 @@ impl History {
             block: Digest::ZERO,
             time: Timestamp(0),
             work: 0,
-            results_root: EnvelopeResult::tree(&results).root(),
+            results_root: tallyrun_protocol::results_tree(&results, &[]).root(),
             state_root: Digest::ZERO,
             previous: self.chain.last().map_or(Digest::ZERO, |last| last.proof.checkpoint().id()),
         };
@@ -82,7 +82,12 @@ impl History {
         let quorum = Aggregate { signers: Default::default(), signature };
         let certificate = StateCertificate { checkpoint, quorum };
         let proof = CheckpointProof { links: Vec::new(), certificate };
-        self.chain.push(CertifiedBlock { results, envelopes: vec![envelope], proof });
+        self.chain.push(CertifiedBlock {
+            results,
+            notices: Vec::new(),
+            envelopes: vec![envelope],
+            proof,
+        });
         &self.chain[self.chain.len() - 1]
     }
 

@@ -6,7 +6,7 @@ use schemars::{
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value, json};
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedBlock,
+    CertifiedAccount, CertifiedBlock, CertifiedNotice,
     api::{Code, Fate, Health},
     codec,
     json::MAX_EXACT,
@@ -54,9 +54,10 @@ fn signed_format(schema: &mut schemars::Schema) {
     schema.ensure_object().entry("maximum").or_insert(maximum.into());
 }
 
-fn examples() -> [(&'static str, Value); 9] {
+fn examples() -> [(&'static str, Value); 13] {
     let vectors: Value = serde_json::from_str(VECTORS).expect("the vectors are JSON");
     let (genesis, fates) = (&vectors["genesis"], &vectors["fates"]);
+    let instruction = &vectors["instruction"]["json"];
     let fates = [&fates["certified"][0], &fates["committed"], &fates["expired"], &fates["pending"]];
     [
         ("Envelope", json!([vectors["envelopes"][0]["json"]])),
@@ -66,6 +67,10 @@ fn examples() -> [(&'static str, Value); 9] {
             json!([decoded::<CertifiedAccount>(&vectors["accounts"][0]["bytes"])]),
         ),
         ("CertifiedBlock", json!([decoded::<CertifiedBlock>(&vectors["block"])])),
+        ("CertifiedNotice", json!([decoded::<CertifiedNotice>(&vectors["notices"][0]["bytes"])])),
+        ("Instruction", json!([instruction])),
+        ("PendingInstruction", json!([{ "height": 300, "index": 4, "instruction": instruction }])),
+        ("MandateLimits", json!([genesis["mandates"][0]["limits"]])),
         ("Genesis", json!([genesis])),
         ("Party", json!([genesis["parties"][0]])),
         ("Asset", json!([genesis["assets"][0]])),

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Batch, Block, Checkpoint, EnvelopeResult, Height, Qc, codec};
+use tallyrun_protocol::{Batch, Block, Checkpoint, EnvelopeResult, Height, Notice, Qc, codec};
 use tallyrun_store::{Error, Reader};
 
 /// A page ends with the height that takes it past either of these.
@@ -30,13 +30,14 @@ pub struct Reply {
     pub is_last: bool,
 }
 
-/// A height is sent as its heading, its batches, its results and an end.
+/// A height is sent as its heading, its batches, its results, its notices and an end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Part {
     Heading(Box<Heading>),
     /// The batches come in the reverse of their order, because each vouches for the one before it.
     Batch(Batch),
     Result(EnvelopeResult),
+    Notice(Notice),
     End,
 }
 
@@ -86,7 +87,8 @@ fn parts_of(height: Height, history: &Reader) -> Result<Option<Vec<Part>>, Error
     let heading = Heading { checkpoint, block: committed.block, qc: committed.qc, parent };
     let mut parts = vec![Part::Heading(heading.into())];
     parts.extend(committed.batches.into_iter().rev().map(Part::Batch));
-    parts.extend(results.into_iter().map(Part::Result));
+    parts.extend(results.envelopes.into_iter().map(Part::Result));
+    parts.extend(results.notices.into_iter().map(Part::Notice));
     parts.push(Part::End);
     Ok(Some(parts))
 }

@@ -5,8 +5,9 @@
 //! it. A block names its parent and the last batch of each lane, and a batch the one before it. Only
 //! the signatures in a block's QC and certificate are covered by no digest, so those are verified.
 
+use tallyrun_ledger::REMOVALS_PER_BLOCK;
 use tallyrun_protocol::{
-    Batch, CommittedBlock, Committee, Digest, EnvelopeResult, Parameters, StateCertificate, Tip,
+    Batch, BlockResults, CommittedBlock, Committee, Digest, Parameters, StateCertificate, Tip,
 };
 use tallyrun_store::WholeHeight;
 
@@ -29,6 +30,7 @@ pub struct Page<'a> {
     /// Results cannot be checked until a height ends. A transaction's are shorter than twice the
     /// transaction, which bounds what a source can make us hold meanwhile.
     max_result_bytes: u64,
+    max_notice_bytes: u64,
     /// The id of the checkpoint that is to come next.
     expected: Digest,
     /// Many blocks in a row can carry the same certificate.
@@ -44,8 +46,9 @@ struct Partial {
     lanes: Vec<(Tip, Tip)>,
     /// For each lane, the latest first.
     batches: Vec<Vec<Batch>>,
-    results: Vec<EnvelopeResult>,
+    results: BlockResults,
     result_bytes: u64,
+    notice_bytes: u64,
     bytes: u64,
 }
 
@@ -54,6 +57,7 @@ impl<'a> Page<'a> {
         Self {
             committee,
             max_result_bytes: parameters.max_block_work.saturating_mul(2),
+            max_notice_bytes: max_notice_bytes(parameters),
             expected: top,
             verified: None,
             partial: None,
@@ -93,7 +97,15 @@ impl<'a> Page<'a> {
                 if partial.result_bytes > self.max_result_bytes {
                     return Err(Falsehood::Results);
                 }
-                partial.results.push(result);
+                partial.results.envelopes.push(result);
+                self.partial = Some(partial);
+            }
+            (Part::Notice(notice), Some(mut partial)) => {
+                partial.notice_bytes += bytes;
+                if partial.notice_bytes > self.max_notice_bytes {
+                    return Err(Falsehood::Results);
+                }
+                partial.results.notices.push(notice);
                 self.partial = Some(partial);
             }
             (Part::End, Some(partial)) => {
@@ -138,12 +150,19 @@ impl<'a> Page<'a> {
         Ok(Partial {
             lanes: block.cut.iter().copied().zip(ends).collect(),
             batches: vec![Vec::new(); block.cut.len()],
-            results: Vec::new(),
+            results: BlockResults::default(),
             result_bytes: 0,
+            notice_bytes: 0,
             bytes: 0,
             heading,
         })
     }
+}
+
+/// An ending takes under 160 bytes, even with a notice to itself. A cancellation takes 7 bytes or more
+/// and brings two endings about: its own, and an expiry. An instruction brings three, and is twice as long.
+fn max_notice_bytes(parameters: &Parameters) -> u64 {
+    (parameters.max_block_work / 7 * 2 + REMOVALS_PER_BLOCK as u64).saturating_mul(160)
 }
 
 impl Partial {
@@ -161,7 +180,7 @@ impl Partial {
         if self.lanes.iter().any(|(next, end)| next != end) {
             return Err(Falsehood::Batches);
         }
-        if EnvelopeResult::tree(&self.results).root() != checkpoint.results_root {
+        if self.results.tree().root() != checkpoint.results_root {
             return Err(Falsehood::Results);
         }
         let lanes = block.lane_order().map(|lane| std::mem::take(&mut self.batches[lane.index()]));

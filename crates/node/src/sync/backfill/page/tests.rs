@@ -1,7 +1,7 @@
 use tallyrun_consensus::genesis_block;
 use tallyrun_protocol::{
-    Aggregate, BatchBody, Block, BlockBody, Checkpoint, Genesis, Height, Outcome, Qc, Signature,
-    Statement, Timestamp, ValidatorId, bls, codec, development,
+    Aggregate, BatchBody, Block, BlockBody, Checkpoint, EnvelopeResult, Genesis, Height, Notice,
+    Outcome, PartyId, Qc, Signature, Statement, Timestamp, ValidatorId, bls, codec, development,
 };
 
 use super::*;
@@ -14,7 +14,7 @@ struct Truth {
 }
 
 impl Truth {
-    /// Each block orders two batches of lane 0, and has two results.
+    /// Each block orders two batches of lane 0, and has two results and a notice.
     fn new() -> Self {
         let genesis = development::genesis(4, 0, Timestamp(0));
         let committee = Committee::new(&genesis).unwrap();
@@ -38,13 +38,14 @@ impl Truth {
                 Block::new(BlockBody { height, parent: parent.id(), cut, certificate, ..body });
             let vote = Statement::Vote { view: block.view, block: block.id() };
             let qc = Qc { view: block.view, block: block.id(), quorum: sign(&committee, vote) };
-            let results = vec![result(height.0 as u32), result(7)];
+            let envelopes = vec![result(height.0 as u32), result(7)];
+            let results = BlockResults { envelopes, notices: vec![notice(height.0)] };
             let checkpoint = Checkpoint {
                 height,
                 block: block.id(),
                 time: block.time,
                 work: 0,
-                results_root: EnvelopeResult::tree(&results).root(),
+                results_root: results.tree().root(),
                 state_root: Digest::ZERO,
                 previous: previous.map_or(Digest::ZERO, |previous| previous.id()),
             };
@@ -66,7 +67,8 @@ impl Truth {
             let parent = self.heights.get(nth + 1).map(|it| it.committed.block.clone());
             parts.push(Part::Heading(Heading { checkpoint, block, qc, parent }.into()));
             parts.extend(batches.into_iter().rev().map(Part::Batch));
-            parts.extend(results.into_iter().map(Part::Result).chain([Part::End]));
+            parts.extend(results.envelopes.into_iter().map(Part::Result));
+            parts.extend(results.notices.into_iter().map(Part::Notice).chain([Part::End]));
         }
         parts
     }
@@ -79,6 +81,10 @@ impl Truth {
 fn result(first_index: u32) -> EnvelopeResult {
     let outcomes = vec![Outcome::Settled; 100];
     EnvelopeResult { envelope: Digest::ZERO, first_index, outcomes, created: Vec::new() }
+}
+
+fn notice(number: u64) -> Notice {
+    Notice { member: PartyId(0), number, endings: Vec::new() }
 }
 
 fn sign(committee: &Committee, statement: Statement) -> Aggregate {

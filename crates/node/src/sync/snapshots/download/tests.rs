@@ -63,7 +63,7 @@ impl Truth {
         let mut block = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
         for to in (0..accounts).map(AccountId) {
             let issue = |asset| Transaction::Issue { to, asset: AssetId(asset), quantity: 1 << 45 };
-            let entry = |asset| Entry { reference: 0, linked: false, transaction: issue(asset) };
+            let entry = |asset| Entry::new(issue(asset));
             let (entries, key) = ((1..=1000).map(entry).collect(), development::party_key(ISSUER));
             let expiry = block.time + 1_000;
             let envelope = Envelope::sign(genesis.network(), expiry, 0, entries, &[&key]).unwrap();

@@ -1,0 +1,211 @@
+//! Instructions on the command line: their terms, how they are shown, and waiting for their end.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use clap::builder::TypedValueParser;
+use serde::Serialize;
+use serde_json::json;
+use tallyrun_client::{ReadError, now};
+use tallyrun_protocol::{
+    AccountId, AssetId, CertifiedNotice, Digest, End, Ending, Entry, Height, Instruction, PartyId,
+    Side, Timestamp, TradeId, Transaction,
+    api::{PendingInstruction, Whose},
+};
+
+use crate::{
+    assets::Assets,
+    output::{Exit, Output},
+    report::witnesses,
+    session::Session,
+    transact::Amount,
+};
+
+/// The end of the year 9999, after which RFC 3339 has no dates.
+const LAST_DATE: Timestamp = Timestamp(253_402_300_799_999);
+
+#[derive(clap::Args)]
+pub struct Terms {
+    /// Whether you give the security or get it
+    #[arg(value_parser = side())]
+    side: Side,
+    #[command(flatten)]
+    amount: Amount,
+    /// What the receiver pays in all. Leave it out for a delivery free of payment
+    #[arg(long, value_name = "AMOUNT")]
+    cash: Option<String>,
+    /// Your own account
+    #[arg(long)]
+    account: AccountId,
+    /// The other member's party id
+    #[arg(long, value_name = "MEMBER")]
+    counterparty: PartyId,
+    /// What both of you call the trade, in up to 52 characters. You can use it once with that member
+    #[arg(long, value_name = "ID")]
+    trade: TradeId,
+    /// When it expires if it has not matched, such as 2027-03-01T16:00:00Z or, from now, 90m
+    #[arg(long, value_name = "TIME", default_value = "1d", value_parser = time_or_duration)]
+    valid_until: Timestamp,
+    /// Set your own leg aside while the instruction is pending, so that nothing else can spend it
+    #[arg(long)]
+    hold: bool,
+}
+
+fn side() -> impl TypedValueParser<Value = Side> {
+    clap::builder::PossibleValuesParser::new(["deliver", "receive"])
+        .try_map(|name| serde_json::from_value::<Side>(name.into()))
+}
+
+impl Terms {
+    pub async fn instruction(&self, session: &Session, assets: &Assets) -> Result<Instruction> {
+        let Self { side, ref amount, account, counterparty, trade, valid_until, hold, .. } = *self;
+        let (asset, quantity) = amount.resolve(assets)?;
+        let cash = self.cash.as_deref().unwrap_or("0");
+        let cash = assets.cash_for(assets.unit(&amount.asset)?).amount(cash)?;
+        let read = session.account(account, Height(0)).await?.state.account;
+        let member = read.with_context(|| format!("there is no account {account}"))?.member;
+        Ok(Instruction {
+            member,
+            side,
+            account,
+            counterparty,
+            asset,
+            quantity,
+            cash,
+            trade,
+            valid_until,
+            hold,
+        })
+    }
+}
+
+pub fn time(text: &str) -> Result<Timestamp> {
+    let time = humantime::parse_rfc3339(text).ok();
+    let time =
+        time.with_context(|| format!("`{text}` is not a time such as 2027-03-01T16:00:00Z"))?;
+    Ok(Timestamp(time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?))
+}
+
+pub fn time_or_duration(text: &str) -> Result<Timestamp> {
+    match humantime::parse_duration(text) {
+        Ok(duration) => Ok(now() + duration.as_millis().try_into()?),
+        Err(_) => time(text),
+    }
+}
+
+pub fn show_time(time: Timestamp) -> String {
+    if time > LAST_DATE {
+        return format!("{time} ms since 1970");
+    }
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(time.0))
+        .to_string()
+}
+
+pub fn id_of(entry: &Entry) -> Option<Digest> {
+    match &entry.transaction {
+        Transaction::Instruct(instruction) => Some(instruction.id()),
+        _ => None,
+    }
+}
+
+pub fn describe(instruction: &Instruction, assets: &Assets) -> String {
+    let Instruction {
+        member,
+        side,
+        account,
+        counterparty,
+        asset,
+        quantity,
+        cash,
+        trade,
+        valid_until,
+        hold,
+    } = *instruction;
+    let amount = assets.show(asset, quantity);
+    let movement = match side {
+        Side::Deliver => format!("delivers {amount} from account {account} to"),
+        Side::Receive => format!("receives {amount} into account {account} from"),
+    };
+    let payment = match cash {
+        0 => "free of payment".into(),
+        _ => format!("against {}", assets.show(AssetId::CASH, cash)),
+    };
+    let (hold, until) = (if hold { ", with a hold," } else { "," }, show_time(valid_until));
+    format!(
+        "trade {trade:?}: member {member} {movement} member {counterparty} {payment}{hold} valid until {until}"
+    )
+}
+
+pub async fn list(member: PartyId, session: &Session, output: Output) -> Result<()> {
+    let ask = |whose| session.client.instructions(member, whose, session.timeout);
+    let (own, others) = tokio::try_join!(ask(Whose::Own), ask(Whose::Others))
+        .context("cannot list the instructions; see `tallyrun status`")?;
+    let assets = Assets::current(session).await;
+    let section = |heading: String, list: &[PendingInstruction]| {
+        let items = list.iter().map(|PendingInstruction { instruction, .. }| {
+            format!("\n  {}\n    instruction {}", describe(instruction, &assets), instruction.id())
+        });
+        format!("{heading}: {}{}", list.len(), String::from_iter(items))
+    };
+    let text = format!(
+        "{}\n{}",
+        section(format!("pending instructions of member {member}"), &own),
+        section(format!("instructions that wait for member {member}"), &others)
+    );
+    output.print(&json!({ "own": own, "others": others }), text);
+    Ok(())
+}
+
+pub async fn wait(id: Digest, session: &Session, assets: &Assets, output: Output) -> Result<Exit> {
+    match session.client.ending_by_id(id, session.timeout).await {
+        Ok(certified) => {
+            let report =
+                EndingReport::of(Some(id), certified).expect("the client has checked this");
+            output.print(&report, report.text(assets));
+            Ok(if matches!(report.ending.end, End::Settled { .. }) {
+                Exit::Done
+            } else {
+                Exit::NotSettled
+            })
+        }
+        Err(ReadError::TimedOut(_)) => {
+            let text = format!("no end is known yet. To go on waiting:\n  tallyrun ending {id}");
+            output.print(&json!({ "id": id, "end": null }), text);
+            Ok(Exit::NotKnown)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// How one instruction ended. `tallyrun verify` reads the JSON back.
+#[derive(Serialize)]
+pub struct EndingReport {
+    id: Digest,
+    height: Height,
+    #[serde(flatten)]
+    ending: Ending,
+    #[serde(flatten)]
+    certified: CertifiedNotice,
+}
+
+impl EndingReport {
+    /// Without an id, it is of the notice's first instruction.
+    pub fn of(id: Option<Digest>, certified: CertifiedNotice) -> Option<Self> {
+        let mut endings = certified.notice.endings.iter();
+        let ending = *endings.find(|it| id.is_none_or(|id| it.instruction.id() == id))?;
+        Some(Self { id: ending.instruction.id(), height: certified.height(), ending, certified })
+    }
+
+    pub fn text(&self, assets: &Assets) -> String {
+        let Self { height, ending: Ending { instruction, end }, certified, .. } = self;
+        let detail = match end {
+            End::Settled { index, other_account } => {
+                format!(", index {index}, with account {other_account}")
+            }
+            End::Cancelled { index } => format!(", index {index}"),
+            End::Expired => String::new(),
+        };
+        let (what, proof) = (describe(instruction, assets), witnesses(&certified.proof));
+        format!("{}: {what}\n  height {height}{detail}, {proof}", end.name())
+    }
+}

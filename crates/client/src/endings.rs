@@ -1,0 +1,154 @@
+//! Waits for instructions to end.
+//!
+//! An instruction may be pending for days, so a validator that says nothing is not at fault, and a liar
+//! can hide behind that. Therefore the best validator is always being asked, and for as long as there
+//! is no news, another is asked every so often too. Nobody is blamed for having been slower.
+
+use std::{collections::VecDeque, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::seq::IteratorRandom;
+use tallyrun_protocol::{CertifiedNotice, Digest, Instruction, PartyId};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{
+    Client, Failure, ReadError, now,
+    policy::Fault,
+    read::{BEHIND_MS, PATIENCE},
+};
+
+/// The least time between two questions to the best validator that bring nothing.
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Follows one member's notices without a gap or a repeat, from whichever validators work.
+pub struct NoticeFollower {
+    client: Client,
+    member: PartyId,
+    /// Where the next page starts.
+    number: u64,
+    page: VecDeque<CertifiedNotice>,
+    start: Start,
+}
+
+/// Whom a wait asks at once.
+#[derive(Clone, Copy)]
+enum Start {
+    Best,
+    /// This one had news before the best did, last time.
+    BestAnd(usize),
+    /// So that a liar cannot hold a follower back by trickling old notices.
+    Anybody,
+}
+
+impl NoticeFollower {
+    /// The next notice. After an error or a cancellation it can simply be called again, and timing out
+    /// is normal for a member whose instructions do not end.
+    pub async fn next(&mut self, within: Duration) -> Result<CertifiedNotice, ReadError> {
+        if self.page.is_empty() {
+            let ask = |validator| self.client.ask_notices(validator, self.member, self.number);
+            let (start, page) = self.client.wait_for_news(self.start, within, ask).await?;
+            let last = page.last().expect("news is not empty");
+            let is_behind = now().since(last.proof.checkpoint().time) > BEHIND_MS;
+            self.start = if is_behind { Start::Anybody } else { start };
+            (self.number, self.page) = (last.notice.number + 1, page.into());
+        }
+        Ok(self.page.pop_front().expect("news is not empty"))
+    }
+}
+
+impl Client {
+    /// The notice that says how the instruction ended, be that long ago or within the time. Timing out
+    /// proves nothing. An instruction whose outcome was a failure was never kept, and has no end.
+    ///
+    /// Each call keeps a request open. To wait for hundreds at once, follow the [notices](Self::notices).
+    pub async fn ending(
+        &self,
+        instruction: &Instruction,
+        within: Duration,
+    ) -> Result<CertifiedNotice, ReadError> {
+        self.ending_by_id(instruction.id(), within).await
+    }
+
+    /// The same for one who has only the instruction's id.
+    pub async fn ending_by_id(
+        &self,
+        id: Digest,
+        within: Duration,
+    ) -> Result<CertifiedNotice, ReadError> {
+        let ask = |validator| self.ask_ending(validator, id);
+        Ok(self.wait_for_news(Start::Best, within, ask).await?.1.remove(0))
+    }
+
+    /// How each of the member's instructions ends, from the notice with the number `from` on. A member
+    /// that stores the next number together with what it has done misses none, and gets none twice.
+    pub fn notices(&self, member: PartyId, from: u64) -> NoticeFollower {
+        let (client, page) = (self.clone(), VecDeque::new());
+        NoticeFollower { client, member, number: from, page, start: Start::Best }
+    }
+
+    /// The first answer that is not empty, and how to begin the next wait.
+    async fn wait_for_news<F: Future<Output = Result<Vec<CertifiedNotice>, Failure>>>(
+        &self,
+        start: Start,
+        within: Duration,
+        ask: impl Fn(usize) -> F,
+    ) -> Result<(Start, Vec<CertifiedNotice>), ReadError> {
+        let shared = &*self.0;
+        let mut deadline = std::pin::pin!(sleep(within));
+        let put = |validator| {
+            let (asked, answer) = (shared.ms(), ask(validator));
+            async move { (validator, asked, answer.await) }
+        };
+        let (mut questions, mut open) = (FuturesUnordered::new(), Vec::new());
+        let (mut refusers, mut last_failure) = (Vec::new(), None);
+        let (at_once, later) = (Instant::now(), Instant::now() + PATIENCE);
+        let (mut best_due, mut other_due, mut favourite) = match start {
+            Start::Best => (at_once, later, None),
+            Start::BestAnd(other) => (at_once, at_once, Some(other)),
+            Start::Anybody => (later, at_once, None),
+        };
+        loop {
+            let best = self.source(false, |validator| !refusers.contains(&validator));
+            let idle_best = best.filter(|best| !open.contains(best));
+            if let Some(best) = idle_best.filter(|_| Instant::now() >= best_due) {
+                questions.push(put(best));
+                open.push(best);
+                best_due = Instant::now() + PAUSE;
+            }
+            if Instant::now() >= other_due {
+                let is_free = |it: &usize| !open.contains(it) && !refusers.contains(it);
+                let any = || (0..shared.links.len()).filter(is_free).choose(&mut rand::rng());
+                if let Some(other) = favourite.take().filter(is_free).or_else(any) {
+                    questions.push(put(other));
+                    open.push(other);
+                }
+                other_due = Instant::now() + PATIENCE;
+            }
+            let is_idle = best.is_some_and(|best| !open.contains(&best));
+            let (validator, asked, answer) = tokio::select! {
+                Some(answered) = questions.next() => answered,
+                () = sleep_until(if is_idle { best_due.min(other_due) } else { other_due }) => continue,
+                () = &mut deadline => return Err(ReadError::TimedOut(last_failure)),
+            };
+            open.retain(|&other| other != validator);
+            let failure = match answer {
+                Ok(news) if news.is_empty() => continue,
+                Ok(news) if Some(validator) == best => return Ok((Start::Best, news)),
+                Ok(news) => return Ok((Start::BestAnd(validator), news)),
+                Err(failure) => failure,
+            };
+            let (mut roster, now) = (shared.roster.lock(), shared.ms());
+            match &failure {
+                Failure::Refused(problem) => match problem.retry_after_ms {
+                    Some(pause_ms) => roster.rest(validator, pause_ms, now),
+                    None if refusers.len() + 1 == shared.links.len() => {
+                        return Err(ReadError::Refused(problem.clone()));
+                    }
+                    None => refusers.push(validator),
+                },
+                _ => roster.blame(validator, Fault::Failed, asked, now),
+            }
+            (last_failure, best_due) = (Some(failure), best_due.min(Instant::now() + PAUSE));
+        }
+    }
+}

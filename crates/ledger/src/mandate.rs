@@ -1,0 +1,107 @@
+//! Mandates, and the counting of what their venues use in a day.
+//!
+//! A limited mandate is in every trade of its member, so its count is as hot as a market account, and
+//! is handled like one. While a block runs, what is left of each limit is a scratch counter that
+//! trades debit. Nobody reads it, so while it covers the block's trades their order does not matter,
+//! and once it runs out they are only checked in order, not run again.
+
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{MandateLimits, PartyId, Timestamp, api::MandateStatus};
+
+use crate::{Balance, Books};
+
+/// What a side of a trade gives, and so the limit that it counts against.
+#[derive(Clone, Copy)]
+pub(crate) enum Leg {
+    Cash,
+    Units,
+}
+
+/// A mandate that is in force.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    limits: MandateLimits,
+    day: u64,
+    /// For each [`Leg`], on that day and before the current block.
+    used: [u64; 2],
+    /// For each leg that is limited, the counter of what is left. It is made anew for each block.
+    #[serde(skip)]
+    left: [Option<Balance>; 2],
+}
+
+impl Grant {
+    pub fn new(limits: MandateLimits) -> Self {
+        Self { limits, day: 0, used: [0; 2], left: [None; 2] }
+    }
+
+    /// A grant in the middle of a block. Granting again gives the venue nothing back.
+    pub fn replacing(
+        earlier: Option<Self>,
+        limits: MandateLimits,
+        books: &mut impl Books,
+        now: Timestamp,
+    ) -> Self {
+        let earlier = earlier.map_or(Self::new(limits), |it| it.counted(books, now));
+        Self { limits, ..earlier }.with_counters(books, now)
+    }
+
+    #[inline]
+    pub fn left(&self, leg: Leg) -> Option<Balance> {
+        self.left[leg as usize]
+    }
+
+    pub fn has_ended(&self, now: Timestamp) -> bool {
+        self.limits.until.is_some_and(|until| until < now)
+    }
+
+    pub fn is_counted(&self) -> bool {
+        self.daily_limits() != [None; 2]
+    }
+
+    pub fn status(&self, venue: PartyId, now: Timestamp) -> MandateStatus {
+        let [cash_today, units_today] = self.used_on(now);
+        MandateStatus { venue, limits: self.limits, cash_today, units_today }
+    }
+
+    fn daily_limits(&self) -> [Option<u64>; 2] {
+        [self.limits.cash_per_day, self.limits.units_per_day]
+    }
+
+    fn used_on(&self, now: Timestamp) -> [u64; 2] {
+        if self.day == now.day() { self.used } else { [0; 2] }
+    }
+
+    fn with_counters(self, books: &mut impl Books, now: Timestamp) -> Self {
+        let (limits, used) = (self.daily_limits(), self.used_on(now));
+        let left = |leg: usize| Some(books.scratch(limits[leg]?.saturating_sub(used[leg])));
+        Self { left: std::array::from_fn(left), ..self }
+    }
+
+    /// With what the block has taken from its counters so far.
+    fn counted(self, books: &impl Books, now: Timestamp) -> Self {
+        let (limits, before) = (self.daily_limits(), self.used_on(now));
+        let used = std::array::from_fn(|leg| match limits[leg].zip(self.left[leg]) {
+            // A limit can have been lowered to less than was used.
+            Some((limit, left)) => before[leg].max(limit - books.value(left)),
+            None => before[leg],
+        });
+        if used == before { self } else { Self { day: now.day(), used, ..self } }
+    }
+}
+
+/// Begins a block.
+pub(crate) fn open_counters(books: &mut impl Books, now: Timestamp) {
+    books.registry_mut().drop_ended_mandates(now);
+    for (member, venue, grant) in books.registry().counted_mandates() {
+        let grant = grant.with_counters(books, now);
+        books.registry_mut().set_mandate(member, venue, Some(grant));
+    }
+}
+
+/// Ends a block.
+pub(crate) fn close_counters(books: &mut impl Books, now: Timestamp) {
+    for (member, venue, grant) in books.registry().counted_mandates() {
+        let grant = grant.counted(books, now);
+        books.registry_mut().set_mandate(member, venue, Some(grant));
+    }
+}

@@ -1,0 +1,157 @@
+//! What a member asks about its instructions: which are pending, and how they ended.
+
+use std::sync::Arc;
+
+use axum::{Extension, extract::State};
+use serde::Deserialize;
+use tallyrun_protocol::{
+    CertifiedNotice, Digest, Height, Notice, PartyId,
+    api::{Code, PendingInstruction, Problem, Whose},
+    codec,
+};
+use tokio::time::timeout_at;
+
+use super::{
+    extract::{Path, Query, TimeoutMs},
+    reply::{Format, Reply},
+};
+use crate::{
+    api::{
+        address::Address,
+        history,
+        problem::{refuse, retry},
+        shared::Shared,
+    },
+    execution::certification::ExecutedBlock,
+};
+
+/// A page ends with the notice that takes it past this.
+const PAGE_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(default)]
+pub struct Params {
+    from: u64,
+    whose: Whose,
+    height: Height,
+    index: u32,
+    min_height: Height,
+    timeout_ms: TimeoutMs,
+}
+
+/// This validator's word, but only ever on a committed state.
+pub async fn pending(
+    State(shared): State<Arc<Shared>>,
+    Path(member): Path<PartyId>,
+    Query(Params { whose, height, index, min_height, timeout_ms, .. }): Query<Params>,
+    format: Format,
+    Extension(address): Extension<Arc<Address>>,
+) -> Reply {
+    shared.answering()?;
+    let list = move |state: &tallyrun_state::State| {
+        let list = state.pending_for(member, whose, (height, index), PendingInstruction::PAGE);
+        let bytes = size_of_val(&list[..]);
+        (list, bytes)
+    };
+    let read = async {
+        shared.certification.wait_for(|progress| progress.executed >= min_height).await;
+        shared.execution_queue.read(&address, list).await
+    };
+    let late = |_| retry(Code::Behind, "no committed state in time", 250);
+    let (list, _held, _) = timeout_at(timeout_ms.deadline(), read).await.map_err(late)??;
+    shared.answering()?;
+    Ok(format.reply(&list))
+}
+
+/// There is none if the instruction does not end in time.
+pub async fn ending(
+    State(shared): State<Arc<Shared>>,
+    Path(id): Path<Digest>,
+    Query(Params { timeout_ms, .. }): Query<Params>,
+    format: Format,
+    Extension(address): Extension<Arc<Address>>,
+) -> Reply {
+    shared.answering()?;
+    let ended = timeout_at(timeout_ms.deadline(), ended(&shared, &address, id)).await;
+    shared.answering()?;
+    Ok(format.reply(&ended.ok().transpose()?))
+}
+
+/// Searches history once, and then each new block.
+async fn ended(
+    shared: &Arc<Shared>,
+    address: &Address,
+    id: Digest,
+) -> Result<CertifiedNotice, Problem> {
+    let Shared { certification, .. } = &**shared;
+    loop {
+        let mut searched = certification.progress().executed;
+        let look = |block: &ExecutedBlock| block.ending(id);
+        if let Some((block, position)) = history::search_notices(shared, address, id, look).await? {
+            return Ok(block.certified_notice(position).await);
+        }
+        loop {
+            searched = searched + 1;
+            certification.wait_for(|progress| progress.executed >= searched).await;
+            // While catching up, blocks leave memory faster than this looks at them.
+            let Some(block) = certification.block(searched) else { break };
+            if let Some(position) = look(&block) {
+                return Ok(block.certified_notice(position).await);
+            }
+        }
+    }
+}
+
+/// The page is empty if the first notice is not certified in time.
+pub async fn notices(
+    State(shared): State<Arc<Shared>>,
+    Path(member): Path<PartyId>,
+    Query(Params { from, timeout_ms, .. }): Query<Params>,
+    format: Format,
+    Extension(address): Extension<Arc<Address>>,
+) -> Reply {
+    shared.answering()?;
+    let mut page = Vec::new();
+    let filling = fill(&shared, &address, member, from, &mut page);
+    // What was found before a gap in history, or before the time was up, is still a page.
+    if let Ok(Err(problem)) = timeout_at(timeout_ms.deadline(), filling).await
+        && page.is_empty()
+    {
+        return Err(problem.into());
+    }
+    shared.answering()?;
+    Ok(format.reply(&page))
+}
+
+/// Waits for the first notice, and adds those after it that are certified already.
+async fn fill(
+    shared: &Arc<Shared>,
+    address: &Address,
+    member: PartyId,
+    from: u64,
+    page: &mut Vec<CertifiedNotice>,
+) -> Result<(), Problem> {
+    let exists = |number| number < shared.registry.lock().notices(member);
+    shared.certification.wait_for(|_| exists(from)).await;
+    let (mut bytes, mut held) = (0, Vec::new());
+    for number in (from..).take_while(|&number| exists(number)) {
+        let look = |block: &ExecutedBlock| block.notice(member, number);
+        let recent = shared.certification.find_recent(|it| Some((it.clone(), look(it)?)));
+        let found = match recent {
+            None => {
+                history::search_notices(shared, address, Notice::id(member, number), look).await?
+            }
+            recent => recent,
+        };
+        let lacking = || refuse(Code::Pruned, format!("this validator lacks notice {number}"));
+        let (block, position) = found.ok_or_else(lacking)?;
+        if bytes >= PAGE_BYTES || number > from && !block.is_certified() {
+            break;
+        }
+        let notice = block.certified_notice(position).await;
+        held.push(address.hold(size_of_val(&notice.notice.endings[..]))?);
+        bytes += codec::encoded_len(&notice);
+        page.push(notice);
+    }
+    Ok(())
+}

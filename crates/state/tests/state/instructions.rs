@@ -1,0 +1,358 @@
+//! Matched instructions: their rules as tables, and then holds, expiry, snapshots and undoing.
+//!
+//! Member 20 sells from account 20, which has 1,000 of security 21, and member 21 buys into account 21.
+
+use tallyrun_ledger::REMOVALS_PER_BLOCK;
+use tallyrun_protocol::Outcome::*;
+use tallyrun_protocol::api::Whose;
+use tallyrun_protocol::*;
+use tallyrun_state::{Executed, Rebuild};
+
+use crate::chain::*;
+use crate::rules::Row;
+
+const CASH: u64 = 100_000_000;
+const VALID_UNTIL: Timestamp = Timestamp(START.0 + 100_000);
+
+fn sell(trade: impl ToString) -> Instruction {
+    Instruction {
+        member: PartyId(20),
+        side: Side::Deliver,
+        account: AccountId(20),
+        counterparty: PartyId(21),
+        asset: AssetId(21),
+        quantity: 600,
+        cash: 500,
+        trade: trade.to_string().parse().unwrap(),
+        valid_until: VALID_UNTIL,
+        hold: false,
+    }
+}
+
+fn buy(trade: impl ToString) -> Instruction {
+    let (member, account, counterparty) = (PartyId(21), AccountId(21), PartyId(20));
+    Instruction { member, side: Side::Receive, account, counterparty, ..sell(trade) }
+}
+
+fn holding(instruction: Instruction) -> Instruction {
+    Instruction { hold: true, ..instruction }
+}
+
+fn give(instruction: Instruction) -> Transaction {
+    Transaction::Instruct(instruction.into())
+}
+
+fn cancel(instruction: Instruction) -> Transaction {
+    Transaction::Cancel(instruction.cancellation().into())
+}
+
+fn ends(executed: &Executed) -> Vec<(Instruction, &'static str)> {
+    let endings = executed.notices.iter().flat_map(|notice| &notice.endings);
+    endings.map(|it| (it.instruction, it.end.name())).collect()
+}
+
+/// What the account can spend of the asset, and what it has on hold.
+fn position(chain: &Chain, account: u64, asset: u64) -> (u64, u64) {
+    let proof = chain.state.prove(AccountId(account));
+    assert_eq!(proof.state_root(), Some(chain.state.checkpoint().state_root));
+    let account = proof.account.unwrap();
+    (account.available(AssetId(asset)), account.on_hold(AssetId(asset)))
+}
+
+/// Runs a block for each row on one thread, and all rows in one block on several. Returns the latter.
+#[track_caller]
+fn check(rows: &[Row]) -> (Chain, Executed) {
+    let (mut slow, mut fast) = (Chain::new(200, 1), Chain::new(200, 4));
+    let (mut envelopes, mut slow_ends) = (Vec::new(), Vec::new());
+    for (number, &(signers, group, outcomes)) in rows.iter().enumerate() {
+        let (envelope, before) = (slow.envelope(signers, group, true), slow.state.summary());
+        let (executed, after) = (slow.execute(&[envelope]), slow.state.summary());
+        assert_eq!(executed.results[0].outcomes, outcomes, "row {number}");
+        let unchanged = (before.accounts_root, before.instructions)
+            == (after.accounts_root, after.instructions);
+        assert!(
+            !outcomes[0].is_failure() || unchanged && executed.notices.is_empty(),
+            "row {number}"
+        );
+        slow_ends.extend(ends(&executed));
+        envelopes.push(fast.envelope(signers, group, true));
+    }
+    let executed = fast.execute(&envelopes);
+    assert!(executed.results.iter().map(|it| &it.outcomes[..]).eq(rows.iter().map(|row| row.2)));
+    assert_eq!(slow.state.summary().accounts_root, fast.state.summary().accounts_root);
+    slow_ends.sort_by_key(|(instruction, _)| instruction.member);
+    assert_eq!(slow_ends, ends(&executed));
+    (fast, executed)
+}
+
+#[test]
+fn the_second_side_settles_both_legs_or_is_told_which_term_differs() {
+    let (seller, buyer) = (&[key(20)], &[key(21)]);
+    let (chain, executed) = check(&[
+        (seller, &[give(sell("T"))], &[Pending]),
+        (buyer, &[give(Instruction { side: Side::Deliver, cash: 1, ..buy("T") })], &[MismatchSide]),
+        (buyer, &[give(Instruction { asset: AssetId(22), cash: 1, ..buy("T") })], &[MismatchAsset]),
+        (buyer, &[give(Instruction { quantity: 1, cash: 1, ..buy("T") })], &[MismatchQuantity]),
+        (buyer, &[give(Instruction { cash: 0, ..buy("T") })], &[MismatchCash]),
+        (buyer, &[give(buy("T"))], &[Settled]),
+    ]);
+    assert_eq!([chain.balance(20, 21), chain.balance(21, 21)], [400, 600]);
+    assert_eq!([chain.balance(20, 0), chain.balance(21, 0)], [CASH + 500, CASH - 500]);
+    let notice = |instruction: Instruction, other| {
+        let end = End::Settled { index: 5, other_account: AccountId(other) };
+        Notice { member: instruction.member, number: 0, endings: vec![Ending { instruction, end }] }
+    };
+    assert_eq!(executed.notices, [notice(sell("T"), 21), notice(buy("T"), 20)]);
+    let root = results_tree(&executed.results, &executed.notices).root();
+    assert_eq!((executed.checkpoint.results_root, executed.reruns), (root, 0));
+}
+
+#[test]
+fn an_instruction_gets_the_first_outcome_that_applies() {
+    let (seller, late) = (&[key(20)], Instruction { valid_until: START, ..holding(sell("T")) });
+    let suspend = |party| propose(Decision::Suspend { party: PartyId(party) });
+    let freeze = Transaction::Freeze { account: AccountId(120) };
+    check(&[
+        (seller, &[give(Instruction { account: AccountId(200), ..late })], &[UnknownAccount]),
+        (seller, &[give(Instruction { asset: AssetId(1 << 31), ..late })], &[UnknownAsset]),
+        (seller, &[give(Instruction { counterparty: PartyId(100), ..late })], &[UnknownParty]),
+        (&[key(21), key(100)], &[give(late)], &[Unauthorized]),
+        (
+            &[key(20), key(22)],
+            &[give(Instruction { account: AccountId(22), ..late })],
+            &[Unauthorized],
+        ),
+        (&[governor()], &[suspend(23)], &[Settled]),
+        (seller, &[give(Instruction { counterparty: PartyId(23), ..late })], &[Suspended]),
+        (seller, &[give(late)], &[ValidityEnded]),
+        (seller, &[freeze], &[Settled]),
+        (seller, &[give(Instruction { account: AccountId(120), ..sell("T") })], &[Frozen]),
+        (
+            seller,
+            &[give(Instruction { quantity: 1_001, ..holding(sell("T")) })],
+            &[InsufficientSecurities],
+        ),
+        (
+            &[key(21)],
+            &[give(Instruction { cash: CASH + 1, ..holding(buy("T")) })],
+            &[InsufficientCash],
+        ),
+        // None of those has used the id, and without a hold the first side needs no funds.
+        (seller, &[give(Instruction { quantity: 1_001, ..sell("T") })], &[Pending]),
+    ]);
+}
+
+#[test]
+fn a_second_side_that_fails_is_not_kept_and_the_first_stays_pending() {
+    let (seller, buyer) = (&[key(20)], &[key(21)]);
+    let account = AccountId(20);
+    let free = |it| give(Instruction { cash: 0, ..it });
+    let (chain, _) = check(&[
+        (seller, &[free(sell("T"))], &[Pending]),
+        (seller, &[transfer(20, 120, 21, 500)], &[Settled]),
+        (buyer, &[free(buy("T"))], &[InsufficientSecurities]),
+        (
+            seller,
+            &[transfer(120, 20, 21, 500), Transaction::Freeze { account }],
+            &[Settled, Settled],
+        ),
+        (buyer, &[free(buy("T"))], &[Frozen]),
+        (seller, &[Transaction::Unfreeze { account }], &[Settled]),
+        (
+            buyer,
+            &[free(buy("T")), transfer(21, 20, 0, CASH + 1)],
+            &[LinkedFailure, InsufficientCash],
+        ),
+        (buyer, &[free(buy("T")), transfer(21, 22, 21, 600)], &[Settled, Settled]),
+    ]);
+    assert_eq!([chain.balance(22, 21), chain.balance(20, 0)], [600, CASH]);
+}
+
+#[test]
+fn nothing_else_can_spend_sweep_or_hold_what_is_held() {
+    let (seller, buyer) = (&[key(20)], &[key(21)]);
+    let redeem = Transaction::Redeem { from: AccountId(20), asset: AssetId(21), quantity: 401 };
+    let (mut chain, _) = check(&[
+        (seller, &[give(holding(sell("T")))], &[Pending]),
+        (seller, &[give(holding(sell("T")))], &[DuplicateInstruction]),
+        (seller, &[give(holding(sell("U")))], &[InsufficientSecurities]),
+        (seller, &[transfer(20, 22, 21, 401)], &[InsufficientSecurities]),
+        (&[key(100)], &[trade(20, 22, 21, 401, 1)], &[InsufficientSecurities]),
+        (&[key(20), key(101)], &[redeem], &[InsufficientSecurities]),
+        (seller, &[sweep(20, 22, 21)], &[Settled]),
+        (buyer, &[give(holding(buy("V")))], &[Pending]),
+        (buyer, &[sweep(21, 22, 0)], &[Settled]),
+    ]);
+    assert_eq!([position(&chain, 20, 21), position(&chain, 21, 0)], [(0, 600), (0, 500)]);
+    assert_eq!(chain.run(buyer, &[give(buy("T"))]).outcomes, [InsufficientCash]);
+    assert_eq!(
+        chain.run(buyer, &[cancel(buy("V")), give(holding(buy("T")))]).outcomes,
+        [Settled; 2]
+    );
+    assert_eq!([position(&chain, 20, 21), position(&chain, 21, 0)], [(0, 0), (0, 0)]);
+    assert_eq!([position(&chain, 21, 21), position(&chain, 20, 0)], [(600, 0), (CASH + 500, 0)]);
+}
+
+#[test]
+fn only_its_owner_cancels_an_instruction_and_a_pair_uses_an_id_once() {
+    let (seller, buyer, third) = (&[key(20)], &[key(21)], PartyId(22));
+    let (chain, executed) = check(&[
+        (seller, &[cancel(sell("T"))], &[UnknownInstruction]),
+        (seller, &[give(holding(sell("T")))], &[Pending]),
+        (buyer, &[cancel(sell("T"))], &[Unauthorized]),
+        (buyer, &[cancel(buy("T"))], &[UnknownInstruction]),
+        (seller, &[cancel(sell("T"))], &[Settled]),
+        (seller, &[cancel(sell("T"))], &[UnknownInstruction]),
+        (buyer, &[give(buy("T"))], &[DuplicateInstruction]),
+        (seller, &[give(sell("T"))], &[DuplicateInstruction]),
+        (seller, &[give(Instruction { counterparty: third, ..sell("T") })], &[Pending]),
+        (&[key(20), key(21)], &[give(holding(buy("U"))), give(sell("U"))], &[Pending, Settled]),
+        (buyer, &[cancel(buy("U"))], &[UnknownInstruction]),
+        (seller, &[give(sell("U"))], &[DuplicateInstruction]),
+        (buyer, &[give(buy("U"))], &[DuplicateInstruction]),
+    ]);
+    assert_eq!([position(&chain, 20, 21), position(&chain, 21, 0)], [(400, 0), (CASH - 500, 0)]);
+    assert_eq!(ends(&executed)[0], (holding(sell("T")), "cancelled"));
+    let list = |member, whose| chain.state.pending_for(PartyId(member), whose, (Height(0), 0), 9);
+    assert_eq!((list(20, Whose::Own).len(), list(20, Whose::Own)), (1, list(22, Whose::Others)));
+    assert!(list(21, Whose::Others).is_empty() && list(22, Whose::Own).is_empty());
+}
+
+/// The second side is expected to match, so its first run is shown an account that does not exist.
+#[test]
+fn a_first_side_that_failed_in_the_same_block_misleads_nobody() {
+    let nowhere = |it| Instruction { account: AccountId(1 << 30), ..holding(it) };
+    check(&[
+        (&[key(20)], &[give(nowhere(sell("T")))], &[UnknownAccount]),
+        (&[key(21)], &[give(buy("T"))], &[Pending]),
+        (&[key(20)], &[give(nowhere(sell("U")))], &[UnknownAccount]),
+        (&[key(20)], &[cancel(sell("U"))], &[UnknownInstruction]),
+        (&[key(21)], &[give(sell("V"))], &[Unauthorized]),
+        (&[key(21)], &[give(buy("V"))], &[Pending]),
+    ]);
+}
+
+#[test]
+fn an_instruction_expires_in_the_first_block_past_its_validity_and_is_then_forgotten() {
+    let mut chain = Chain::new(200, 1);
+    let lasting = Instruction { valid_until: VALID_UNTIL + 50_000, ..buy("U") };
+    let given = [
+        holding(sell("T")),
+        Instruction { quantity: 1, ..sell("U") },
+        Instruction { quantity: 1, ..lasting },
+    ];
+    assert_eq!(
+        chain.run(&[key(20), key(21)], &given.map(give)).outcomes,
+        [Pending, Pending, Settled]
+    );
+    assert!(chain.wait(VALID_UNTIL.since(chain.state.checkpoint().time)).notices.is_empty());
+    assert_eq!(position(&chain, 20, 21), (399, 600));
+
+    chain.run(&[key(20)], &[Transaction::Freeze { account: AccountId(120) }]);
+    assert_eq!(position(&chain, 20, 21), (999, 0));
+    // The buyer's side of U is still valid, so a repeat of either side is still known.
+    let again = |trade| give(Instruction { valid_until: lasting.valid_until, ..sell(trade) });
+    assert_eq!(
+        chain.run(&[key(20)], &[again("U"), again("T")]).outcomes,
+        [DuplicateInstruction, Pending]
+    );
+    assert_eq!(ends(&chain.wait(60_000)).len(), 1);
+    assert_eq!(chain.state.summary().instructions, Chain::new(200, 1).state.summary().instructions);
+}
+
+#[test]
+fn a_member_at_its_quota_can_give_no_instruction_but_uses_up_nobody_elses() {
+    let mut genesis = genesis(200);
+    genesis.quotas.instructions = 2;
+    let mut chain = Chain::begin(genesis, 1);
+    let small = |it| give(Instruction { quantity: 1, ..it });
+    assert_eq!(chain.run(&[key(20)], &[1, 2, 3].map(|n| small(sell(n)))).outcomes, [Pending; 3]);
+    let more = [small(sell(4)), cancel(sell(1)), small(sell(4))];
+    assert_eq!(
+        chain.run(&[key(20)], &more).outcomes,
+        [InstructionsQuota, Settled, InstructionsQuota]
+    );
+    assert_eq!(chain.run(&[key(21)], &[small(buy(2))]).outcomes, [Settled]);
+    chain.wait(100_000);
+    let later = Instruction { valid_until: VALID_UNTIL + 50_000, ..sell(4) };
+    assert_eq!(chain.run(&[key(20)], &[small(later)]).outcomes, [Pending]);
+}
+
+/// The market account's member holds a unit for each of many trades with member 21.
+fn flood(chain: &mut Chain, trades: std::ops::Range<usize>) -> Vec<Envelope> {
+    let sale = |number| Instruction {
+        member: PartyId(0),
+        account: AccountId(0),
+        quantity: 1,
+        ..holding(sell(number))
+    };
+    let sales = Vec::from_iter(trades.map(sale).map(give));
+    sales.chunks(2_000).map(|sales| chain.envelope(&[key(0)], sales, false)).collect()
+}
+
+fn answer(number: usize) -> Transaction {
+    give(Instruction {
+        counterparty: PartyId(0),
+        quantity: 1,
+        valid_until: VALID_UNTIL + 50_000,
+        ..buy(number)
+    })
+}
+
+#[test]
+fn of_many_that_expire_at_once_a_block_releases_its_share_and_none_matches_meanwhile() {
+    let (mut chain, count) = (Chain::new(200, 4), 3 * REMOVALS_PER_BLOCK);
+    let envelopes = flood(&mut chain, 0..count);
+    chain.execute(&envelopes);
+    let first = chain.wait(100_000);
+    assert_eq!(ends(&first).len(), REMOVALS_PER_BLOCK);
+    assert!(first.notices.iter().map(|it| it.number).eq(0..32));
+
+    let last = Instruction { member: PartyId(0), ..sell(count - 1) };
+    let steps = [answer(count - 1), cancel(last)];
+    assert_eq!(chain.run(&[key(0), key(21)], &steps).outcomes, [DuplicateInstruction, Settled]);
+    assert_eq!(position(&chain, 0, 21).1 as usize, REMOVALS_PER_BLOCK - 3);
+    assert_eq!(ends(&chain.wait(1)).len(), REMOVALS_PER_BLOCK - 3);
+    assert_eq!(position(&chain, 0, 21), (1_000_000_000, 0));
+}
+
+#[test]
+fn a_state_from_a_snapshot_or_from_undoing_goes_on_as_one_that_never_stopped() {
+    let mut chain = Chain::new(200, 4);
+    let envelopes = flood(&mut chain, 0..5_000);
+    chain.execute(&envelopes);
+    chain.run(&[key(21)], &[answer(7), answer(4_999)]);
+    let (snapshot, checkpoint) = (chain.state.snapshot().unwrap(), chain.state.checkpoint());
+
+    // These change every page, add one, and then empty them all, while the snapshot is open.
+    let mut detour = flood(&mut chain, 5_000..7_000);
+    detour.push(chain.envelope(&[key(21)], &[answer(8), answer(6_000)], false));
+    chain.attempt(1, &detour);
+    chain.attempt(200_000, &[]);
+    chain.attempt(1, &[]);
+    assert!(chain.state.pending_instructions().is_empty());
+    let chunks = Vec::from_iter(snapshot.into_chunks());
+    (0..3).for_each(|_| chain.undo());
+
+    let rebuild = Rebuild::new(&chain.genesis, checkpoint, &chunks[0]).unwrap();
+    let last = chunks.len() - 1;
+    for at in (0..200).chain(chunks[last].len() - 10..chunks[last].len()) {
+        let mut damaged = chunks[last].clone();
+        damaged[at] ^= 1;
+        assert!(rebuild.add(last, &damaged).is_err(), "byte {at}");
+    }
+    assert!(
+        rebuild.add(last, &chunks[last - 1]).is_err()
+            && rebuild.add(last + 1, &chunks[last]).is_err()
+    );
+    (1..=last).for_each(|index| rebuild.add(index, &chunks[index]).unwrap());
+    let mut rebuilt = Chain::resume(rebuild.finish().unwrap(), chain.genesis.clone(), 1);
+    assert_eq!(rebuilt.state.pending_instructions(), chain.state.pending_instructions());
+
+    let mut next = flood(&mut chain, 4_990..5_100);
+    next.push(chain.envelope(&[key(21)], &[answer(7), answer(8)], false));
+    let executed = chain.execute(&next);
+    assert_eq!(executed.results[1].outcomes, [DuplicateInstruction, Settled]);
+    assert_eq!(rebuilt.execute(&next).checkpoint, executed.checkpoint);
+    assert_eq!(rebuilt.wait(100_000).checkpoint, chain.wait(100_000).checkpoint);
+}
