@@ -51,6 +51,25 @@ def test_a_trade_appears_and_can_be_looked_up(network, page):
     expect_diagnosis(page, "Healthy", "good")
 
 
+def test_a_members_instructions_holds_and_mandates_can_be_looked_up(network, page):
+    page.goto(network.urls[1])
+    sale = t.Instruction(0, t.Side.DELIVER, 100, 1, 101, 10, 523_00, "<b>T-1", 2**64 - 1, hold=True)
+    grant = t.GrantMandate(0, 100, t.MandateLimits(cash_per_day=5_000_00))
+    with t.BlockingClient(t.Client(network.genesis, network.urls)) as client:
+        key = [t.SecretKey.development(0)]
+        client.submit(client.sign([sale, grant], key))
+
+        listed = re.compile(r"deliver 10 S101 for 523\.00 USD.*<b>T-1, hold")
+        expect(page.locator("#latest")).to_contain_text(listed)
+        expect(look_up(page, "account", 100)).to_contain_text(re.compile(r"1,000 S101\s*10 S101"))
+        expect(look_up(page, "member", 1)).to_contain_text(re.compile(r"wait for it.*deliver 10"))
+        expect(look_up(page, "member", 0)).to_contain_text("0.00 USD of 5,000.00 USD today")
+        if folder := os.environ.get("SCREENSHOTS"):
+            page.screenshot(path=Path(folder) / "Member.png", full_page=True)
+        height = client.submit(client.sign([sale.cancellation], key)).height
+    expect(look_up(page, "block", height)).to_contain_text(re.compile(r"that ended.*cancelled"))
+
+
 def test_a_dead_leader_is_obvious_and_so_is_a_lost_quorum(busy_network, page):
     page.goto(busy_network.urls[0])
     expect(page.locator("#throughput output")).to_have_text(re.compile(r"^\d,\d{3}"))

@@ -12,8 +12,8 @@ use libfuzzer_sys::fuzz_target;
 use tallyrun_consensus::{Record, Safety, genesis_block};
 use tallyrun_fuzz::{Edit, edited};
 use tallyrun_protocol::{
-    Batch, BatchBody, Block, BlockBody, Checkpoint, CommittedBlock, Committee, Digest,
-    BlockResults, EnvelopeResult, Outcome, Signature, Timestamp, ValidatorId,
+    Batch, BatchBody, Block, BlockBody, BlockResults, Checkpoint, CommittedBlock, Committee,
+    Digest, EnvelopeResult, Outcome, Signature, Timestamp, ValidatorId,
 };
 use tallyrun_store::{Config, Lookup, Store};
 

@@ -1,4 +1,4 @@
-// The latest transactions, and lookup of an account, a block or an envelope.
+// The latest transactions, and lookup of an account, a block, an envelope or a member.
 
 import { get } from "./api.js";
 import { $, count, html, plural, show } from "./page.js";
@@ -24,12 +24,12 @@ export async function showLatest() {
 /** Shows what the address names after its `#`, so that a lookup can be linked to. */
 export async function showLookup() {
   const asked = location.hash;
-  const [, kind, id] = asked.match(/^#(account|block|envelope)\/(.+)$/) ?? [];
+  const [, kind, id] = asked.match(/^#(account|block|envelope|member)\/(.+)$/) ?? [];
   $("#found").hidden = !kind;
   if (!kind) return;
   const title = html("h2", {}, `${capitalize(kind)} ${id}`, html("a", { href: "#" }, "Close"));
   show($("#found"), title, "Looking…");
-  const found = await { account, block, envelope }
+  const found = await { account, block, envelope, member }
     [kind](encodeURIComponent(id))
     .catch((error) => html("p", {}, sentence(error.message)));
   if (location.hash === asked) show($("#found"), title, found);
@@ -39,19 +39,64 @@ async function account(id) {
   const { state, proof } = await get(`v1/accounts/${id}?${WAIT}`);
   const { height } = checkpointOf(proof);
   if (!state.account) return `There is no such account at height ${count(height)}.`;
-  const { member, frozen, holdings } = state.account;
+  const { member, frozen, holdings, held } = state.account;
   await learnAssets(holdings.map(({ asset }) => asset));
   return [
     facts({
-      Member: `${member}`,
+      Member: link("member", member, `${member}`),
       Status: frozen ? "frozen" : "open",
       "At height": link("block", height),
     }),
     table(
-      ["Asset", "Balance"],
-      holdings.map((held) => [`${held.asset}`, amount(held.amount, held.asset)]),
+      ["Asset", "Balance", "Of which held"],
+      holdings.map(({ asset, amount: units }) => {
+        const part = held.find((it) => it.asset === asset);
+        return [`${asset}`, amount(units, asset), part ? amount(part.amount, asset) : ""];
+      }),
     ),
   ];
+}
+
+async function member(id) {
+  const lists = ["own", "others"].map((whose) =>
+    get(`v1/members/${id}/instructions?whose=${whose}&${WAIT}`),
+  );
+  const [parties, own, others] = await Promise.all([get("v1/parties"), ...lists]);
+  const party = parties[id];
+  if (party?.role !== "member") return "There is no such member.";
+  await learnAssets([0, ...[...own, ...others].map(({ instruction }) => instruction.asset)]);
+  const pending = (title, list) => [
+    html("h2", {}, title),
+    list.length === 0
+      ? html("p", { class: "quiet" }, "None.")
+      : table(
+          ["Height : index", "Instruction", "Valid until"],
+          list.map(({ height, index, instruction }) => [
+            place(height, index),
+            describe("instruct", instruction),
+            date(instruction.valid_until),
+          ]),
+        ),
+  ];
+  return [
+    facts({
+      Status: party.suspended ? "suspended" : "active",
+      "Instructions kept": `${count(party.used.instructions)} of ${count(party.quotas.instructions)}`,
+      Mandates: party.mandates.map(mandate).join("; ") || "none",
+    }),
+    pending("Its pending instructions", own),
+    pending("Instructions that wait for it", others),
+  ];
+}
+
+function mandate({ venue, limits, cash_today, units_today }) {
+  const { until, cash_per_day: cash, units_per_day: units } = limits;
+  return [
+    `venue ${venue}`,
+    cash === null ? "any cash" : `${amount(cash_today, 0)} of ${amount(cash, 0)} today`,
+    units === null ? "any units" : `${units_today} of ${units} units today`,
+    until === null ? "no end" : `until ${date(until)}`,
+  ].join(", ");
 }
 
 async function block(height) {
@@ -69,7 +114,17 @@ async function block(height) {
       Certificate: signers(found.proof),
     }),
     rows.length > 0 ? await transactions(rows) : [],
+    found.notices.length > 0 ? await endings(found.notices.flatMap((it) => it.endings)) : [],
   ];
+}
+
+async function endings(all) {
+  await learnAssets(all.map(({ instruction }) => instruction.asset));
+  const cells = ({ instruction, end }) => [
+    describe("instruct", instruction),
+    verdict(typeof end === "string" ? end : Object.keys(end)[0]),
+  ];
+  return table(["Instruction that ended", "How"], all.map(cells));
 }
 
 async function envelope(id) {
@@ -117,13 +172,19 @@ function rowsOf({ results, envelopes, proof }) {
 async function transactions(rows) {
   await learnAssets(rows.map(({ transaction }) => Object.values(transaction)[0].asset ?? 0));
   const cells = ({ height, index, envelope, transaction, outcome }) => [
-    [link("block", height), html("small", {}, ` : ${index}`)],
+    place(height, index),
     describe(...Object.entries(transaction)[0]),
-    html("span", { "data-level": outcome === "settled" ? "good" : "warning" }, words(outcome)),
+    verdict(outcome),
     link("envelope", envelope, html("code", {}, envelope.slice(0, 8))),
   ];
   return table(["Height : index", "Transaction", "Outcome", "Envelope"], rows.map(cells));
 }
+
+const place = (height, index) => [link("block", height), html("small", {}, ` : ${index}`)];
+
+const LEVELS = { settled: "good", pending: "unknown" };
+
+const verdict = (name) => html("span", { "data-level": LEVELS[name] ?? "warning" }, words(name));
 
 function describe(kind, fields) {
   const { from, to, asset, quantity, cash } = fields;
@@ -136,12 +197,24 @@ function describe(kind, fields) {
   if (kind === "trade") return [`${amount(quantity, asset)} for ${amount(cash, 0)}`, route()];
   if (kind === "transfer") return [amount(quantity, asset), route()];
   if (kind === "sweep") return [`all ${symbol(asset)}`, route()];
+  if (kind === "instruct") {
+    const { member, side, account, counterparty, trade, hold } = fields;
+    return [
+      `${side} ${amount(quantity, asset)} ${cash === "0" ? "free" : `for ${amount(cash, 0)}`}`,
+      html("small", {}, `  ·  ${trade}${hold ? ", hold" : ""}  ·  `),
+      link("account", account, `${account}`),
+      html("small", {}, " of member "),
+      link("member", member, `${member}`),
+      html("small", {}, side === "deliver" ? " to " : " from "),
+      link("member", counterparty, `${counterparty}`),
+    ];
+  }
   return [`${words(kind)} `, html("small", {}, details(fields))];
 }
 
 const details = (fields) =>
   Object.entries(fields)
-    .filter(([name]) => name !== "proof")
+    .filter(([name, value]) => name !== "proof" && value !== null)
     .map(([name, value]) =>
       typeof value === "object"
         ? `${words(name)} (${details(value)})`
@@ -161,6 +234,9 @@ function amount(units, asset) {
   const fraction = decimals > 0 ? `.${`${BigInt(units) % scale}`.padStart(decimals, "0")}` : "";
   return `${count(BigInt(units) / scale)}${fraction} ${symbol(asset)}`;
 }
+
+/** Anybody can name a time beyond those that a date can stand for. */
+const date = (ms) => new Date(Number(ms)).toJSON()?.replace(/\.\d+/, "") ?? "never";
 
 const words = (name) => name.replaceAll("_", " ");
 

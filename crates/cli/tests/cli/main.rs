@@ -7,6 +7,7 @@ mod drafts;
 #[cfg(feature = "postgres-tests")]
 mod export;
 mod governance;
+mod instructions;
 mod payments;
 #[cfg(feature = "postgres-tests")]
 mod postgres;
