@@ -57,7 +57,7 @@ struct Cli {
 enum Command {
     Devnet(devnet::Args),
     #[command(flatten)]
-    Transact(transact::Command),
+    Transact(Box<transact::Command>),
     Submit(bulk::Args),
     Sign(draft::Args),
     #[command(flatten)]
@@ -94,7 +94,7 @@ fn main() -> ExitCode {
 fn run(command: Command, output: Output) -> Result<Exit> {
     match command {
         Command::Devnet(args) => block_on(devnet::run(args, output)),
-        Command::Transact(command) => block_on(transact::run(command, output)),
+        Command::Transact(command) => block_on(transact::run(*command, output)),
         Command::Submit(args) => block_on(bulk::run(args, output)),
         Command::Sign(args) => block_on(draft::run(args, output)),
         Command::Query(command) => block_on(query::run(command, output)),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{Extension, extract::State};
 use serde::Deserialize;
 use tallyrun_protocol::{
-    AccountId, Holding, CertifiedAccount, Height,
+    AccountId, CertifiedAccount, Height, Holding,
     api::{Code, Problem},
 };
 use tokio::time::timeout_at;

@@ -27,7 +27,7 @@ use crate::{
     execution::{
         audit::DIVERGED_STATE,
         certification::{Certification, Divergence, ExecutedBlock},
-        queue::{ExecutionQueue, Proven, Read, Restoration, Task},
+        queue::{ExecutionQueue, Read, Restoration, Task},
         replay::Replay,
         sigverify::SigVerify,
         tentative::{Attempt, Tentative, UndoReason},

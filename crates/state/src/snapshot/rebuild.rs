@@ -147,7 +147,7 @@ impl Rebuild {
     fn add_instructions(&self, index: usize, bytes: &[u8]) -> bool {
         let page = instructions::Page::from_bytes(bytes);
         let page = page.filter(|page| self.manifest.instructions.get(index) == Some(&page.root()));
-        page.map(|page| self.instructions[index].set(page)).is_some()
+        page.map(|page| self.instructions[index].get_or_init(|| page)).is_some()
     }
 
     /// Fails with the first chunk that is missing.
