@@ -71,6 +71,6 @@ def test_every_alert_has_its_runbook():
 def test_systemd_accepts_the_unit(tmp_path):
     unit = tmp_path / "tallyrun.service"
     text = (DEPLOY / unit.name).read_text()
-    unit.write_text(text.replace("/usr/local/bin/tallyrun", str(TALLYRUN.resolve())))
+    unit.write_text(text.replace("/usr/bin/tallyrun", str(TALLYRUN.resolve())))
     verify = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert verify.returncode == 0 and unit.name not in verify.stderr, verify.stderr

@@ -45,7 +45,7 @@ pub enum Command {
     /// knows that it may have voted before, and catches up first. This command asks the peers for a few
     /// seconds, and refuses if one of them proves that the network has started.
     Init(ConfigArg),
-    /// Run a validator until SIGTERM or Ctrl-C
+    /// Run a validator until SIGTERM or Ctrl-C; SIGHUP reloads its certificate and its peers' addresses
     Node {
         #[command(flatten)]
         config: ConfigArg,
@@ -95,8 +95,11 @@ pub fn run(command: Command, output: Output) -> Result<Exit> {
             output.print(&json!({ "data": config.data, "peers_answered": answered }), text);
         }
         Command::Node { config, stop_with_stdin } => {
-            let mut config = config.read()?;
-            config.log.json |= output.json;
+            let read_config = || {
+                let mut config = config.read()?;
+                config.log.json |= output.json;
+                Ok(config)
+            };
             if stop_with_stdin {
                 // A validator is built to be killed at any moment, and this cannot hang.
                 thread::spawn(|| {
@@ -104,7 +107,7 @@ pub fn run(command: Command, output: Output) -> Result<Exit> {
                     process::exit(0);
                 });
             }
-            tallyrun_node::run(config, Hooks::default())?;
+            tallyrun_node::run(read_config, Hooks::default())?;
         }
         Command::Audit(config) => return audit(&config.read()?, output),
     }

@@ -21,6 +21,7 @@ use crate::{
     setup::{
         first_start::{self, Finding},
         genesis_file,
+        reload::Reloader,
     },
     shared::{self, Parts},
     sync::{
@@ -67,6 +68,7 @@ fn store_config(config: &Config, genesis: &Genesis, me: ValidatorId) -> store::C
 /// A running validator. Dropping it stops it.
 pub struct Node {
     threads: Threads,
+    reloader: Reloader,
 }
 
 impl Node {
@@ -75,7 +77,9 @@ impl Node {
         let Identity { genesis, keys, me } = Identity::load(&config)?;
         let links = links_config(&config, &genesis)?;
         let opened = Store::open(&config.data, store_config(&config, &genesis, me))?;
-        let (network, listener) = (Network::bind(config.peers.listen)?, api::bind(&config.api)?);
+        let reloader = Reloader::new(config.clone())?;
+        let network = Network::bind(config.peers.listen)?;
+        let listener = api::bind(&config.api, reloader.tls())?;
         let (store, recovered) = &opened;
         if recovered.safety.is_none() {
             genesis_file::check(&genesis)?;
@@ -93,7 +97,7 @@ impl Node {
             hook(sender.black_holes());
         }
         let (mailbox, inputs) = Mailbox::new();
-        let mut node = Self { threads: Threads::default() };
+        let mut node = Self { threads: Threads::default(), reloader };
         let threads = &mut node.threads;
         let (config, genesis) = (Arc::new(config), Arc::new(genesis));
         let handles = shared::deal(Parts {
@@ -149,6 +153,12 @@ impl Node {
         threads.spawn_infallible("backfill", || filler.run())?;
         threads.spawn("api", move || api::serve(&Arc::new(handles.api), listener, router))?;
         Ok(node)
+    }
+
+    /// Reads the API's certificate again, and takes the peers' addresses from `config`. If that fails,
+    /// nothing has changed. All other settings need a restart.
+    pub fn reload(&mut self, config: &Config) -> Result<()> {
+        self.reloader.reload(config)
     }
 
     pub(crate) fn stopper(&self) -> Stop {

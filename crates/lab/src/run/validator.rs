@@ -57,7 +57,8 @@ pub fn main(Args { config, id, liar, gang }: Args) -> Result<()> {
     let listener = controls.clone();
     thread::Builder::new().name("lab".into()).spawn(move || obey(&listener))?;
 
-    let config = Config::read(&config)?;
+    let read_config = || Config::read(&config);
+    let config = read_config()?;
     let mut hooks = match liar {
         Some(kind) => liars::hooks(kind, id, &genesis_file::read(&config.genesis)?, &gang)?,
         None => Hooks::default(),
@@ -69,7 +70,7 @@ pub fn main(Args { config, id, liar, gang }: Args) -> Result<()> {
         links.set(&controls.orders.unreachable);
         controls.links = Some(links);
     }));
-    tallyrun_node::run(config, hooks)
+    tallyrun_node::run(read_config, hooks)
 }
 
 /// The input ends when the lab does, however it does.

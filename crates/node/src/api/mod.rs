@@ -22,7 +22,7 @@ mod reply;
 mod server;
 pub mod shared;
 mod socket;
-mod tls;
+pub mod tls;
 
 use std::sync::Arc;
 

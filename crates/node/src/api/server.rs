@@ -21,9 +21,13 @@ use super::{
     connections::{Connection, Connections},
     guard,
     socket::Socket,
-    tls,
 };
-use crate::{Hook, api::shared::Shared, runtime::health_log, setup::config};
+use crate::{
+    Hook,
+    api::shared::Shared,
+    runtime::{health_log, published::Reader},
+    setup::config,
+};
 
 /// Far more than any client of this API needs for a request's line and headers.
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -35,16 +39,16 @@ const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Listener {
     socket: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Reader<Option<TlsAcceptor>>,
 }
 
 struct Server {
-    tls: Option<TlsAcceptor>,
+    tls: Reader<Option<TlsAcceptor>>,
     router: Router,
 }
 
-pub fn bind(config: &config::Api) -> Result<Listener> {
-    let (address, tls) = (config.listen, config.tls.as_ref().map(tls::acceptor).transpose()?);
+pub fn bind(config: &config::Api, tls: Reader<Option<TlsAcceptor>>) -> Result<Listener> {
+    let address = config.listen;
     let socket = TcpListener::bind(address).map_err(|error| match error.kind() {
         ErrorKind::AddrInUse => anyhow!(
             "{address} is already in use: stop the program that listens there, or change `api.listen`"
@@ -165,8 +169,9 @@ impl Server {
         let service = service_fn(move |request: Request<Incoming>| {
             guard::serve(router.clone(), connection.clone(), request.map(Body::new))
         });
+        let tls = self.tls.lock().clone();
         Socket::lend(socket, |socket| async move {
-            match &self.tls {
+            match tls {
                 Some(tls) => {
                     let socket = tls.accept(socket).await?;
                     http.serve_connection(TokioIo::new(socket), service).await

@@ -9,24 +9,34 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{Config, Hooks, Node, setup::config::Log};
 
-/// Runs a validator until SIGTERM or SIGINT, or until it fails. It sets up the process's log, and
-/// it blocks, so call it outside any async runtime.
-pub fn run(config: Config, hooks: Hooks) -> Result<()> {
+/// Runs a validator until SIGTERM or SIGINT, or until it fails. It calls `read_config` at the start,
+/// and again to [reload](Node::reload) on each SIGHUP. It sets up the process's log, and it blocks,
+/// so call it outside any async runtime.
+pub fn run(read_config: impl Fn() -> Result<Config>, hooks: Hooks) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let (mut terminate, mut interrupt, mut hangup) = {
+        let _context = runtime.enter();
+        let (terminate, interrupt) = (SignalKind::terminate(), SignalKind::interrupt());
+        (signal(terminate)?, signal(interrupt)?, signal(SignalKind::hangup())?)
+    };
+    let config = read_config()?;
     start_logging(&config.log)?;
     abort_on_panic();
     raise_file_limit();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    let (mut terminate, mut interrupt) = {
-        let _context = runtime.enter();
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
-    };
-    let node = Node::start(config, hooks)?;
+    let mut node = Node::start(config, hooks)?;
     let stop = node.stopper();
     runtime.block_on(async {
-        tokio::select! {
-            _ = terminate.recv() => tracing::info!("stopping"),
-            _ = interrupt.recv() => tracing::info!("stopping"),
-            () = stop.requested() => {}
+        loop {
+            tokio::select! {
+                _ = terminate.recv() => break tracing::info!("stopping"),
+                _ = interrupt.recv() => break tracing::info!("stopping"),
+                () = stop.requested() => break,
+                _ = hangup.recv() => {
+                    if let Err(error) = read_config().and_then(|config| node.reload(&config)) {
+                        tracing::error!("cannot reload, so nothing has changed: {error:#}");
+                    }
+                }
+            }
         }
     });
     node.stop()

@@ -1,4 +1,4 @@
-//! A secret key on disk, readable by its owner alone.
+//! A secret key on disk, which only its owner and its group may read.
 
 use std::{
     fs::{self, File},
@@ -55,8 +55,9 @@ impl KeyFile {
         let key: Self = parse_toml(&text)
             .map_err(|_| anyhow!("{name} is not a key file; restore it from its backup"))?;
         let mode = fs::metadata(path).map_err(unreadable)?.permissions().mode();
+        // Kubernetes mounts a secret as root's, and lets the pod's group read it.
         ensure!(
-            key.development || mode & 0o077 == 0,
+            key.development || mode & 0o037 == 0,
             "others have access to the key {name}; run `chmod 600 {name}`"
         );
         Ok(key)
@@ -125,7 +126,11 @@ mod tests {
         assert!(KeyFile::generate(Purpose::Party).write(&path).is_err());
         assert_eq!(KeyFile::read(&path).unwrap().seed, key.seed);
 
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
-        assert!(KeyFile::read(&path).err().unwrap().to_string().contains("chmod 600"));
+        for (mode, accepted) in [(0o440, true), (0o640, true), (0o660, false), (0o604, false)] {
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            let refusal = KeyFile::read(&path).err().map(|error| error.to_string());
+            assert_eq!(refusal.is_none(), accepted, "{mode:o}");
+            assert!(refusal.is_none_or(|it| it.contains("chmod 600")));
+        }
     }
 }

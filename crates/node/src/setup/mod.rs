@@ -4,3 +4,4 @@ pub mod config;
 pub mod first_start;
 pub mod genesis_file;
 pub mod key_file;
+pub mod reload;

@@ -8,6 +8,7 @@ mod keys;
 mod limits;
 mod network;
 mod refusals;
+mod reloading;
 mod seals;
 mod shipped;
 mod sieve;

@@ -68,6 +68,10 @@ impl Network {
         }
     }
 
+    pub fn reload(&mut self, validator: usize) -> anyhow::Result<()> {
+        self.nodes[validator].as_mut().unwrap().reload(&self.layout.validators[validator].config)
+    }
+
     pub fn stop(&mut self, validator: usize) {
         self.nodes[validator].take().unwrap().stop().unwrap();
     }
