@@ -127,6 +127,7 @@ def main(network: Devnet) -> bool:
     report("small envelopes")
     with ThreadPoolExecutor(len(network.urls)) as pool:
         # Of all transactions these have the most results for their bytes.
+        #
         # Every validator gets a copy.
         failing, answers = [entry(t.Freeze(0))] * 65_000, [""]
         while not all("bytes_quota" in answer for answer in answers):
