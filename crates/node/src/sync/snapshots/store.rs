@@ -50,7 +50,7 @@ impl SnapshotStore {
     }
 
     /// The state from the newest snapshot that is sound. Deletes drafts, and the snapshots that it
-    /// finds damaged.
+    /// finds damaged. Those that it keeps are durable.
     pub fn load(&self, genesis: &Genesis) -> Result<Option<(State, Seal)>> {
         let (mut loaded, mut kept) = (None, Vec::new());
         for path in self.paths()?.iter().rev() {
@@ -68,6 +68,10 @@ impl SnapshotStore {
                 }
             }
             fs::remove_file(path).with_context(|| self.unusable())?;
+        }
+        // The last run may have been killed between naming a snapshot and syncing that name.
+        if !kept.is_empty() {
+            self.sync_names().with_context(|| self.unusable())?;
         }
         self.files.lock().kept = kept;
         Ok(loaded)
@@ -113,12 +117,15 @@ impl SnapshotStore {
         self.keep_only_the_newest()?;
         let path = self.path(new);
         fs::rename(draft, &path)?;
-        for dir in path.ancestors().skip(1).take(2) {
-            File::open(dir)?.sync_all()?;
-        }
+        self.sync_names()?;
         let file = Arc::new(SnapshotFile::open(&path)?);
         self.files.lock().kept.push(file);
         Ok(())
+    }
+
+    /// Makes the names in the folder durable, and the folder's own.
+    fn sync_names(&self) -> io::Result<()> {
+        [&self.dir, &self.dir.join("..")].iter().try_for_each(|dir| File::open(dir)?.sync_all())
     }
 
     fn keep_only_the_newest(&self) -> io::Result<()> {
