@@ -57,8 +57,10 @@ pub fn create_store(config: &Config, genesis: &Genesis, me: ValidatorId) -> Resu
 fn store_config(config: &Config, genesis: &Genesis, me: ValidatorId) -> store::Config {
     let usual = store::Config::new(genesis.network(), me);
     let fitting = config.history.retention_bytes().map_or(u64::MAX, |budget| budget / 32);
+    let segment_bytes = fitting.clamp(32 << 10, usual.segment_bytes.into());
     store::Config {
-        segment_bytes: fitting.clamp(32 << 10, usual.segment_bytes.into()) as u32,
+        segment_bytes: segment_bytes as u32,
+        ids_per_run: usual.ids_per_run * segment_bytes / u64::from(usual.segment_bytes),
         stretch_bytes: fitting.saturating_mul(4),
         reserved_bytes: config.admission.min_free_mib.saturating_mul(1 << 20),
         ..usual
