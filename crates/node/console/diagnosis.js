@@ -51,10 +51,11 @@ export function diagnose({ status, validators, metrics, stalledS }) {
   }
   if (stalledS > STALL_S) {
     const leader = validators[status.leaders[0]]?.name ?? "its leader";
-    return bad(
-      "Stalled",
-      `Nothing has committed for ${Math.round(stalledS)} s. View ${status.view} is waiting for ${leader}.`,
-    );
+    // A validator that is behind has stalled alone, and then the leader is not to blame.
+    const cause = health.healthy
+      ? `View ${status.view} is waiting for ${leader}.`
+      : `This validator says: ${health.reason}.`;
+    return bad("Stalled", `Nothing has committed for ${Math.round(stalledS)} s. ${cause}`);
   }
   const [own, chain] = [metrics.get("lag_work_bytes"), metrics.get("uncertified_work_bytes")];
   const waiting =

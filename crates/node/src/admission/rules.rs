@@ -64,7 +64,8 @@ impl NodeStatus {
             _ if !progress.loaded => "starting: loading the state".into(),
             Some(height) if progress.executed >= height => return Ok(()),
             Some(height) => format!("catching up: at height {} of {height}", progress.executed),
-            None => "starting: a quorum has not yet said how far the chain has got".into(),
+            None => "starting: waiting for a quorum's word, and for the latest block that it names"
+                .into(),
         };
         Err(retry(Code::CatchingUp, reason, 100))
     }

@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use tallyrun_consensus::Status;
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{
     Committee, Genesis, Height, SecretKey, ValidatorId,
-    api::{Health, Problem},
+    api::{Code, Health, Problem},
 };
 
 use crate::{
@@ -57,20 +58,30 @@ impl Shared {
         self.node_status.lock().nearly_answering(&progress)
     }
 
+    /// The reason says what the validator is waiting for. The log and the console repeat it.
     pub fn health(&self) -> Health {
         let node_status = self.node_status.lock().clone();
         let reachable = 1 + self.links.links().iter().filter(|(_, link)| link.connected).count();
         let quorum = self.committee.quorum();
         let refusal = self.answering().and(node_status.accepting(&self.config.admission));
-        let reason = match refusal {
+        let uncertified = self.certification.waiting_for(MAX_CERTIFICATE_WAIT).map(|height| {
+            format!("waiting for {quorum} validators to execute and endorse height {height}")
+        });
+        let Status { view, leaders, voting, .. } = &node_status.status;
+        let reason = match (refusal, leaders.first(), uncertified) {
             _ if reachable < quorum && !self.certification.progress().diverged => Some(format!(
                 "no quorum: {reachable} validators are connected, and it takes {quorum}"
             )),
-            Err(problem) => Some(problem.message),
-            Ok(()) if !node_status.status.voting => Some("not voting yet after its start".into()),
-            Ok(()) => self.certification.waiting_for(MAX_CERTIFICATE_WAIT).map(|height| {
-                format!("waiting for {quorum} validators to execute and endorse height {height}")
-            }),
+            (Err(Problem { code: Code::NoQuorum, message, .. }), Some(leader), _) => Some(format!(
+                "{message}; view {view} is waiting for a block from validator {leader}, or for \
+                 {quorum} votes"
+            )),
+            (Err(Problem { code: Code::Backlog, message, .. }), _, Some(uncertified)) => {
+                Some(format!("{message}; {uncertified}"))
+            }
+            (Err(problem), ..) => Some(problem.message),
+            (Ok(()), ..) if !voting => Some("not voting yet after its start".into()),
+            (Ok(()), _, uncertified) => uncertified,
         };
         let reason = match (reason, *self.snapshot_search.lock()) {
             (Some(reason), Some(search)) => Some(format!("{reason}; {search}")),

@@ -84,13 +84,12 @@ async fn a_fetched_snapshot_is_on_the_disk_before_the_chain_goes_on_from_it() {
     assert_eq!(saved.map(|saved| saved + 1), Some(first));
 }
 
+fn says(words: &'static str) -> impl Fn(&Status) -> bool {
+    move |status| status.health.reason.as_ref().is_some_and(|reason| reason.contains(words))
+}
+
 #[tokio::test]
 async fn a_validator_that_is_stuck_says_what_it_waits_for() {
-    let says = |words: &'static str| {
-        move |status: &Status| {
-            status.health.reason.as_ref().is_some_and(|reason| reason.contains(words))
-        }
-    };
     let mut network = Network::lay_out(4);
     for peer in 0..3 {
         network.start(peer, sieve(|message, _| !matches!(message, Message::Endorsement(_))));
@@ -101,4 +100,13 @@ async fn a_validator_that_is_stuck_says_what_it_waits_for() {
     network.stop(3);
     network.start(3, Hooks::default());
     network.until(3, |status| status.executed.0 > 0).await;
+}
+
+#[tokio::test]
+async fn validators_that_are_connected_but_commit_nothing_name_the_view_that_they_wait_in() {
+    let mut network = Network::lay_out(4);
+    for peer in 0..4 {
+        network.start(peer, sieve(|message, _| !matches!(message, Message::Proposal(_))));
+    }
+    network.until(0, says("is waiting for a block from validator")).await;
 }
