@@ -35,7 +35,7 @@ const ATTEMPTS: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The `tallyrun` to test, of any version [default: the one beside this program]
+    /// The `tallyrun` to test; with --small, of any version [default: the one beside this program]
     #[arg(long)]
     binary: Option<PathBuf>,
     /// Which stories to play.
@@ -56,6 +56,12 @@ pub struct Args {
     /// Where the networks are kept. Those that did not recover are left there.
     #[arg(long, default_value = "out/crash-points")]
     out: PathBuf,
+}
+
+impl Args {
+    fn landmarks(&self, story: Story) -> &'static [&'static str] {
+        if self.small { &[] } else { story.landmarks() }
+    }
 }
 
 #[derive(Default)]
@@ -108,7 +114,10 @@ pub fn run(args: &Args) -> Result<bool> {
 fn discover(story: Story, beginning: &Network, args: &Args) -> Result<Vec<Point>> {
     let trap = Arc::new(Trap::default());
     let mut network = beginning.copy_to(&args.out.join(format!("{story}-discovery")))?;
-    story.play(&mut network, &trap)?;
+    story.play(&mut network, &trap, args.landmarks(story))?;
+    for landmark in args.landmarks(story) {
+        ensure!(trap.has_passed(landmark), "the story `{story}` never came to `{landmark}`");
+    }
     remove_folder(&network.dir)?;
     let names = |call: &Call| call.kind == Kind::Rename && call.file.ends_with(".snapshot");
     let is_wanted = |point: &Point| {
@@ -129,7 +138,7 @@ fn try_point(
     for _ in 0..ATTEMPTS {
         let trap = Arc::new(Trap { target: Some(point.clone()), ..Trap::default() });
         let mut crashed = beginning.copy_to(&args.out.join(name))?;
-        let certified = story.play(&mut crashed, &trap)?;
+        let certified = story.play(&mut crashed, &trap, args.landmarks(story))?;
         if *trap.kills.lock() == 0 {
             remove_folder(&crashed.dir)?;
             continue;

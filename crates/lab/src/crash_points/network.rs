@@ -100,6 +100,11 @@ impl Network {
         self.dir.join(format!("validator-{validator}"))
     }
 
+    pub fn chain_bytes(&self, validator: usize) -> Result<u64> {
+        let files = fs::read_dir(self.site(validator).join("data/chain"))?;
+        files.map(|file| Ok(file?.metadata()?.len())).sum()
+    }
+
     pub fn wipe(&self, validator: usize) -> Result<()> {
         Ok(remove_folder(&self.site(validator).join("data"))?)
     }
@@ -151,7 +156,7 @@ impl Network {
     pub fn load(&self, payments: usize, via: usize) -> Result<()> {
         // Each member has a quota of bytes, so they take turns.
         let from = rand::random_range(100..200);
-        let row = format!("transfer,{from},1099,0,{most},{most}\n", most = u64::MAX);
+        let row = format!("transfer,{from},1099,USD,{},{}\n", u64::MAX / 100, u64::MAX);
         let rows = "kind,from,to,asset,quantity,reference\n".to_owned() + &row.repeat(payments);
         fs::write(self.dir.join("load.csv"), rows)?;
         fs::remove_file(self.dir.join("load.csv.journal")).ok();

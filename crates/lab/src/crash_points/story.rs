@@ -22,6 +22,8 @@ const LAGGARD: usize = 3;
 const STRAGGLERS: Duration = Duration::from_millis(500);
 /// For preparing and playing a story, which only a defect makes last this long.
 const MAX_PLAY: Duration = Duration::from_secs(120);
+/// Filling this in takes enough pages for their indexes to be merged.
+const LONG_HISTORY_BYTES: u64 = 14 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Story {
@@ -43,8 +45,7 @@ pub enum Aftermath {
 }
 
 impl Story {
-    /// Brings a new network to where the story begins, and stops it there. With `long` history, filling
-    /// it in takes enough pages for their indexes to be merged.
+    /// Brings a new network to where the story begins, and stops it there.
     pub fn prepare(self, network: &mut Network, long: bool) -> Result<()> {
         for validator in 0..VALIDATORS {
             // With no delays, most windows in which a crash could do harm are microseconds wide.
@@ -60,10 +61,11 @@ impl Story {
             network.configure(validator, "history", &history)?;
         }
         network.start(&[0, 1, 2], None)?;
-        for _ in 0..if long && self == Self::Fetching { 16 } else { 0 } {
+        let began = Instant::now();
+        while long && self == Self::Fetching && network.chain_bytes(1)? < LONG_HISTORY_BYTES {
+            ensure!(began.elapsed() < MAX_PLAY, "the chain does not grow");
             network.load(25_000, 1)?;
         }
-        let began = Instant::now();
         // It has a few blocks from the network's first start, which the others must leave far behind.
         let left_at = loop {
             ensure!(began.elapsed() < MAX_PLAY, "the network does not start");
@@ -100,9 +102,31 @@ impl Story {
         if self == Self::Saving { &[0, 1, 2] } else { &[LAGGARD] }
     }
 
+    /// The last step of each piece of work that the story is there for. It goes on until it has passed
+    /// them, so that a change to the product cannot quietly take that work out of the test.
+    pub fn landmarks(self) -> &'static [&'static str] {
+        match self {
+            Self::Saving => &[
+                "[snapshots] rename snapshots/N.snapshot",
+                "[snapshots] delete snapshots/N.snapshot",
+                "[snapshots] delete chain/N.log",
+                "[snapshots] delete results/N.log",
+                "[results] delete results/ids/N-N.run",
+            ],
+            Self::Fetching => &[
+                "[transfer] rename snapshots/N.snapshot",
+                "[backfill] delete backfill/N/ids/N-N.run",
+            ],
+            Self::Budget => &[
+                "[snapshots] delete backfill/N.removed",
+                "[results] delete results/ids/N-N.run, after delete results/ids/N-N.run",
+            ],
+        }
+    }
+
     /// Plays it until the trap springs or the story ends, and then kills whoever is left. Returns the
     /// highest height that was seen certified.
-    pub fn play(self, network: &mut Network, trap: &Arc<Trap>) -> Result<u64> {
+    pub fn play(self, network: &mut Network, trap: &Arc<Trap>, landmarks: &[&str]) -> Result<u64> {
         let (began, mut certified) = (Instant::now(), 0);
         let mut until = |network: &Network, payments, done: &dyn Fn(&Network) -> bool| {
             while *trap.kills.lock() == 0 && began.elapsed() < MAX_PLAY && !done(network) {
@@ -135,6 +159,7 @@ impl Story {
             Self::Saving => until(network, 2_000, &|it| it.status(victim).oldest > joined_at + 30)?,
             Self::Budget => until(network, 8_000, &|it| it.status(victim).oldest > joined_at)?,
         }
+        until(network, 8_000, &|_| landmarks.iter().all(|landmark| trap.has_passed(landmark)))?;
         thread::sleep(STRAGGLERS);
         network.kill_all();
         Ok(certified)

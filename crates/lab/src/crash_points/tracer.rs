@@ -59,6 +59,13 @@ pub struct Trap {
     pub kills: Mutex<usize>,
 }
 
+impl Trap {
+    /// Whether it has seen a point whose description begins so.
+    pub fn has_passed(&self, landmark: &str) -> bool {
+        self.passed.lock().iter().any(|point| point.to_string().starts_with(landmark))
+    }
+}
+
 /// A validator's process. Dropping it kills the process.
 pub struct Process {
     pid: Pid,
