@@ -1,5 +1,7 @@
 //! The `tallyrun` binary, used as its users do, against real validator processes.
 
+#[cfg(feature = "postgres-tests")]
+mod absences;
 mod bulk;
 mod ceremony;
 mod devnet;
