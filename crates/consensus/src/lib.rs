@@ -28,5 +28,8 @@ pub use notice::{Misbehaviour, Notice, SkipReason, TimeoutReason};
 pub use query::Query;
 pub use safety::block_tree::genesis_block;
 pub use safety::scheme::{Bls, SignatureScheme};
-pub use safety::{rules, verifier::Verified};
+pub use safety::{
+    rules,
+    verifier::{Verified, Verifier},
+};
 pub use steps::{Consensus, Setup};

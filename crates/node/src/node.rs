@@ -39,9 +39,9 @@ pub fn init(config: &Config) -> Result<usize> {
     let Identity { genesis, keys, me } = Identity::load(config)?;
     genesis_file::check(&genesis)?;
     let (port, links) = (Network::bind(config.peers.listen)?, links_config(config, &genesis)?);
-    match first_start::ask_peers(port, links, &keys.identity, &Committee::new(&genesis)?)? {
+    match first_start::ask_peers(port, links, keys, Committee::new(&genesis)?.into())? {
         Finding::Started(view) => bail!(
-            "this network has already started (a quorum voted in view {view}), so a first state \
+            "this network has already started (a quorum took part in view {view}), so a first state \
              would not be safe; just run `tallyrun node`, which catches up from the peers"
         ),
         Finding::NotStarted { answered } => create_store(config, &genesis, me).map(|()| answered),

@@ -3,12 +3,12 @@
 //! A first state declares that the validator has never voted. On a disk that was wiped that is false,
 //! and the validator could then help others to forget what it helped to decide.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use tallyrun_consensus::Message;
+use tallyrun_consensus::{Bls, Certificates, Message, Verifier};
 use tallyrun_net::{Network, Receiver, Sender};
-use tallyrun_protocol::{Committee, SecretKey, Urgency, View};
+use tallyrun_protocol::{Committee, Urgency, ValidatorKeys, View};
 use tokio::{runtime, time};
 
 use crate::ordering::peer_message::PeerMessage;
@@ -18,9 +18,10 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 pub enum Finding {
-    /// A quorum has voted in this view. That is proven, so a liar cannot keep anybody from starting.
+    /// A quorum has voted or timed out in this view. That is proven, so a liar cannot keep anybody from
+    /// starting.
     Started(View),
-    /// So many peers answered, and none showed a vote.
+    /// So many peers answered, and none showed a certificate.
     NotStarted { answered: usize },
 }
 
@@ -28,23 +29,30 @@ pub enum Finding {
 pub fn ask_peers(
     port: Network,
     links: tallyrun_net::Config,
-    key: &SecretKey,
-    committee: &Committee,
+    keys: ValidatorKeys,
+    committee: Arc<Committee>,
 ) -> Result<Finding> {
+    let scheme = Bls { committee: committee.clone(), key: keys.voting };
+    let verifier = Verifier::new(committee.clone(), Box::new(scheme));
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let (sender, mut receiver) = port.start(links, key)?;
-        let finding = probe(&sender, &mut receiver, committee).await;
+        let (sender, mut receiver) = port.start(links, &keys.identity)?;
+        let finding = probe(&sender, &mut receiver, &verifier, committee.size()).await;
         receiver.close().await;
         Ok(finding)
     })
 }
 
-async fn probe(sender: &Sender, receiver: &mut Receiver, committee: &Committee) -> Finding {
+async fn probe(
+    sender: &Sender,
+    receiver: &mut Receiver,
+    verifier: &Verifier,
+    validators: usize,
+) -> Finding {
     let question = PeerMessage::Consensus(Message::Probe { nonce: rand::random() }).frame();
     let (deadline, mut ticks) = (time::Instant::now() + PATIENCE, time::interval(ASK_AGAIN_AFTER));
     let (mut answered, mut frames) = (BTreeSet::new(), Vec::new());
-    while answered.len() + 1 < committee.size() {
+    while answered.len() + 1 < validators {
         tokio::select! {
             biased;
             () = time::sleep_until(deadline) => break,
@@ -55,12 +63,17 @@ async fn probe(sender: &Sender, receiver: &mut Receiver, committee: &Committee) 
             if let Ok(PeerMessage::Consensus(Message::ProbeReply { certificates, .. })) =
                 PeerMessage::parse(&frame)
                 && answered.insert(from)
-                && let Some(qc) = certificates.qc
-                && committee.verify_quorum(qc.statement(), &qc.quorum).is_ok()
+                && let Some(view) = proven_view(&certificates, verifier)
             {
-                return Finding::Started(qc.view);
+                return Finding::Started(view);
             }
         }
     }
     Finding::NotStarted { answered: answered.len() }
+}
+
+/// A network's first views all time out, so for a while a TC is all that it can show.
+fn proven_view(Certificates { qc, tc }: &Certificates, verifier: &Verifier) -> Option<View> {
+    let voted = qc.as_ref().and_then(|qc| verifier.qc(qc).ok()).map(|qc| qc.view);
+    voted.or_else(|| tc.as_ref().and_then(|tc| verifier.tc(tc).ok()).map(|tc| tc.view))
 }

@@ -2,9 +2,10 @@
 
 use std::net::{TcpListener, UdpSocket};
 
+use tallyrun_consensus::Message;
 use tallyrun_node::{Config, Hooks, KeyFile, Node, Purpose, init};
 
-use crate::network::Network;
+use crate::{network::Network, sieve::sieve};
 
 fn assert_refuses(config: &Config, words: &str) {
     let error = format!("{:#}", Node::start(config.clone(), Hooks::default()).err().unwrap());
@@ -48,4 +49,17 @@ async fn a_wiped_validator_of_a_live_network_gets_no_first_state() {
         assert!(!network.config(validator).data.exists());
         network.start_the_rest().await;
     }
+}
+
+#[tokio::test]
+async fn a_network_has_started_even_if_all_its_views_have_timed_out() {
+    let mut network = Network::lay_out(4);
+    for peer in 0..3 {
+        network.start(peer, sieve(|message, _| !matches!(message, Message::Proposal(_))));
+    }
+    network.until(0, |status| status.timeouts > 0).await;
+    let config = network.config(3).clone();
+    std::fs::remove_dir_all(&config.data).unwrap();
+    let outcome = tokio::task::spawn_blocking(move || init(&config)).await.unwrap();
+    assert!(outcome.unwrap_err().to_string().contains("has already started"));
 }
