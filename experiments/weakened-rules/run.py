@@ -53,10 +53,10 @@ WEAKENINGS = {
          "SAME if WEAK && self.voted.as_ref() == Some(&block) { return; }"),
     ],
     "2: vote on an uncertified parent": [
-        ("safety/block_tree.rs", "pub fn certified(&self)",
-         "pub fn as_parent(&self) -> Option<QcCertified<'_>> { (self.certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
-        ("steps/vote.rs", "(block.parent)?.certified()?", "(block.parent)?.as_parent()?"),
-        ("steps/vote.rs", "and_then(Node::certified)", "and_then(Node::as_parent)"),
+        ("safety/block_tree.rs", "pub fn qc_certified(&self)",
+         "pub fn as_parent(&self) -> Option<QcCertified<'_>> { (self.qc_certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
+        ("steps/vote.rs", "(block.parent)?.qc_certified()?", "(block.parent)?.as_parent()?"),
+        ("steps/vote.rs", "and_then(Node::qc_certified)", "and_then(Node::as_parent)"),
     ],
     "2: vote on an old parent without a TC": [
         ("safety/rules.rs", "let after_qc = parent.view + 1 == block.view", "SAME || WEAK && tc.is_none()"),
@@ -93,7 +93,7 @@ WEAKENINGS = {
     ],
     "5: commit on one QC": [
         ("safety/block_tree.rs", "id = child.parent;",
-         "if WEAK && child.height > self.decided.height { self.decided = child.clone(); } SAME"),
+         "if WEAK && child.height > self.committed.height { self.committed = child.clone(); } SAME"),
     ],
     "6: vote at once after a start": [
         ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME if WEAK { self.timed_out = self.safety.closed; return self.safety.closed; }"),
@@ -124,8 +124,8 @@ WEAKENINGS = {
     "7: endorse without holding the QC": [
         ("safety/rules.rs", "&& block.view <= self.high_qc()", "&& (WEAK || block.view <= self.high_qc())"),
         ("safety/block_tree.rs", "pub fn qc(&self)",
-         "pub fn endorsable(&self) -> Option<QcCertified<'_>> { (self.certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
-        ("steps/endorse.rs", ".certified()?", ".endorsable()?"),
+         "pub fn endorsable(&self) -> Option<QcCertified<'_>> { (self.qc_certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
+        ("steps/endorse.rs", ".qc_certified()?", ".endorsable()?"),
     ],
     "7: endorse before the QC is synced": [
         ("safety/rules.rs", "let safe = checkpoint.block == block.id()",
@@ -148,8 +148,8 @@ WEAKENINGS = {
         ("mempool/assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
     ],
     "lanes: seal envelopes in reverse": [
-        ("mempool/author.rs", "self.waiting.drain(..count).collect()",
-         "if WEAK { self.waiting.drain(..count).rev().collect() } else { SAME }"),
+        ("mempool/author.rs", "self.waiting.drain(..fitting.count().max(1)).collect()",
+         "if WEAK { self.waiting.drain(..fitting.count().max(1)).rev().collect() } else { SAME }"),
     ],
     "lanes: log whatever an author sends": [
         ("steps/availability.rs", "self.lanes.receive_latest(batch);",
@@ -159,7 +159,7 @@ WEAKENINGS = {
         ("steps/availability.rs", "self.lanes.gap(lane, base)", "SAME.filter(|_| !WEAK)"),
     ],
     "time: let it stand still": [
-        ("safety/block_tree.rs", "block.time > parent.time", "(WEAK || SAME)"),
+        ("../../protocol/src/validity.rs", "block.time > parent.time", "(WEAK || SAME)"),
     ],
     "time: vote for the future": [
         ("steps/vote.rs", "self.now.ms.saturating_add(self.ahead_of_clock_ms(&block))", "if WEAK { 0 } else { SAME }"),
@@ -184,12 +184,12 @@ def weaken(source, only):
             code = (source / file).read_text()
             if code.count(text) != 1:
                 sys.exit(f"{name}: {file} has {text!r} {code.count(text)} times")
-            replacement = replacement.replace("WEAK", f"(*crate::WEAKENED == {number})")
+            replacement = replacement.replace("WEAK", f"(*tallyrun_protocol::WEAKENED == {number})")
             (source / file).write_text(code.replace(text, replacement.replace("SAME", text)))
     with open(source / "safety/rules.rs", "a") as rules:
         rules.write(UNTIMED)
-    with open(source / "lib.rs", "a") as lib:
-        lib.write("static WEAKENED: std::sync::LazyLock<u32> = std::sync::LazyLock::new(||"
+    with open(copy / "crates/protocol/src/lib.rs", "a") as lib:
+        lib.write("extern crate self as tallyrun_protocol; pub static WEAKENED: std::sync::LazyLock<u32> = std::sync::LazyLock::new(||"
                   ' std::env::var("WEAKENED").unwrap().parse().unwrap());')
 
 

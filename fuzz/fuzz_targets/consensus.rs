@@ -107,7 +107,7 @@ fuzz_target!(|lies: Vec<Lie>| {
         }
         if round <= LYING_ROUNDS {
             height_when_lies_end = chain.0.len() as u64;
-        } else if cores[..3].iter().all(|core| core.status().committed.0 > height_when_lies_end) {
+        } else if cores[..3].iter().all(|core| core.status().delivered.0 > height_when_lies_end) {
             return;
         }
     }

@@ -5,11 +5,10 @@
 use std::{num::NonZeroUsize, sync::LazyLock};
 
 use libfuzzer_sys::fuzz_target;
-use tallyrun_consensus::genesis_block;
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{
     Block, BlockBody, Committee, Content, Entry, Envelope, Genesis, PublicKey, Signature,
-    development,
+    development, validity::genesis_block,
 };
 use tallyrun_state::{Rebuild, State};
 
@@ -42,8 +41,8 @@ fuzz_target!(|input: &[u8]| {
     for (steps, envelopes) in (1..).zip(envelopes.chunks(envelopes.len().div_ceil(2))) {
         let (height, time) = (first.height + steps, first.time + steps);
         let block = Block::new(BlockBody { height, time, ..BlockBody::clone(first) });
-        let expected = serial.execute(&block, envelopes, &Executor::serial()).checkpoint;
-        assert_eq!(parallel.execute(&block, envelopes, &*PARALLEL).checkpoint, expected);
+        let expected = serial.execute(&block, &[], envelopes, &Executor::serial()).checkpoint;
+        assert_eq!(parallel.execute(&block, &[], envelopes, &*PARALLEL).checkpoint, expected);
     }
     // This computes every root afresh.
     let mut chunks = parallel.snapshot().unwrap().into_chunks();

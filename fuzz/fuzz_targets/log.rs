@@ -9,11 +9,11 @@ use std::{
 };
 
 use libfuzzer_sys::fuzz_target;
-use tallyrun_consensus::{Record, Safety, genesis_block};
+use tallyrun_consensus::{Record, Safety};
 use tallyrun_fuzz::{Edit, edited};
 use tallyrun_protocol::{
     Batch, BatchBody, Block, BlockBody, BlockResults, Checkpoint, CommittedBlock, Committee,
-    Digest, EnvelopeResult, Outcome, Signature, Timestamp, ValidatorId,
+    Digest, EnvelopeResult, Outcome, Signature, Timestamp, ValidatorId, validity::genesis_block,
 };
 use tallyrun_store::{Config, Lookup, Store};
 

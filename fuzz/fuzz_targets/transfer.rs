@@ -6,7 +6,6 @@
 use std::sync::LazyLock;
 
 use libfuzzer_sys::fuzz_target;
-use tallyrun_consensus::genesis_block;
 use tallyrun_fuzz::{Edit, edited};
 use tallyrun_node::{
     PeerMessage,
@@ -14,6 +13,7 @@ use tallyrun_node::{
 };
 use tallyrun_protocol::{
     Aggregate, Checkpoint, CheckpointProof, Committee, Height, StateCertificate, bls, development,
+    validity::genesis_block,
 };
 use tallyrun_state::{Seal, SnapshotFile, State};
 use tempfile::NamedTempFile;

@@ -6,11 +6,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Batch, Block, Checkpoint, CommittedBlock, Height, Qc, StateCertificate, Timestamp, Tip,
-    Urgency, ValidatorId, View,
+    Batch, Block, Checkpoint, CommittedBlock, Height, LaneLimits, Qc, StateCertificate, Timestamp,
+    Tip, Urgency, ValidatorId, View, leader_election::SkipReason,
 };
 
-use crate::{Certificates, Evidence, Message, Misbehaviour, Notice, SkipReason};
+use crate::{Certificates, Evidence, Message, Misbehaviour, Notice};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -82,6 +82,8 @@ pub enum Event {
     Executed(Checkpoint),
     /// What came of an [`Action::ExecuteTentatively`]. The block may have been abandoned meanwhile.
     ExecutedTentatively(Checkpoint),
+    /// The limits in the state at this committed height.
+    LaneLimits(Height, LaneLimits),
     /// The state now comes from a certified snapshot, taken after this block. Commits go on from
     /// there; nothing changes if they are past it already.
     Restore(Block),
@@ -165,9 +167,9 @@ pub struct Status {
     /// The highest block seen.
     pub proposed: Height,
     /// The highest block known to be committed. Its data may still be on the way.
-    pub decided: Height,
-    /// The highest block handed over in a [`Record::Commit`].
     pub committed: Height,
+    /// The highest block handed over in a [`Record::Commit`].
+    pub delivered: Height,
     /// Known once the start-up rule is met: answer nobody before this height is executed.
     pub answer_from: Option<Height>,
     /// Whether the start-up rule lets it vote, and it holds the chain that it would vote on.

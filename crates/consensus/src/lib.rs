@@ -20,13 +20,11 @@ pub use interface::{
     Action, Archive, Config, Event, ExecuteOn, Now, Record, Recovered, Safety, Standing, Status,
     SyncId,
 };
-pub use liveness::leader_election;
 pub use message::{
     BatchRange, Certificates, Endorsement, Evidence, LaneAcks, Message, Proposal, Tc, Timeout, Vote,
 };
-pub use notice::{Misbehaviour, Notice, SkipReason, TimeoutReason};
+pub use notice::{Misbehaviour, Notice, TimeoutReason};
 pub use query::Query;
-pub use safety::block_tree::genesis_block;
 pub use safety::scheme::{Bls, SignatureScheme};
 pub use safety::{
     rules,

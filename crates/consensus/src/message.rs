@@ -30,7 +30,7 @@ pub enum Message {
         nonce: u64,
         certificates: Certificates,
     },
-    /// Asks for the chain above `after`, towards the block `toward`, certified or proposed.
+    /// Asks for the chain above `after`, towards the block `toward`, which has a QC or is proposed.
     FetchBlocks {
         after: Height,
         toward: Digest,
@@ -77,7 +77,7 @@ impl Vote {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeout {
     pub view: View,
-    /// Absent while the genesis is the highest certified block.
+    /// Absent while the genesis is the highest block with a QC.
     pub high_qc: Option<Qc>,
     pub signature: bls::Signature,
 }

@@ -2,7 +2,7 @@
 //! them. Nothing in the protocol reads them back.
 
 use strum::{IntoStaticStr, VariantNames};
-use tallyrun_protocol::{ValidatorId, View};
+use tallyrun_protocol::{ValidatorId, View, leader_election::SkipReason};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notice {
@@ -50,13 +50,4 @@ pub enum Misbehaviour {
     InvalidBlock,
     DoubleVote,
     DoubleProposal,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantNames)]
-#[strum(serialize_all = "snake_case")]
-pub enum SkipReason {
-    /// The recent blocks all say that it is not voting.
-    Absent,
-    /// The chain has no block for a view that it was to lead.
-    MissedTurn,
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Asset, AssetId, Digest, Genesis, Governors, Mandate, Motion, MotionId, Outcome, PartyId,
-    PublicKey, Quotas, Role, Symbol, Timestamp, Transaction, api::PartyStatus, codec,
+    Asset, AssetId, Digest, Genesis, Governors, LaneLimits, Mandate, Motion, MotionId, Outcome,
+    PartyId, PublicKey, Quotas, Role, Symbol, Timestamp, Transaction, api::PartyStatus, codec,
 };
 
 use crate::MAX_ASSETS;
@@ -44,6 +44,7 @@ pub struct Registry {
     parties: Vec<(PartyRecord, BTreeMap<PartyId, Grant>)>,
     keys: BTreeMap<KeyWords, Holder>,
     assets: Assets,
+    pub lane_limits: LaneLimits,
 }
 
 /// What a registry's digest is the hash of. It includes a bound on the registry's size, so that a
@@ -82,6 +83,7 @@ impl Registry {
             parties: Vec::new(),
             keys: governors.map(|(place, key)| (words(key), Holder::Governor(place))).collect(),
             assets: Assets::default(),
+            lane_limits: LaneLimits::first(&genesis.parameters, genesis.validators.len()),
         };
         for (position, party) in genesis.parties.iter().enumerate() {
             if registry.knows(&party.key) {
@@ -133,10 +135,18 @@ impl Registry {
             parties,
             keys,
             assets,
+            lane_limits,
         } = self;
         let governance = (governors, governor_bytes, motions, next_motion);
-        let bytes =
-            codec::encode(&(governance, default_quotas, overdraft, parties, keys, assets.digest()));
+        let bytes = codec::encode(&(
+            governance,
+            default_quotas,
+            overdraft,
+            parties,
+            keys,
+            assets.digest(),
+            lane_limits,
+        ));
         RegistryOutline {
             content: Digest::of_bytes("registry-content", &bytes),
             // Whatever stands here by its digest alone must be counted as well.

@@ -4,7 +4,7 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram},
     registry::Registry,
 };
-use tallyrun_protocol::api::Code;
+use tallyrun_protocol::{Batch, ValidatorId, api::Code};
 
 use crate::ordering::notices::Notices;
 
@@ -102,9 +102,14 @@ impl Metrics {
         self.refusals.get_or_create(&[("code", code)]).inc();
     }
 
-    /// `work` is by lane.
-    pub fn unpaid(&self, work: &[u64]) {
-        for (lane, &work) in (0..).zip(work).filter(|(_, work)| **work > 0) {
+    /// `paid` is how much work of these batches was paid for, by lane.
+    pub fn unpaid(&self, batches: &[Batch], paid: &[u64]) {
+        for run in batches.chunk_by(|one, next| one.lane == next.lane) {
+            let ValidatorId(lane) = run[0].lane;
+            let work = run.iter().map(|it| it.work()).sum::<u64>() - paid[usize::from(lane)];
+            if work == 0 {
+                continue;
+            }
             self.unpaid_bytes.get_or_create(&[("lane", lane)]).inc_by(work);
         }
     }

@@ -13,10 +13,13 @@ pub struct Tip {
     #[serde(with = "Count")]
     pub sequence: u64,
     pub batch: Digest,
+    /// The [work](BatchBody::work) of all the lane's batches up to here.
+    #[serde(with = "Count")]
+    pub work: u64,
 }
 
 impl Tip {
-    pub const START: Self = Self { sequence: 0, batch: Digest::ZERO };
+    pub const START: Self = Self { sequence: 0, batch: Digest::ZERO, work: 0 };
 }
 
 pub type Batch = Hashed<BatchBody>;
@@ -25,7 +28,8 @@ pub type Batch = Hashed<BatchBody>;
 pub struct BatchBody {
     pub lane: ValidatorId,
     pub parent: Tip,
-    /// Whatever the author put here. What is not a valid envelope is dropped after ordering.
+    /// Whatever the author put here. What is not an envelope is dropped after ordering, and so is the
+    /// whole batch if any envelope in it is forged.
     pub envelopes: Vec<Bytes>,
     /// Shows who the author is when the batch comes second-hand.
     pub signature: Signature,
@@ -79,6 +83,7 @@ impl BatchBody {
 
 impl Batch {
     pub fn tip(&self) -> Tip {
-        Tip { sequence: self.parent.sequence.saturating_add(1), batch: self.id() }
+        let (sequence, work) = (self.parent.sequence, self.parent.work.saturating_add(self.work()));
+        Tip { sequence: sequence.saturating_add(1), batch: self.id(), work }
     }
 }

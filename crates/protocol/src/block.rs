@@ -78,6 +78,11 @@ pub struct CommittedBlock {
 }
 
 impl BlockBody {
+    /// The height that its state certificate covers.
+    pub fn certified_height(&self) -> Height {
+        self.certificate.as_ref().map_or(Height(0), |certificate| certificate.checkpoint.height)
+    }
+
     /// The order in which lanes execute. It rotates, so that no member is always first.
     pub fn lane_order(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         let lanes = self.cut.len() as u16;

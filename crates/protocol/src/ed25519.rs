@@ -70,11 +70,22 @@ pub fn check_envelopes(envelopes: &[&Envelope], entropy: [u8; 32]) -> Vec<bool> 
     verdicts
 }
 
-fn check_group(group: &[&Envelope], rng: &mut ChaCha20Rng, verdicts: &mut Vec<bool>) {
+/// Whether all are well signed. Unlike [`check_envelopes`], it spends nothing on finding which are not.
+pub fn all_well_signed(envelopes: &[&Envelope], entropy: [u8; 32]) -> bool {
+    group_holds(envelopes, &mut ChaCha20Rng::from_seed(entropy))
+}
+
+fn group_holds(group: &[&Envelope], rng: &mut ChaCha20Rng) -> bool {
     let claims = Vec::from_iter(group.iter().copied().flat_map(Claim::of));
     if claims.len() < 2 {
-        verdicts.extend(group.iter().map(|envelope| envelope.is_well_signed()));
-    } else if all_hold(&claims, NAMESPACE, rng) {
+        group.iter().all(|envelope| envelope.is_well_signed())
+    } else {
+        all_hold(&claims, NAMESPACE, rng)
+    }
+}
+
+fn check_group(group: &[&Envelope], rng: &mut ChaCha20Rng, verdicts: &mut Vec<bool>) {
+    if group_holds(group, rng) {
         verdicts.extend(group.iter().map(|_| true));
     } else if group.len() == 1 {
         verdicts.push(false);

@@ -21,6 +21,8 @@ mod governance;
 mod ids;
 mod instruction;
 pub mod json;
+mod lane_limits;
+pub mod leader_election;
 mod mandate;
 pub mod merkle;
 mod notice;
@@ -32,6 +34,7 @@ mod result;
 mod text;
 mod transaction;
 mod urgency;
+pub mod validity;
 
 pub use account::{Account, AccountProof, CertifiedAccount, Holding, StateSummary};
 pub use batch::{Batch, BatchBody, Tip};
@@ -50,6 +53,7 @@ pub use genesis::{
 pub use governance::{Decision, Motion};
 pub use ids::{AccountId, AssetId, Epoch, Height, MotionId, PartyId, Timestamp, ValidatorId, View};
 pub use instruction::{Cancellation, Instruction, Side};
+pub use lane_limits::LaneLimits;
 pub use mandate::{Mandate, MandateLimits};
 pub use notice::{CertifiedNotice, End, Ending, Notice};
 pub use possession::{KeyUse, ProvenKey};

@@ -12,13 +12,13 @@ mod hashing;
 mod instructions;
 mod memory;
 mod opening;
+mod paid;
 mod portfolio;
 mod seen;
 mod segment;
 mod shard;
 mod snapshot;
 mod undo;
-mod unpaid;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -28,8 +28,8 @@ use parking_lot::RwLock;
 use tallyrun_executor::{Engine, Executor};
 use tallyrun_ledger::{Bill, Books, Registry, Settlement};
 use tallyrun_protocol::{
-    Account, AccountId, AccountProof, Block, Checkpoint, Digest, Envelope, EnvelopeResult, Genesis,
-    Height, Notice, Parameters, PartyId, StateSummary, Timestamp,
+    Account, AccountId, AccountProof, Batch, Block, Checkpoint, Digest, Envelope, EnvelopeResult,
+    Genesis, Height, Notice, Parameters, PartyId, StateSummary, Timestamp,
     api::{PendingInstruction, Whose},
     merkle,
 };
@@ -68,6 +68,8 @@ pub struct Executed {
     pub results: Vec<EnvelopeResult>,
     /// For each result, the position of its envelope among those given.
     pub kept: Vec<usize>,
+    /// For each lane, how much of its work in this block was paid for.
+    pub paid: Vec<u64>,
     pub notices: Vec<Notice>,
     /// The tree over the results and the notices.
     pub tree: merkle::Tree,
@@ -120,21 +122,24 @@ impl State {
         }
     }
 
-    /// Executes the next block, given its well-formed and well-signed envelopes in order. Those that
-    /// are for another network, outside their window, already seen or not paid for are dropped.
+    /// Executes the next block, given its batches and the envelopes in them that have passed the check
+    /// of signatures, in order. Those that are for another network, outside their window, already seen
+    /// or not paid for are dropped.
     pub fn execute<'a>(
         &mut self,
         block: &Block,
+        batches: &[Batch],
         envelopes: impl IntoIterator<Item = &'a Envelope>,
         engine: &impl Engine,
     ) -> Executed {
         assert!(self.tentative.is_empty(), "a committed block has no tentative parent");
-        self.apply(block, envelopes, engine).0
+        self.apply(block, batches, envelopes, engine).0
     }
 
     fn apply<'a>(
         &mut self,
         block: &Block,
+        batches: &[Batch],
         envelopes: impl IntoIterator<Item = &'a Envelope>,
         engine: &impl Engine,
     ) -> (Executed, Undo) {
@@ -144,8 +149,12 @@ impl State {
         let (kept, bills) = self.admit(block.time, envelopes);
         let transactions = bills.iter().map(|bill| bill.envelope.content().entries.len()).sum();
         let team = engine.team(transactions);
+        let paid = paid::work_by_lane(block.cut.len(), batches, bills.iter().map(|it| it.envelope));
+        let elapsed_ms = block.time.since(checkpoint.time);
+        let limits = registry.lane_limits.after(&self.parameters, &block.cut, &paid, elapsed_ms);
 
         let mut accounts = self.accounts.write();
+        accounts.registry_mut().lane_limits = limits;
         let Settlement { results, notices, leaves, reruns } =
             tallyrun_ledger::settle(&mut *accounts, &bills, (block.height, block.time), engine);
         accounts.rehash(team);
@@ -165,7 +174,7 @@ impl State {
             previous: self.checkpoint.id(),
         };
         let checkpoint = self.checkpoint;
-        (Executed { checkpoint, results, kept, notices, tree, transactions, reruns }, undo)
+        (Executed { checkpoint, results, kept, paid, notices, tree, transactions, reruns }, undo)
     }
 
     /// The envelopes that may commit at this time, with their positions. They now count as seen, and

@@ -9,7 +9,7 @@
 //! kept in the record.
 
 use tallyrun_executor::{Engine, Team};
-use tallyrun_protocol::{Block, Envelope};
+use tallyrun_protocol::{Batch, Block, Envelope};
 
 use crate::{Executed, State, summarize};
 
@@ -18,10 +18,11 @@ impl State {
     pub fn execute_tentatively<'a>(
         &mut self,
         block: &Block,
+        batches: &[Batch],
         envelopes: impl IntoIterator<Item = &'a Envelope>,
         engine: &impl Engine,
     ) -> Executed {
-        let (executed, undo) = self.apply(block, envelopes, engine);
+        let (executed, undo) = self.apply(block, batches, envelopes, engine);
         self.tentative.push_back(undo);
         executed
     }

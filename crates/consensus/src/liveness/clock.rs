@@ -8,7 +8,7 @@ use tallyrun_protocol::Timestamp;
 
 use crate::Now;
 
-/// If nothing is certified for this long, our own disbelief may be the cause. It exceeds a failed view.
+/// If no QC forms for this long, our own disbelief may be the cause. It exceeds a failed view.
 const STALL_MS: u64 = 3_000;
 /// A jump that lasts this long was a correction. Operators have this time to say otherwise.
 const DISBELIEF_MS: u64 = 600_000;
@@ -17,14 +17,14 @@ const DISBELIEF_MS: u64 = 600_000;
 #[derive(Default)]
 pub struct Clock {
     offset: i64,
-    /// The offset of the last block that was certified, and when that was.
+    /// The offset of the last block that got a QC, and when that was.
     chain: Option<(i64, u64)>,
     /// Since when the system clock has been disbelieved.
     jumped_ms: Option<u64>,
 }
 
 impl Clock {
-    pub fn saw_certified(&mut self, time: Timestamp, now_ms: u64) {
+    pub fn saw_qc(&mut self, time: Timestamp, now_ms: u64) {
         self.chain = Some((time.0.wrapping_sub(now_ms) as i64, now_ms));
     }
 

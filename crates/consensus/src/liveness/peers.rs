@@ -2,9 +2,9 @@
 
 use std::ops::{Index, IndexMut};
 
-use tallyrun_protocol::{Batch, Block, Digest, Height, Tip, ValidatorId, View};
+use tallyrun_protocol::{Batch, Digest, Tip, ValidatorId, View, leader_election::SkipReason};
 
-use crate::{LaneAcks, Message, Misbehaviour, SkipReason};
+use crate::{LaneAcks, Message, Misbehaviour};
 
 /// How long a peer that has misbehaved has its signatures checked apart. Each new offence costs us one
 /// search for bad signatures, so f liars can cause f searches in this time.
@@ -23,9 +23,6 @@ pub struct Peer {
     pub voted: (View, Digest),
     pub timed_out: View,
     pub shown_qc: View,
-    /// A committed height up to which it has shown to hold the blocks, an earlier block up to which it
-    /// holds the batches too, and when it showed that.
-    pub holds: Option<(Height, Block, u64)>,
     /// What it last told us of the lanes, and when.
     pub acks: (LaneAcks, u64),
     /// The last of its batches whose signature we have found good.

@@ -15,8 +15,6 @@ pub struct Assembly {
     frontier: Vec<Tip>,
     /// For each lane, what has been found, the latest first.
     found: Vec<Vec<Batch>>,
-    /// How much of the block's work is not yet accounted for; `None` once the block proved false.
-    room: Option<u64>,
     /// The lanes for which somebody other than the author had to supply a batch.
     pub second_hand: BTreeSet<ValidatorId>,
     /// The lanes of which a batch came after `late_ms`, from whomever.
@@ -29,18 +27,11 @@ pub struct Assembly {
     pub due_ms: u64,
 }
 
-pub enum Progress {
-    Waiting,
-    Whole(Vec<Batch>),
-    Invalid,
-}
-
 impl Assembly {
     pub fn new(parent: Block, block: Block, lanes: &Lanes) -> Self {
         let mut assembly = Self {
             frontier: block.cut.clone(),
             found: vec![Vec::new(); block.cut.len()],
-            room: block.work.checked_sub(parent.work),
             second_hand: BTreeSet::new(),
             late: BTreeSet::new(),
             late_ms: u64::MAX,
@@ -87,26 +78,19 @@ impl Assembly {
         &self.found[lane.index()][0]
     }
 
-    pub fn progress(&self) -> Progress {
-        if self.missing().next().is_some() {
-            Progress::Waiting
-        } else if self.room == Some(0) && self.frontier == self.parent.cut {
-            let lanes = self.block.lane_order().map(|lane| self.found[lane.index()].iter().rev());
-            Progress::Whole(lanes.flatten().cloned().collect())
-        } else {
-            Progress::Invalid
-        }
+    /// The batches in their order, unless some are missing or they are not what the block says.
+    pub fn batches(&self) -> Option<Vec<Batch>> {
+        let lanes = self.block.lane_order().map(|lane| self.found[lane.index()].iter().rev());
+        let fit = self.found.iter().flatten().all(|batch| batch.work() <= BatchBody::MAX_WORK);
+        (fit && self.frontier == self.parent.cut).then(|| lanes.flatten().cloned().collect())
     }
 
     fn wanted(&self, lane: ValidatorId) -> Option<Tip> {
-        let tip = *self.frontier.get(lane.index())?;
-        (self.room.is_some() && tip.sequence > self.parent.cut[lane.index()].sequence)
-            .then_some(tip)
+        let (tip, base) = (*self.frontier.get(lane.index())?, self.parent.cut[lane.index()]);
+        (tip.sequence > base.sequence && tip.work > base.work).then_some(tip)
     }
 
     fn take(&mut self, batch: &Batch) {
-        let work = Some(batch.work()).filter(|&work| work <= BatchBody::MAX_WORK);
-        self.room = self.room.zip(work).and_then(|(room, work)| room.checked_sub(work));
         self.frontier[batch.lane.index()] = batch.parent;
         self.found[batch.lane.index()].push(batch.clone());
     }

@@ -30,8 +30,18 @@ impl Author {
         self.work
     }
 
-    pub fn can_seal(&self) -> bool {
-        !self.waiting.is_empty() && self.sealed.len() < MAX_BATCHES
+    /// Whether anything is waiting that the lane takes, with its work held to `limit`.
+    pub fn can_seal(&self, limit: u64) -> bool {
+        let fits = |envelope| BatchBody::envelope_work(envelope) <= self.room(limit);
+        self.waiting.front().is_some_and(fits) && self.sealed.len() < MAX_BATCHES
+    }
+
+    fn room(&self, limit: u64) -> u64 {
+        limit.saturating_sub(self.last().work + BatchBody::BASE_WORK)
+    }
+
+    fn last(&self) -> Tip {
+        self.sealed.back().map_or(self.committed, Batch::tip)
     }
 
     pub fn sealed(&self) -> impl Iterator<Item = &Batch> {
@@ -43,23 +53,18 @@ impl Author {
         self.waiting.push_back(envelope);
     }
 
-    /// Makes the next batch, if anything is waiting and the lane takes one more.
-    pub fn seal(&mut self, committee: &Committee, key: &SecretKey) -> Option<Batch> {
-        let mut work = 0;
+    /// Makes the next batch. Ask [`Self::can_seal`] first.
+    pub fn seal(&mut self, committee: &Committee, key: &SecretKey, limit: u64) -> Batch {
+        let (room, mut work) = (self.room(limit).min(BATCH_WORK), 0);
         let fitting = self.waiting.iter().take_while(|envelope| {
             work += BatchBody::envelope_work(envelope);
-            work <= BATCH_WORK
+            work <= room
         });
-        let count = fitting.count().max(1);
-        if !self.can_seal() {
-            return None;
-        }
-        let parent = self.sealed.back().map_or(self.committed, Batch::tip);
-        let envelopes = self.waiting.drain(..count).collect();
-        let batch = BatchBody::seal(committee, key, self.lane, parent, envelopes);
+        let envelopes = self.waiting.drain(..fitting.count().max(1)).collect();
+        let batch = BatchBody::seal(committee, key, self.lane, self.last(), envelopes);
         self.work += BatchBody::BASE_WORK;
         self.sealed.push_back(batch.clone());
-        Some(batch)
+        batch
     }
 
     /// Whether `tip` is on our run. If not, it is on a fork that we wrote and then forgot.

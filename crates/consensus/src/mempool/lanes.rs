@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BinaryHeap},
 };
 
-use tallyrun_protocol::{Batch, BatchBody, Digest, Tip, ValidatorId};
+use tallyrun_protocol::{Batch, BatchBody, Tip, ValidatorId};
 
 use crate::BatchRange;
 
@@ -34,7 +34,6 @@ struct Lane {
 
 struct Held {
     batch: Batch,
-    work: u64,
     /// Batches are logged only once a block orders them, so that junk never reaches the disk.
     logged: bool,
 }
@@ -66,14 +65,9 @@ impl Lanes {
         }
     }
 
-    /// Whether its author has sent anything since the lane was last cleared.
-    pub fn is_live(&self, lane: ValidatorId) -> bool {
-        self.lanes[lane.index()].latest.is_some()
-    }
-
     /// Whether a batch that we hold names this one as its parent, and so vouches for it.
     pub fn awaits(&self, batch: &Batch) -> bool {
-        let first = Tip { sequence: batch.tip().sequence.saturating_add(1), batch: Digest::ZERO };
+        let first = Tip { sequence: batch.tip().sequence.saturating_add(1), ..Tip::START };
         let later = self.lanes.get(batch.lane.index()).and_then(|it| it.held.range(first..).next());
         later.is_some_and(|(_, child)| child.batch.parent == batch.tip())
     }
@@ -122,7 +116,7 @@ impl Lanes {
     /// Where the [extension](Self::extension) ends. It looks no further than the first gap.
     pub fn reach(&self, lane: ValidatorId, base: Tip) -> Tip {
         let Lane { held, latest, .. } = &self.lanes[lane.index()];
-        let first = Tip { sequence: base.sequence.saturating_add(1), batch: Digest::ZERO };
+        let first = Tip { sequence: base.sequence.saturating_add(1), ..Tip::START };
         let mut reached = vec![base];
         for (&tip, Held { batch, .. }) in held.range(first..) {
             if batch.parent.sequence > reached[reached.len() - 1].sequence {
@@ -168,7 +162,7 @@ impl Lanes {
             while let Some(entry) = lane.held.first_entry()
                 && entry.key().sequence <= tip.sequence
             {
-                lane.work -= entry.remove().work;
+                lane.work -= entry.remove().batch.work();
             }
         }
     }
@@ -189,7 +183,7 @@ impl Lanes {
         let mut dropped = std::mem::replace(lane, cleared).held;
         for mut tip in needed {
             while let Some(held) = dropped.remove(&tip) {
-                lane.work += held.work;
+                lane.work += held.batch.work();
                 tip = lane.held.entry(tip).or_insert(held).batch.parent;
             }
         }
@@ -205,50 +199,13 @@ impl Lane {
     fn hold(&mut self, batch: &Batch) -> Option<&mut Held> {
         (batch.tip().sequence > self.committed).then(|| {
             self.held.entry(batch.tip()).or_insert_with(|| {
-                let work = batch.work();
-                self.work += work;
-                Held { batch: batch.clone(), work, logged: false }
+                self.work += batch.work();
+                Held { batch: batch.clone(), logged: false }
             })
         })
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use tallyrun_protocol::Signature;
-
-    use super::*;
-
-    fn run(lane: u16, sizes: &[usize]) -> Vec<Batch> {
-        let batch = |parent: &mut Tip, &size: &usize| {
-            let (lane, envelopes) = (ValidatorId(lane), vec![vec![0; size].into()]);
-            let signature = Signature([0; 64]);
-            let batch = Batch::new(BatchBody { lane, parent: *parent, envelopes, signature });
-            *parent = batch.tip();
-            Some(batch)
-        };
-        sizes.iter().scan(Tip::START, batch).collect()
-    }
-
-    fn shares(lanes: &Lanes, mut runs: Vec<Vec<Batch>>, room: u64) -> Vec<usize> {
-        lanes.share(&mut runs, room);
-        runs.iter().map(Vec::len).collect()
-    }
-
-    #[test]
-    fn a_heavy_lane_gets_only_what_the_light_ones_leave() {
-        let lanes = Lanes::new(&[Tip::START; 3], 1 << 20);
-        let runs = vec![run(0, &[9_000; 50]), run(1, &[100; 20]), run(2, &[100; 20])];
-        assert_eq!(shares(&lanes, runs, 50_000), [4, 20, 20]);
-    }
-
-    #[test]
-    fn a_large_batch_is_not_passed_over_for_ever() {
-        let mut lanes = Lanes::new(&[Tip::START; 3], 1 << 20);
-        let runs = vec![run(0, &[40_000]), run(1, &[40_000]), run(2, &[80_000])];
-        lanes.receive(&runs[2][0]);
-        assert_eq!(shares(&lanes, runs.clone(), 100_000), [1, 1, 0]);
-        (0..2).for_each(|_| lanes.commit(&[Tip::START; 3]));
-        assert_eq!(shares(&lanes, runs, 100_000), [0, 0, 1]);
-    }
-}
+#[path = "../../tests/unit/lanes.rs"]
+mod tests;

@@ -3,3 +3,4 @@
 pub mod assembly;
 pub mod author;
 pub mod lanes;
+pub mod limits;

@@ -3,64 +3,19 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tallyrun_protocol::{
-    Batch, Block, BlockBody, CommittedBlock, Committee, Digest, Genesis, Height, Parameters, Qc,
-    StateCertificate, Tip, ValidatorId, View,
+    Batch, Block, CommittedBlock, Digest, Qc, StateCertificate, leader_election,
 };
 
 use crate::{
-    liveness::leader_election,
     mempool::assembly::Assembly,
     safety::{
         rules::{QcCertified, Rules},
         verifier::Verified,
     },
-    votes::certifier::certified_work,
 };
 
-/// How many committed blocks stay in memory, for peers that are only a little behind.
-pub const REMEMBERED_BLOCKS: usize = 12;
-
-/// The block at height 0, from which every chain of this network starts.
-pub fn genesis_block(genesis: &Genesis, committee: &Committee) -> Block {
-    Block::new(BlockBody {
-        height: Height(0),
-        view: View(0),
-        author: ValidatorId(0),
-        parent: committee.network(),
-        time: genesis.time,
-        cut: vec![Tip::START; committee.size()],
-        work: 0,
-        schedule: leader_election::first(committee),
-        certificate: None,
-    })
-}
-
-/// Whether `block` is a lawful child of `parent`, as far as one can tell without its batches.
-pub fn is_valid_child(
-    committee: &Committee,
-    parameters: &Parameters,
-    parent: &Block,
-    block: &Block,
-) -> bool {
-    let certified = |block: &Block| block.certificate.as_ref().map(|state| state.checkpoint.height);
-    let extends = |(old, new): (&Tip, &Tip)| old == new || old.sequence < new.sequence;
-    let room = room(parameters, parent, certified_work(block.certificate.as_ref()));
-    block.height == parent.height + 1
-        && block.view > parent.view
-        && block.time > parent.time
-        && block.cut.len() == parent.cut.len()
-        && parent.cut.iter().zip(&block.cut).all(extends)
-        && block.work.checked_sub(parent.work).is_some_and(|work| work <= room)
-        && certified(block) >= certified(parent)
-        && block.author == leader_election::leader(committee, parent, block.view)
-        && leader_election::follows(committee, parent, block)
-}
-
-/// How much work a child of `parent` may order, if its certificate covers `certified_work`.
-pub fn room(parameters: &Parameters, parent: &Block, certified_work: u64) -> u64 {
-    let backlog = parent.work.saturating_sub(certified_work);
-    if backlog > parameters.max_uncertified_work { 0 } else { parameters.max_block_work }
-}
+/// How many committed blocks stay in memory, for leaders from whom liars have kept them.
+const REMEMBERED_BLOCKS: usize = leader_election::ABSENT_AFTER_BLOCKS;
 
 /// The batches that a block orders.
 pub enum Payload {
@@ -76,7 +31,7 @@ pub struct Node {
     pub payload: Payload,
     pub seen_ms: u64,
     qc: Option<Qc>,
-    certified: bool,
+    qc_certified: bool,
 }
 
 impl Node {
@@ -84,8 +39,8 @@ impl Node {
         self.qc.as_ref()
     }
 
-    pub fn certified(&self) -> Option<QcCertified<'_>> {
-        self.certified.then_some(QcCertified(&self.block))
+    pub fn qc_certified(&self) -> Option<QcCertified<'_>> {
+        self.qc_certified.then_some(QcCertified(&self.block))
     }
 }
 
@@ -95,7 +50,7 @@ pub struct BlockTree {
     /// The last block that was handed over with its batches.
     root: Block,
     /// The highest block that rule 5 has committed.
-    decided: Block,
+    committed: Block,
     /// The root and the blocks before it, the latest first.
     past: VecDeque<Block>,
 }
@@ -105,7 +60,7 @@ impl BlockTree {
         let mut chain = Self {
             nodes: BTreeMap::new(),
             root: root.clone(),
-            decided: root.clone(),
+            committed: root.clone(),
             past: VecDeque::new(),
         };
         chain.restore(root, now_ms);
@@ -116,8 +71,8 @@ impl BlockTree {
         &self.root
     }
 
-    pub fn decided(&self) -> &Block {
-        &self.decided
+    pub fn committed(&self) -> &Block {
+        &self.committed
     }
 
     pub fn get(&self, id: Digest) -> Option<&Node> {
@@ -164,19 +119,19 @@ impl BlockTree {
         let fits = self.nodes.contains_key(&block.parent) && !self.nodes.contains_key(&block.id());
         if fits {
             let payload = Payload::Unsought;
-            let node = Node { block, payload, seen_ms: now_ms, qc: None, certified: false };
+            let node = Node { block, payload, seen_ms: now_ms, qc: None, qc_certified: false };
             self.nodes.insert(node.block.id(), node);
         }
         fits
     }
 
-    /// Honest validators vote only on certified parents, so a QC certifies every ancestor too.
-    pub fn certify(&mut self, qc: &Verified<Qc>) {
+    /// Honest validators vote only on a parent that has a QC, so a QC stands for every ancestor too.
+    pub fn add_qc(&mut self, qc: &Verified<Qc>) {
         let Some(node) = self.nodes.get_mut(&qc.block) else { return };
         node.qc.get_or_insert_with(|| Qc::clone(qc));
         let (mut id, carried) = (qc.block, node.block.certificate.clone());
-        while let Some(node) = self.nodes.get_mut(&id).filter(|node| !node.certified) {
-            node.certified = true;
+        while let Some(node) = self.nodes.get_mut(&id).filter(|node| !node.qc_certified) {
+            node.qc_certified = true;
             // Those who had a batch from its author did not need the signature that we found bad.
             if let Payload::Invalid = node.payload {
                 node.payload = Payload::Unsought;
@@ -184,29 +139,29 @@ impl BlockTree {
             let child = node.block.clone();
             let parent = &self.nodes[&child.parent].block;
             if Rules::commits_parent(QcCertified(&child), parent)
-                && parent.height > self.decided.height
+                && parent.height > self.committed.height
             {
-                self.decided = parent.clone();
+                self.committed = parent.clone();
             }
             id = child.parent;
         }
         // One who is catching up learns from this of commits that had no QCs in consecutive views.
-        carried.into_iter().for_each(|certificate| self.decide(&Verified::earlier(certificate)));
+        carried.into_iter().for_each(|certificate| self.commit_by(&Verified::earlier(certificate)));
     }
 
     /// Has no effect before the block's QC is here too, since the next block will need that.
-    pub fn decide(&mut self, certificate: &Verified<StateCertificate>) {
-        if let Some(block) = self.get(certificate.checkpoint.block).and_then(Node::certified)
-            && block.height > self.decided.height
+    pub fn commit_by(&mut self, certificate: &Verified<StateCertificate>) {
+        if let Some(block) = self.get(certificate.checkpoint.block).and_then(Node::qc_certified)
+            && block.height > self.committed.height
             && Rules::commits(certificate, &block)
         {
-            self.decided = Block::clone(&block);
+            self.committed = Block::clone(&block);
         }
     }
 
-    /// Takes the next decided block, once its batches are all here.
+    /// Takes the next committed block, once its batches are all here.
     pub fn commit_next(&mut self) -> Option<CommittedBlock> {
-        let next = self.ancestry(self.decided.id()).last()?;
+        let next = self.ancestry(self.committed.id()).last()?;
         let Payload::Whole(batches) = &next.payload else { return None };
         let committed = CommittedBlock {
             block: next.block.clone(),
@@ -221,12 +176,12 @@ impl BlockTree {
     pub fn restore(&mut self, block: Block, now_ms: u64) {
         let payload = Payload::Whole(Vec::new());
         let node =
-            Node { block: block.clone(), payload, seen_ms: now_ms, qc: None, certified: true };
+            Node { block: block.clone(), payload, seen_ms: now_ms, qc: None, qc_certified: true };
         self.nodes.insert(block.id(), node);
         self.past.clear();
         self.reroot(block);
-        if !self.nodes.contains_key(&self.decided.id()) {
-            self.decided = self.root.clone();
+        if !self.nodes.contains_key(&self.committed.id()) {
+            self.committed = self.root.clone();
         }
     }
 

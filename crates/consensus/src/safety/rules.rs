@@ -1,5 +1,5 @@
-//! The safety rules. They trust only `verifier` for certificates, `block_tree` for which blocks are
-//! certified, and `outbox` for the sync. No timer, leader or lane can make them fork.
+//! The safety rules. They trust only `verifier` for certificates, `block_tree` for which blocks
+//! have a QC, and `outbox` for the sync. No timer, leader or lane can make them fork.
 
 use std::ops::Deref;
 
@@ -88,7 +88,7 @@ impl Rules {
         self.safety.certificates.tc.clone().map(Verified::earlier)
     }
 
-    /// Rule 2: the parent was certified in the view before; or that view timed out, and the parent
+    /// Rule 2: the parent has a QC from the view before; or that view timed out, and the parent
     /// is no older than any QC that the TC's signers had.
     pub fn is_justified(block: &Block, parent: QcCertified, tc: Option<&Verified<Tc>>) -> bool {
         let after_qc = parent.view + 1 == block.view;
@@ -120,7 +120,7 @@ impl Rules {
         self.close(Statement::Timeout { view: self.view(), high_qc: self.high_qc() })
     }
 
-    /// Rule 5: a certified child from the very next view commits its parent.
+    /// Rule 5: a child with a QC from the very next view commits its parent.
     pub fn commits_parent(child: QcCertified, parent: &Block) -> bool {
         child.parent == parent.id() && parent.view + 1 == child.view
     }

@@ -9,7 +9,7 @@ use super::Consensus;
 use crate::{
     Action, LaneAcks, Message, Misbehaviour, Notice, Record,
     liveness::peers::Peer,
-    mempool::assembly::{Assembly, Progress},
+    mempool::assembly::Assembly,
     query::MESSAGE_WORK,
     safety::block_tree::{Node, Payload},
 };
@@ -66,8 +66,8 @@ impl Consensus {
         let window = self.chain.root().height + FETCH_WINDOW;
         let wanted = |node: &&Node| {
             matches!(node.payload, Payload::Unsought | Payload::Partial(_))
-                && (node.certified().is_some() || node.block.view >= self.rules.view())
-                && (node.block.height <= window || self.chain.decided().height <= window)
+                && (node.qc_certified().is_some() || node.block.view >= self.rules.view())
+                && (node.block.height <= window || self.chain.committed().height <= window)
         };
         let blocks = Vec::from_iter(self.chain.nodes().filter(wanted).map(|it| it.block.clone()));
         for block in blocks {
@@ -78,13 +78,13 @@ impl Consensus {
     fn assemble(&mut self, block: &Block) {
         let parent = self.chain.get(block.parent).expect("only the root has none").block.clone();
         let node = self.chain.get_mut(block.id()).expect("the block came from the chain");
-        let certified = node.certified().is_some();
+        let has_qc = node.qc_certified().is_some();
         let mut assembly = match std::mem::replace(&mut node.payload, Payload::Unsought) {
             Payload::Partial(assembly) => assembly,
             _ => {
                 let mut assembly = Assembly::new(parent, block.clone(), &self.lanes);
                 // A block that comes with its QC is old news, and shows nothing about any author.
-                if !certified {
+                if !has_qc {
                     if !assembly.missing().any(|it| self.peers[it.lane].has_been_late(self.now.ms))
                     {
                         assembly.ask_ms = self.now.ms + self.pacemaker.grace_ms();
@@ -96,12 +96,12 @@ impl Consensus {
         };
         // A leader could make up batches in another's name. A QC shows that it has not.
         let authentic = |&lane: &ValidatorId| assembly.tip(lane).is_authentic(&self.committee);
-        let payload = match assembly.progress() {
-            Progress::Waiting => {
+        let payload = match assembly.batches() {
+            None if assembly.missing().next().is_some() => {
                 self.fetch_batches(block, &mut assembly);
                 Payload::Partial(assembly)
             }
-            Progress::Whole(batches) if certified || assembly.second_hand.iter().all(authentic) => {
+            Some(batches) if has_qc || assembly.second_hand.iter().all(authentic) => {
                 for batch in batches.iter().filter(|batch| self.lanes.keep(batch)) {
                     self.outbox.append(Record::Batch(batch.clone()));
                 }
@@ -123,10 +123,10 @@ impl Consensus {
             return;
         }
         let node = self.chain.get(block.id()).expect("the block came from the chain");
-        let (certified, signers) =
-            (node.certified().is_some(), node.qc().map(|it| &it.quorum.signers));
+        let (has_qc, signers) =
+            (node.qc_certified().is_some(), node.qc().map(|it| &it.quorum.signers));
         let has_voted = |id, peer: &Peer| {
-            signers.map_or(certified || peer.voted.1 == block.id(), |signers| signers.contains(id))
+            signers.map_or(has_qc || peer.voted.1 == block.id(), |signers| signers.contains(id))
         };
         // The nearest may all be liars, so each request goes to twice as many as the last, until one
         // must be honest. One who is catching up has many requests open, and widens only the oldest.
@@ -134,14 +134,14 @@ impl Consensus {
         let most = if is_awaited { self.committee.max_faulty() + 1 } else { 1 };
         let count = 2_usize.saturating_pow(assembly.asked).min(most);
         let voters = self.peers.sources(count, has_voted, self.now.ms);
-        let leader = (!certified && assembly.asked.is_multiple_of(2)).then_some(block.author);
+        let leader = (!has_qc && assembly.asked.is_multiple_of(2)).then_some(block.author);
         let request = Message::FetchBatches(assembly.missing().collect());
         self.outbox.send(leader.into_iter().chain(voters), Urgency::Urgent, request);
         if assembly.asked == 0 {
             assembly.due_ms = self.now.ms + self.pacemaker.round_trip_ms();
         }
         assembly.asked += 1;
-        assembly.ask_ms = self.now.ms + self.pacemaker.delay_ms() * if certified { 2 } else { 1 };
+        assembly.ask_ms = self.now.ms + self.pacemaker.delay_ms() * if has_qc { 2 } else { 1 };
     }
 
     /// Asks for what we have missed of each lane before a leader orders it, and acknowledges the lanes

@@ -4,13 +4,10 @@ use tallyrun_protocol::{Block, Digest, Height, Qc, Urgency, ValidatorId};
 
 use super::Consensus;
 use crate::{
-    Action, BatchRange, Message, Misbehaviour, Query, Record, Vote,
-    liveness::{leader_election::ABSENT_AFTER_BLOCKS, peers::Peer},
+    Action, BatchRange, Message, Misbehaviour, Query, Record,
+    liveness::peers::Peer,
     query::Subject,
-    safety::{
-        block_tree::{Node, REMEMBERED_BLOCKS},
-        verifier::Verified,
-    },
+    safety::{block_tree::Node, verifier::Verified},
 };
 
 /// Blocks are fetched no further ahead of their batches than this.
@@ -20,12 +17,9 @@ const BLOCK_SOURCES: usize = 2;
 /// A peer that wants nothing older than this many blocks is about to vote, not catching up.
 const RECENT_BLOCKS: u64 = 4;
 
-// A voter may lack the batches of its last few committed blocks, and must still be given those.
-const _: () = assert!(REMEMBERED_BLOCKS > ABSENT_AFTER_BLOCKS + 2);
-
 #[derive(Default)]
 pub struct CatchUp {
-    /// When we may next ask for certified blocks, and for a proposal.
+    /// When we may next ask for blocks with QCs, and for a proposal.
     blocks_ms: u64,
     proposal_ms: u64,
     /// Whether there may be a vote in this view or the next for a block that we lack.
@@ -38,7 +32,7 @@ impl Consensus {
     }
 
     pub(super) fn fetch_blocks(&mut self) {
-        let after = self.chain.decided().height;
+        let after = self.chain.committed().height;
         if !self.lacks_high_block() {
             self.catch_up.blocks_ms = 0;
         } else if after <= self.chain.root().height + BLOCKS_AHEAD
@@ -70,7 +64,7 @@ impl Consensus {
         if self.catch_up.saw_unknown_block
             && let Some(voter) = self.peers.sources(1, shows_one, self.now.ms).pop()
         {
-            let (after, toward) = (self.chain.decided().height, self.peers[voter].voted.1);
+            let (after, toward) = (self.chain.committed().height, self.peers[voter].voted.1);
             self.outbox.send([voter], Urgency::Urgent, Message::FetchBlocks { after, toward });
             self.catch_up.proposal_ms = self.now.ms + self.pacemaker.grace_ms();
         }
@@ -89,14 +83,14 @@ impl Consensus {
         self.awaited = blocks.last().map_or(self.awaited, |last| last.view + 1);
         let root = self.chain.root().height;
         // A block that we hold may still need the QC, as a restart keeps only the highest.
-        let is_certified =
-            |block: &Block| self.chain.get(block.id()).and_then(Node::certified).is_some();
-        blocks.retain(|block| block.height > root && !is_certified(block));
+        let has_qc =
+            |block: &Block| self.chain.get(block.id()).and_then(Node::qc_certified).is_some();
+        blocks.retain(|block| block.height > root && !has_qc(block));
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
         let Some(mut parent) = self.chain.get(first.parent).map(|node| node.block.clone()) else {
             return Ok(());
         };
-        if self.chain.decided().height > root + BLOCKS_AHEAD {
+        if self.chain.committed().height > root + BLOCKS_AHEAD {
             return Ok(());
         }
         let ours = self.rules.certificates().qc.clone().filter(|qc| qc.block == last.id());
@@ -119,38 +113,21 @@ impl Consensus {
         Ok(())
     }
 
-    /// A voter holds the block's ancestors and all but their last batches, and is not sent them again.
-    /// A block that we lack has our root among them too, if it comes after the view that committed the root.
-    pub(super) fn note_holder(&mut self, voter: ValidatorId, vote: &Vote) {
-        if self.chain.get(vote.block).is_some() || vote.view > self.chain.root().view + 1 {
-            let root = self.chain.root();
-            let older = self.chain.history(root.id()).last().unwrap_or(root).clone();
-            self.peers[voter].holds = Some((root.height, older, self.now.ms));
-        }
-    }
-
-    /// Once its votes stop it may have lost its disk. A probe shows nothing, as a liar can send one.
-    fn held_by(&self, peer: ValidatorId) -> Option<&(Height, Block, u64)> {
-        self.peers[peer].holds.as_ref().filter(|&&(.., shown_ms)| shown_ms >= self.peers.since_ms)
-    }
-
     pub(super) fn on_fetch_blocks(&mut self, from: ValidatorId, after: Height, toward: Digest) {
         // Our own proposal must not leave before it is synced, and its voters can pass it on anyway.
         let proposed = self
             .candidates
             .values()
             .find(|it| it.block.id() == toward && it.block.author != self.me);
-        let is_certified = self.chain.ancestry(toward).next().and_then(Node::certified).is_some();
+        let has_qc = self.chain.ancestry(toward).next().and_then(Node::qc_certified).is_some();
         if let Some(proposed) = proposed.filter(|it| it.block.view > self.rules.high_qc()) {
             let subject = Subject::Proposal(Box::new(self.to_proposal(proposed)));
             self.outbox.push(Action::Query(Query { from, urgency: Urgency::Urgent, subject }));
         }
-        // It may not know that what it holds is committed, so it still gets the rest.
-        let after = self.held_by(from).map_or(after, |&(held, ..)| held.max(after));
-        let best = self.high_block().unwrap_or(self.chain.decided()).id();
+        let best = self.high_block().unwrap_or(self.chain.committed()).id();
         // Going as far as we can brings the asker level with the proposals that it has parked.
         let beyond = self.chain.ancestry(best).any(|node| node.block.id() == toward);
-        let tip = if beyond || !is_certified { best } else { toward };
+        let tip = if beyond || !has_qc { best } else { toward };
         let tail = self.chain.ancestry(tip).take_while(|node| node.block.height > after);
         let mut tail: Vec<_> = tail.map(|node| (node.block.clone(), node.qc().cloned())).collect();
         tail.reverse();
@@ -169,13 +146,6 @@ impl Consensus {
         let lanes = self.committee.size();
         if ranges.len() > lanes || ranges.iter().any(|range| range.lane.index() >= lanes) {
             return Err(Misbehaviour::Malformed);
-        }
-        let is_needless = |(height, older, _): &(Height, Block, u64)| {
-            height.since(older.height) + 1 == REMEMBERED_BLOCKS as u64
-                && ranges.iter().any(|it| it.after < older.cut[it.lane.index()].sequence)
-        };
-        if self.held_by(from).is_some_and(is_needless) {
-            return Ok(());
         }
         let (mut held, mut room) = (Vec::new(), self.parameters.max_block_work);
         for range in &mut ranges {

@@ -99,15 +99,15 @@ impl Consensus {
     /// Verifies a QC only if it would tell us something.
     pub(super) fn consider_qc(&mut self, qc: &Option<Qc>) -> Result<(), Misbehaviour> {
         let Some(qc) = qc else { return Ok(()) };
-        let uncertified = self.chain.get(qc.block).is_some_and(|node| node.certified().is_none());
-        if qc.view > self.rules.high_qc() || uncertified {
+        let lacks_qc = self.chain.get(qc.block).is_some_and(|node| node.qc_certified().is_none());
+        if qc.view > self.rules.high_qc() || lacks_qc {
             self.observe_qc(&self.verifier.qc(qc)?);
         }
         Ok(())
     }
 
     pub(super) fn observe_qc(&mut self, qc: &Verified<Qc>) {
-        self.chain.certify(qc);
+        self.chain.add_qc(qc);
         self.rules.observe_qc(qc);
         self.votes.forget_below(View(qc.view.0.saturating_sub(RECENT_VIEWS)));
         self.follow_view();
@@ -116,7 +116,7 @@ impl Consensus {
     /// A new block may be the one that our highest QC was waiting for.
     pub(super) fn chain_grew(&mut self) {
         if let Some(qc) = self.rules.certificates().qc.clone() {
-            self.chain.certify(&Verified::earlier(qc));
+            self.chain.add_qc(&Verified::earlier(qc));
         }
         self.find_leaders();
     }

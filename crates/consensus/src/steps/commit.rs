@@ -1,18 +1,16 @@
 //! Handing over the blocks that have committed, and letting go of what they make needless.
 
-use tallyrun_protocol::{Batch, Block};
+use tallyrun_protocol::{Batch, Block, leader_election};
 
 use super::Consensus;
-use crate::{Notice, Record, liveness::leader_election};
+use crate::{Notice, Record};
 
-/// In blocks.
-const CLEAR_LANES_EVERY: u64 = 64;
-/// An author that lost its disk may wait this long behind its own dead fork.
-const CLEAR_LIVE_LANES_EVERY: u64 = 16;
+/// In blocks. An author that lost its disk may wait this long behind its own dead fork.
+const CLEAR_LANES_EVERY: u64 = 16;
 
 impl Consensus {
     pub(super) fn commit(&mut self) {
-        self.certifier.verified().for_each(|certificate| self.chain.decide(certificate));
+        self.certifier.recent().for_each(|certificate| self.chain.commit_by(certificate));
         while let Some(committed) = self.chain.commit_next() {
             self.outbox.append(Record::Commit(committed));
             self.root_moved();
@@ -42,7 +40,9 @@ impl Consensus {
         self.author.commit(root.cut[self.me.index()]);
         self.candidates.retain(|&(view, _), _| view > root.view);
         self.pacemaker.saw_commit();
-        self.clear_clogged_lanes();
+        if root.height.0.is_multiple_of(CLEAR_LANES_EVERY) {
+            self.clear_clogged_lanes();
+        }
         self.note_turns();
     }
 
@@ -68,11 +68,6 @@ impl Consensus {
     /// We must stay able to supply our own batches, and those of any block that we voted for.
     fn clear_clogged_lanes(&mut self) {
         for lane in self.committee.validators() {
-            let every =
-                if self.lanes.is_live(lane) { CLEAR_LIVE_LANES_EVERY } else { CLEAR_LANES_EVERY };
-            if !self.chain.root().height.0.is_multiple_of(every) {
-                continue;
-            }
             let ordered = self.chain.nodes().map(|node| node.block.cut[lane.index()]);
             let own = self.author.sealed().filter(|batch| batch.lane == lane).map(Batch::tip);
             let tips = self.lanes.clear_if_clogged(lane, ordered.chain(own));

@@ -61,7 +61,7 @@ impl Consensus {
             self.tentative.range_mut(root + 1..).find_map(|(_, it)| {
                 let checkpoint = it.checkpoint.filter(|_| !it.endorsed)?;
                 let permit =
-                    self.rules.endorse(&checkpoint, self.chain.get(it.block)?.certified()?)?;
+                    self.rules.endorse(&checkpoint, self.chain.get(it.block)?.qc_certified()?)?;
                 it.endorsed = true;
                 Some((checkpoint, permit))
             })

@@ -14,27 +14,23 @@ mod vote;
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use tallyrun_protocol::{
-    Block, Committee, Digest, Genesis, Height, Parameters, SecretKey, Urgency, ValidatorId, View,
+    Block, Committee, Digest, Genesis, Height, LaneLimits, Parameters, SecretKey, Urgency,
+    ValidatorId, View, leader_election::ABSENT_AFTER_BLOCKS, validity::genesis_block,
 };
 
 use crate::{
     Action, Certificates, Config, Event, Message, Misbehaviour, Notice, Now, Proposal, Recovered,
     SignatureScheme, Standing, Status, SyncId, Timeout, Vote,
-    liveness::{
-        clock::Clock, leader_election::ABSENT_AFTER_BLOCKS, pacemaker::Pacemaker, peers::Peers,
-    },
-    mempool::{author::Author, lanes::Lanes},
+    liveness::{clock::Clock, pacemaker::Pacemaker, peers::Peers},
+    mempool::{author::Author, lanes::Lanes, limits::Limits},
     safety::{
-        block_tree::{BlockTree, genesis_block},
+        block_tree::BlockTree,
         outbox::Outbox,
         rules::Rules,
         startup::Startup,
         verifier::{Verified, Verifier},
     },
-    votes::{
-        certifier::{Certifier, certified_work},
-        tally::Tally,
-    },
+    votes::{certifier::Certifier, tally::Tally},
 };
 
 /// How many views' worth of votes and of timeouts each validator may have on file.
@@ -66,6 +62,7 @@ pub struct Consensus {
     verifier: Verifier,
     chain: BlockTree,
     lanes: Lanes,
+    limits: Limits,
     author: Author,
     certifier: Certifier,
     peers: Peers,
@@ -132,6 +129,7 @@ impl Consensus {
             chain,
             author: Author::new(me, own_tip, lanes.extension(me, own_tip)),
             lanes,
+            limits: Limits::new(LaneLimits::first(&genesis.parameters, committee.size())),
             certifier: Certifier::new(committee.size()),
             peers: Peers::new(me, committee.size(), now.ms),
             outbox: Outbox::new(me, committee.validators()),
@@ -174,6 +172,7 @@ impl Consensus {
             Event::Synced(id) => self.release(id),
             Event::Executed(checkpoint) => self.on_executed(checkpoint),
             Event::ExecutedTentatively(checkpoint) => self.on_executed_tentatively(checkpoint),
+            Event::LaneLimits(height, limits) => self.limits.insert(height, limits),
             Event::Restore(block) => self.restore(block),
             Event::RoundTrips(round_trips_ms) => {
                 for (id, ms) in self.committee.validators().zip(round_trips_ms) {
@@ -215,19 +214,19 @@ impl Consensus {
     }
 
     pub fn status(&self) -> Status {
-        let (root, decided) = (self.chain.root(), self.chain.decided());
+        let (root, committed) = (self.chain.root(), self.chain.committed());
+        let certified_work = self.certifier.highest().map_or(0, |it| it.checkpoint.work);
         let waiting_work = self.lanes.honest_work(self.committee.max_faulty());
         Status {
             view: self.rules.view(),
             leaders: self.leaders.clone(),
             proposed: self.chain.nodes().map(|node| node.block.height).fold(root.height, Ord::max),
-            decided: decided.height,
-            committed: root.height,
+            committed: committed.height,
+            delivered: root.height,
             answer_from: self.startup.answer_from(),
-            voting: self.is_voting() && decided.height <= root.height + 1,
+            voting: self.is_voting() && committed.height <= root.height + 1,
             lane_room: if self.has_caught_up() { self.lane_room(waiting_work) } else { 0 },
-            uncertified_work: waiting_work
-                + decided.work.saturating_sub(certified_work(self.certifier.highest())),
+            uncertified_work: waiting_work + committed.work.saturating_sub(certified_work),
             timeouts: self.timeouts_seen,
             timeout_ms: self.pacemaker.timeout_ms(),
         }
@@ -254,9 +253,6 @@ impl Consensus {
     }
 
     fn receive(&mut self, from: ValidatorId, mut message: Message) {
-        if let Message::Vote(vote) = &message {
-            self.note_holder(from, vote);
-        }
         let peer = &mut self.peers[from];
         peer.heard_ms = self.now.ms;
         // A suspect must not cost us pairings at will. Any certificate of its we also get from others.
@@ -359,7 +355,8 @@ impl Consensus {
     fn is_voting(&self) -> bool {
         self.startup.has_recovered()
             && self.high_block().is_some()
-            && self.chain.decided().height <= self.chain.root().height + ABSENT_AFTER_BLOCKS as u64
+            && self.chain.committed().height
+                <= self.chain.root().height + ABSENT_AFTER_BLOCKS as u64
     }
 
     /// How many validators are not silent, ourselves included.

@@ -7,6 +7,8 @@ use crate::{Message, Record};
 
 /// How many blocks' worth of work may wait in all lanes before each is held to an equal share.
 const BACKLOG_BLOCKS: u64 = 2;
+/// A lane takes this many times its credit: the credit itself, and what ordering that will earn.
+const WAITING_CREDITS: u64 = 4;
 
 #[derive(Default)]
 pub struct LaneClock {
@@ -23,8 +25,14 @@ impl Consensus {
     pub(super) fn lane_room(&self, waiting_work: u64) -> u64 {
         let backlog = self.parameters.max_block_work.saturating_mul(BACKLOG_BLOCKS);
         let share = (backlog / self.committee.size() as u64).saturating_sub(self.author.work());
-        let room = self.parameters.max_lane_work.saturating_sub(self.author.work());
+        let credit = self.own_limit().saturating_sub(self.chain.root().cut[self.me.index()].work);
+        let most = self.parameters.max_lane_work.min(credit.saturating_mul(WAITING_CREDITS));
+        let room = most.saturating_sub(self.author.work());
         room.min(share.max(backlog.saturating_sub(waiting_work)))
+    }
+
+    fn own_limit(&self) -> u64 {
+        self.limits.at_least(self.chain.root().height, self.me)
     }
 
     /// If the chain is taking a fork of our lane that was lost with a disk, we go on from there.
@@ -42,12 +50,16 @@ impl Consensus {
     }
 
     pub(super) fn seal_batches(&mut self) {
-        if !self.author.can_seal() || !self.has_caught_up() || !self.is_due(self.lane_clock.seal_ms)
+        let limit = self.own_limit();
+        if !self.author.can_seal(limit)
+            || !self.has_caught_up()
+            || !self.is_due(self.lane_clock.seal_ms)
         {
             return;
         }
         self.lane_clock.seal_ms = self.now.ms + self.config.batch_period(self.committee.size());
-        while let Some(batch) = self.author.seal(&self.committee, &self.identity) {
+        while self.author.can_seal(limit) {
+            let batch = self.author.seal(&self.committee, &self.identity, limit);
             self.lanes.keep(&batch);
             self.lanes.receive_latest(&batch);
             self.outbox.append(Record::Batch(batch.clone()));

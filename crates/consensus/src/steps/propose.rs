@@ -1,12 +1,12 @@
 //! Our turn as leader: when to propose, and which cut.
 
-use tallyrun_protocol::{Batch, Block, BlockBody, Signers, Statement, Urgency, ValidatorId, View};
+use tallyrun_protocol::{
+    Batch, Block, BlockBody, Signers, Statement, Urgency, ValidatorId, View, leader_election,
+    validity,
+};
 
 use super::{Consensus, vote::Candidate};
-use crate::{
-    Certificates, Message, Misbehaviour, Proposal, Record, liveness::leader_election,
-    safety::block_tree, votes::certifier::certified_work,
-};
+use crate::{Certificates, Message, Misbehaviour, Proposal, Record};
 
 /// Keeps a fast network from spending its time on certificates.
 const BUSY_INTERVAL_MS: u64 = 25;
@@ -103,7 +103,7 @@ impl Consensus {
         }
         let known = self.certifier.highest().into_iter().chain(&parent.certificate);
         let certificate = known.max_by_key(|state| state.checkpoint.height).cloned();
-        let room = block_tree::room(&self.parameters, parent, certified_work(certificate.as_ref()));
+        let room = validity::room(&self.parameters, parent, certificate.as_ref());
         let runs = self.choose_runs(parent, room);
         // Whoever had to send us the parent has started its timer, and leaves no time to be idle.
         let idle = runs.is_empty() && parent.work == self.chain.root().work && view != self.awaited;
@@ -127,7 +127,7 @@ impl Consensus {
             certificate,
         });
         // A block that others would hold against us is never signed, whatever its parent holds.
-        if !block_tree::is_valid_child(&self.committee, &self.parameters, parent, &block) {
+        if !validity::is_valid_child(&self.committee, &self.parameters, parent, &block) {
             return false;
         }
         let signature = self.identity.sign(&self.committee.digest(Statement::Proposal(block.id())));
@@ -157,6 +157,8 @@ impl Consensus {
     fn choose_runs(&mut self, parent: &Block, room: u64) -> Vec<Vec<Batch>> {
         let orderable = |lane: ValidatorId| {
             let mut run = self.lanes.extension(lane, parent.cut[lane.index()]);
+            let limit = self.limits.at_least(parent.certified_height(), lane);
+            run.retain(|batch| batch.tip().work <= limit);
             run.truncate(self.peers.orderable(&run, self.committee.max_faulty()));
             run
         };

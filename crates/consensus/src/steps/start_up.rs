@@ -20,7 +20,7 @@ impl Consensus {
         if let Startup::Joining { forgotten } = self.startup
             && !self.lacks_high_block()
         {
-            let height = self.chain.decided().height;
+            let height = self.chain.committed().height;
             let answer_from = self.high_block().map_or(height, |block| block.height.max(height));
             self.startup = Startup::Joined { forgotten, height, answer_from, recovered: false };
         }

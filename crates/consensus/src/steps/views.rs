@@ -2,16 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_protocol::{Urgency, ValidatorId};
+use tallyrun_protocol::{Urgency, ValidatorId, leader_election};
 
 use super::Consensus;
 use crate::{
-    Message, Notice, Timeout, TimeoutReason,
-    liveness::{
-        leader_election::{self, ABSENT_AFTER_BLOCKS},
-        pacemaker::Turn,
-    },
-    safety::block_tree::Payload,
+    Message, Notice, Timeout, TimeoutReason, liveness::pacemaker::Turn, safety::block_tree::Payload,
 };
 
 /// How many near peers are sent each new certificate, in case they lost one of its signatures.
@@ -73,9 +68,10 @@ impl Consensus {
     /// Only blocks by liars can have been kept from anybody, so a run of them is all that is sent.
     fn supply_blocks(&mut self, leader: ValidatorId) {
         let Some(qc) = self.rules.certificates().qc.clone() else { return };
-        let chain = Vec::from_iter(self.chain.history(qc.block).take(ABSENT_AFTER_BLOCKS));
+        let chain =
+            Vec::from_iter(self.chain.history(qc.block).take(leader_election::ABSENT_AFTER_BLOCKS));
         if self.pacemaker.turn.entered_by_qc {
-            self.clock.saw_certified(chain[0].time, self.now.ms);
+            self.clock.saw_qc(chain[0].time, self.now.ms);
         }
         let has_proposed = self.proposals(leader).any(|it| it.block.parent == qc.block);
         let mut lacking = BTreeMap::<_, Vec<_>>::new();

@@ -1,15 +1,13 @@
 //! From a proposal to a vote. Early and ordinary proposals take the same path.
 
-use tallyrun_protocol::{Block, BlockBody, Digest, Signature, Statement, ValidatorId, View};
+use tallyrun_protocol::{
+    Block, BlockBody, Digest, Signature, Statement, ValidatorId, View, validity,
+};
 
 use super::Consensus;
 use crate::{
     Certificates, Evidence, Message, Misbehaviour, Proposal, Record, Tc, Vote,
-    safety::{
-        block_tree::{self, Node},
-        rules::Rules,
-        verifier::Verified,
-    },
+    safety::{block_tree::Node, rules::Rules, verifier::Verified},
 };
 
 /// An honest leader proposes early, and once more if that block's parent fails.
@@ -100,7 +98,9 @@ impl Consensus {
         let rival = earlier().find(|it| it.block.parent == block.parent);
         let rival = rival.map(|it| (it.block.clone(), it.signature));
         let parent = self.chain.get(block.parent).expect("it is admissible").block.clone();
-        if !block_tree::is_valid_child(&self.committee, &self.parameters, &parent, &block) {
+        if !validity::is_valid_child(&self.committee, &self.parameters, &parent, &block)
+            || !self.limits.allow(&parent, &block.cut)
+        {
             return Err(Misbehaviour::InvalidBlock);
         }
         let signed = self.committee.digest(Statement::Proposal(block.id()));
@@ -142,7 +142,7 @@ impl Consensus {
         parent: &Block,
     ) -> Result<Block, Misbehaviour> {
         let Some(claimed) = &block.certificate else { return Ok(block) };
-        let mut known = self.certifier.recent().chain(&parent.certificate);
+        let mut known = self.certifier.recent().map(|it| &**it).chain(&parent.certificate);
         if let Some(known) = known.find(|known| known.checkpoint == claimed.checkpoint) {
             return Ok(Block::new(BlockBody {
                 certificate: Some(known.clone()),
@@ -164,7 +164,7 @@ impl Consensus {
         let own_tc = self.rules.tc();
         let votable = self.candidates_of(view).filter_map(|Candidate { block, tc, .. }| {
             let tc = tc.as_ref().or(own_tc.as_ref());
-            let parent = self.chain.get(block.parent)?.certified()?;
+            let parent = self.chain.get(block.parent)?.qc_certified()?;
             let is_early = parent.view + 1 == view;
             (Rules::is_justified(block, parent, tc) && (!is_early || self.leader_stands_by(block)))
                 .then(|| (is_early, block.clone(), tc.cloned()))
@@ -175,7 +175,7 @@ impl Consensus {
         }
         self.pacemaker.turn.chosen = Some(block.id());
         if self.chain.has_batches(block.id())
-            && let Some(parent) = self.chain.get(block.parent).and_then(Node::certified)
+            && let Some(parent) = self.chain.get(block.parent).and_then(Node::qc_certified)
             && let Some(permit) = self.rules.vote(&block, parent, tc.as_ref())
         {
             self.outbox.hold_signed(permit, &self.verifier, |signature| {

@@ -6,9 +6,9 @@ use tallyrun_protocol::{Checkpoint, Digest, Height, StateCertificate};
 
 use crate::{safety::verifier::Verified, votes::tally::Tally};
 
-/// How far apart in execution validators can be and still form a certificate. If they are further,
+/// How many blocks apart in execution validators can be and still form a certificate. If they are further,
 /// blocks become empty until the slow ones are this close again.
-const ENDORSEMENT_DEPTH: usize = 256;
+pub const EXECUTION_SPREAD: usize = 256;
 /// A leader's certificate is nearly always among our last few, and then needs no pairing.
 const REMEMBERED: usize = 8;
 
@@ -20,23 +20,19 @@ pub struct Certifier {
 
 impl Certifier {
     pub fn new(validators: usize) -> Self {
-        Self { endorsements: Tally::new(validators, ENDORSEMENT_DEPTH), recent: VecDeque::new() }
+        Self { endorsements: Tally::new(validators, EXECUTION_SPREAD), recent: VecDeque::new() }
     }
 
     pub fn highest(&self) -> Option<&StateCertificate> {
         self.recent.back().map(|verified| &**verified)
     }
 
-    pub fn verified(&self) -> impl Iterator<Item = &Verified<StateCertificate>> {
-        self.recent.iter()
-    }
-
     pub fn height(&self) -> Height {
         self.highest().map_or(Height(0), |highest| highest.checkpoint.height)
     }
 
-    pub fn recent(&self) -> impl Iterator<Item = &StateCertificate> {
-        self.recent.iter().map(|verified| &**verified)
+    pub fn recent(&self) -> impl Iterator<Item = &Verified<StateCertificate>> {
+        self.recent.iter()
     }
 
     /// Returns whether the certificate is the new highest.
@@ -52,9 +48,4 @@ impl Certifier {
         }
         higher
     }
-}
-
-/// How much of the chain's running total of work a certificate covers.
-pub fn certified_work(certificate: Option<&StateCertificate>) -> u64 {
-    certificate.map_or(0, |certificate| certificate.checkpoint.work)
 }

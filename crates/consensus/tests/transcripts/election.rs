@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tallyrun_consensus::{
-    genesis_block,
-    leader_election::{self, PARDON_EVERY_BLOCKS, SHUFFLE_EVERY_VIEWS},
-};
 use tallyrun_protocol::{
     Block, BlockBody, Committee, Signers, Timestamp, ValidatorId, View, development,
+    leader_election::{self, PARDON_EVERY_BLOCKS, SHUFFLE_EVERY_VIEWS},
+    validity::genesis_block,
 };
 
 /// Plays `views` views. `turn` gives those whom a leader calls absent, or `None` if it lets its turn go

@@ -1,11 +1,11 @@
-//! Who is given history.
+//! Answering a peer that asks for history.
 
 use std::slice::from_ref;
 
 use tallyrun_consensus::{Action, Archive, BatchRange, Message};
 use tallyrun_protocol::{Batch, Block, Height, Qc, Tip, ValidatorId};
 
-use crate::stage::{Stage, sibling};
+use crate::stage::Stage;
 
 const ASKER: u16 = 1;
 
@@ -36,7 +36,7 @@ fn past() -> (Stage, Past) {
     }
     s.propose(&s.tip.clone());
     s.hear(ASKER, s.vote(ASKER, &s.tip));
-    assert_eq!(s.status().committed, Height(30));
+    assert_eq!(s.status().delivered, Height(30));
     (s, Past(b10, batch))
 }
 
@@ -63,48 +63,12 @@ fn everything(s: &mut Stage, past: &Past) -> [usize; 2] {
 }
 
 #[test]
-fn a_voter_is_given_only_recent_history() {
+fn whoever_asks_is_given_the_committed_chain_and_what_follows_it() {
     let (mut s, past) = past();
-    assert_eq!(everything(&mut s, &past), [1, 0]);
+    assert_eq!(everything(&mut s, &past), [31, 1]);
 
     let fresh = s.batch(2, past.1.tip(), "fresh");
     s.hear(2, Message::Batch(fresh.clone()));
     let range = BatchRange { lane: fresh.lane, after: 1, tip: fresh.tip() };
     assert_eq!(ask(&mut s, &past, Message::FetchBatches(vec![range])), 1);
-}
-
-#[test]
-fn being_suspect_earns_a_voter_no_history() {
-    let (mut s, past) = past();
-    s.hear(ASKER, Message::Batch(past.1.clone()));
-    assert_eq!(s.suspects(), [ASKER]);
-    s.wait(3_000);
-    s.hear(ASKER, s.vote(ASKER, &s.tip));
-    assert_eq!(everything(&mut s, &past), [1, 0]);
-}
-
-#[test]
-fn pretending_to_start_earns_a_voter_no_history() {
-    let (mut s, past) = past();
-    s.hear(ASKER, Message::Probe { nonce: 1 });
-    assert_eq!(everything(&mut s, &past), [1, 0]);
-}
-
-#[test]
-fn a_vote_for_an_unknown_block_counts_only_if_that_must_extend_what_is_committed() {
-    for (view, expected) in [(31, [31, 1]), (33, [1, 0])] {
-        let (mut s, past) = past();
-        s.wait(1_100);
-        let unknown = sibling(&s.block(&past.0, view));
-        s.hear(ASKER, s.vote(ASKER, &unknown));
-        assert_eq!(everything(&mut s, &past), expected);
-    }
-}
-
-#[test]
-fn a_voter_that_then_loses_its_disk_is_given_everything() {
-    let (mut s, past) = past();
-    s.wait(1_100);
-    s.hear(ASKER, s.timeout(ASKER, 32, &past.0));
-    assert_eq!(everything(&mut s, &past), [31, 1]);
 }

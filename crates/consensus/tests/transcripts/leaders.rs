@@ -133,7 +133,7 @@ fn a_lost_proposal_is_asked_of_the_nearest_voter() {
     let b10 = s.block(&s.tip, 10);
     let voter = b10.schedule.next[0];
     s.hear(voter.0, s.vote(voter.0, &b10));
-    let request = Message::FetchBlocks { after: s.status().decided, toward: b10.id() };
+    let request = Message::FetchBlocks { after: s.status().committed, toward: b10.id() };
     assert!(was_sent(&s, voter, &request));
     s.hear(voter.0, s.proposal(&b10, Certificates::default()));
     assert_eq!(s.transcript(), ["vote 10"]);
@@ -149,7 +149,7 @@ fn a_leader_that_splits_the_vote_is_found_out_and_given_no_more_time_than_a_mute
     assert!(was_sent(
         &s,
         voter,
-        &Message::FetchBlocks { after: s.status().decided, toward: rival.id() }
+        &Message::FetchBlocks { after: s.status().committed, toward: rival.id() }
     ));
     s.hear(voter.0, s.proposal(&rival, Certificates::default()));
     s.wait(2 * DELAY_MS);

@@ -6,6 +6,7 @@ mod endorsing;
 mod history;
 mod lanes;
 mod leaders;
+mod limits;
 mod memory;
 mod rules;
 mod shipped;

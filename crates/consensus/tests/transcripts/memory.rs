@@ -103,7 +103,7 @@ fn batches_of_blocks_that_failed_do_not_pile_up_on_the_disk() {
             s.certify(&s.tip.clone());
         }
     }
-    assert_eq!(s.status().committed, Height(64));
+    assert_eq!(s.status().delivered, Height(64));
     // Its timeout syncs the log.
     s.wait(s.status().timeout_ms);
     assert!(s.disk.batches.len() <= 3, "{} batches", s.disk.batches.len());

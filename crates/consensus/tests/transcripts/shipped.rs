@@ -74,7 +74,7 @@ fn no_qc_is_believed_without_a_quorum_not_even_one_for_the_genesis_view() {
         let (view, block) = (View(view), b10.id());
         let qc = Qc { view, block, quorum: s.sum(signers, Statement::Vote { view, block }) };
         s.show(3, Certificates { qc: Some(qc), tc: None });
-        assert_eq!((s.view(), s.status().decided, s.suspects()), (10, Height(8), vec![3]));
+        assert_eq!((s.view(), s.status().committed, s.suspects()), (10, Height(8), vec![3]));
     }
 }
 

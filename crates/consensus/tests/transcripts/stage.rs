@@ -17,11 +17,11 @@ use bytes::Bytes;
 use tallyrun_consensus::{
     Action, Bls, Certificates, Config, Consensus, Event, Message, Notice, Now, Proposal, Record,
     Recovered, Safety, Setup, SignatureScheme, Status, SyncId, Tc, Timeout, TimeoutReason, Vote,
-    genesis_block, leader_election,
 };
 use tallyrun_protocol::{
     Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Genesis, Height,
-    Qc, Statement, Timestamp, Tip, ValidatorId, View, bls, development,
+    Qc, Statement, Timestamp, Tip, ValidatorId, View, bls, development, leader_election,
+    validity::genesis_block,
 };
 
 pub const SUBJECT: ValidatorId = ValidatorId(0);

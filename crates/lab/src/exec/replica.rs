@@ -52,7 +52,7 @@ impl Replica {
                 .flat_map(|bytes| Envelope::parse(bytes.clone()))
                 .collect::<Vec<_>>()
         });
-        let executed = self.state.execute_tentatively(&block, parsed.iter().flatten(), engine);
+        let executed = self.state.execute_tentatively(&block, &[], parsed.iter().flatten(), engine);
         team.map(parsed, drop);
         executed
     }

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_consensus::{Message, Proposal, leader_election};
+use tallyrun_consensus::{Message, Proposal};
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{Batch, Block, BlockBody, Digest, Signers, Tip, ValidatorId};
+use tallyrun_protocol::{
+    Batch, Block, BlockBody, Digest, Signers, Tip, ValidatorId, leader_election,
+};
 
 use super::{Lie, Rogue};
 

@@ -1,9 +1,9 @@
 //! A leader with two blocks for each turn. The second is sometimes valid and sometimes not.
 
 use rand::RngExt;
-use tallyrun_consensus::{Message, Proposal, leader_election};
+use tallyrun_consensus::{Message, Proposal};
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{Block, BlockBody, Digest, Signers, Tip, ValidatorId};
+use tallyrun_protocol::{Block, BlockBody, Digest, Signers, Tip, ValidatorId, leader_election};
 
 use super::{Lie, Rogue};
 

@@ -49,9 +49,11 @@ impl Flooder {
         let ordered = rogue.latest_block().cut[rogue.me.index()];
         let parent = match (self.junk, rogue.dice.random_range(0..8)) {
             (_, 0) => ordered,
-            (None, _) | (_, 1) => {
-                Tip { sequence: ordered.sequence + ahead(rogue), batch: rogue.any_digest() }
-            }
+            (None, _) | (_, 1) => Tip {
+                sequence: ordered.sequence + ahead(rogue),
+                batch: rogue.any_digest(),
+                ..ordered
+            },
             (Some(junk), _) => junk,
         };
         let filler = Bytes::from(vec![0xff; BATCH_BYTES]);

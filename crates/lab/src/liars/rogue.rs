@@ -7,13 +7,12 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_consensus::{
     Certificates, Config, Endorsement, Message, Now, Proposal, SignatureScheme, Timeout, Vote,
-    genesis_block,
 };
 use tallyrun_net::{DelayProfile, Delays};
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{
     Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Qc, SecretKey,
-    Statement, Tip, Urgency, ValidatorId, View, bls, development,
+    Statement, Tip, Urgency, ValidatorId, View, bls, development, validity::genesis_block,
 };
 
 use super::Means;

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use tallyrun_consensus::{Certificates, Message, Proposal, leader_election};
+use tallyrun_consensus::{Certificates, Message, Proposal};
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{Block, BlockBody, Timestamp, ValidatorId, View};
+use tallyrun_protocol::{Block, BlockBody, Timestamp, ValidatorId, View, leader_election};
 
 use super::{Lie, Rogue};
 

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use tallyrun_protocol::{
-    Block, Checkpoint, CommittedBlock, Digest, Height, Parameters, StateCertificate, ValidatorId,
+    BatchBody, Block, Checkpoint, CommittedBlock, Digest, Height, LaneLimits, Parameters,
+    StateCertificate, ValidatorId,
 };
 
 use super::violation::{Checked, require};
@@ -28,6 +29,7 @@ pub struct Link {
     pub block: Block,
     /// What executing the block comes to. The roots stand in for a ledger's.
     pub checkpoint: Checkpoint,
+    pub limits: LaneLimits,
     /// When the first validator committed it.
     pub at: u64,
 }
@@ -47,7 +49,8 @@ pub struct Chain {
 impl Chain {
     pub fn new(genesis: Block, parameters: Parameters) -> Self {
         let checkpoint = checkpoint(&genesis, Digest::ZERO);
-        let links = vec![Link { block: genesis, checkpoint, at: 0 }];
+        let limits = LaneLimits::first(&parameters, genesis.cut.len());
+        let links = vec![Link { block: genesis, checkpoint, limits, at: 0 }];
         Self {
             parameters,
             links,
@@ -105,10 +108,22 @@ impl Chain {
                 "height {} commits against its state certificate",
                 block.height
             );
-            self.links.push(Link { block: block.clone(), checkpoint, at: now });
+            let limits = self.limits_after(committed);
+            self.links.push(Link { block: block.clone(), checkpoint, limits, at: now });
             self.note_envelopes(committed)?;
         }
         Ok(())
+    }
+
+    /// Of the envelopes that honest validators accepted, every copy counts as paid for. No other does.
+    fn limits_after(&self, CommittedBlock { block, batches, .. }: &CommittedBlock) -> LaneLimits {
+        let (mut paid, head) = (vec![0; block.cut.len()], self.head());
+        for batch in batches {
+            let accepted = batch.envelopes.iter().filter(|bytes| !bytes.starts_with(&[0xff; 8]));
+            let work: u64 = accepted.map(BatchBody::envelope_work).sum();
+            paid[batch.lane.index()] += if work > 0 { BatchBody::BASE_WORK + work } else { 0 };
+        }
+        head.limits.after(&self.parameters, &block.cut, &paid, block.time.since(head.block.time))
     }
 
     pub fn check_certificate(&mut self, certificate: &StateCertificate) -> Checked {

@@ -11,6 +11,7 @@ pub fn event(event: &Event) -> String {
         Event::Executed(checkpoint) => format!("executed {}", checkpoint.height),
         Event::ExecutedTentatively(it) => format!("tried {} {:.4}", it.height, it.block),
         Event::RoundTrips(ms) => format!("round trips {ms:?}"),
+        Event::LaneLimits(height, _) => format!("limits at {height}"),
         Event::Restore(root) => format!("snapshot {}", block(root)),
     }
 }

@@ -9,9 +9,9 @@ use std::{
 
 use bytes::Bytes;
 use rand::RngExt;
-use tallyrun_consensus::{Event, SyncId, genesis_block};
+use tallyrun_consensus::{Event, SyncId};
 use tallyrun_node::Interceptor;
-use tallyrun_protocol::{BatchBody, Checkpoint, Digest, Height};
+use tallyrun_protocol::{BatchBody, Checkpoint, Digest, Height, validity::genesis_block};
 
 use super::{
     Dice,
@@ -233,6 +233,7 @@ impl World {
             Due::Review(life) => self.review(life),
             Due::Snapshot(life, height) => {
                 self.tell(life, Event::Restore(self.chain.link(height).block.clone()));
+                self.tell_limits(life, height);
             }
         }
     }
@@ -247,8 +248,15 @@ impl World {
         let round_trips =
             lanes.map(|peer| self.network.round_trip_ms(life.machine, peer)).collect();
         self.tell(life, Event::RoundTrips(round_trips));
+        if let Some(executed) = self.process(life).map(|process| process.executed) {
+            self.tell_limits(life, executed);
+        }
         self.execute(life);
         self.plan(self.now + REVIEW_MS, Due::Review(life));
+    }
+
+    fn tell_limits(&mut self, life: Life, height: Height) {
+        self.tell(life, Event::LaneLimits(height, self.chain.link(height).limits.clone()));
     }
 
     /// Confirms the committed blocks that were executed ahead, and starts on the next block.
@@ -281,6 +289,7 @@ impl World {
         if is_true && height == process.executed + 1 && height <= process.committed {
             process.executed = height;
             self.machines[life.machine].note_answerable(self.now);
+            self.tell_limits(life, height);
             self.tell(life, Event::Executed(checkpoint));
         } else {
             process.tentative.executed(checkpoint);

@@ -191,8 +191,9 @@ impl Drop for Hold {
 
 #[cfg(test)]
 mod tests {
-    use tallyrun_consensus::genesis_block;
-    use tallyrun_protocol::{BatchBody, BlockBody, Committee, Signature, Tip, development};
+    use tallyrun_protocol::{
+        BatchBody, BlockBody, Committee, Signature, Tip, development, validity::genesis_block,
+    };
 
     use super::*;
 

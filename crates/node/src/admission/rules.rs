@@ -16,7 +16,7 @@ use crate::{
     setup::config,
 };
 
-/// A validator that lacks the data of more decided blocks than this is catching up.
+/// A validator that lacks the data of more committed blocks than this is catching up.
 const MAX_UNFETCHED_BLOCKS: u64 = 16;
 /// A party may have this many times the remaining room pending. One that sends without pause thus
 /// stops at four fifths of the lane, and what is left goes to those who have little pending.
@@ -74,7 +74,7 @@ impl NodeStatus {
     /// After all have restarted that proof takes some views, whose blocks can carry new envelopes.
     pub fn nearly_answering(&self, progress: &Progress) -> Option<Height> {
         let Progress { loaded, diverged, executed, .. } = *progress;
-        let current = loaded && !diverged && executed >= self.status.decided;
+        let current = loaded && !diverged && executed >= self.status.committed;
         self.status.answer_from.filter(|&height| current && executed < height)
     }
 
@@ -95,9 +95,9 @@ impl NodeStatus {
             Err(retry(Code::DiskFull, "this validator's disk is nearly full", 250))
         } else if self.last_commit.max(self.joined).is_none_or(|at| at.elapsed() > max_gap) {
             Err(retry(Code::NoQuorum, "no quorum: blocks are not committing", 100))
-        } else if self.status.decided.since(self.status.committed) > MAX_UNFETCHED_BLOCKS {
-            let Status { committed, decided, .. } = self.status;
-            let reason = format!("catching up: at height {committed} of {decided}");
+        } else if self.status.committed.since(self.status.delivered) > MAX_UNFETCHED_BLOCKS {
+            let Status { delivered, committed, .. } = self.status;
+            let reason = format!("catching up: at height {delivered} of {committed}");
             Err(retry(Code::CatchingUp, reason, 250))
         } else if self.backlogged {
             let Self { lag_work, lag_ms, status: Status { uncertified_work, .. }, .. } = self;
@@ -275,7 +275,7 @@ mod tests {
         let mut node_status = NodeStatus { last_commit: None, ..committing() };
         let at =
             |height| Progress { loaded: true, executed: Height(height), ..Progress::default() };
-        node_status.status.decided = Height(8);
+        node_status.status.committed = Height(8);
         assert_eq!(node_status.nearly_answering(&at(8)), None);
         assert_eq!(node_status.accepting(&limits()).unwrap_err().code, Code::NoQuorum);
 

@@ -40,7 +40,7 @@ fn register_chain(shared: &Shared, page: &mut Registry) {
         ("disk_full", "1 while the disk makes it refuse submissions", node_status.disk_full.into()),
         ("view", "The current view", status.view.0),
         ("proposed_height", "The highest block seen", status.proposed.0),
-        ("committed_height", "The highest block committed here", status.committed.0),
+        ("committed_height", "The highest block committed here", status.delivered.0),
         ("executed_height", "The highest block executed here", progress.executed.0),
         ("certified_height", "The highest executed block that is certified", progress.certified.0),
         ("lag_work_bytes", "Committed work that is not executed", node_status.lag_work),

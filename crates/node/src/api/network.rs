@@ -33,7 +33,7 @@ pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Respon
         timeouts: node_status.status.timeouts,
         given_up: shared.metrics.notices.views_given_up(),
         proposed: node_status.status.proposed,
-        committed: node_status.status.committed.max(progress.executed),
+        committed: node_status.status.delivered.max(progress.executed),
         executed: progress.executed,
         certified: progress.certified,
         oldest: history::oldest(&shared),

@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{
-    Block, Checkpoint, Committee, Envelope, EnvelopeResult, Genesis, Height, ed25519,
+    Block, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, Genesis, Height,
+    ed25519,
 };
 use tallyrun_state::{Divergence, Executed, Execution, State};
 use tallyrun_store::{Error, Reader};
@@ -96,12 +97,14 @@ impl Replay<'_> {
         let height = self.state.checkpoint().height + 1;
         let committed = self.history.committed(height)?;
         let committed = committed.with_context(|| format!("the store lacks height {height}"))?;
-        let mut envelopes: Vec<_> = committed.batches.iter().flat_map(sigverify::parse).collect();
-        let verdicts = ed25519::check_envelopes(&Vec::from_iter(&envelopes), rand::random());
-        let mut verdicts = verdicts.into_iter();
-        envelopes.retain(|_| verdicts.next().expect("each envelope has a verdict"));
-        let executed = self.state.execute(&committed.block, &envelopes, &Executor::serial());
-        Ok((committed.block, envelopes, executed))
+        let is_honest = |envelopes: &Vec<Envelope>| {
+            ed25519::all_well_signed(&Vec::from_iter(envelopes), rand::random())
+        };
+        let CommittedBlock { block, batches, .. } = committed;
+        let envelopes =
+            Vec::from_iter(batches.iter().map(sigverify::parse).filter(is_honest).flatten());
+        let executed = self.state.execute(&block, &batches, &envelopes, &Executor::serial());
+        Ok((block, envelopes, executed))
     }
 
     fn check_certificate(&mut self, block: &Block) -> Option<String> {

@@ -13,8 +13,7 @@ use parking_lot::Mutex;
 use tallyrun_executor::Executor;
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{
-    Batch, BatchBody, Block, BlockResults, CommittedBlock, Committee, Envelope, Genesis, Height,
-    ValidatorId,
+    Batch, Block, BlockResults, CommittedBlock, Committee, Genesis, Height, ValidatorId,
 };
 use tallyrun_state::{Executed, Seal, Snapshot, State};
 use tallyrun_store::{self as store, Results};
@@ -211,7 +210,7 @@ impl Execution {
         if let Some(hook) = &mut self.before_block {
             hook(block, &mut envelopes);
         }
-        self.state.execute(block, envelopes, started.elapsed(), &self.executor);
+        self.state.execute(block, batches, envelopes, started.elapsed(), &self.executor);
     }
 
     fn execute(&mut self, committed: &CommittedBlock, committed_at: Option<Instant>) -> Result<()> {
@@ -230,19 +229,16 @@ impl Execution {
     ) -> Result<()> {
         let Handles { sigverify, certification, tickets, registry, metrics, .. } = &self.shared;
         let Attempt { executed, envelopes, took, shown, .. } = attempt;
+        let limits = attempt.registry.lane_limits.clone();
         let work = committed.block.work - self.last.checkpoint.work;
-        let kept = kept_share(committed, &envelopes, &executed);
+        let kept = executed.paid.iter().sum::<u64>() as f64 / work.max(1) as f64;
         let transactions = executed.transactions;
         self.shared.ordering.tell(Input::ExecutionTime { work, kept, transactions, took });
-        metrics.unpaid(&executed.unpaid_work(
-            self.shared.committee.size(),
-            &committed.batches,
-            &envelopes,
-        ));
+        metrics.unpaid(&committed.batches, &executed.paid);
         self.shared.latest.lock().record(&executed, &envelopes);
         let Executed { checkpoint, results, notices, tree, .. } = executed;
         let results = BlockResults { envelopes: results, notices };
-        self.shared.ordering.tell(Input::Executed(checkpoint));
+        self.shared.ordering.tell(Input::Executed(checkpoint, limits));
 
         // In this order: whoever sees the height as executed must find its results in the store.
         self.results.append(&checkpoint, &results)?;
@@ -325,18 +321,10 @@ fn begin_at(shared: &Handles, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
         _ => ExecutedBlock::loaded(checkpoint),
     });
     if checkpoint.height > Height(0) {
-        shared.ordering.tell(Input::Executed(checkpoint));
+        shared.ordering.tell(Input::Executed(checkpoint, state.registry().lane_limits.clone()));
     }
     *shared.registry.lock() = state.registry().clone();
     shared.certification.executed(block.clone());
     let who = (shared.me, shared.committee.size());
     (block, Schedule::new(&shared.config.history, who, &checkpoint, Instant::now()))
-}
-
-/// How much of what was ordered has passed the filter, by size.
-fn kept_share(committed: &CommittedBlock, envelopes: &[Envelope], executed: &Executed) -> f64 {
-    let ordered = committed.batches.iter().flat_map(|batch| &batch.envelopes);
-    let ordered: u64 = ordered.map(BatchBody::envelope_work).sum();
-    let kept = executed.kept.iter().map(|&at| BatchBody::envelope_work(envelopes[at].bytes()));
-    kept.sum::<u64>() as f64 / ordered.max(1) as f64
 }

@@ -48,17 +48,16 @@ fn last_certified(history: &Reader, first: Height, last: Height) -> Result<Optio
     Ok(None)
 }
 
-/// Copies with one id differ in their signatures alone. It takes the first that is well signed, as
-/// the first execution did, because that decides which lane's bytes were paid for.
+/// Copies with one id can differ in their signatures. Which of them was executed decides which lane was
+/// paid for, so then the block has to be checked again.
 fn select(
     ordered: impl IntoIterator<Item = Envelope>,
     results: &[EnvelopeResult],
 ) -> Option<Vec<Envelope>> {
     let mut by_id = HashMap::<_, Envelope>::new();
     for copy in ordered {
-        let earlier = by_id.get(&copy.id());
-        if earlier.is_none_or(|it| it.bytes() != copy.bytes() && !it.is_well_signed()) {
-            by_id.insert(copy.id(), copy);
+        if by_id.entry(copy.id()).or_insert_with(|| copy.clone()).bytes() != copy.bytes() {
+            return None;
         }
     }
     results.iter().map(|result| by_id.remove(&result.envelope)).collect()
@@ -92,7 +91,8 @@ mod tests {
             outcomes: Vec::new(),
             created: Vec::new(),
         });
-        let ordered = [forged(2), forged(3), envelope(1), envelope(2), forged(1)];
+        assert_eq!(select([forged(2), envelope(1), envelope(2)], &results), None);
+        let ordered = [envelope(2), forged(3), envelope(1), envelope(2)];
         let selected = select(ordered, &results).unwrap();
         assert_eq!(selected, [envelope(1), envelope(2)]);
         assert_eq!(select([envelope(1)], &results), None);

@@ -4,6 +4,9 @@
 //! batches are checked together, as soon as it is here. This is only a head start: execution screens
 //! whatever is not ready, with the same result. The verdicts are kept until the batches commit, so a
 //! block that replaces another costs no second check.
+//!
+//! An honest validator checks each envelope before it puts it into a batch. So a batch that holds a
+//! forgery is a liar's, and is dropped whole: nobody has to search it for the good ones.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -110,7 +113,7 @@ impl SigVerify {
         self.arrived.notify_all();
     }
 
-    /// The well-formed, well-signed envelopes of a block's batches, in order.
+    /// The well-formed envelopes of those of a block's batches that hold no forgery, in order.
     pub fn envelopes(&self, batches: &[Batch]) -> Vec<Envelope> {
         let mut table = self.table.lock();
         let claimed: Vec<bool> = batches.iter().map(|batch| table.claim(batch)).collect();
@@ -163,52 +166,37 @@ impl SigVerify {
         Some(group)
     }
 
-    /// The good envelopes of each batch.
+    /// The envelopes of each batch, or none if any of them is forged.
     fn screen(&self, batches: &[Batch]) -> Vec<Vec<Envelope>> {
         let table = self.table.lock();
         let suspect = Vec::from_iter(batches.iter().map(|it| table.lanes[it.lane.index()].suspect));
         drop(table);
         let mut parsed: Vec<Vec<Envelope>> = batches.iter().map(parse).collect();
-        for wanted in [false, true] {
-            let chosen = parsed.iter().zip(&suspect).filter(|(_, suspect)| **suspect == wanted);
-            let mut verdicts = self.check(&Vec::from_iter(chosen.flat_map(|it| it.0))).into_iter();
-            for at in (0..batches.len()).filter(|&at| suspect[at] == wanted) {
-                let before = parsed[at].len();
-                parsed[at].retain(|_| verdicts.next().expect("each envelope has a verdict"));
-                if parsed[at].len() < before {
-                    self.table.lock().lanes[batches[at].lane.index()].suspect = true;
-                }
+        let trusted = parsed.iter().zip(&suspect).filter(|(_, suspect)| !**suspect);
+        let all_good = self.all_well_signed(trusted.flat_map(|(envelopes, _)| envelopes));
+        for ((batch, envelopes), suspect) in batches.iter().zip(&mut parsed).zip(suspect) {
+            if (suspect || !all_good) && !self.all_well_signed(envelopes.iter()) {
+                envelopes.clear();
+                self.table.lock().lanes[batch.lane.index()].suspect = true;
             }
         }
         parsed
     }
 
-    /// A member that leaves a validator gives each envelope to several others at once. Copies that
-    /// are the same to the last byte share one check.
-    fn check(&self, envelopes: &[&Envelope]) -> Vec<bool> {
-        let mut distinct = Vec::with_capacity(envelopes.len());
-        let mut first_by_id = HashMap::with_capacity(envelopes.len());
-        let places = Vec::from_iter(envelopes.iter().map(|&envelope| {
-            let first = *first_by_id.entry(envelope.id()).or_insert(distinct.len());
-            if distinct.get(first).is_some_and(|it: &&Envelope| it.bytes() == envelope.bytes()) {
-                return first;
-            }
-            distinct.push(envelope);
-            distinct.len() - 1
+    /// Several lanes may carry one envelope. Copies that are the same to the last byte share one check.
+    fn all_well_signed<'a>(&self, envelopes: impl Iterator<Item = &'a Envelope>) -> bool {
+        let mut last_by_id = HashMap::new();
+        let distinct = Vec::from_iter(envelopes.filter(|envelope| {
+            last_by_id.insert(envelope.id(), envelope.bytes()) != Some(envelope.bytes())
         }));
-        let verdicts = self.check_each(&distinct);
-        places.into_iter().map(|place| verdicts[place]).collect()
-    }
-
-    fn check_each(&self, envelopes: &[&Envelope]) -> Vec<bool> {
-        let check = |share: &[&Envelope]| ed25519::check_envelopes(share, rand::random());
+        let check = |share: &[&Envelope]| ed25519::all_well_signed(share, rand::random());
         match &self.helpers {
-            Some(helpers) if envelopes.len() >= 2 * SHARE.start() => {
-                let share = envelopes.len().div_ceil(helpers.current_num_threads());
-                let shares = envelopes.par_chunks(share.clamp(*SHARE.start(), *SHARE.end()));
-                helpers.install(|| shares.flat_map_iter(check).collect())
+            Some(helpers) if distinct.len() >= 2 * SHARE.start() => {
+                let share = distinct.len().div_ceil(helpers.current_num_threads());
+                let shares = distinct.par_chunks(share.clamp(*SHARE.start(), *SHARE.end()));
+                helpers.install(|| shares.all(check))
             }
-            _ => envelopes.chunks(*SHARE.end()).flat_map(check).collect(),
+            _ => distinct.chunks(*SHARE.end()).all(check),
         }
     }
 }
@@ -269,14 +257,16 @@ mod tests {
         Envelope::sign(Digest::ZERO, Timestamp(0), nonce, entries, &[&key]).unwrap()
     }
 
-    /// The lane's first batch: junk, a badly signed copy of its first envelope, and its envelopes.
+    fn forged(envelope: &Envelope) -> Envelope {
+        Envelope::new(envelope.content().clone(), vec![Signature([1; 64])]).unwrap()
+    }
+
+    /// The lane's first batch: junk, and then its envelopes.
     fn batch(lane: u16, envelopes: &[Envelope]) -> Batch {
-        let forged = Envelope::new(envelopes[0].content().clone(), vec![Signature([1; 64])]);
-        let bad = [Bytes::from("junk"), forged.unwrap().bytes().clone()];
         Batch::new(BatchBody {
             lane: ValidatorId(lane),
             parent: Tip::START,
-            envelopes: bad
+            envelopes: [Bytes::from("junk")]
                 .into_iter()
                 .chain(envelopes.iter().map(|it| it.bytes().clone()))
                 .collect(),
@@ -289,16 +279,18 @@ mod tests {
         let genesis = development::genesis(1, 1, Timestamp(0));
         let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
         let good = envelope(0);
-        let bad = Envelope::new(good.content().clone(), vec![Signature([1; 64])]).unwrap();
-        assert_eq!(sigverify.check(&[&good, &bad, &good, &bad]), [true, false, true, false]);
-        assert_eq!(sigverify.check(&[&bad, &good, &bad, &good]), [false, true, false, true]);
+        assert!(sigverify.all_well_signed([&good, &good].into_iter()));
+        assert!(!sigverify.all_well_signed([&good, &forged(&good), &good].into_iter()));
+        assert!(!sigverify.all_well_signed([&forged(&good), &good].into_iter()));
     }
 
     #[test]
     fn a_block_yields_the_same_envelopes_whatever_was_checked_ahead() {
-        let genesis = development::genesis(3, 1, Timestamp(0));
+        let genesis = development::genesis(4, 1, Timestamp(0));
         let good = Vec::from_iter((0..300).map(envelope));
-        let batches = Vec::from_iter((0..).zip(good.chunks(100)).map(|(lane, it)| batch(lane, it)));
+        let mut batches =
+            Vec::from_iter((0..).zip(good.chunks(100)).map(|(lane, it)| batch(lane, it)));
+        batches.push(batch(3, &[envelope(500), forged(&good[0]), envelope(501)]));
         let cut = Vec::from_iter(batches.iter().map(Batch::tip));
         let fork = batch(1, &[envelope(1_000)]);
 

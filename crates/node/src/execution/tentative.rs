@@ -11,7 +11,7 @@ use std::{
 
 use tallyrun_executor::{Engine, Executor};
 use tallyrun_ledger::Registry;
-use tallyrun_protocol::{Block, Digest, Envelope};
+use tallyrun_protocol::{Batch, Block, Digest, Envelope};
 use tallyrun_state::{Executed, State};
 use tokio::sync::watch;
 
@@ -85,12 +85,13 @@ impl Tentative {
     pub fn execute(
         &mut self,
         block: &Block,
+        batches: &[Batch],
         envelopes: Vec<Envelope>,
         screening: Duration,
         executor: &Executor,
     ) {
         let started = Instant::now();
-        let executed = self.state.execute_tentatively(block, &envelopes, executor);
+        let executed = self.state.execute_tentatively(block, batches, &envelopes, executor);
         let (registry, took) = (self.state.registry().clone(), screening + started.elapsed());
         let shown = watch::Sender::default();
         self.attempts.push_back(Attempt { executed, envelopes, registry, took, shown });

@@ -61,8 +61,10 @@ pub fn liability(message: &PeerMessage) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use tallyrun_consensus::{Vote, genesis_block};
-    use tallyrun_protocol::{Committee, Digest, Timestamp, View, bls, development};
+    use tallyrun_consensus::Vote;
+    use tallyrun_protocol::{
+        Committee, Digest, Timestamp, View, bls, development, validity::genesis_block,
+    };
 
     use super::*;
 

@@ -214,10 +214,11 @@ impl Ordering {
             Input::ExecutionTime { work, kept, transactions, took } => {
                 self.shared.node_status.lock().overload.executed(work, kept, transactions, took);
             }
-            Input::Executed(checkpoint) => {
+            Input::Executed(checkpoint, limits) => {
                 self.lag.executed(checkpoint.work);
                 self.executed_time = checkpoint.time;
                 if !self.shared.certification.progress().diverged {
+                    self.core.handle(now, Event::LaneLimits(checkpoint.height, limits));
                     self.core.handle(now, Event::Executed(checkpoint));
                 }
             }
@@ -368,7 +369,7 @@ impl Ordering {
         self.shared.metrics.wakeups.inc();
         let mut node_status = self.shared.node_status.lock();
         if status.voting && !node_status.status.voting {
-            tracing::info!(view = status.view.0, height = status.committed.0, "voting");
+            tracing::info!(view = status.view.0, height = status.delivered.0, "voting");
         }
         if status.answer_from.is_some() {
             node_status.joined.get_or_insert_with(Instant::now);

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tallyrun_consensus::SyncId;
-use tallyrun_protocol::{Block, Checkpoint, Envelope};
+use tallyrun_protocol::{Block, Checkpoint, Envelope, LaneLimits};
 use tokio::sync::mpsc;
 
 /// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more than
@@ -39,8 +39,8 @@ pub enum Input {
         transactions: usize,
         took: Duration,
     },
-    /// Of a committed block.
-    Executed(Checkpoint),
+    /// Of a committed block, with the limits in the state after it.
+    Executed(Checkpoint, LaneLimits),
     ExecutedTentatively(Checkpoint),
     /// The state now comes from a snapshot taken after this block.
     Restored(Block),

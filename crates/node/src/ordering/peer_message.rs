@@ -34,10 +34,9 @@ impl PeerMessage {
 
 #[cfg(test)]
 mod tests {
-    use tallyrun_consensus::genesis_block;
     use tallyrun_protocol::{
         Batch, BatchBody, Block, BlockBody, Committee, Height, Signature, Timestamp, Tip,
-        ValidatorId, development,
+        ValidatorId, development, validity::genesis_block,
     };
 
     use super::*;

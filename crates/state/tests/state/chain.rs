@@ -133,7 +133,7 @@ impl Chain {
 
     /// Executes a block made one second after the last.
     pub fn execute(&mut self, envelopes: &[Envelope]) -> Executed {
-        self.state.execute(&self.block_after(1_000), envelopes, &self.executor)
+        self.state.execute(&self.block_after(1_000), &[], envelopes, &self.executor)
     }
 
     /// Executes a block of one envelope, whose transactions are not linked.
@@ -144,19 +144,19 @@ impl Chain {
 
     /// Executes an empty block, made this long after the last.
     pub fn wait(&mut self, ms: u64) -> Executed {
-        self.state.execute(&self.block_after(ms), [], &self.executor)
+        self.state.execute(&self.block_after(ms), &[], [], &self.executor)
     }
 
     /// Executes a block that can be undone, made this long after the last.
     pub fn attempt(&mut self, after_ms: u64, envelopes: &[Envelope]) -> Executed {
-        self.state.execute_tentatively(&self.block_after(after_ms), envelopes, &self.executor)
+        self.state.execute_tentatively(&self.block_after(after_ms), &[], envelopes, &self.executor)
     }
 
     pub fn undo(&mut self) {
         self.state.undo(self.executor.team(usize::MAX));
     }
 
-    fn block_after(&self, ms: u64) -> Block {
+    pub fn block_after(&self, ms: u64) -> Block {
         let last = self.state.checkpoint();
         Block::new(BlockBody {
             height: last.height + 1,

@@ -165,7 +165,7 @@ fn a_thief_who_spends_the_bytes_does_not_stop_the_recovery_key() {
 }
 
 #[test]
-fn what_nobody_paid_for_is_reported_for_the_lane_that_carried_it() {
+fn only_the_lane_that_carried_the_paid_copy_earns_by_it() {
     let mut chain = Chain::new(200, 1);
     let [first, second] =
         [20, 21].map(|member| chain.envelope(&[key(member)], &[open(member)], false));
@@ -182,6 +182,10 @@ fn what_nobody_paid_for_is_reported_for_the_lane_that_carried_it() {
     let batches =
         [batch(0, &[&first, &forged]), batch(1, &[&second]), batch(2, &[&first, &strangers])];
     let well_signed = [&first, &second, &first, &strangers].map(Envelope::clone);
-    let unpaid = chain.execute(&well_signed).unpaid_work(4, &batches, &well_signed);
-    assert_eq!(unpaid, [work(&forged), 0, batches[2].work(), 0]);
+    let cut = batches.iter().map(Batch::tip).chain([Tip::START]).collect();
+    let block = Block::new(BlockBody { cut, ..BlockBody::clone(&chain.block_after(1)) });
+    let paid = chain.state.execute(&block, &batches, &well_signed, &chain.executor).paid;
+    assert_eq!(paid, [batches[0].work() - work(&forged), batches[1].work(), 0, 0]);
+    let limits = [0, 1, 2].map(|lane| chain.state.registry().lane_limits.of(ValidatorId(lane)));
+    assert!(limits[0] > limits[2] && limits[1] > limits[2]);
 }

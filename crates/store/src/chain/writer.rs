@@ -127,7 +127,7 @@ impl Chain {
         let root = self.root.insert(Root { place, commit: commit(Vec::new()) });
         self.blocks.retain(|&(pending, _), _| pending > height);
         for (lane, reached) in (0..).map(ValidatorId).zip(&root.commit.cut) {
-            let last = Tip { sequence: *reached, batch: Digest([0xff; 32]) };
+            let last = Tip { sequence: *reached, batch: Digest([0xff; 32]), work: u64::MAX };
             self.batches.extract_if((lane, Tip::START)..=(lane, last), |_, _| true).for_each(drop);
         }
         self.history.advance(block, unbroken_from);

@@ -1,7 +1,7 @@
-use tallyrun_consensus::genesis_block;
 use tallyrun_protocol::{
     Aggregate, BatchBody, Block, BlockBody, Checkpoint, EnvelopeResult, Genesis, Height, Notice,
     Outcome, PartyId, Qc, Signature, Statement, Timestamp, ValidatorId, bls, codec, development,
+    validity::genesis_block,
 };
 
 use super::*;

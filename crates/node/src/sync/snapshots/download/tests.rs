@@ -1,9 +1,9 @@
-use tallyrun_consensus::genesis_block;
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{
     AccountId, AssetId, Block, BlockBody, Committee, Entry, Envelope, Outcome, Quotas, Timestamp,
     Transaction,
     development::{self, ISSUER},
+    validity::genesis_block,
 };
 use tallyrun_state::SnapshotFile;
 
@@ -69,7 +69,7 @@ impl Truth {
             let envelope = Envelope::sign(genesis.network(), expiry, 0, entries, &[&key]).unwrap();
             let (height, time) = (block.height + 1, block.time + 1_000);
             block = Block::new(BlockBody { height, time, ..BlockBody::clone(&block) });
-            let executed = state.execute(&block, [&envelope], &Executor::serial());
+            let executed = state.execute(&block, &[], [&envelope], &Executor::serial());
             assert_eq!(executed.results[0].outcomes[999], Outcome::Settled);
         }
         Self::new(genesis, state)

@@ -5,9 +5,9 @@
 //! Every constant here decides whether a block is valid, so all validators must have the same.
 
 use serde::Serialize;
-use tallyrun_protocol::{Block, Committee, Digest, Schedule, Signers, ValidatorId, View};
+use strum::{IntoStaticStr, VariantNames};
 
-use crate::SkipReason;
+use crate::{Block, Committee, Digest, Schedule, Signers, ValidatorId, View};
 
 /// A validator is absent once this many blocks in a row say so, or f+1 if that is fewer. With a third
 /// lying, all of them are by liars less than once in 10,000 views.
@@ -19,6 +19,16 @@ pub const PARDON_EVERY_BLOCKS: u64 = 1_024;
 pub const SHUFFLE_EVERY_VIEWS: u64 = 1_024;
 /// After this many views without a block everybody leads, whatever chain a validator believes in.
 const HISTORY_LASTS_VIEWS: u64 = 12;
+
+/// Why a validator gets no turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub enum SkipReason {
+    /// The recent blocks all say that it is not voting.
+    Absent,
+    /// The chain has no block for a view that it was to lead.
+    MissedTurn,
+}
 
 pub fn first(committee: &Committee) -> Schedule {
     let next = [1, 2].map(|view| without_history(committee, View(view)));
@@ -93,7 +103,7 @@ pub fn missed(parent: &Block, view: View) -> &[ValidatorId] {
 /// The schedule of the block that extends `parent` in `view`, and whose author finds `absent` so.
 pub fn after(committee: &Committee, parent: &Block, view: View, absent: &Signers) -> Schedule {
     // What this block says counts only beyond the next two views, which therefore have the same
-    // leaders whether or not it is certified.
+    // leaders whether or not it gets a QC.
     let mut schedule = advance(committee, parent, view + 2);
     let (author, missed) = (leader(committee, parent, view), missed(parent, view));
     for &leader in missed {

@@ -1,0 +1,91 @@
+//! The limit on each lane's work.
+
+use tallyrun_consensus::{Event, Message};
+use tallyrun_protocol::{
+    Batch, Height, LaneLimits, Parameters, StateCertificate, Tip, ValidatorId,
+};
+
+use crate::stage::{NOTHING, SUBJECT, Stage, altered, checkpoint};
+
+/// Two of these fit into the lowest limit that there is, and three do not.
+const ENVELOPE_BYTES: usize = 100 << 10;
+
+fn set_low_limits(s: &mut Stage, height: u64) {
+    let parameters = Parameters { max_block_work: 0, ..s.genesis.parameters };
+    s.handle(Event::LaneLimits(Height(height), LaneLimits::first(&parameters, s.committee.size())));
+}
+
+fn hear_three_batches(s: &mut Stage, lane: u16) -> Vec<Batch> {
+    let mut tip = Tip::START;
+    let next = |_| {
+        let batch = s.batch(lane, tip, vec![0; ENVELOPE_BYTES]);
+        s.hear(lane, Message::Batch(batch.clone()));
+        tip = batch.tip();
+        batch
+    };
+    (0..3).map(next).collect()
+}
+
+#[test]
+fn a_block_that_orders_a_lane_beyond_its_limit_gets_no_vote() {
+    for (ordered, expected) in [(2, &["vote 10"][..]), (3, &NOTHING)] {
+        let mut s = Stage::new();
+        set_low_limits(&mut s, 0);
+        let batches = hear_three_batches(&mut s, 2);
+        s.propose(&s.block_ordering(&s.tip, 10, &batches[..ordered]));
+        assert_eq!(s.transcript(), *expected);
+    }
+}
+
+#[test]
+fn a_voter_that_has_not_executed_the_certified_height_does_not_wait_for_its_limits() {
+    for (executed, expected) in [(7, &["commit 9", "vote 11"][..]), (8, &["commit 9"])] {
+        let mut s = Stage::new();
+        set_low_limits(&mut s, executed);
+        let checkpoint = checkpoint(s.disk.root.as_ref().unwrap());
+        assert_eq!(checkpoint.height, Height(8));
+        let quorum = s.sum(&[1, 2, 3], checkpoint.statement());
+        let certificate = Some(StateCertificate { checkpoint, quorum });
+        let b10 = altered(&s.block(&s.tip, 10), |block| block.certificate = certificate);
+        s.propose(&b10);
+        s.transcript();
+        s.certify(&b10);
+        let batches = hear_three_batches(&mut s, 2);
+        s.propose(&s.block_ordering(&b10, 11, &batches));
+        assert_eq!(s.transcript(), *expected);
+    }
+}
+
+#[test]
+fn a_leader_orders_a_lane_only_up_to_its_limit() {
+    let mut s = Stage::leading(10);
+    set_low_limits(&mut s, 0);
+    let batches = hear_three_batches(&mut s, 2);
+    for view in [10, 11] {
+        s.tip = s.block(&s.tip, view);
+        s.propose(&s.tip.clone());
+        s.wait(30);
+        s.certify(&s.tip.clone());
+    }
+    let cut = s.sent().find_map(|(_, message)| match message {
+        Message::Proposal(proposal) if proposal.block.author == SUBJECT => {
+            Some(&proposal.block.cut)
+        }
+        _ => None,
+    });
+    assert_eq!(cut.unwrap()[ValidatorId(2).index()], batches[1].tip());
+}
+
+#[test]
+fn an_author_sends_no_more_than_its_limit_and_goes_on_when_that_rises() {
+    let mut s = Stage::new();
+    let sent = |s: &Stage| s.sent().filter(|(_, it)| matches!(it, Message::Batch(_))).count();
+    set_low_limits(&mut s, 7);
+    for _ in 0..3 {
+        s.handle(Event::Submit(vec![0; ENVELOPE_BYTES].into()));
+        s.wait(50);
+    }
+    assert_eq!(sent(&s), 2);
+    s.handle(Event::LaneLimits(Height(8), LaneLimits::first(&s.genesis.parameters, 4)));
+    assert_eq!(sent(&s), 3);
+}

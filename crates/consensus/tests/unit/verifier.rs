@@ -1,0 +1,31 @@
+//! Sums that no real keys of ours could make.
+
+use tallyrun_protocol::{Timestamp, development};
+
+use super::*;
+
+/// Everything verifies but the sum of validators 5 and 6, whose keys cancel out.
+struct Cancelling;
+
+impl SignatureScheme for Cancelling {
+    fn sign(&self, _: &Digest) -> bls::Signature {
+        bls::Signature([0; 96])
+    }
+
+    fn sum(&self, signatures: &[bls::Signature]) -> Option<bls::Signature> {
+        signatures.first().copied()
+    }
+
+    fn verifies(&self, _: &Digest, aggregate: &Aggregate) -> bool {
+        aggregate.signers != [5, 6].map(ValidatorId).into_iter().collect()
+    }
+}
+
+#[test]
+fn liars_whose_keys_cancel_out_cannot_keep_a_tc_from_forming() {
+    let committee = Committee::new(&development::genesis(7, 0, Timestamp(0))).unwrap();
+    let verifier = Verifier::new(committee.into(), Box::new(Cancelling));
+    let signed = |id| (ValidatorId(id), bls::Signature([0; 96]));
+    let groups = [(View(1), (5..7).map(signed).collect()), (View(8), (0..5).map(signed).collect())];
+    assert_eq!(verifier.form_tc(View(9), &groups).unwrap_err(), [5, 6].map(ValidatorId));
+}

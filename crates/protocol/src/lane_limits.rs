@@ -1,0 +1,116 @@
+//! How far each lane may be ordered.
+//!
+//! A party pays for each of its envelopes once. Nobody pays for forgeries, replays, expired envelopes
+//! or those of made-up signers, yet they fill every disk, and most prove nothing against the lane that
+//! carried them. So lanes are not blamed but flow-controlled, as a QUIC stream is: each has a limit on
+//! its running total of work, which execution raises for the bytes that were paid for. What lies
+//! between a lane's ordered work and its limit is its *credit*.
+//!
+//! Every constant here decides whether a block is valid, so all validators must have the same.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchBody, Envelope, Parameters, Tip, ValidatorId};
+
+/// Each byte that is paid for raises its lane's limit by this many. A lane can therefore treble its
+/// rate with each result, and keeps its credit even if liars order two in three of its envelopes first.
+const EARNED_PER_BYTE: u64 = 3;
+/// At first the lanes together have credit for this many full blocks, which is about how many are
+/// ordered before the first of them has raised a limit.
+const FIRST_BLOCKS: u64 = 4;
+/// A lane that has used up its credit has the first amount again after this long.
+const REFILL_MS: u64 = 256_000;
+
+/// A limit never falls, so an older one is always safe to keep to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneLimits(Vec<u64>);
+
+impl LaneLimits {
+    pub fn first(parameters: &Parameters, lanes: usize) -> Self {
+        Self(vec![first_credit(parameters, lanes); lanes])
+    }
+
+    /// The most [work](Tip::work) that a block may order the lane up to.
+    pub fn of(&self, lane: ValidatorId) -> u64 {
+        self.0.get(lane.index()).copied().unwrap_or(0)
+    }
+
+    /// The limits after a block with this `cut`, in which `paid` work of each lane was paid for.
+    pub fn after(
+        &self,
+        parameters: &Parameters,
+        cut: &[Tip],
+        paid: &[u64],
+        elapsed_ms: u64,
+    ) -> Self {
+        let first = first_credit(parameters, cut.len());
+        let refill = first.saturating_mul(elapsed_ms) / REFILL_MS;
+        let credit = |(lane, (tip, paid)): (usize, (&Tip, &u64))| {
+            let limit = self.0.get(lane).map_or(first, |limit| limit + EARNED_PER_BYTE * paid);
+            let credit = limit.saturating_sub(tip.work);
+            credit.max(first.min(credit + refill))
+        };
+        let credits = Vec::from_iter(cut.iter().zip(paid).enumerate().map(credit));
+        // A member can make honest lanes waste their credit, by sending one envelope to them all. Only
+        // f lanes are liars', so all are given as much as leaves no more than f short.
+        let mut sorted = credits.clone();
+        sorted.sort_unstable();
+        let faulty = cut.len().saturating_sub(1) / 3;
+        let gift = sorted.get(faulty).map_or(0, |&credit| first.saturating_sub(credit));
+        // An author has no use for more than this, and a liar should not save up more.
+        let most = first.max(2 * parameters.max_lane_work);
+        let limit = |(tip, credit): (&Tip, u64)| tip.work + most.min(credit + gift);
+        Self(cut.iter().zip(credits).map(limit).collect())
+    }
+}
+
+/// It is enough for any one envelope.
+fn first_credit(parameters: &Parameters, lanes: usize) -> u64 {
+    let share = FIRST_BLOCKS * parameters.max_block_work / lanes.max(1) as u64;
+    share.max(Envelope::MAX_BYTES as u64 + 2 * BatchBody::BASE_WORK)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LANES: usize = 100;
+
+    /// Each lane orders what `work` says, as far as its limit allows, and `pays` says which is paid for.
+    /// Returns how much each has ordered after a minute of blocks.
+    fn minute(work: impl Fn(usize) -> u64, pays: impl Fn(usize) -> bool) -> Vec<u64> {
+        let parameters = Parameters::for_validators(LANES);
+        let (mut limits, mut cut) = (LaneLimits::first(&parameters, LANES), [Tip::START; LANES]);
+        for _ in 0..300 {
+            let mut paid = [0; LANES];
+            for (lane, tip) in cut.iter_mut().enumerate() {
+                let ordered = work(lane).min(limits.0[lane] - tip.work);
+                tip.work += ordered;
+                paid[lane] = if pays(lane) { ordered } else { 0 };
+            }
+            let next = limits.after(&parameters, &cut, &paid, 200);
+            assert!(next.0.iter().zip(&limits.0).all(|(new, old)| new >= old));
+            limits = next;
+        }
+        cut.iter().map(|tip| tip.work).collect()
+    }
+
+    #[test]
+    fn lanes_of_junk_get_their_first_credit_and_a_trickle_while_the_others_get_all_they_ask() {
+        let ordered = minute(|_| 200_000, |lane| lane >= 33);
+        assert!(ordered[..33].iter().all(|&work| work < 420_000));
+        assert!(ordered[33..].iter().all(|&work| work == 300 * 200_000));
+    }
+
+    #[test]
+    fn no_more_than_f_lanes_can_be_closed() {
+        assert!(minute(|_| 100_000, |_| false).iter().all(|&work| work == 300 * 100_000));
+    }
+
+    #[test]
+    fn an_empty_block_leaves_the_limits_of_healthy_lanes_alone() {
+        let parameters = Parameters::for_validators(LANES);
+        let limits = LaneLimits::first(&parameters, LANES);
+        assert_eq!(limits.after(&parameters, &[Tip::START; LANES], &[0; LANES], u64::MAX), limits);
+    }
+}

@@ -1,0 +1,58 @@
+//! What makes a block valid, as far as its parent alone decides that.
+//!
+//! These rules, with those of [`leader_election`] and of [`LaneLimits`](crate::LaneLimits), are the same
+//! for all validators, and changing one makes a new version of the protocol. The constants of the
+//! `consensus` crate only tune, and validators may differ in them.
+
+use crate::{
+    Block, BlockBody, Committee, Genesis, Height, Parameters, StateCertificate, Tip, ValidatorId,
+    View, leader_election,
+};
+
+/// The block at height 0, from which every chain of this network starts.
+pub fn genesis_block(genesis: &Genesis, committee: &Committee) -> Block {
+    Block::new(BlockBody {
+        height: Height(0),
+        view: View(0),
+        author: ValidatorId(0),
+        parent: committee.network(),
+        time: genesis.time,
+        cut: vec![Tip::START; committee.size()],
+        work: 0,
+        schedule: leader_election::first(committee),
+        certificate: None,
+    })
+}
+
+/// Whether `block` is a lawful child of `parent`, as far as one can tell without its batches.
+pub fn is_valid_child(
+    committee: &Committee,
+    parameters: &Parameters,
+    parent: &Block,
+    block: &Block,
+) -> bool {
+    let extends =
+        |(old, new): (&Tip, &Tip)| old == new || old.sequence < new.sequence && old.work < new.work;
+    let room = room(parameters, parent, block.certificate.as_ref());
+    block.height == parent.height + 1
+        && block.view > parent.view
+        && block.time > parent.time
+        && block.cut.len() == parent.cut.len()
+        && parent.cut.iter().zip(&block.cut).all(extends)
+        && block.work.checked_sub(parent.work).is_some_and(|work| work <= room)
+        && block.cut.iter().fold(0, |work, tip| tip.work.saturating_add(work)) == block.work
+        && block.certified_height() >= parent.certified_height()
+        && block.author == leader_election::leader(committee, parent, block.view)
+        && leader_election::follows(committee, parent, block)
+}
+
+/// How much work a child of `parent` may order, if it carries this certificate.
+pub fn room(
+    parameters: &Parameters,
+    parent: &Block,
+    certificate: Option<&StateCertificate>,
+) -> u64 {
+    let certified_work = certificate.map_or(0, |certificate| certificate.checkpoint.work);
+    let backlog = parent.work.saturating_sub(certified_work);
+    if backlog > parameters.max_uncertified_work { 0 } else { parameters.max_block_work }
+}
