@@ -25,7 +25,6 @@ pub struct Metrics {
     pub executed_transactions: Counter,
     pub filtered_envelopes: Counter,
     pub undecodable_frames: Counter,
-    pub dropped_frames: Counter,
     pub dropped_queries: Counter,
     pub wakeups: Counter,
     unpaid_bytes: Family<Label<u16>, Counter>,
@@ -83,7 +82,6 @@ impl Default for Metrics {
             executed_transactions: Counter::default(),
             filtered_envelopes: Counter::default(),
             undecodable_frames: Counter::default(),
-            dropped_frames: Counter::default(),
             dropped_queries: Counter::default(),
             wakeups: Counter::default(),
             unpaid_bytes: Family::default(),
@@ -149,7 +147,6 @@ impl Metrics {
             ("executed_transactions", "Transactions executed", &self.executed_transactions),
             ("filtered_envelopes", "Envelopes dropped after ordering", &self.filtered_envelopes),
             ("undecodable_frames", "Frames that held no message", &self.undecodable_frames),
-            ("dropped_frames", "Peers' frames beyond their share of CPU", &self.dropped_frames),
             ("dropped_queries", "Peers' queries beyond their budget", &self.dropped_queries),
             ("ordering_wakeups", "Turns of the ordering loop", &self.wakeups),
         ] {

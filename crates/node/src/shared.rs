@@ -125,7 +125,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
             metrics: metrics.clone(),
         },
         queries: queries::Handles {
-            committee: committee.clone(),
+            config: config.clone(),
             links: links.clone(),
             history: history.clone(),
             snapshot_store: snapshot_store.clone(),

@@ -46,7 +46,7 @@ impl LaneLimits {
         let first = first_credit(parameters, cut.len());
         let refill = first.saturating_mul(elapsed_ms) / REFILL_MS;
         let credit = |(lane, (tip, paid)): (usize, (&Tip, &u64))| {
-            let limit = self.0.get(lane).map_or(first, |limit| limit + EARNED_PER_BYTE * paid);
+            let limit = self.0.get(lane).unwrap_or(&first) + EARNED_PER_BYTE * paid;
             let credit = limit.saturating_sub(tip.work);
             credit.max(first.min(credit + refill))
         };
@@ -60,7 +60,8 @@ impl LaneLimits {
         // An author has no use for more than this, and a liar should not save up more.
         let most = first.max(2 * parameters.max_lane_work);
         let limit = |(tip, credit): (&Tip, u64)| tip.work + most.min(credit + gift);
-        Self(cut.iter().zip(credits).map(limit).collect())
+        let absent = self.0.iter().copied().skip(cut.len());
+        Self(cut.iter().zip(credits).map(limit).chain(absent).collect())
     }
 }
 

@@ -162,7 +162,7 @@ fn a_leader_cannot_write_in_anothers_lane() {
 #[test]
 fn a_cut_must_extend_its_parents_and_not_a_fork_of_it() {
     let mut s = Stage::new();
-    let (ordered, fork) = (s.batch(1, Tip::START, "ordered"), s.batch(1, Tip::START, "fork"));
+    let (ordered, fork) = (s.batch(1, Tip::START, "true"), s.batch(1, Tip::START, "fork"));
     let on_fork = s.batch(1, fork.tip(), "next");
     for batch in [&ordered, &fork, &on_fork] {
         s.hear(1, Message::Batch(batch.clone()));

@@ -39,11 +39,11 @@ fn a_block_that_orders_a_lane_beyond_its_limit_gets_no_vote() {
 
 #[test]
 fn a_voter_that_has_not_executed_the_certified_height_does_not_wait_for_its_limits() {
-    for (executed, expected) in [(7, &["commit 9", "vote 11"][..]), (8, &["commit 9"])] {
+    for (executed, expected) in [(6, &["commit 9", "vote 11"][..]), (7, &["commit 9"])] {
         let mut s = Stage::new();
         set_low_limits(&mut s, executed);
         let checkpoint = checkpoint(s.disk.root.as_ref().unwrap());
-        assert_eq!(checkpoint.height, Height(8));
+        assert_eq!(checkpoint.height, Height(7));
         let quorum = s.sum(&[1, 2, 3], checkpoint.statement());
         let certificate = Some(StateCertificate { checkpoint, quorum });
         let b10 = altered(&s.block(&s.tip, 10), |block| block.certificate = certificate);

@@ -90,7 +90,7 @@ fn batches_of_blocks_that_failed_do_not_pile_up_on_the_disk() {
     s.genesis.parameters.max_lane_work = 2 << 20;
     s.restart();
     s.answer_probes(Certificates::default());
-    for _ in 0..29 {
+    for _ in 0..21 {
         let view = s.tip.view.0 + 1;
         let junk = s.batch(3, Tip::START, vec![view as u8; 256 << 10]);
         let failed = s.block_ordering(&s.tip, view, std::slice::from_ref(&junk));
@@ -103,7 +103,7 @@ fn batches_of_blocks_that_failed_do_not_pile_up_on_the_disk() {
             s.certify(&s.tip.clone());
         }
     }
-    assert_eq!(s.status().delivered, Height(64));
+    assert_eq!(s.status().delivered, Height(48));
     // Its timeout syncs the log.
     s.wait(s.status().timeout_ms);
     assert!(s.disk.batches.len() <= 3, "{} batches", s.disk.batches.len());

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use tallyrun_consensus::{LaneAcks, Message};
-use tallyrun_protocol::{Batch, BatchBody, Block, Signature, Tip, ValidatorId};
+use tallyrun_consensus::{Event, LaneAcks, Message};
+use tallyrun_protocol::{Batch, BatchBody, Block, Height, LaneLimits, Signature, Tip, ValidatorId};
 
 use crate::stage::{DELAY_MS, NOTHING, Stage, altered, sibling};
 
@@ -163,8 +163,10 @@ fn a_batch_is_held_back_only_if_more_than_f_say_that_they_lack_it_and_holds_back
 #[test]
 fn unsigned_batches_take_no_room_from_signed_ones() {
     let mut s = Stage::leading(10);
+    let ample = LaneLimits::first(&s.genesis.parameters, 10);
     s.genesis.parameters.max_block_work = BatchBody::MAX_WORK;
     s.restart();
+    s.handle(Event::LaneLimits(Height(0), ample));
     s.answer_probes(s.certificates(&s.tip, None));
     s.hear(4, Message::Blocks { blocks: vec![s.tip.clone()], qc: None });
     let half = vec![0; BatchBody::MAX_WORK as usize / 2 - 1_000];

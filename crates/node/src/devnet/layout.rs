@@ -20,7 +20,7 @@ use crate::{
     devnet::ports,
     runtime::clock,
     setup::{
-        config::{Api, DelayProfile, Development, Execution, Peers, share_of_cores},
+        config::{Api, DelayProfile, Development, Execution, History, Peers, share_of_cores},
         genesis_file,
     },
 };
@@ -141,7 +141,7 @@ impl Seat {
             api: Api { listen: api, threads: share_of_cores(2 * count), ..Api::default() },
             admission: Default::default(),
             execution: Execution { threads, signature_threads: threads },
-            history: Default::default(),
+            history: History::among(count),
             consensus: Default::default(),
             log: Default::default(),
             development: Development { delays, ..Default::default() },

@@ -8,7 +8,6 @@ use std::{
 };
 
 use anyhow::Result;
-use bytes::Bytes;
 use tallyrun_consensus::{Action, Bls, Consensus, Event, Now, Record, Recovered, Setup, SyncId};
 use tallyrun_net::Receiver;
 use tallyrun_protocol::{
@@ -23,13 +22,17 @@ use crate::{
     execution::{certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
     metrics::Metrics,
     ordering::{
-        attention::{self, Attention},
         input::Input,
         own_lane::OwnLane,
+        peer_frames::{PairingTime, PeerFrames, TimedBls},
         peer_message::PeerMessage,
     },
     runtime::{clock, published::Writer},
-    sync::{backfill, queries::Query, snapshots::message::Reply},
+    sync::{
+        backfill,
+        queries::{Asker, Query},
+        snapshots::message::Reply,
+    },
 };
 
 /// The longest sleep, whatever the core's deadline.
@@ -37,8 +40,6 @@ const MAX_SLEEP_MS: u64 = 1_000;
 const MEASURE_PERIOD_MS: u64 = 1_000;
 /// The API shows a copy of the standings, so that no client can make work for this thread.
 const STANDINGS_PERIOD_MS: u64 = 100;
-/// Longer than any vote, timeout or endorsement.
-const SHORT_FRAME_BYTES: usize = 512;
 
 /// What this thread shares with others.
 pub struct Handles {
@@ -58,7 +59,7 @@ pub struct Handles {
 /// The ends of the queues to the threads that work for this one.
 pub struct Helpers {
     pub syncs: std_mpsc::Sender<SyncId>,
-    pub queries: std_mpsc::SyncSender<Query>,
+    pub queries: Asker,
     pub transfer: std_mpsc::SyncSender<(ValidatorId, Reply)>,
     pub backfill: std_mpsc::SyncSender<(ValidatorId, backfill::message::Reply)>,
 }
@@ -71,7 +72,7 @@ pub struct Ordering {
     helpers: Helpers,
     interceptor: Hook<dyn Interceptor>,
     own_lane: OwnLane,
-    attention: Attention,
+    pairings: PairingTime,
     /// By [`clock::uptime`].
     started: Duration,
     measure_ms: u64,
@@ -95,12 +96,13 @@ impl Ordering {
         interceptor: Hook<dyn Interceptor>,
     ) -> Self {
         let root = recovered.root.clone();
+        let (pairings, committee) = (PairingTime::default(), shared.committee.clone());
         let setup = Setup {
             genesis: &shared.genesis,
             committee: shared.committee.clone(),
             me: shared.me,
             identity: keys.identity,
-            scheme: Box::new(Bls { committee: shared.committee.clone(), key: keys.voting }),
+            scheme: Box::new(TimedBls(Bls { committee, key: keys.voting }, pairings.clone())),
             config: shared.config.consensus,
             nonce: rand::random(),
         };
@@ -112,7 +114,7 @@ impl Ordering {
             interceptor,
             own_lane: OwnLane::new(shared.metrics.stages.clone()),
             executed_time: Timestamp::default(),
-            attention: Attention::new(shared.committee.size(), Instant::now()),
+            pairings,
             started: clock::uptime(),
             measure_ms: 0,
             last_sync: SyncId::default(),
@@ -138,6 +140,7 @@ impl Ordering {
         mut inputs: mpsc::UnboundedReceiver<Input>,
     ) -> Result<()> {
         let mut frames = Vec::new();
+        let mut waiting = PeerFrames::new(self.shared.committee.size(), self.pairings.clone());
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let mut timer_ms = 0;
         loop {
@@ -152,11 +155,15 @@ impl Ordering {
                 self.take_input(now, input);
             }
             self.measure_links(now);
-            self.take_frames(now, &mut frames, &receiver);
+            waiting.extend(frames.drain(..));
+            waiting.take_turn(
+                |from, frame| self.take_message(now, from, PeerMessage::parse(frame)),
+                |peer, until| receiver.pause(peer, until),
+            );
             self.act(now)?;
             self.publish(now);
 
-            let deadline_ms = self.deadline_ms(now);
+            let deadline_ms = self.deadline_ms(now, waiting.next_turn());
             if std::mem::replace(&mut timer_ms, deadline_ms) != deadline_ms || timer.is_elapsed() {
                 let wait = Duration::from_millis(deadline_ms.saturating_sub(self.now().ms));
                 timer.as_mut().reset((Instant::now() + wait).into());
@@ -187,9 +194,14 @@ impl Ordering {
     }
 
     /// When to wake at the latest, in [`Now::ms`].
-    fn deadline_ms(&self, now: Now) -> u64 {
+    fn deadline_ms(&self, now: Now, next_frame: Option<Instant>) -> u64 {
+        let frame_ms = next_frame.map(|at| now.ms + (at - Instant::now()).as_millis() as u64);
         let intercepted = self.interceptor.as_ref().and_then(|interceptor| interceptor.deadline());
-        intercepted.into_iter().fold(self.core.deadline(), u64::min).min(now.ms + MAX_SLEEP_MS)
+        intercepted
+            .into_iter()
+            .chain(frame_ms)
+            .fold(self.core.deadline(), u64::min)
+            .min(now.ms + MAX_SLEEP_MS)
     }
 
     fn take_input(&mut self, now: Now, input: Input) {
@@ -228,27 +240,6 @@ impl Ordering {
                 }
             }
             Input::Restored(block) => self.core.handle(now, Event::Restore(block)),
-        }
-    }
-
-    fn take_frames(&mut self, now: Now, frames: &mut Vec<(ValidatorId, Bytes)>, links: &Receiver) {
-        let (at, mut cpu) = (Instant::now(), None);
-        for (from, frame) in frames.drain(..) {
-            if !self.attention.hears(from, at) {
-                self.shared.metrics.dropped_frames.inc();
-                continue;
-            }
-            let before = cpu.unwrap_or_else(clock::thread_cpu);
-            let message = PeerMessage::parse(&frame);
-            // Decoding is always the sender's doing, but only in a long frame worth timing apart.
-            let parsed = if frame.len() > SHORT_FRAME_BYTES { clock::thread_cpu() } else { before };
-            let liability = message.as_ref().map_or(Duration::MAX, attention::liability);
-            self.take_message(now, from, message);
-            let handling =
-                parsed - before + liability.min(*cpu.insert(clock::thread_cpu()) - parsed);
-            if let Some(until) = self.attention.charge(from, frame.len(), handling, at) {
-                links.pause(from, until);
-            }
         }
     }
 
@@ -316,7 +307,7 @@ impl Ordering {
     }
 
     fn ask(&self, query: Query) {
-        if self.helpers.queries.try_send(query).is_err() {
+        if self.helpers.queries.ask(query).is_some() {
             self.shared.metrics.dropped_queries.inc();
         }
     }

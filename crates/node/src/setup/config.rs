@@ -103,6 +103,8 @@ pub struct History {
     pub max_replay_mib: u64,
     /// Drops the oldest blocks and results beyond this size. By default all are kept.
     pub retention_mib: Option<u64>,
+    /// How fast all peers together are sent the blocks, batches and snapshots that they ask for.
+    pub serve_mib_per_second: NonZeroU64,
 }
 
 impl Default for History {
@@ -112,11 +114,21 @@ impl Default for History {
             snapshot_min_mib: 32,
             max_replay_mib: 512,
             retention_mib: None,
+            serve_mib_per_second: NonZeroU64::new(32).expect("it is not zero"),
         }
     }
 }
 
 impl History {
+    /// The default budget for serving peers is meant for a machine of four cores. Validators that have
+    /// fewer, because they share a machine, get less in proportion.
+    pub(crate) fn among(neighbours: usize) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get) as u64;
+        let full = Self::default().serve_mib_per_second;
+        let share = NonZeroU64::new(full.get() * cores / (4 * neighbours.max(1) as u64));
+        Self { serve_mib_per_second: share.unwrap_or(NonZeroU64::MIN).min(full), ..Self::default() }
+    }
+
     pub(crate) fn retention_bytes(&self) -> Option<u64> {
         self.retention_mib.map(|mib| mib.saturating_mul(1 << 20))
     }

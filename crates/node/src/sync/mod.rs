@@ -2,6 +2,5 @@
 //! and the history that a snapshot skips.
 
 pub mod backfill;
-pub mod budget;
 pub mod queries;
 pub mod snapshots;

@@ -2,38 +2,37 @@
 //! budget, so that neither validators catching up nor liars slow anybody else.
 
 use std::{
-    sync::{
-        Arc,
-        mpsc::{self, Receiver, SyncSender},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use tallyrun_protocol::{Committee, Urgency, ValidatorId};
+use parking_lot::{Condvar, Mutex};
+use tallyrun_protocol::{Urgency, ValidatorId};
 
 use crate::{
+    Config,
     metrics::Metrics,
     ordering::peer_message::PeerMessage,
-    runtime::clock,
+    runtime::{clock, fair_queue::FairQueue},
     sync::{
         backfill,
-        budget::Budget,
         snapshots::{SnapshotStore, message::Request},
     },
 };
 
-/// For all peers together.
-const BYTES_PER_SECOND: f64 = (64 << 20) as f64;
-/// How much of a core they may take. A search that finds little is charged by its time.
-const CPU_SHARE: f64 = 0.5;
+/// A search that finds little is charged by its time, as the bytes that could have been read meanwhile.
+const BYTES_PER_CPU_SECOND: f64 = (128 << 20) as f64;
+/// A peer may have this many queries waiting, for this long. By then it has asked again, or asked another.
+const DEPTH: usize = 16;
+const PATIENCE: Duration = Duration::from_millis(500);
 /// What a query costs even if there is nothing to say.
-const QUERY_BYTES: usize = 16 << 10;
+const QUERY_BYTES: usize = 4 << 10;
 /// A peer that has not taken this much of its earlier answers gets no more.
 const MAX_UNSENT_BYTES: u64 = 8 << 20;
 
 /// What this thread shares with others.
 pub struct Handles {
-    pub committee: Arc<Committee>,
+    pub config: Arc<Config>,
     pub links: tallyrun_net::Sender,
     pub history: tallyrun_store::Reader,
     pub snapshot_store: Arc<SnapshotStore>,
@@ -75,19 +74,62 @@ impl Query {
     }
 }
 
-/// A query that finds the queue full is dropped: its sender asks again, or asks another.
-pub fn queue(validators: usize) -> (SyncSender<Query>, Receiver<Query>) {
-    mpsc::sync_channel(16 * validators)
+pub struct Queries {
+    /// `None` once the ordering thread has gone.
+    waiting: Mutex<Option<FairQueue<(Query, Instant)>>>,
+    changed: Condvar,
+}
+
+/// The ordering thread's end of the queue.
+pub struct Asker(Arc<Queries>);
+
+pub fn queue(validators: usize) -> (Asker, Arc<Queries>) {
+    let waiting = Mutex::new(Some(FairQueue::new(validators, Instant::now())));
+    let queries = Arc::new(Queries { waiting, changed: Condvar::new() });
+    (Asker(queries.clone()), queries)
+}
+
+impl Asker {
+    /// Returns an older query of the same peer, if this one has displaced it.
+    pub fn ask(&self, query: Query) -> Option<Query> {
+        let mut waiting = self.0.waiting.lock();
+        self.0.changed.notify_one();
+        waiting.as_mut()?.push(query.asker(), (query, Instant::now()), DEPTH).map(|(it, _)| it)
+    }
+}
+
+impl Drop for Asker {
+    fn drop(&mut self) {
+        *self.0.waiting.lock() = None;
+        self.0.changed.notify_one();
+    }
+}
+
+impl Queries {
+    fn next(&self) -> Option<(ValidatorId, (Query, Instant))> {
+        let mut waiting = self.waiting.lock();
+        loop {
+            let (queue, now) = (waiting.as_mut()?, Instant::now());
+            if let Some(next) = queue.pop(now) {
+                return Some(next);
+            }
+            match queue.next_turn(now) {
+                Some(turn) => drop(self.changed.wait_until(&mut waiting, turn)),
+                None => self.changed.wait(&mut waiting),
+            }
+        }
+    }
 }
 
 /// Runs until the ordering thread has gone.
-pub fn serve(shared: &Handles, queries: Receiver<Query>) {
-    let mut budget = Budget::new(shared.committee.size(), 1.0, Instant::now());
-    for query in queries {
-        let (peer, now) = (query.asker(), Instant::now());
-        let backed_up = (shared.links.links().iter())
-            .any(|(id, link)| *id == peer && link.queued_bytes > MAX_UNSENT_BYTES);
-        if !budget.allows(peer, now) || backed_up {
+pub fn serve(shared: &Handles, queries: Arc<Queries>) {
+    let bytes_per_second = (shared.config.history.serve_mib_per_second.get() << 20) as f64;
+    while let Some((peer, (query, asked))) = queries.next() {
+        let is_backed_up = || {
+            (shared.links.links().iter())
+                .any(|(id, link)| *id == peer && link.queued_bytes > MAX_UNSENT_BYTES)
+        };
+        if asked.elapsed() > PATIENCE || is_backed_up() {
             shared.metrics.dropped_queries.inc();
             continue;
         }
@@ -97,13 +139,16 @@ pub fn serve(shared: &Handles, queries: Receiver<Query>) {
             bytes += frame.len();
             shared.links.send(peer, frame, urgency);
         }
-        budget.charge(peer, cost(bytes, clock::thread_cpu() - before), now);
+        let seconds = cost(bytes, clock::thread_cpu() - before) / bytes_per_second;
+        if let Some(queue) = queries.waiting.lock().as_mut() {
+            queue.charge(peer, Duration::from_secs_f64(seconds), Instant::now());
+        }
     }
 }
 
-/// How many seconds of the whole budget an answer uses up.
+/// How many bytes of the budget an answer uses up.
 fn cost(bytes: usize, cpu: Duration) -> f64 {
-    f64::max((QUERY_BYTES + bytes) as f64 / BYTES_PER_SECOND, cpu.as_secs_f64() / CPU_SHARE)
+    f64::max((QUERY_BYTES + bytes) as f64, cpu.as_secs_f64() * BYTES_PER_CPU_SECOND)
 }
 
 #[cfg(test)]
