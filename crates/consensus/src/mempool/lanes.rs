@@ -58,8 +58,7 @@ impl Lanes {
 
     /// Holds a batch from its author, if the lane has room.
     pub fn receive(&mut self, batch: &Batch) {
-        let lane = &mut self.lanes[batch.lane.index()];
-        let work = batch.work();
+        let (lane, work) = (&mut self.lanes[batch.lane.index()], batch.work());
         if work <= BatchBody::MAX_WORK && lane.has_room(work, self.budget) {
             lane.hold(batch);
         }

@@ -5,10 +5,10 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tallyrun_consensus::{Message, SignatureScheme, leader_election};
+use tallyrun_consensus::{Message, SignatureScheme};
 use tallyrun_protocol::{
     Batch, BatchBody, Block, BlockBody, Committee, Digest, SecretKey, Statement, Tip, ValidatorId,
-    View,
+    View, leader_election,
 };
 
 /// One liar's keys.

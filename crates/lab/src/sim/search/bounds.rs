@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_consensus::{ExecuteOn, leader_election};
-use tallyrun_protocol::{BatchBody, Block, Height, ValidatorId, View};
+use tallyrun_consensus::ExecuteOn;
+use tallyrun_protocol::{BatchBody, Block, Height, ValidatorId, View, leader_election};
 
 use super::harm::{Aim, Harm};
 use crate::sim::{
