@@ -29,8 +29,6 @@ pub struct Config {
     /// Δ: the longest that a message between honest validators should take, with the time to sync and
     /// to handle it. Every timer follows from it. Too short a value costs views, never safety.
     pub max_delay_ms: u64,
-    /// Whether checkpoint signatures may wait to ride with another message.
-    pub lazy_endorsements: bool,
     pub execute_on: ExecuteOn,
 }
 
@@ -43,12 +41,7 @@ impl Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self {
-            batch_period_ms: None,
-            max_delay_ms: 240,
-            lazy_endorsements: false,
-            execute_on: ExecuteOn::Vote,
-        }
+        Self { batch_period_ms: None, max_delay_ms: 240, execute_on: ExecuteOn::Vote }
     }
 }
 

@@ -95,9 +95,11 @@ pub fn skipped(committee: &Committee, schedule: &Schedule) -> Vec<Option<SkipRea
 }
 
 /// Who missed a turn, if the child of `parent` is of `view`. Only the two leaders that the parent
-/// fixed are blamed, because a concealed QC could have hidden later turns from their leaders.
+/// fixed are blamed, because a concealed QC could have hidden later turns from their leaders. Nobody
+/// is blamed for the first views of all, which the rule for starting closes.
 pub fn missed(parent: &Block, view: View) -> &[ValidatorId] {
-    &parent.schedule.next[..view.since(parent.view + 1).min(2) as usize]
+    let most = if parent.view == View(0) { 0 } else { 2 };
+    &parent.schedule.next[..view.since(parent.view + 1).min(most) as usize]
 }
 
 /// The schedule of the block that extends `parent` in `view`, and whose author finds `absent` so.

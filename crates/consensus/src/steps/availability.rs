@@ -169,11 +169,7 @@ impl Consensus {
         let is_stale = view > *sent_view || self.now.ms >= sent_ms + self.pacemaker.resend_ms();
         if acks != *sent || is_stale && !acks.tips.is_empty() {
             self.survey.sent = (acks.clone(), view, self.now.ms);
-            self.outbox.send(
-                self.leaders.iter().copied(),
-                Urgency::Prompt,
-                Message::LaneAcks(acks),
-            );
+            self.outbox.send(self.leaders.clone(), Urgency::Prompt, Message::LaneAcks(acks));
         }
     }
 

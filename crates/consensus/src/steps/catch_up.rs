@@ -41,11 +41,8 @@ impl Consensus {
         {
             let has_voted = |id, _: &Peer| qc.quorum.signers.contains(id);
             let sources = self.peers.sources(BLOCK_SOURCES, has_voted, self.now.ms);
-            self.outbox.send(
-                sources,
-                Urgency::Urgent,
-                Message::FetchBlocks { after, toward: qc.block },
-            );
+            let request = Message::FetchBlocks { after, toward: qc.block };
+            self.outbox.send(sources, Urgency::Urgent, request);
             self.catch_up.blocks_ms = self.now.ms + self.pacemaker.round_trip_ms();
         }
     }

@@ -89,8 +89,8 @@ impl Consensus {
 
     /// A vote that waits only for the disk will take it along, which saves a write to each peer.
     pub(super) fn send_endorsement(&mut self, message: Message) {
-        let lazy = self.config.lazy_endorsements || self.outbox.holds_vote();
-        self.outbox.broadcast(if lazy { Urgency::Lazy } else { Urgency::Urgent }, message.clone());
+        let urgency = if self.outbox.holds_vote() { Urgency::Lazy } else { Urgency::Urgent };
+        self.outbox.broadcast(urgency, message.clone());
         self.receive(self.me, message);
     }
 }

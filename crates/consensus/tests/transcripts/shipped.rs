@@ -187,7 +187,6 @@ fn leaders_depend_on_neither_settings_nor_restarts_nor_snapshots() {
     s.config = Config {
         batch_period_ms: Some(1),
         max_delay_ms: 100,
-        lazy_endorsements: true,
         execute_on: tallyrun_consensus::ExecuteOn::Qc,
     };
     s.restart();

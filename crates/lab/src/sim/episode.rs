@@ -161,7 +161,6 @@ pub(super) fn draw_config(dice: &mut Dice) -> Config {
     Config {
         batch_period_ms: dice.random::<bool>().then(|| dice.random_range(1..200)),
         max_delay_ms: Config::default().max_delay_ms,
-        lazy_endorsements: dice.random(),
         execute_on: [ExecuteOn::Commit, ExecuteOn::Qc, ExecuteOn::Vote, ExecuteOn::Vote]
             [dice.random_range(0..4)],
     }

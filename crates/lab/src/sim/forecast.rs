@@ -60,8 +60,6 @@ pub struct Args {
     max_delay_ms: u64,
     #[arg(long)]
     batch_period_ms: Option<u64>,
-    #[arg(long)]
-    lazy_endorsements: bool,
     /// When blocks are executed: on commit, qc or vote [default: as a validator does]
     #[arg(long, value_parser = |name: &str| serde_json::from_value::<ExecuteOn>(name.into()))]
     execute_on: Option<ExecuteOn>,
@@ -258,7 +256,6 @@ fn build(case: Case, args: &Args) -> World {
     let config = Config {
         batch_period_ms: args.batch_period_ms,
         max_delay_ms: args.max_delay_ms,
-        lazy_endorsements: args.lazy_endorsements,
         execute_on: args.execute_on.unwrap_or(Config::default().execute_on),
     };
     let mut cast =

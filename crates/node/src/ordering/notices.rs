@@ -8,8 +8,9 @@ use prometheus_client::{
     registry::Registry,
 };
 use strum::VariantNames;
-use tallyrun_consensus::{Misbehaviour, Notice, SkipReason, TimeoutReason};
+use tallyrun_consensus::{Misbehaviour, Notice, TimeoutReason};
 use tallyrun_protocol::api::ViewGivenUp;
+use tallyrun_protocol::leader_election::SkipReason;
 use tracing::{info, warn};
 
 use crate::runtime::clock;
