@@ -188,8 +188,9 @@ def weaken(source, only):
             (source / file).write_text(code.replace(text, replacement.replace("SAME", text)))
     with open(source / "safety/rules.rs", "a") as rules:
         rules.write(UNTIMED)
-    with open(copy / "crates/protocol/src/lib.rs", "a") as lib:
-        lib.write("extern crate self as tallyrun_protocol; pub static WEAKENED: std::sync::LazyLock<u32> = std::sync::LazyLock::new(||"
+    with open(source / "../../protocol/src/lib.rs", "a") as lib:
+        lib.write("extern crate self as tallyrun_protocol; "
+                  "pub static WEAKENED: std::sync::LazyLock<u32> = std::sync::LazyLock::new(||"
                   ' std::env::var("WEAKENED").unwrap().parse().unwrap());')
 
 
@@ -203,7 +204,7 @@ def main():
     args = parser.parse_args()
     if args.check:
         with tempfile.TemporaryDirectory() as scratch:
-            weaken(shutil.copytree(ROOT / "crates/consensus/src", Path(scratch) / "src"), "")
+            weaken(shutil.copytree(ROOT / "crates", Path(scratch) / "crates") / "consensus/src", "")
         return print(f"all {len(WEAKENINGS)} weakenings apply")
 
     copy = ROOT / "target/weakened"

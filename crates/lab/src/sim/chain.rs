@@ -115,11 +115,12 @@ impl Chain {
         Ok(())
     }
 
-    /// Of the envelopes that honest validators accepted, every copy counts as paid for. No other does.
+    /// What liars make up is all ones. Every copy of any other envelope counts as paid for.
     fn limits_after(&self, CommittedBlock { block, batches, .. }: &CommittedBlock) -> LaneLimits {
         let (mut paid, head) = (vec![0; block.cut.len()], self.head());
         for batch in batches {
-            let accepted = batch.envelopes.iter().filter(|bytes| !bytes.starts_with(&[0xff; 8]));
+            let accepted =
+                batch.envelopes.iter().filter(|it| it.iter().take(16).any(|&byte| byte != 0xff));
             let work: u64 = accepted.map(BatchBody::envelope_work).sum();
             paid[batch.lane.index()] += if work > 0 { BatchBody::BASE_WORK + work } else { 0 };
         }
