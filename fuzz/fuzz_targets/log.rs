@@ -71,7 +71,7 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
         };
         let outcomes = vec![Outcome::Settled];
         let envelopes =
-            vec![EnvelopeResult { envelope: id, first_index: 0, outcomes, created: vec![] }];
+            vec![EnvelopeResult { envelope: id, first_index: 0, outcomes, created: vec![], swept: vec![] }];
         let results = BlockResults { envelopes, notices: Vec::new() };
         store.results().append(&checkpoint, &results).unwrap();
         store.disk().sync().and_then(|()| store.results().sync()).unwrap();

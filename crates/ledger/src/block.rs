@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use tallyrun_executor::{Engine, Team};
-use tallyrun_protocol::{Digest, EnvelopeResult, Height, Notice, Outcome, Timestamp};
+use tallyrun_protocol::{Digest, EnvelopeResult, Height, Notice, Outcome, Timestamp, Transaction};
 
 use crate::changes::Done;
 use crate::holdings::{self, is_delivery};
 use crate::matching::{Matching, Request, Step};
 use crate::payment::{Failure, Group, is_payment};
+use crate::swept::Swept;
 use crate::{Bill, Books, kept, mandate, upkeep};
 
 /// The fewest envelopes or notices that are worth handing to a thread.
@@ -32,9 +33,10 @@ pub fn settle<B: Books>(
     engine: &impl Engine,
 ) -> Settlement {
     books.registry_mut().close_motions_before(now);
-    let team = engine.team(envelopes.iter().map(length).sum());
-    let matching = OnceLock::new();
-    let plan = Plan::new(envelopes, &matching, team);
+    let transactions = envelopes.iter().map(length).sum();
+    let team = engine.team(transactions);
+    let (matching, swept) = (OnceLock::new(), Swept::new(transactions));
+    let plan = Plan::new(envelopes, &matching, &swept, team);
     mandate::open_counters(books, now);
     let mut endings = kept::remove_overdue(books, now, plan.steps.len());
     let matching = matching.get_or_init(|| Matching::new(books, plan.steps, now, team));
@@ -68,7 +70,14 @@ pub fn settle<B: Books>(
     holdings::count(books, delivering.map(|&group| plan.groups[group]));
 
     let pieces = team.map(plan.pieces, |piece| {
-        let results = verdicts.results_of(piece, envelopes, &plan.groups);
+        let mut results = verdicts.results_of(&piece, envelopes, &plan.groups);
+        for index in piece.sweeps {
+            let place = results.partition_point(|result| result.first_index <= index) - 1;
+            let result = &mut results[place];
+            if result.outcomes[(index - result.first_index) as usize] == Outcome::Settled {
+                result.swept.push(swept.amount(index));
+            }
+        }
         (results.iter().map(EnvelopeResult::leaf).collect::<Vec<_>>(), results)
     });
     let (mut leaves, mut results) =
@@ -95,6 +104,8 @@ struct Plan<'a> {
     /// Of those that have a delivery in them.
     delivering: Vec<usize>,
     steps: Vec<Step<'a>>,
+    /// The indexes of the sweeps that no piece has taken over yet.
+    sweeps: Vec<u32>,
     pieces: Vec<Piece>,
 }
 
@@ -103,10 +114,16 @@ struct Piece {
     envelopes: Range<usize>,
     first_group: usize,
     first_index: u32,
+    sweeps: Vec<u32>,
 }
 
 impl<'a> Plan<'a> {
-    fn new(envelopes: &[Bill<'a>], matching: &'a OnceLock<Matching<'a>>, team: Team<'_>) -> Self {
+    fn new(
+        envelopes: &[Bill<'a>],
+        matching: &'a OnceLock<Matching<'a>>,
+        swept: &'a Swept,
+        team: Team<'_>,
+    ) -> Self {
         let mut indexed = 0;
         let ranges = team.split(envelopes.len(), LEAST_PIECE).into_iter().map(|range| {
             let first_index = u32::try_from(indexed).expect("a block's work is bounded");
@@ -123,6 +140,7 @@ impl<'a> Plan<'a> {
                     part.add(Group {
                         content,
                         matching,
+                        swept,
                         first_index: next_index,
                         start: 0,
                         end: 0,
@@ -135,9 +153,11 @@ impl<'a> Plan<'a> {
 
         let mut plan = Self::default();
         plan.groups.reserve(parts.iter().map(|(.., part)| part.groups.len()).sum());
-        for (envelopes, first_index, Self { groups, upkeep, delivering, steps, .. }) in parts {
+        for (envelopes, first_index, Self { groups, upkeep, delivering, steps, sweeps, .. }) in
+            parts
+        {
             let first_group = plan.groups.len();
-            plan.pieces.push(Piece { envelopes, first_group, first_index });
+            plan.pieces.push(Piece { envelopes, first_group, first_index, sweeps });
             plan.upkeep.extend(upkeep.iter().map(|position| first_group + position));
             plan.delivering.extend(delivering.iter().map(|position| first_group + position));
             plan.steps.extend(steps.iter().map(|it| Step { group: first_group + it.group, ..*it }));
@@ -155,8 +175,10 @@ impl<'a> Plan<'a> {
             for (position, transaction) in group.transactions() {
                 is_upkeep |= !is_payment(transaction);
                 delivers |= is_delivery(transaction);
-                if let Some(request) = Request::of(transaction) {
-                    let index = group.first_index + u32::from(position);
+                let index = group.first_index + u32::from(position);
+                if matches!(transaction, Transaction::Sweep { .. }) {
+                    self.sweeps.push(index);
+                } else if let Some(request) = Request::of(transaction) {
                     self.steps.push(Step { request, group: at, position, index });
                 }
             }
@@ -185,7 +207,7 @@ struct Remark {
 impl Verdicts {
     fn results_of(
         &self,
-        piece: Piece,
+        piece: &Piece,
         envelopes: &[Bill<'_>],
         groups: &[Group<'_>],
     ) -> Vec<EnvelopeResult> {
@@ -213,8 +235,14 @@ impl Verdicts {
                 outcomes[usize::from(remark.position)] = remark.done.outcome;
                 created.extend(remark.done.created);
             }
-            EnvelopeResult { envelope: bill.envelope.id(), first_index, outcomes, created }
+            EnvelopeResult {
+                envelope: bill.envelope.id(),
+                first_index,
+                outcomes,
+                created,
+                swept: Vec::new(),
+            }
         };
-        envelopes[piece.envelopes].iter().map(result_of).collect()
+        envelopes[piece.envelopes.clone()].iter().map(result_of).collect()
     }
 }

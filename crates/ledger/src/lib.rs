@@ -22,6 +22,7 @@ mod matching;
 mod party;
 mod payment;
 mod registry;
+mod swept;
 mod upkeep;
 
 use tallyrun_executor::{Shard, Store};

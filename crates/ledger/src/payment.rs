@@ -9,6 +9,7 @@ use tallyrun_protocol::{
 
 use crate::mandate::Leg;
 use crate::matching::Matching;
+use crate::swept::Swept;
 use crate::{Balance, Books, Registry, Standing, instruction};
 
 /// Transactions that settle together or not at all. Most groups are of one.
@@ -17,6 +18,7 @@ pub(crate) struct Group<'a> {
     pub content: &'a Content,
     /// It is set once all groups have been found, and before any runs.
     pub matching: &'a OnceLock<Matching<'a>>,
+    pub swept: &'a Swept,
     /// The index in the block of the envelope's first transaction.
     pub first_index: u32,
     /// Positions among its entries.
@@ -101,6 +103,7 @@ fn pay<B: Books, V: View<B, Failure>>(
         Transaction::Sweep { from, to, asset } => {
             let sender = check_transfer(view.store(), from, to, asset, signers)?;
             let all = view.read(Balance::new(from, asset));
+            group.swept.note(group.first_index + u32::from(position), all);
             debit(view, from, asset, all);
             deliver(view, sender, to, asset, all)?;
         }

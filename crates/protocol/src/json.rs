@@ -62,6 +62,19 @@ impl OptionalDecimal {
     }
 }
 
+/// A list of [`Decimal`].
+pub struct Decimals;
+
+impl Decimals {
+    pub fn serialize<S: Serializer>(values: &[u64], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(values.iter().copied().map(Digits))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u64>, D::Error> {
+        Ok(Vec::deserialize(from)?.into_iter().map(|Digits(value)| value).collect())
+    }
+}
+
 struct NumberOrDigits;
 
 impl de::Visitor<'_> for NumberOrDigits {
@@ -108,6 +121,16 @@ impl JsonSchema for OptionalDecimal {
 
     fn json_schema(generator: &mut SchemaGenerator) -> Schema {
         Option::<Decimal>::json_schema(generator)
+    }
+}
+
+impl JsonSchema for Decimals {
+    fn schema_name() -> Cow<'static, str> {
+        "Decimals".into()
+    }
+
+    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
+        Vec::<Decimal>::json_schema(generator)
     }
 }
 

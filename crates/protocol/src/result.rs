@@ -3,7 +3,9 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckpointProof, Digest, Envelope, Height, Notice, ProofError, merkle};
+use crate::{
+    CheckpointProof, Digest, Envelope, Height, Notice, ProofError, json::Decimals, merkle,
+};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
@@ -80,6 +82,10 @@ pub struct EnvelopeResult {
     pub outcomes: Vec<Outcome>,
     /// The id of each account, asset, party or motion that a transaction created, in order.
     pub created: Vec<u64>,
+    /// What each settled sweep moved, in order. With this a block tells all its movements to a reader
+    /// that knows no balance.
+    #[serde(with = "Decimals")]
+    pub swept: Vec<u64>,
 }
 
 impl EnvelopeResult {

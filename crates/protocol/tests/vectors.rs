@@ -207,7 +207,8 @@ fn results(envelopes: &[Envelope]) -> Vec<EnvelopeResult> {
             1 => (vec![Outcome::Settled], vec![]),
             _ => (outcomes(), vec![25_000_000]),
         };
-        EnvelopeResult { envelope: envelope.id(), first_index, outcomes, created }
+        let swept = if created.is_empty() { vec![] } else { vec![0, u64::MAX] };
+        EnvelopeResult { envelope: envelope.id(), first_index, outcomes, created, swept }
     };
     envelopes.iter().map(result).collect()
 }

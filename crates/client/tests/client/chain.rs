@@ -36,6 +36,7 @@ impl Chain {
             first_index: 0,
             outcomes: vec![Outcome::Settled],
             created: Vec::new(),
+            swept: Vec::new(),
         }));
         let checkpoint = Checkpoint {
             height: Height(self.blocks.len() as u64 + 1),

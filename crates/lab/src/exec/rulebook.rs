@@ -31,6 +31,8 @@ pub struct Rulebook {
     instructions: Instructions,
     /// Of the transaction that is running.
     now: (Timestamp, Height, u32),
+    /// What the settled sweeps of the running envelope moved.
+    swept: Vec<u64>,
     /// The bytes of each governor's and each recovery key's holder.
     small_meters: HashMap<(bool, usize), u64>,
     /// Which parties began the block without room for holdings.
@@ -82,6 +84,7 @@ impl Rulebook {
             network: genesis.network(),
             opening_accounts: accounts,
             seen: HashSet::new(),
+            swept: Vec::new(),
             balances: HashMap::new(),
             registry: Registry { parties, assets, opened, frozen, motions, next_motion: 0 },
             instructions: Instructions::default(),
@@ -128,6 +131,7 @@ impl Rulebook {
                 first_index,
                 outcomes,
                 created,
+                swept: std::mem::take(&mut self.swept),
             });
             first_index += content.entries.len() as u32;
         }
@@ -181,7 +185,7 @@ impl Rulebook {
             [Transfer { .. } | Trade { .. } | Sweep { .. } | Instruct(_) | Cancel(_)]
         );
         let before = ((!is_simple).then(|| self.registry.clone()), self.log.len(), created.len());
-        let savepoint = self.instructions.savepoint();
+        let (savepoint, swept) = (self.instructions.savepoint(), self.swept.len());
         let mut outcomes = Vec::new();
         for (position, transaction) in group.iter().enumerate() {
             match self.apply(transaction, signers, created) {
@@ -192,6 +196,7 @@ impl Rulebook {
                         self.balances.insert(place, held);
                     }
                     created.truncate(before.2);
+                    self.swept.truncate(swept);
                     self.instructions.roll_back(savepoint);
                     outcomes = vec![LinkedFailure; group.len()];
                     outcomes[position] = outcome;
@@ -221,6 +226,7 @@ impl Rulebook {
                 };
                 self.debit((from, asset), amount)?;
                 self.credit((to, asset), amount, sender, Some(sender))?;
+                self.swept.extend(matches!(transaction, Sweep { .. }).then_some(amount));
             }
             Trade { from, to, asset, quantity, cash } => {
                 let (seller, buyer, _) =

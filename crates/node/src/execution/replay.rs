@@ -90,6 +90,7 @@ mod tests {
             first_index: 0,
             outcomes: Vec::new(),
             created: Vec::new(),
+            swept: Vec::new(),
         });
         assert_eq!(select([forged(2), envelope(1), envelope(2)], &results), None);
         let ordered = [envelope(2), forged(3), envelope(1), envelope(2)];

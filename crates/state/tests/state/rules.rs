@@ -223,3 +223,26 @@ fn only_live_and_new_envelopes_of_this_network_get_indexes() {
     assert!((0..125).all(|_| chain.execute(&envelopes).kept.is_empty()));
     assert_eq!(chain.balance(21, 0), CASH + 6);
 }
+
+#[test]
+fn a_result_says_what_each_settled_sweep_moved() {
+    for threads in [1, 4] {
+        let mut chain = Chain::new(200, threads);
+        let (opening, keys) = (chain.balance(20, 0), [key(20), key(21)]);
+        let undone = [sweep(20, 22, 0), transfer(20, 21, 0, 1)];
+        // Each sweep depends on what comes before it, so its first run sees the wrong balance.
+        let chained = [
+            transfer(20, 22, 0, 5),
+            sweep(20, 21, 0),
+            sweep(22, 21, 0),
+            sweep(20, 21, 0),
+            sweep(21, 20, 0),
+        ];
+        let envelopes =
+            [chain.envelope(&keys, &undone, true), chain.envelope(&keys, &chained, false)];
+        let results = chain.execute(&envelopes).results;
+        assert!(results[0].swept.is_empty());
+        assert_eq!(results[1].outcomes[2], Unauthorized);
+        assert_eq!(results[1].swept, [opening - 5, 0, 2 * opening - 5]);
+    }
+}

@@ -58,6 +58,7 @@ pub fn results(height: u64, count: u32) -> BlockResults {
         first_index: index,
         outcomes: vec![Outcome::Settled],
         created: Vec::new(),
+        swept: Vec::new(),
     };
     BlockResults { envelopes: (0..count).map(result).collect(), notices: Vec::new() }
 }

@@ -86,6 +86,8 @@ class EnvelopeResult:
     outcomes: tuple[Outcome, ...]
     created: tuple[U64, ...]
     """The id of each account, asset, party or motion that a transaction created, in order."""
+    swept: tuple[U64, ...]
+    """What each settled sweep moved, in order."""
 
     @property
     def leaf(self) -> bytes:

@@ -67,8 +67,13 @@ impl History {
 
     fn commit(&mut self, envelope: Envelope, outcome: Outcome) -> &CertifiedBlock {
         let (outcomes, created) = (vec![outcome], Vec::new());
-        let results =
-            vec![EnvelopeResult { envelope: envelope.id(), first_index: 0, outcomes, created }];
+        let results = vec![EnvelopeResult {
+            envelope: envelope.id(),
+            first_index: 0,
+            outcomes,
+            created,
+            swept: Vec::new(),
+        }];
         let checkpoint = Checkpoint {
             height: Height(self.chain.len() as u64 + 1),
             block: Digest::ZERO,

@@ -80,7 +80,13 @@ impl Truth {
 
 fn result(first_index: u32) -> EnvelopeResult {
     let outcomes = vec![Outcome::Settled; 100];
-    EnvelopeResult { envelope: Digest::ZERO, first_index, outcomes, created: Vec::new() }
+    EnvelopeResult {
+        envelope: Digest::ZERO,
+        first_index,
+        outcomes,
+        created: Vec::new(),
+        swept: Vec::new(),
+    }
 }
 
 fn notice(number: u64) -> Notice {
