@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use tallyrun_export::{Event, Export};
-use tallyrun_protocol::{AccountId, Height};
+use tallyrun_export::{Event, Export, Start};
+use tallyrun_protocol::{AccountId, Height, PartyId};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tallyrun export --postgres postgresql://localhost/books
+  tallyrun export --postgres postgresql://localhost/mine --member 7 --snapshot FILE
   psql books -c 'SELECT * FROM statement WHERE account = 100'")]
 pub struct Args {
     /// The database. Add ?sslmode=require for TLS, checked against the system's authorities
@@ -29,6 +30,12 @@ pub struct Args {
     /// The opening balances that the genesis names; needed only the first time
     #[arg(long, value_name = "CSV")]
     balances: Option<PathBuf>,
+    /// Begin at a validator's snapshot and not at the genesis; needed only the first time
+    #[arg(long, value_name = "FILE", conflicts_with = "balances")]
+    snapshot: Option<PathBuf>,
+    /// Keep only this member's accounts, and the transactions that concern it
+    #[arg(long, value_name = "PARTY")]
+    member: Option<PartyId>,
     /// Stop when this height is exported, instead of following for ever
     #[arg(long, value_name = "HEIGHT")]
     until: Option<Height>,
@@ -49,7 +56,9 @@ pub async fn run(args: Args, output: Output) -> Result<Exit> {
     let export = Export {
         client: &session.client,
         genesis: &session.genesis,
-        balances: args.balances.as_deref(),
+        start: (args.snapshot.as_deref())
+            .map_or(Start::Genesis(args.balances.as_deref()), Start::Snapshot),
+        member: args.member,
         database: args.postgres.parse()?,
         until,
     };

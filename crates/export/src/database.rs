@@ -1,6 +1,6 @@
 //! Connecting to PostgreSQL, and loading rows into it in bulk.
 
-use std::{error::Error as _, pin::pin, str::FromStr, sync::Arc, time::Duration};
+use std::{error::Error as _, fmt::Write, pin::pin, str::FromStr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::SinkExt;
@@ -61,6 +61,10 @@ pub(crate) async fn copy<T>(
     items: impl IntoIterator<Item = T>,
     mut write: impl FnMut(&mut String, T) -> std::fmt::Result,
 ) -> Result<(), Error> {
+    let mut items = items.into_iter().peekable();
+    if items.peek().is_none() {
+        return Ok(());
+    }
     let mut sink = pin!(transaction.copy_in(&format!("COPY {target} FROM STDIN")).await?);
     let mut text = String::new();
     for item in items {
@@ -72,6 +76,16 @@ pub(crate) async fn copy<T>(
     sink.send(Bytes::from(text)).await?;
     sink.finish().await?;
     Ok(())
+}
+
+/// The same for rows that are already written.
+pub(crate) async fn copy_text(
+    transaction: &Transaction<'_>,
+    target: &str,
+    rows: String,
+) -> Result<(), Error> {
+    let lines = rows.split_inclusive('\n');
+    copy(transaction, target, lines, |out, line| out.write_str(line)).await
 }
 
 pub(crate) fn bigint(number: u64) -> i64 {

@@ -1,23 +1,28 @@
-//! Follows a chain into PostgreSQL, verifying it. The tables are described in `schema.sql`.
+//! Follows a chain into PostgreSQL, verifying it. The tables are described in `schema.sql`,
+//! and what readers ask in `views.sql`.
 //!
-//! The exporter remembers nothing. Each run of blocks is one database transaction, which also moves
-//! the recorded height from just below the run to its end, or else does nothing. So whichever side
-//! crashes, and however many exporters run, every block is written once. The same holds for each
-//! shard of the balances, which has a height of its own.
+//! The exporter remembers nothing. A run of blocks becomes visible through one database transaction,
+//! which moves the recorded height from just below the run to its end, or else does nothing. So
+//! whichever side crashes, and however many exporters run, every block is written once. The same
+//! holds for each shard of the work, which has heights of its own.
 
 mod batch;
+mod cells;
 mod database;
-mod folding;
 mod opening;
+mod part;
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use tallyrun_client::{Client, ReadError};
-use tallyrun_protocol::{CertifiedBlock, Genesis, Height};
+use tallyrun_protocol::{CertifiedBlock, Genesis, Height, PartyId};
 use tokio::{sync::mpsc, time::sleep};
 
+use crate::{
+    batch::{Kept, Shards},
+    part::Part,
+};
 pub use database::Database;
-use folding::Folders;
 
 /// A longer run shares more of its balance updates, and holds more in memory.
 const BATCH_TRANSACTIONS: usize = 200_000;
@@ -29,11 +34,22 @@ const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 pub struct Export<'a> {
     pub client: &'a Client,
     pub genesis: &'a Genesis,
-    /// The file that the genesis names, if it does. Only an empty database needs it.
-    pub balances: Option<&'a Path>,
+    /// Only an empty database needs it.
+    pub start: Start<'a>,
+    /// The member whose part alone is kept.
+    pub member: Option<PartyId>,
     pub database: Database,
     /// The last height to export.
     pub until: Option<Height>,
+}
+
+/// Where the opening balances come from.
+#[derive(Clone, Copy)]
+pub enum Start<'a> {
+    /// With the file of balances that the genesis names, if it does.
+    Genesis(Option<&'a Path>),
+    /// A validator's snapshot file, which may come from anybody: it is checked against the chain.
+    Snapshot(&'a Path),
 }
 
 pub enum Event {
@@ -55,6 +71,10 @@ pub enum Error {
     Postgres(tokio_postgres::Error),
     #[error("the database holds another network; use an empty database or schema")]
     OtherNetwork,
+    #[error("the database holds {}; ask for the same, or use an empty database", describe(*.0))]
+    OtherPart(Option<PartyId>),
+    #[error("party {0} is not a member at the height where the export begins")]
+    NoMember(PartyId),
     #[error("the database is in format {0}, which this version does not know; export anew")]
     Format(i32),
     #[error("another exporter has moved the database on")]
@@ -63,8 +83,16 @@ pub enum Error {
     Overdrawn,
     #[error(transparent)]
     Opening(#[from] tallyrun_state::OpeningError),
+    #[error(transparent)]
+    Snapshot(#[from] tallyrun_state::SnapshotError),
+    #[error("the snapshot is not the state that was certified at height {0}; get another")]
+    FalseSnapshot(Height),
     #[error("cannot follow the chain: {0}")]
     Chain(ReadError),
+}
+
+fn describe(part: Option<PartyId>) -> String {
+    part.map_or("the whole ledger".into(), |member| format!("the part of member {member}"))
 }
 
 /// Not as a source, which reports would repeat after the explanation.
@@ -104,7 +132,11 @@ impl Export<'_> {
     ) -> Result<(), Error> {
         let mut height = opening::resume(connection, self, on_event).await?;
         on_event(Event::Reached { height, transactions: 0 });
-        let mut folders = Folders::connect(&self.database, connection).await?;
+        let mut shards = Shards::connect(&self.database).await?;
+        let mut part = match self.member {
+            Some(member) => Some(Part::load(connection, member).await?),
+            None => None,
+        };
         let until = self.until.unwrap_or(Height(u64::MAX));
         let mut blocks = read_ahead(self.client, height + 1, until);
         while let Some(first) = blocks.recv().await {
@@ -118,11 +150,17 @@ impl Export<'_> {
                 transactions += count(&block);
                 run.push(block);
             }
-            batch::write(connection, &mut folders, height, &run).await?;
+            let select = |block| match &mut part {
+                Some(part) => part.select(block),
+                None => Kept { block, part: None },
+            };
+            let run = Arc::from_iter(run.into_iter().map(select));
+            batch::write(connection, &mut shards, height, run.clone()).await?;
             height = height + run.len() as u64;
-            on_event(Event::Reached { height, transactions: transactions as u64 });
+            let transactions = run.iter().map(|kept| kept.rows().count() as u64).sum();
+            on_event(Event::Reached { height, transactions });
         }
-        folders.fold(height).await
+        shards.advance(height, &Arc::from([])).await
     }
 }
 

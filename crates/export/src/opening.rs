@@ -1,21 +1,31 @@
-//! Finds where an export stands, or begins one with the ledger as it was at the genesis.
+//! Finds where an export stands, or begins one with the ledger as it was at some height.
 
 use std::fmt::Write;
 
-use tallyrun_protocol::{AccountId, Asset, Height, Holding, Party, Quotas, Role};
+use tallyrun_protocol::{
+    AccountId, Asset, Height, Holding, PartyId, Quotas, Role, api::PartyStatus,
+};
 use tallyrun_state::State;
 use tokio_postgres::{Client, Transaction};
 
-use crate::{Error, Event, Export, database::copy};
+use crate::{
+    Error, Event, Export, READ_TIMEOUT, Start,
+    batch::{SHARDS, instructions::insert_open},
+    cells::Nullable,
+    database::{bigint, copy},
+};
 
-const FORMAT: i32 = 2;
+const FORMAT: i32 = 3;
 /// Keeps two exporters from both finding the database empty.
 const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('tallyrun export'))";
 /// Built after the load, which is several times faster than during it.
 const INDEXES: &str = "ALTER TABLE accounts ADD PRIMARY KEY (id);
                        CREATE INDEX ON accounts (member);
                        ALTER TABLE folded ADD PRIMARY KEY (account, asset);
-                       ANALYZE accounts, folded, assets, shards";
+                       ANALYZE accounts, folded, assets, shards, progress";
+/// A member sees too few of the postings of others' accounts to know their balances.
+const OWN_POSTINGS: &str = "CREATE OR REPLACE VIEW postings AS
+                            SELECT * FROM both_sides WHERE account IN (SELECT id FROM accounts)";
 
 /// Returns the height that the database is at.
 pub(crate) async fn resume(
@@ -23,65 +33,119 @@ pub(crate) async fn resume(
     export: &Export<'_>,
     on_event: &mut impl FnMut(Event),
 ) -> Result<Height, Error> {
-    let network = export.genesis.network().to_string();
-    let transaction = connection.transaction().await?;
-    transaction.batch_execute(LOCK).await?;
-    if transaction.query_one("SELECT to_regclass('progress') IS NULL", &[]).await?.try_get(0)? {
+    let sql = connection.transaction().await?;
+    sql.batch_execute(LOCK).await?;
+    if sql.query_one("SELECT to_regclass('progress') IS NULL", &[]).await?.try_get(0)? {
+        let state = verified_state(export).await?;
+        let is_stranger = |&party: &_| !state.registry().has_role(party, Role::Member);
+        if let Some(party) = export.member.filter(is_stranger) {
+            return Err(Error::NoMember(party));
+        }
         on_event(Event::Opening);
-        open(&transaction, export).await?;
-        let begin = "INSERT INTO progress (format, network, height) VALUES ($1, $2, 0)";
-        transaction.execute(begin, &[&FORMAT, &network]).await?;
+        open(&sql, export, &state).await?;
     }
-    let row = transaction.query_one("SELECT format, network, height FROM progress", &[]).await?;
-    transaction.commit().await?;
-    match (row.try_get(0)?, row.try_get::<_, &str>(1)?, row.try_get::<_, i64>(2)?) {
-        (FORMAT, theirs, height) if theirs == network => Ok(Height(height.cast_unsigned())),
-        (FORMAT, ..) => Err(Error::OtherNetwork),
-        (format, ..) => Err(Error::Format(format)),
+    let row = sql.query_one("SELECT * FROM progress", &[]).await?;
+    sql.commit().await?;
+    match row.try_get("format")? {
+        FORMAT => {}
+        other => return Err(Error::Format(other)),
     }
+    if row.try_get::<_, &str>("network")? != export.genesis.network().to_string() {
+        return Err(Error::OtherNetwork);
+    }
+    let member = row.try_get::<_, Option<i64>>("member")?.map(|id| PartyId(id.cast_unsigned()));
+    if member != export.member {
+        return Err(Error::OtherPart(member));
+    }
+    Ok(Height(row.try_get::<_, i64>("height")?.cast_unsigned()))
 }
 
-async fn open(transaction: &Transaction<'_>, export: &Export<'_>) -> Result<(), Error> {
-    let genesis = export.genesis;
-    // As a validator builds it, which also checks the file of balances against the genesis.
-    let state = State::genesis(genesis, export.balances)?;
-    let accounts = || (0..).map_while(|id| Some((id, state.account(AccountId(id))?)));
+/// Built as a validator builds it, which checks the file against the genesis or its own checkpoint.
+async fn verified_state(export: &Export<'_>) -> Result<State, Error> {
+    let state = match export.start {
+        Start::Genesis(balances) => return Ok(State::genesis(export.genesis, balances)?),
+        Start::Snapshot(file) => State::load(export.genesis, file)?,
+    };
+    // The first block to export names the checkpoint before it, and so vouches for the snapshot.
+    let checkpoint = state.checkpoint();
+    let next = export.client.follow(checkpoint.height + 1, 0).next(READ_TIMEOUT).await;
+    let vouched = next.map_err(Error::Chain)?.proof.checkpoint().previous == checkpoint.id();
+    vouched.then_some(state).ok_or(Error::FalseSnapshot(checkpoint.height))
+}
 
-    transaction.batch_execute(include_str!("schema.sql")).await?;
-    let Quotas { accounts: max_accounts, holdings, assets, instructions, bytes_per_day } =
-        genesis.quotas;
-    let defaults = format!(
-        "ALTER TABLE parties ALTER max_accounts SET DEFAULT {max_accounts}, \
-         ALTER max_holdings SET DEFAULT {holdings}, ALTER max_assets SET DEFAULT {assets}, \
-         ALTER max_instructions SET DEFAULT {instructions}, \
-         ALTER max_bytes_per_day SET DEFAULT {bytes_per_day}"
-    );
-    transaction.batch_execute(&defaults).await?;
-    copy(
-        transaction,
-        "parties (id, role, key)",
-        genesis.parties.iter().zip(0..),
-        |out, (party, id): (_, u64)| {
-            let Party { role, key } = party;
-            writeln!(out, "{id}\t{}\t{key}", role_name(*role))
-        },
-    )
-    .await?;
-    copy(transaction, "assets", genesis.assets.iter().zip(0..), |out, (asset, id): (_, u64)| {
-        let Asset { symbol, decimals, issuer } = asset;
-        writeln!(out, "{id}\t{symbol}\t{decimals}\t{issuer}")
+async fn open(sql: &Transaction<'_>, export: &Export<'_>, state: &State) -> Result<(), Error> {
+    sql.batch_execute(include_str!("schema.sql")).await?;
+    sql.batch_execute(include_str!("views.sql")).await?;
+    if export.member.is_some() {
+        sql.batch_execute(OWN_POSTINGS).await?;
+    }
+    let (height, network) = (state.checkpoint().height, export.genesis.network().to_string());
+    let begin = "INSERT INTO progress VALUES (true, $1, $2, $3, $4, $4)";
+    let member = export.member.map(|member| bigint(member.0));
+    sql.execute(begin, &[&FORMAT, &network, &member, &bigint(height.0)]).await?;
+    copy(sql, "shards", 0..SHARDS, |out, shard| writeln!(out, "{shard}\t{height}\t{height}"))
+        .await?;
+    for (column, quota) in quota_columns(export.genesis.quotas) {
+        sql.batch_execute(&format!("ALTER TABLE parties ALTER {column} SET DEFAULT {quota}"))
+            .await?;
+    }
+    write_registry(sql, state).await?;
+
+    let is_kept = |member| export.member.is_none_or(|kept| kept == member);
+    let pending = state.pending_instructions();
+    let pending = pending.iter().map(|it| (&it.instruction, it.height, it.index));
+    insert_open(sql, pending.filter(|(it, ..)| is_kept(it.member) || is_kept(it.counterparty)))
+        .await?;
+    let accounts = || {
+        let all = (0..).map_while(|id| Some((id, state.account(AccountId(id))?)));
+        all.filter(|(_, account)| is_kept(account.member))
+    };
+    copy(sql, "accounts", accounts(), |out, (id, account)| {
+        writeln!(out, "{id}\t{}\t{}", account.member, account.frozen)
     })
     .await?;
-    copy(transaction, "accounts (id, member)", accounts(), |out, (id, account)| {
-        writeln!(out, "{id}\t{}", account.member)
-    })
-    .await?;
-    copy(transaction, "folded", accounts(), |out, (id, account)| {
+    copy(sql, "folded", accounts(), |out, (id, account)| {
         let row = |&Holding { asset, amount }| writeln!(out, "{id}\t{asset}\t{amount}\t{amount}");
         account.holdings.iter().try_for_each(row)
     })
     .await?;
-    Ok(transaction.batch_execute(INDEXES).await?)
+    Ok(sql.batch_execute(INDEXES).await?)
+}
+
+async fn write_registry(sql: &Transaction<'_>, state: &State) -> Result<(), Error> {
+    let (registry, checkpoint) = (state.registry(), state.checkpoint());
+    let parties = || registry.parties(checkpoint.time).enumerate();
+    copy(sql, "parties", parties(), |out, (id, party)| {
+        let PartyStatus { role, key, recovery_key, suspended, quotas, .. } = party;
+        write!(out, "{id}\t{}\t{key}\t{}\t{suspended}", role_name(role), Nullable(recovery_key))?;
+        quota_columns(quotas).iter().try_for_each(|(_, quota)| write!(out, "\t{quota}"))?;
+        writeln!(out)
+    })
+    .await?;
+    copy(sql, "keys", parties(), |out, (id, party)| {
+        let recovery = party.recovery_key.map(|key| (key, "recovery"));
+        [(party.key, "signing")].into_iter().chain(recovery).try_for_each(|(key, purpose)| {
+            writeln!(out, "{key}\t{id}\t{purpose}\t{}\t{}", checkpoint.height, u32::MAX)
+        })
+    })
+    .await?;
+    copy(sql, "assets", registry.assets().enumerate(), |out, (id, asset)| {
+        let Asset { symbol, decimals, issuer } = asset;
+        writeln!(out, "{id}\t{symbol}\t{decimals}\t{issuer}")
+    })
+    .await
+}
+
+/// In the order of the table `parties`.
+pub(crate) fn quota_columns(quotas: Quotas) -> [(&'static str, u64); 5] {
+    let Quotas { accounts, holdings, assets, bytes_per_day, instructions } = quotas;
+    [
+        ("max_accounts", accounts),
+        ("max_holdings", holdings),
+        ("max_assets", assets),
+        ("max_bytes_per_day", bytes_per_day),
+        ("max_instructions", instructions),
+    ]
 }
 
 pub(crate) fn role_name(role: Role) -> &'static str {

@@ -1,11 +1,16 @@
--- Any query sees the ledger exactly as it was at `progress.height`, unless it names `shards` or
--- `folded`, which are the exporter's own. Amounts count an asset's smallest units.
+-- The export's tables. `views.sql` has what is built on them. Amounts count an asset's smallest
+-- units. Any query sees the ledger exactly as it was at `progress.height`, unless it names one of
+-- the exporter's own tables, which are in the second half of this file.
 
 CREATE TABLE progress (
-    only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
-    format   integer NOT NULL,
-    network  text    NOT NULL,
-    height   bigint  NOT NULL
+    only_row       boolean PRIMARY KEY DEFAULT true CHECK (only_row),
+    format         integer NOT NULL,
+    network        text    NOT NULL,
+    -- Whose part this is, or NULL if it is the whole ledger.
+    member         bigint,
+    -- The height of the opening balances: 0, or that of the snapshot that the export began with.
+    opening_height bigint  NOT NULL,
+    height         bigint  NOT NULL
 );
 
 -- The quotas' defaults are set from the genesis.
@@ -18,9 +23,22 @@ CREATE TABLE parties (
     max_accounts      numeric(20) NOT NULL,
     max_holdings      numeric(20) NOT NULL,
     max_assets        numeric(20) NOT NULL,
-    max_instructions  numeric(20) NOT NULL,
-    max_bytes_per_day numeric(20) NOT NULL
+    max_bytes_per_day numeric(20) NOT NULL,
+    max_instructions  numeric(20) NOT NULL
 );
+
+-- Every key that a party has had, with the transaction that gave it. Those that it had at the
+-- opening have that height, and an index past every transaction's.
+CREATE TABLE keys (
+    key     text   NOT NULL,
+    party   bigint NOT NULL,
+    -- 'signing' or 'recovery'.
+    purpose text   NOT NULL,
+    height  bigint NOT NULL,
+    index   bigint NOT NULL
+);
+
+CREATE INDEX ON keys (key, height, index);
 
 CREATE TABLE assets (
     id       bigint   PRIMARY KEY,
@@ -35,17 +53,19 @@ CREATE TABLE accounts (
     frozen boolean NOT NULL DEFAULT false
 );
 
--- Updating balances is most of the work, so it is done afterwards, a shard of the accounts on each
--- of several connections. `folded` has each shard's balances at that shard's height.
+-- The exporter's own tables follow.
+--
+-- The work is divided into shards, each on a connection of its own. A shard writes its share of
+-- the envelopes up to `written`, which may be past `progress.height`. It adds the postings of its
+-- share of the accounts to their balances up to `folded`, which may be short of it.
 CREATE TABLE shards (
-    shard  integer PRIMARY KEY,
-    height bigint  NOT NULL
+    shard   integer PRIMARY KEY,
+    written bigint  NOT NULL,
+    folded  bigint  NOT NULL
 );
 
-INSERT INTO shards SELECT generate_series(0, 3), 0;
-
 CREATE FUNCTION shard_of(account bigint) RETURNS bigint
-    LANGUAGE sql IMMUTABLE AS $$ SELECT account / 1024 % 4 $$;
+    LANGUAGE sql IMMUTABLE AS $$ SELECT account / 1024 % 8 $$;
 
 -- The spare room lets a row be updated within its page, without touching the index.
 CREATE TABLE folded (
@@ -55,90 +75,73 @@ CREATE TABLE folded (
     amount  numeric(20) NOT NULL
 ) WITH (fillfactor = 80);
 
-CREATE TABLE transactions (
+CREATE TABLE written_envelopes (
+    height      bigint  NOT NULL,
+    first_index integer NOT NULL,
+    id          bytea   NOT NULL,
+    signers     bytea[] NOT NULL,
+    PRIMARY KEY (height, first_index)
+);
+
+-- The columns are explained at the view `transactions`.
+CREATE TABLE written_transactions (
     height       bigint      NOT NULL,
     time         timestamptz NOT NULL,
-    -- An id too large for a bigint names nothing, and is found only in `detail`.
+    index        integer     NOT NULL,
+    first_index  integer     NOT NULL,
     from_account bigint,
     to_account   bigint,
     asset        bigint,
-    index        integer     NOT NULL,
-    -- For a sweep, what it moved.
     quantity     numeric(20),
     cash         numeric(20),
-    reference    text NOT NULL,
+    reference    text COLLATE "C",
+    to_reference text COLLATE "C",
     linked       boolean     NOT NULL,
     kind         text        NOT NULL,
     outcome      text        NOT NULL,
-    envelope     bytea       NOT NULL,
-    -- The id of the account, asset, party or motion that it created.
+    trade        text COLLATE "C",
+    member       bigint,
+    counterparty bigint,
+    valid_until  timestamptz,
+    side         text,
+    hold         boolean,
     created      bigint,
-    -- The whole transaction, where the columns do not tell all of it.
     detail       jsonb,
     PRIMARY KEY (height, index)
 );
 
-CREATE INDEX ON transactions (from_account);
-CREATE INDEX ON transactions (to_account);
+CREATE INDEX ON written_transactions (from_account) WHERE from_account IS NOT NULL;
+CREATE INDEX ON written_transactions (to_account) WHERE to_account IS NOT NULL;
+CREATE INDEX ON written_transactions (reference) WHERE reference IS NOT NULL;
+CREATE INDEX ON written_transactions (to_reference) WHERE to_reference IS NOT NULL;
+CREATE INDEX ON written_transactions (trade, member) WHERE trade IS NOT NULL;
+CREATE INDEX ON written_transactions (member) WHERE kind = 'instruct' AND outcome NOT IN ('settled', 'pending');
+CREATE INDEX ON written_transactions (height, index) WHERE kind IN ('propose', 'approve', 'withdraw');
 
--- Each debit and credit. Those of a transaction add up to zero in each asset, unless it issues or
--- redeems.
-CREATE VIEW postings AS
-    SELECT height, index, time, kind, reference,
-           from_account AS account, to_account AS counterparty, asset, -quantity AS amount
-    FROM transactions WHERE outcome = 'settled' AND from_account IS NOT NULL AND quantity > 0
-UNION ALL
-    SELECT height, index, time, kind, reference, to_account, from_account, asset, quantity
-    FROM transactions WHERE outcome = 'settled' AND to_account IS NOT NULL AND quantity > 0
-UNION ALL
-    SELECT height, index, time, kind, reference, to_account, from_account, 0::bigint, -cash
-    FROM transactions WHERE outcome = 'settled' AND cash > 0
-UNION ALL
-    SELECT height, index, time, kind, reference, from_account, to_account, 0::bigint, cash
-    FROM transactions WHERE outcome = 'settled' AND cash > 0;
+-- Instructions that are pending, and those that were cancelled or expired. A pair of members can
+-- use a trade id again only after its validity, so the first four columns name one instruction.
+CREATE TABLE open_instructions (
+    trade        text COLLATE "C" NOT NULL,
+    member       bigint      NOT NULL,
+    counterparty bigint      NOT NULL,
+    valid_until  timestamptz NOT NULL,
+    side         text        NOT NULL,
+    hold         boolean     NOT NULL,
+    account      bigint      NOT NULL,
+    asset        bigint      NOT NULL,
+    quantity     numeric(20) NOT NULL,
+    cash         numeric(20) NOT NULL,
+    height       bigint      NOT NULL,
+    index        integer     NOT NULL,
+    PRIMARY KEY (trade, member, counterparty, valid_until)
+);
 
--- What is folded, and the postings of the last moments that are not. The bounds on the height let
--- the planner see that there are few of those.
-CREATE VIEW balance_parts AS
-    SELECT account, asset, opening, amount FROM folded
-UNION ALL
-    SELECT account, asset, 0::numeric(20), amount
-    FROM postings JOIN shards ON shard = shard_of(account) AND postings.height > shards.height
-    WHERE postings.height > (SELECT min(height) FROM shards)
-      AND postings.height <= (SELECT height FROM progress);
+-- Here the height and the time are those of the end. An expiry has no index.
+CREATE TABLE lapsed_instructions (
+    LIKE open_instructions INCLUDING INDEXES,
+    time   timestamptz NOT NULL,
+    status text        NOT NULL
+);
 
-CREATE VIEW balances AS
-    SELECT account, asset, sum(opening) AS opening, sum(amount) AS amount
-    FROM balance_parts GROUP BY account, asset;
-
--- An amount in whole units, with exactly the asset's decimals.
-CREATE FUNCTION in_units(amount numeric, decimals integer) RETURNS numeric
-    LANGUAGE sql IMMUTABLE AS $$ SELECT amount * ('1e-' || decimals)::numeric $$;
-
--- Each posting with the balance that it left, in whole units. Select by account.
-CREATE VIEW statement AS
-    SELECT account, height, index, time, kind, reference, counterparty, asset, symbol,
-           in_units(postings.amount, decimals) AS amount,
-           in_units(coalesce(opening, 0) + sum(postings.amount) OVER earlier, decimals) AS balance
-    FROM postings LEFT JOIN folded USING (account, asset) JOIN assets ON assets.id = asset
-    WINDOW earlier AS (PARTITION BY account, asset ORDER BY height, index);
-
--- What all of a member's accounts hold, and have gained since the genesis, in whole units. Select
--- by member.
-CREATE VIEW positions AS
-    SELECT member, asset, symbol,
-           in_units(sum(amount), decimals) AS held,
-           in_units(sum(amount - opening), decimals) AS net
-    FROM accounts JOIN balance_parts ON account = accounts.id JOIN assets ON assets.id = asset
-    GROUP BY member, asset, symbol, decimals;
-
--- Every step that the governors took. A decision was carried out where the outcome is 'settled' and
--- the kind is not 'withdraw'. One that needed no second envelope has no motion.
-CREATE INDEX ON transactions (height, index) WHERE kind IN ('propose', 'approve', 'withdraw');
-
-CREATE VIEW governance AS
-    SELECT height, index, time, kind, outcome,
-           CASE WHEN kind = 'propose' AND outcome = 'pending' THEN created
-                ELSE (detail -> kind ->> 'motion')::numeric END AS motion,
-           detail -> kind -> 'decision' AS decision
-    FROM transactions WHERE kind IN ('propose', 'approve', 'withdraw');
+ALTER TABLE lapsed_instructions ALTER index DROP NOT NULL;
+CREATE INDEX ON lapsed_instructions (member);

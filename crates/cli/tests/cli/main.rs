@@ -8,6 +8,8 @@ mod devnet;
 mod drafts;
 #[cfg(feature = "postgres-tests")]
 mod export;
+#[cfg(feature = "postgres-tests")]
+mod export_parts;
 mod governance;
 mod instructions;
 mod payments;

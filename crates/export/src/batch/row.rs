@@ -1,33 +1,96 @@
-//! A transaction as a row of the `transactions` table.
+//! A block's transactions as rows of the table `written_transactions`.
 
 use std::{
-    fmt::{self, Display, Write},
-    time::{Duration, SystemTime},
+    collections::HashMap,
+    fmt::{self, Write},
 };
 
-use tallyrun_protocol::{CertifiedBlock, Checkpoint, Digest, Entry, Outcome, Transaction};
+use serde_json::json;
+use tallyrun_protocol::{
+    AccountId, CertifiedBlock, Decision, End, Ending, Entry, Envelope, EnvelopeResult, Height,
+    Instruction, Outcome, PartyId, PublicKey, Side, Transaction,
+};
 
-pub struct Row<'a> {
-    checkpoint: &'a Checkpoint,
-    index: u32,
-    envelope: Digest,
-    pub entry: &'a Entry,
-    outcome: Outcome,
-    pub created: Option<u64>,
+use super::instructions::side_name;
+use crate::cells::{Json, Nullable, Text, Time};
+
+/// A block, and which of its transactions the export keeps.
+pub struct Kept {
+    pub block: CertifiedBlock,
+    /// The member whose part it is, and a flag for each transaction. None if all are kept.
+    pub part: Option<(PartyId, Vec<bool>)>,
 }
 
-pub fn rows(blocks: &[CertifiedBlock]) -> impl Iterator<Item = Row<'_>> {
-    blocks.iter().flat_map(|block| {
-        block.executed().flat_map(|(envelope, result)| {
-            let (checkpoint, mut ids) = (block.proof.checkpoint(), result.created.iter().copied());
-            let entries = envelope.content().entries.iter().zip(&result.outcomes);
-            entries.zip(result.first_index..).map(move |((entry, &outcome), index)| {
-                let creates = entry.transaction.creates_an_id(outcome);
-                let created = if creates { ids.next() } else { None };
-                Row { checkpoint, index, envelope: result.envelope, entry, outcome, created }
-            })
+/// What the rows of one block share.
+pub struct Common {
+    time: String,
+    /// By the index of the instruction that settled a trade, the accounts that deliver and receive.
+    matched: HashMap<u32, [AccountId; 2]>,
+}
+
+pub struct Row<'a> {
+    pub height: Height,
+    pub index: u32,
+    first_index: u32,
+    pub entry: &'a Entry,
+    pub outcome: Outcome,
+    pub created: Option<u64>,
+    swept: Option<u64>,
+}
+
+impl Kept {
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.block.executed().flat_map(|(envelope, result)| self.rows_of(envelope, result))
+    }
+
+    pub fn rows_of<'a>(
+        &'a self,
+        envelope: &'a Envelope,
+        result: &'a EnvelopeResult,
+    ) -> impl Iterator<Item = Row<'a>> {
+        let (height, first_index) = (self.block.height(), result.first_index);
+        let (mut ids, mut amounts) = (result.created.iter(), result.swept.iter());
+        let entries = envelope.content().entries.iter().zip(&result.outcomes);
+        let rows = entries.zip(first_index..).map(move |((entry, &outcome), index)| {
+            let creates = entry.transaction.creates_an_id(outcome);
+            let created = if creates { ids.next().copied() } else { None };
+            let sweeps = matches!(entry.transaction, Transaction::Sweep { .. });
+            let swept =
+                if sweeps && !outcome.is_failure() { amounts.next().copied() } else { None };
+            Row { height, index, first_index, entry, outcome, created, swept }
+        });
+        rows.filter(|row| self.part.as_ref().is_none_or(|(_, flags)| flags[row.index as usize]))
+    }
+
+    /// Those of the instructions that the export keeps.
+    pub fn endings(&self) -> impl Iterator<Item = &Ending> {
+        let endings = self.block.notices.iter().flat_map(|notice| &notice.endings);
+        endings.filter(|Ending { instruction, .. }| {
+            let members = [instruction.member, instruction.counterparty];
+            self.part.as_ref().is_none_or(|(member, _)| members.contains(member))
         })
-    })
+    }
+
+    pub fn common(&self) -> Common {
+        let matched = self.endings().filter_map(|ending| match (ending.instruction, ending.end) {
+            (
+                Instruction { side: Side::Deliver, account, .. },
+                End::Settled { index, other_account },
+            ) => Some((index, [account, other_account])),
+            _ => None,
+        });
+        let time = Time(self.block.proof.checkpoint().time).to_string();
+        Common { time, matched: matched.collect() }
+    }
+}
+
+/// What a transaction would move. Each account is None if there is no such side.
+#[derive(Default)]
+struct Movement {
+    accounts: [Option<AccountId>; 2],
+    asset: Option<u64>,
+    quantity: Option<u64>,
+    cash: Option<u64>,
 }
 
 impl Row<'_> {
@@ -35,75 +98,87 @@ impl Row<'_> {
         self.outcome == Outcome::Settled
     }
 
-    /// Texts are printable, so of all that `COPY`'s text format escapes they can hold only backslashes.
-    pub fn write(&self, out: &mut String, swept: Option<i128>) -> fmt::Result {
+    /// The accounts that it would move something out of and into.
+    pub fn accounts(&self) -> [Option<AccountId>; 2] {
+        self.movement().map(|(_, movement)| movement.accounts).unwrap_or_default()
+    }
+
+    /// The key that it gives to a party if it settles, and the key's purpose.
+    pub fn new_key(&self) -> Option<(PublicKey, PartyId, &'static str)> {
+        let transaction = &self.entry.transaction;
+        match (transaction, transaction.decision()) {
+            (Transaction::RotateKey { party, key }, _) => Some((key.key, *party, "signing")),
+            (Transaction::SetRecoveryKey { party, key }, _) => Some((key.key, *party, "recovery")),
+            (_, Some(Decision::AdmitParty { key, .. })) => {
+                Some((key.key, PartyId(self.created?), "signing"))
+            }
+            _ => None,
+        }
+    }
+
+    /// With the kind's name, for the kinds that the columns describe in full.
+    fn movement(&self) -> Option<(&'static str, Movement)> {
         use Transaction::*;
-        let Self { checkpoint, index, envelope, entry, outcome, created } = self;
-        let Entry { reference, linked, transaction, .. } = entry;
-        let escaped = |text: &str| text.replace('\\', "\\\\");
-        let reference = escaped(reference.as_str());
-        let (ids, quantity, cash) = match *transaction {
+        let (kind, accounts, asset, quantity, cash) = match self.entry.transaction {
             Transfer { from, to, asset, quantity } => {
-                ([Some(from.0), Some(to.0), Some(asset.0)], Some(quantity), None)
+                ("transfer", [Some(from), Some(to)], asset, Some(quantity), None)
             }
             Trade { from, to, asset, quantity, cash } => {
-                ([Some(from.0), Some(to.0), Some(asset.0)], Some(quantity), Some(cash))
+                ("trade", [Some(from), Some(to)], asset, Some(quantity), Some(cash))
             }
-            Sweep { from, to, asset } => ([Some(from.0), Some(to.0), Some(asset.0)], None, None),
+            Sweep { from, to, asset } => ("sweep", [Some(from), Some(to)], asset, self.swept, None),
             Issue { to, asset, quantity } => {
-                ([None, Some(to.0), Some(asset.0)], Some(quantity), None)
+                ("issue", [None, Some(to)], asset, Some(quantity), None)
             }
             Redeem { from, asset, quantity } => {
-                ([Some(from.0), None, Some(asset.0)], Some(quantity), None)
+                ("redeem", [Some(from), None], asset, Some(quantity), None)
             }
-            _ => ([None; 3], None, None),
+            Instruct(ref own) => {
+                let accounts = [Side::Deliver, Side::Receive]
+                    .map(|side| (side == own.side).then_some(own.account));
+                ("instruct", accounts, own.asset, Some(own.quantity), Some(own.cash))
+            }
+            Cancel(_) => return Some(("cancel", Movement::default())),
+            _ => return None,
         };
-        let ids = ids.map(|id| i64::try_from(id?).ok());
+        Some((kind, Movement { accounts, asset: Some(asset.0), quantity, cash }))
+    }
+
+    pub fn write(&self, out: &mut String, common: &Common) -> fmt::Result {
+        let Self { height, index, first_index, entry, outcome, created, .. } = self;
+        let (kind, Movement { mut accounts, asset, quantity, cash }) =
+            self.movement().map_or((None, Movement::default()), |(kind, it)| (Some(kind), it));
+        let (pair, terms) = match &entry.transaction {
+            Transaction::Instruct(own) => (Some(own.cancellation()), Some(own)),
+            Transaction::Cancel(pair) => (Some(**pair), None),
+            _ => (None, None),
+        };
+        if terms.is_some() && self.is_settled() {
+            accounts = common.matched[index].map(Some);
+        }
+        let [from, to] = accounts.map(|account| account.map(|it| it.0));
+        let ids = [from, to, asset, pair.map(|it| it.member.0), pair.map(|it| it.counterparty.0)];
+        let fits = |id: &u64| i64::try_from(*id).is_ok();
         let detail =
-            ids.contains(&None).then(|| escaped(&serde_json::json!(transaction).to_string()));
-        let [from, to, asset] = ids.map(Nullable);
-        let (quantity, cash) = (Nullable(quantity.map(i128::from).or(swept)), Nullable(cash));
-        let (kind, created, detail) = (kind(transaction), Nullable(*created), Nullable(detail));
-        let time = SystemTime::UNIX_EPOCH + Duration::from_millis(checkpoint.time.0);
-        let (height, time) = (checkpoint.height, humantime::format_rfc3339_millis(time));
+            (kind.is_none() || !ids.iter().flatten().all(fits)).then(|| json!(entry.transaction));
+        let kind = kind.or_else(|| Some(detail.as_ref()?.as_object()?.keys().next()?));
+        let kind = kind.expect("a transaction's JSON is its fields under its name");
+
+        let [from, to, asset, member, counterparty] = ids.map(|id| Nullable(id.filter(fits)));
+        let [quantity, cash, created] = [quantity, cash, *created].map(Nullable);
+        let reference = Text(entry.reference.as_str());
+        let to_reference = Nullable(entry.to_reference.as_ref().map(|it| Text(it.as_str())));
+        let trade = Nullable(pair.as_ref().map(|it| Text(it.trade.as_str())));
+        let valid_until = Nullable(terms.map(|it| Time(it.valid_until)));
+        let (side, hold) = (terms.map(|it| side_name(it.side)), terms.map(|it| it.hold));
+        let (side, hold, detail) =
+            (Nullable(side), Nullable(hold), Nullable(detail.as_ref().map(Json)));
+        let (time, linked) = (&common.time, entry.linked);
         writeln!(
             out,
-            "{height}\t{time}\t{from}\t{to}\t{asset}\t{index}\t{quantity}\t{cash}\t{reference}\t\
-             {linked}\t{kind}\t{outcome}\t\\\\x{envelope}\t{created}\t{detail}"
+            "{height}\t{time}\t{index}\t{first_index}\t{from}\t{to}\t{asset}\t{quantity}\t{cash}\t\
+             {reference}\t{to_reference}\t{linked}\t{kind}\t{outcome}\t{trade}\t{member}\t\
+             {counterparty}\t{valid_until}\t{side}\t{hold}\t{created}\t{detail}"
         )
-    }
-}
-
-fn kind(transaction: &Transaction) -> &'static str {
-    match transaction {
-        Transaction::Transfer { .. } => "transfer",
-        Transaction::Trade { .. } => "trade",
-        Transaction::Sweep { .. } => "sweep",
-        Transaction::Instruct(_) => "instruct",
-        Transaction::Cancel(_) => "cancel",
-        Transaction::OpenAccount { .. } => "open_account",
-        Transaction::Freeze { .. } => "freeze",
-        Transaction::Unfreeze { .. } => "unfreeze",
-        Transaction::CreateAsset { .. } => "create_asset",
-        Transaction::Issue { .. } => "issue",
-        Transaction::Redeem { .. } => "redeem",
-        Transaction::Propose { .. } => "propose",
-        Transaction::Approve { .. } => "approve",
-        Transaction::Withdraw { .. } => "withdraw",
-        Transaction::SetRecoveryKey { .. } => "set_recovery_key",
-        Transaction::RotateKey { .. } => "rotate_key",
-        Transaction::GrantMandate { .. } => "grant_mandate",
-        Transaction::RevokeMandate { .. } => "revoke_mandate",
-    }
-}
-
-struct Nullable<T>(Option<T>);
-
-impl<T: Display> Display for Nullable<T> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.0 {
-            Some(value) => value.fmt(f),
-            None => f.write_str("\\N"),
-        }
     }
 }

@@ -1,4 +1,4 @@
-//! What a run of blocks does to the tables of accounts, assets and parties.
+//! What a run of blocks does to the tables of accounts, assets, parties and keys.
 //!
 //! A member can put tens of thousands of such transactions into one envelope, and a statement for
 //! each would hold up every export. Updates of one row within one database transaction even take
@@ -7,13 +7,13 @@
 
 use std::{collections::BTreeMap, fmt::Write};
 
-use tallyrun_protocol::{Decision, Quotas, Transaction};
+use tallyrun_protocol::{Decision, Transaction};
 
 use super::row::Row;
 use crate::{
     Error,
     database::{bigint, copy},
-    opening::role_name,
+    opening::{quota_columns, role_name},
 };
 
 #[derive(Default)]
@@ -31,6 +31,12 @@ impl Upkeep {
     /// Takes each settled transaction in turn.
     pub fn add(&mut self, row: &Row) {
         let id = row.created.unwrap_or_default();
+        if let Some((key, party, purpose)) = row.new_key() {
+            self.insert(
+                "keys",
+                format!("{key}\t{party}\t{purpose}\t{}\t{}", row.height, row.index),
+            );
+        }
         match row.entry.transaction {
             Transaction::OpenAccount { member } => {
                 self.insert("accounts (id, member)", format!("{id}\t{member}"));
@@ -67,14 +73,7 @@ impl Upkeep {
                 self.set(("parties", "suspended", "boolean"), party.0, suspended);
             }
             Decision::SetQuotas { party, quotas } => {
-                let Quotas { accounts, holdings, assets, instructions, bytes_per_day } = quotas;
-                for (column, quota) in [
-                    ("max_accounts", accounts),
-                    ("max_holdings", holdings),
-                    ("max_assets", assets),
-                    ("max_instructions", instructions),
-                    ("max_bytes_per_day", bytes_per_day),
-                ] {
+                for (column, quota) in quota_columns(quotas) {
                     self.set(("parties", column, "numeric"), party.0, quota);
                 }
             }

@@ -1,0 +1,206 @@
+//! The export of instructions, of one member's part, and from a snapshot.
+
+use std::{fs, process::Command};
+
+use rustix::process::Signal;
+use tallyrun_state::SnapshotFile;
+
+use crate::{
+    export::{export_all, ledger, random_rows},
+    postgres::Postgres,
+    shell::{Shell, wait_for},
+};
+
+const BALANCES: &str = "SELECT account, asset, amount FROM balances WHERE amount > 0 ORDER BY 1, 2";
+
+/// Member 1 sells 10 S102 to member 2. The side is `deliver` or `receive`.
+fn side(side: &str, trade: &str, more: &str) -> String {
+    let (account, counterparty) = if side == "deliver" { (101, 2) } else { (102, 1) };
+    format!(
+        "instruct {side} 10 S102 --account {account} --counterparty {counterparty} \
+         --trade {trade} {more}"
+    )
+}
+
+#[test]
+fn each_instruction_shows_what_became_of_it_and_each_side_its_own_reference() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("");
+    let query = |sql| postgres.query(sql).unwrap();
+    let for_ever = "--valid-until 9000000y";
+    shell.ok(&side("deliver", r"A\1", &format!(r"--cash 5 --reference OURS\N --hold {for_ever}")));
+    shell.ok(&side("receive", "B", "--reference B-FIRST"));
+    shell.ok(&side("deliver", "C", "--reference C-CANCELLED"));
+    shell.ok(&side("deliver", "D", &format!("--reference D-WAITS {for_ever}")));
+    export_all(&shell, &postgres, "");
+    assert_eq!(query("SELECT count(*) FROM pending_instructions"), "4");
+
+    shell.expect(3, &side("receive", r"A\1", "--cash 6 --reference TOO-MUCH"));
+    shell.ok(&side("receive", r"A\1", "--cash 5 --reference THEIRS"));
+    shell.ok(&side("deliver", "B", "--reference B-SECOND"));
+    shell.ok("cancel C --member 1 --counterparty 2");
+    shell.ok(&side("deliver", "E", "--reference E-EXPIRES --valid-until 5s"));
+    let strange = format!("--account 101 --counterparty {} --trade F {for_ever}", u64::MAX);
+    shell.expect(3, &format!("instruct deliver 1 S102 {strange}"));
+    wait_for(|| {
+        export_all(&shell, &postgres, "");
+        query("SELECT count(*) FROM failed_instructions WHERE trade = 'E'") == "1"
+    });
+    // Its validity is over, so the id is free again.
+    shell.ok(&side("receive", "E", "--reference E-AGAIN"));
+    shell.ok(&side("deliver", "E", "--reference E-SETTLES"));
+    export_all(&shell, &postgres, "");
+
+    assert_eq!(
+        query("SELECT trade, member, account, status FROM instructions ORDER BY height"),
+        "A\\1|1|101|settled\nB|2|102|settled\nC|1|101|cancelled\nD|1|101|pending\n\
+         A\\1|2|102|mismatch_cash\nA\\1|2|102|settled\nB|1|101|settled\nE|1|101|expired\n\
+         F|1|101|unknown_party\nE|2|102|settled\nE|1|101|settled"
+    );
+    assert_eq!(
+        query("SELECT trade, reference, valid_until FROM pending_instructions"),
+        "D|D-WAITS|infinity"
+    );
+    assert_eq!(
+        query("SELECT trade, reference, status FROM failed_instructions ORDER BY trade"),
+        "A\\1|TOO-MUCH|mismatch_cash\nC|C-CANCELLED|cancelled\nE|E-EXPIRES|expired\nF||unknown_party"
+    );
+    assert_eq!(
+        query(
+            "SELECT account, reference, amount FROM statement WHERE trade IS NOT NULL
+               ORDER BY account, height, asset"
+        ),
+        "101|OURS\\N|5.00\n101|OURS\\N|-10\n101|B-SECOND|-10\n101|E-SETTLES|-10\n\
+         102|THEIRS|-5.00\n102|THEIRS|10\n102|B-FIRST|10\n102|E-AGAIN|10"
+    );
+    assert!(query(BALANCES) == ledger(&shell, 1_100).0);
+}
+
+#[test]
+fn a_signature_counts_for_the_party_that_had_the_key() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("");
+    shell.ok("trade 1 S102 --from 101 --to 102 --cash 1 --reference BEFORE");
+    let key = shell.json("keys new next.key")["public_key"].take();
+    shell.ok(&format!("upkeep rotate-key 1 {}", shell.ok("keys prove next.key --signing 1")));
+    shell.ok("transfer 1 USD --from 101 --to 102 --key next.key --reference AFTER");
+    export_all(&shell, &postgres, "");
+
+    let signers = format!(
+        "SELECT reference, party, to_jsonb(key) = '{key}'
+         FROM transactions JOIN signers USING (height, index)
+         WHERE reference IS NOT NULL ORDER BY height, position"
+    );
+    assert_eq!(postgres.query(&signers).unwrap(), "BEFORE|1|f\nBEFORE|100|f\nAFTER|1|t");
+}
+
+/// Leaves a stopped network of one validator, which takes a snapshot every second.
+fn prepare_for_snapshots(shell: &Shell) {
+    assert!(shell.devnet("--validators 1").stop(Signal::TERM));
+    let config = "net/validator-0/config.toml";
+    let often = (shell.read(config))
+        .replace("snapshot_period_ms = 60000", "snapshot_period_ms = 1000")
+        .replace("snapshot_min_mib = 32", "snapshot_min_mib = 0");
+    shell.write(config, &often);
+}
+
+/// Copies one that has all that has happened so far to `snapshot`, and returns its height.
+fn copy_a_fresh_snapshot(shell: &Shell) -> u64 {
+    let (now, copy) = (shell.json("account 0")["height"].as_u64().unwrap(), shell.path("snapshot"));
+    let height = || SnapshotFile::open(&copy).map_or(0, |file| file.checkpoint().height.0);
+    wait_for(|| {
+        let files = fs::read_dir(shell.path("net/validator-0/data/snapshots")).into_iter();
+        files
+            .flatten()
+            .flatten()
+            .any(|file| fs::copy(file.path(), &copy).is_ok() && height() >= now)
+    });
+    height()
+}
+
+#[test]
+fn a_members_part_from_a_snapshot_agrees_with_the_whole_from_the_genesis() {
+    let (shell, whole, part) = (Shell::new(), Postgres::new(), Postgres::new());
+    prepare_for_snapshots(&shell);
+    let _devnet = shell.devnet("");
+    let pay = |file| {
+        shell.write(file, &random_rows(5_000));
+        shell.expect(3, &format!("submit {file}"));
+    };
+    pay("before.csv");
+    shell.ok(&side("receive", "EARLY", "--cash 5"));
+    shell.ok(&side("deliver", "WAITS", "--cash 5"));
+    shell.ok("instruct deliver 1 S104 --account 103 --counterparty 4 --trade OF-OTHERS");
+    shell.ok("upkeep freeze 201");
+    copy_a_fresh_snapshot(&shell);
+
+    let export = format!("export --postgres {} --once", part.url());
+    shell.fails(&format!("{export} --member 100 --snapshot snapshot"), "not a member");
+    export_all(&shell, &part, "--member 1 --snapshot snapshot");
+    shell.fails(&export, "the part of member 1");
+    pay("after.csv");
+    shell.ok(&side("deliver", "EARLY", "--cash 5"));
+    let opened = shell.json("upkeep open-account 1")["created"][0].take();
+    // The part knows nothing of the account that is swept.
+    shell.ok(&format!("sweep USD --from 555 --to {opened}"));
+    shell.ok("keys new own.key --development 1");
+    shell.expect(3, "transfer 1 USD --from 777777 --to 888888 --key own.key --reference TYPO");
+    export_all(&shell, &part, "--member 1");
+    export_all(&shell, &whole, "");
+
+    let opening = part.query("SELECT opening_height FROM progress").unwrap();
+    let own = "IN (SELECT id FROM accounts WHERE member = 1)";
+    let concerned = format!(
+        "(from_account {own} OR to_account {own} OR kind = 'open_account' OR
+          outcome <> 'settled' AND (height, index) IN (SELECT height, index FROM signers WHERE party = 1))"
+    );
+    let typo = "SELECT outcome FROM transactions WHERE reference = 'TYPO'";
+    assert_eq!(part.query(typo).unwrap(), "unknown_account");
+    for (columns, relation, ours) in [
+        ("*", "accounts", "member = 1".to_owned()),
+        (
+            "account, asset, amount",
+            "(SELECT * FROM balances WHERE amount > 0) AS held",
+            format!("account {own}"),
+        ),
+        ("*", "statement", format!("account {own} AND height > {opening}")),
+        ("*", "transactions", format!("{concerned} AND height > {opening}")),
+        (
+            "trade, member, height, index",
+            "pending_instructions",
+            "1 IN (member, counterparty)".into(),
+        ),
+    ] {
+        let rows = |database: &Postgres, condition: &str| {
+            let select = format!("SELECT {columns} FROM {relation} WHERE {condition}");
+            database.query(&format!("SELECT it::text FROM ({select}) AS it ORDER BY 1")).unwrap()
+        };
+        let expected = rows(&whole, &ours);
+        assert!(!expected.is_empty() && rows(&part, "true") == expected, "{relation} differs");
+    }
+}
+
+#[test]
+fn a_snapshot_of_another_history_is_refused() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    prepare_for_snapshots(&shell);
+    // The same validator goes two ways from here, so the file is whole and even has a true seal.
+    let copy = |from, to| {
+        Command::new("cp").args(["-a".into(), shell.path(from), shell.path(to)]).status()
+    };
+    copy("net", "saved").unwrap();
+    let fork = shell.devnet("");
+    shell.ok("transfer 1 USD --from 100 --to 101");
+    let height = copy_a_fresh_snapshot(&shell);
+    assert!(fork.stop(Signal::TERM));
+    for folder in ["net", "state"] {
+        fs::remove_dir_all(shell.path(folder)).unwrap();
+    }
+    copy("saved", "net").unwrap();
+    let _devnet = shell.devnet("");
+    wait_for(|| shell.json("transfer 2 USD --from 100 --to 101")["height"].as_u64() > Some(height));
+
+    let export = format!("export --postgres {} --once --snapshot snapshot", postgres.url());
+    shell.fails(&export, "not the state that was certified");
+    assert_eq!(postgres.query("SELECT to_regclass('progress') IS NULL").unwrap(), "t");
+}

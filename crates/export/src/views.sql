@@ -1,0 +1,148 @@
+-- What a reader of the export asks. `schema.sql` has the tables underneath.
+
+CREATE VIEW envelopes AS
+    SELECT * FROM written_envelopes WHERE height <= (SELECT height FROM progress);
+
+-- Every transaction, settled or not. An id that is too large for a bigint names nothing, and is
+-- found only in `detail`.
+CREATE VIEW transactions AS
+    SELECT height, index, time, kind, outcome,
+           -- An instruction has its own account alone, unless it is the one that settled the trade.
+           from_account, to_account, asset,
+           -- For a sweep, what it moved.
+           quantity, cash,
+           -- The sender's, and that of the side of `to` if it has its own. An empty one is NULL.
+           reference, to_reference,
+           -- Of an instruction; the first three also of a cancellation.
+           trade, member, counterparty, side, valid_until, hold,
+           linked, first_index, written_envelopes.id AS envelope,
+           -- The id of the account, asset, party or motion that it created.
+           created,
+           -- The whole transaction, where the columns do not tell all of it.
+           detail
+    FROM written_transactions LEFT JOIN written_envelopes USING (height, first_index)
+    WHERE height <= (SELECT height FROM progress);
+
+-- Who signed each transaction's envelope. The signer at position 1 paid for it. `party` is the
+-- last that was given the key before the transaction, and NULL for a governor or a validator.
+CREATE VIEW signers AS
+    SELECT height, index, position, encode(signer, 'hex') AS key, holder.party, holder.purpose
+    FROM transactions JOIN written_envelopes USING (height, first_index)
+    CROSS JOIN unnest(signers) WITH ORDINALITY AS listed (signer, position)
+    LEFT JOIN LATERAL (
+        SELECT party, purpose FROM keys
+        WHERE key = encode(signer, 'hex')
+          AND (keys.height, keys.index) < (transactions.height, transactions.index)
+        ORDER BY keys.height DESC, keys.index DESC LIMIT 1) AS holder ON true;
+
+-- Settled transactions, with each side's own reference. Of two matched instructions the second
+-- moves both legs, and the first has the other side's reference.
+CREATE VIEW settlements AS
+    SELECT height, index, time, kind, trade, from_account, to_account, asset, quantity, cash,
+           CASE side WHEN 'receive' THEN first_reference ELSE reference END AS from_reference,
+           CASE side WHEN 'deliver' THEN first_reference
+                     ELSE coalesce(to_reference, reference) END AS to_reference
+    FROM (
+        SELECT *, (SELECT reference FROM written_transactions AS first
+                   WHERE (trade, member, counterparty, outcome)
+                       = (second.trade, second.counterparty, second.member, 'pending')
+                     AND (height, index) < (second.height, second.index)
+                   -- Adding 0 keeps the planner from walking back through the whole table.
+                   ORDER BY height + 0 DESC, index DESC LIMIT 1) AS first_reference
+        FROM transactions AS second WHERE outcome = 'settled') AS settled;
+
+-- Each debit and credit. Those of a transaction add up to zero in each asset, unless it issues or
+-- redeems.
+CREATE VIEW both_sides AS
+    SELECT height, index, time, kind, trade, from_reference AS reference,
+           from_account AS account, to_account AS counterparty, asset, -quantity AS amount
+    FROM settlements WHERE from_account IS NOT NULL AND quantity > 0
+UNION ALL
+    SELECT height, index, time, kind, trade, to_reference, to_account, from_account, asset, quantity
+    FROM settlements WHERE to_account IS NOT NULL AND quantity > 0
+UNION ALL
+    SELECT height, index, time, kind, trade, to_reference, to_account, from_account, 0::bigint, -cash
+    FROM settlements WHERE cash > 0
+UNION ALL
+    SELECT height, index, time, kind, trade, from_reference, from_account, to_account, 0::bigint, cash
+    FROM settlements WHERE cash > 0;
+
+-- The same for the accounts whose balances are kept. One member's export narrows this to its own.
+CREATE VIEW postings AS SELECT * FROM both_sides;
+
+-- What is folded, and the postings of the last moments that are not. The bounds on the height let
+-- the planner see that there are few of those.
+CREATE VIEW balance_parts AS
+    SELECT account, asset, opening, amount FROM folded
+UNION ALL
+    SELECT account, asset, 0::numeric(20), amount
+    FROM postings JOIN shards ON shard = shard_of(account) AND height > shards.folded
+    WHERE height > (SELECT min(shards.folded) FROM shards);
+
+CREATE VIEW balances AS
+    SELECT account, asset, sum(opening) AS opening, sum(amount) AS amount
+    FROM balance_parts GROUP BY account, asset;
+
+-- An amount in whole units, with exactly the asset's decimals.
+CREATE FUNCTION in_units(amount numeric, decimals integer) RETURNS numeric
+    LANGUAGE sql IMMUTABLE AS $$ SELECT amount * ('1e-' || decimals)::numeric $$;
+
+-- Each posting with the balance that it left, in whole units. Select by account.
+CREATE VIEW statement AS
+    SELECT account, height, index, time, kind, reference, trade, counterparty, asset, symbol,
+           in_units(postings.amount, decimals) AS amount,
+           in_units(coalesce(opening, 0) + sum(postings.amount) OVER earlier, decimals) AS balance
+    FROM postings LEFT JOIN folded USING (account, asset) JOIN assets ON assets.id = asset
+    WINDOW earlier AS (PARTITION BY account, asset ORDER BY height, index);
+
+-- What all of a member's accounts hold, and have gained since the opening, in whole units. Select
+-- by member.
+CREATE VIEW positions AS
+    SELECT member, asset, symbol,
+           in_units(sum(amount), decimals) AS held,
+           in_units(sum(amount - opening), decimals) AS net
+    FROM accounts JOIN balance_parts ON account = accounts.id JOIN assets ON assets.id = asset
+    GROUP BY member, asset, symbol, decimals;
+
+-- Instructions that wait for their other side. One from before the opening has no time or reference.
+CREATE VIEW pending_instructions AS
+    SELECT open.*, time, reference
+    FROM open_instructions AS open LEFT JOIN written_transactions USING (height, index);
+
+-- Instructions that came to nothing, with the moment at which they did. `status` is 'cancelled',
+-- 'expired', or the outcome of one that was not kept, such as 'mismatch_cash'.
+CREATE VIEW failed_instructions AS
+    SELECT trade, member, counterparty, valid_until, side, hold,
+           coalesce(from_account, to_account) AS account, asset, quantity, cash,
+           height, index, time, outcome AS status, reference
+    FROM transactions WHERE kind = 'instruct' AND outcome NOT IN ('settled', 'pending')
+UNION ALL
+    SELECT lapsed.*, (
+        SELECT reference FROM written_transactions
+        WHERE (trade, member, counterparty, valid_until, outcome)
+            = (lapsed.trade, lapsed.member, lapsed.counterparty, lapsed.valid_until, 'pending'))
+    FROM lapsed_instructions AS lapsed;
+
+-- Every instruction that was sent, with what has become of it: 'pending', 'settled', or a status
+-- of `failed_instructions`. Select by trade or by reference.
+CREATE VIEW instructions AS
+    SELECT trade, member, counterparty, valid_until, sent.side, sent.hold,
+           CASE sent.side WHEN 'deliver' THEN from_account ELSE to_account END AS account,
+           sent.asset, sent.quantity, sent.cash, sent.height, sent.index, sent.time,
+           CASE WHEN outcome <> 'pending' THEN outcome
+                WHEN open.height IS NOT NULL THEN 'pending'
+                ELSE coalesce(lapsed.status, 'settled') END AS status,
+           reference
+    FROM transactions AS sent
+    LEFT JOIN open_instructions AS open USING (trade, member, counterparty, valid_until)
+    LEFT JOIN lapsed_instructions AS lapsed USING (trade, member, counterparty, valid_until)
+    WHERE kind = 'instruct';
+
+-- Every step that the governors took. A decision was carried out where the outcome is 'settled' and
+-- the kind is not 'withdraw'. One that needed no second envelope has no motion.
+CREATE VIEW governance AS
+    SELECT height, index, time, kind, outcome,
+           CASE WHEN kind = 'propose' AND outcome = 'pending' THEN created
+                ELSE (detail -> kind ->> 'motion')::numeric END AS motion,
+           detail -> kind -> 'decision' AS decision
+    FROM transactions WHERE kind IN ('propose', 'approve', 'withdraw');
