@@ -1,0 +1,118 @@
+//! What takes time, and so runs as a task whose result is an event.
+
+use std::{
+    panic::AssertUnwindSafe,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use futures::FutureExt;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tallyrun_client::{Client, Follower, NoticeFollower, Signer};
+use tallyrun_protocol::{
+    AccountId, Digest, Ending, Entry, Instruction, KeyUse, PartyId, ProvenKey, api::Whose,
+};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::Mutex,
+    task::AbortHandle,
+};
+
+use crate::{
+    error::Error,
+    events,
+    objects::{self, Id},
+    request::Hex,
+    signer::JavaSigner,
+    views,
+};
+
+/// The process is somebody else's, and a client's work is light.
+const MOST_THREADS: usize = 4;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(cores.min(MOST_THREADS)).thread_name("tallyrun").enable_all();
+    builder.build().expect("threads can be started")
+});
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Operation {
+    Sign { entries: Vec<Entry>, signers: Vec<JavaSigner> },
+    Prove { signer: JavaSigner, usage: KeyUse },
+    Submit { envelope: Hex },
+    Lookup { envelope: Hex },
+    LookupId { id: Digest },
+    Account { id: AccountId },
+    Ending { instruction: Instruction },
+    Instructions { member: PartyId, whose: Whose },
+    NextNotice { follower: Id },
+    NextBlock { follower: Id },
+}
+
+/// Releasing it cancels the operation.
+struct Running(AbortHandle);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Operation {
+    pub fn start(self, id: Id, client: Arc<Client>, within: Duration) {
+        let task = RUNTIME.spawn(async move {
+            let result = AssertUnwindSafe(self.run(&client, within)).catch_unwind().await;
+            let panicked = |_| Err(Error::Internal("the native library panicked".into()));
+            events::send(id, &result.unwrap_or_else(panicked));
+        });
+        objects::keep(id, Running(task.abort_handle()));
+    }
+
+    async fn run(self, client: &Client, within: Duration) -> Result<Value, Error> {
+        Ok(match self {
+            Self::Sign { entries, signers } => {
+                let signers = Vec::from_iter(signers.iter().map(|signer| signer as &dyn Signer));
+                views::envelope(&client.sign_with(entries, &signers).await?)
+            }
+            Self::Prove { signer, usage } => {
+                let (network, key) = (client.committee().network(), signer.public());
+                let proof = signer.sign(usage.digest(network, key)).await?;
+                let proven = ProvenKey { key, proof };
+                if !proven.holds(network, usage) {
+                    return Err(tallyrun_client::SignError::BadSignature(key).into());
+                }
+                json!(proven)
+            }
+            Self::Submit { envelope } => {
+                let envelope = envelope.envelope()?;
+                views::verdict(client.submit(&envelope, within).await, Some(&envelope))
+            }
+            Self::Lookup { envelope } => {
+                let envelope = envelope.envelope()?;
+                views::verdict(client.lookup(&envelope, within).await, Some(&envelope))
+            }
+            Self::LookupId { id } => views::verdict(client.lookup_id(id, within).await, None),
+            Self::Account { id } => views::account(&client.account(id, within).await?),
+            Self::Ending { instruction } => {
+                let certified = client.ending(&instruction, within).await?;
+                let end = certified.end_of(&instruction).expect("the client has checked that");
+                views::ending(&Ending { instruction, end }, certified.proof.checkpoint())
+            }
+            Self::Instructions { member, whose } => {
+                json!(client.instructions(member, whose, within).await?)
+            }
+            Self::NextNotice { follower } => {
+                let follower = objects::get::<Mutex<NoticeFollower>>(follower)?;
+                views::notice(&follower.lock().await.next(within).await?)
+            }
+            Self::NextBlock { follower } => {
+                let follower = objects::get::<Mutex<Follower>>(follower)?;
+                views::block(&follower.lock().await.next(within).await?)
+            }
+        })
+    }
+}

@@ -1,0 +1,102 @@
+//! Verified answers in the shape of Java's records.
+//!
+//! Each takes its height and time from the checkpoint that the proof is about, so that Java never
+//! has to read a proof. It only carries one, as the text that `tallyrun verify` takes.
+
+use serde_json::{Value, json};
+use tallyrun_client::Verdict;
+use tallyrun_protocol::{
+    CertifiedAccount, CertifiedBlock, CertifiedNotice, Checkpoint, Content, End, Ending, Envelope,
+    EnvelopeResult, Genesis, Notice,
+};
+
+pub fn genesis(genesis: &Genesis) -> Value {
+    json!({ "id": genesis.network(), "name": genesis.name, "assets": genesis.assets })
+}
+
+pub fn envelope(envelope: &Envelope) -> Value {
+    let Content { expiry, signers, entries, .. } = envelope.content();
+    let (id, bytes) = (envelope.id(), hex::encode(envelope.bytes()));
+    json!({ "id": id, "expiry": expiry, "signers": signers, "entries": entries, "bytes": bytes })
+}
+
+pub fn verdict(verdict: Verdict, envelope: Option<&Envelope>) -> Value {
+    let proof = || {
+        let mut proof = json!(verdict);
+        if let Some(envelope) = envelope {
+            proof["envelope"] = json!(envelope);
+        }
+        proof.to_string()
+    };
+    match &verdict {
+        Verdict::Certified(certified) => {
+            let Checkpoint { height, time, .. } = certified.proof.checkpoint();
+            let mut view = json!(certified.result);
+            (view["height"], view["time"]) = (json!(height), json!(time));
+            view["proof"] = json!(proof());
+            json!({ "certified": view })
+        }
+        Verdict::Expired(_) => json!({ "expired": { "proof": proof() } }),
+        Verdict::Refused(problem) => json!({ "refused": problem }),
+        Verdict::Unknown(failure) => json!({ "unknown": { "last_failure": failure } }),
+    }
+}
+
+pub fn account(certified: &CertifiedAccount) -> Value {
+    let Checkpoint { height, time, .. } = certified.proof.checkpoint();
+    let (id, account) = (certified.state.id, &certified.state.account);
+    let proof = json!(certified).to_string();
+    json!({ "id": id, "height": height, "time": time, "account": account, "proof": proof })
+}
+
+pub fn block(block: &CertifiedBlock) -> Value {
+    let transactions = block.executed().flat_map(|(envelope, result)| {
+        let EnvelopeResult { envelope: id, first_index, outcomes, .. } = result;
+        let entries = envelope.content().entries.iter().zip(outcomes).zip(*first_index..);
+        entries.map(move |((entry, outcome), index)| {
+            json!({ "index": index, "envelope": id, "entry": entry, "outcome": outcome })
+        })
+    });
+    let (checkpoint, transactions) = (block.proof.checkpoint(), Vec::from_iter(transactions));
+    let endings = block.notices.iter().flat_map(|notice| &notice.endings);
+    let endings = Vec::from_iter(endings.map(|it| ending(it, checkpoint)));
+    let Checkpoint { height, time, .. } = checkpoint;
+    json!({ "height": height, "time": time, "transactions": transactions, "endings": endings })
+}
+
+pub fn notice(certified: &CertifiedNotice) -> Value {
+    let Notice { member, number, endings } = &certified.notice;
+    let endings = Vec::from_iter(endings.iter().map(|it| ending(it, certified.proof.checkpoint())));
+    json!({ "member": member, "number": number, "endings": endings })
+}
+
+pub fn ending(Ending { instruction, end }: &Ending, checkpoint: &Checkpoint) -> Value {
+    let other_account = match end {
+        End::Settled { other_account, .. } => Some(other_account),
+        End::Cancelled { .. } | End::Expired => None,
+    };
+    json!({
+        "instruction": instruction,
+        "kind": end.name(),
+        "other_account": other_account,
+        "height": checkpoint.height,
+        "time": checkpoint.time,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::Outcome;
+
+    /// So that whoever adds an outcome hears of Java without running Maven.
+    #[test]
+    fn java_has_a_name_for_every_outcome() {
+        let java = include_str!("../../../sdk/java/src/main/java/org/tallyrun/Outcome.java");
+        let outcomes = (0..).map_while(|number| tallyrun_protocol::codec::decode(&[number]).ok());
+        for name in outcomes.map(|outcome: Outcome| outcome.to_string().to_uppercase()) {
+            let is_listed =
+                java.lines().any(|line| line.trim().trim_end_matches([',', ';']) == name);
+            assert!(is_listed, "add {name} to Outcome.java");
+        }
+    }
+}

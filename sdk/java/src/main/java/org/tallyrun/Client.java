@@ -1,0 +1,280 @@
+package org.tallyrun;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One party's view of a network. It goes to another validator when one fails, stalls or lies, and
+ * returns nothing that it has not verified against the genesis, except where a method says so.
+ *
+ * <p>Share one client between all your threads. Its futures complete on the SDK's own threads,
+ * where a callback may block. Cancelling a future, or closing the client, stops the work, but does
+ * not take back an envelope that has left.
+ */
+public final class Client implements AutoCloseable {
+  private final long id = Bridge.newId();
+  private final Operations operations = new Operations(id);
+  private final Duration timeout;
+  private final LentSigner reader;
+
+  private Client(Builder builder) {
+    timeout = builder.timeout;
+    reader = builder.reader == null ? null : new LentSigner(builder.reader);
+    Consumer<Forgery> onForgery = builder.onForgery;
+    Bridge.listen(id, event -> onForgery.accept(Json.read(event, Forgery.class)));
+    try {
+      JsonNode settings =
+          Json.object(
+              "genesis", builder.network.genesis(),
+              "urls", builder.network.validators(),
+              "home", builder.home,
+              "lifetime_ms", builder.lifetime == null ? null : builder.lifetime.toMillis(),
+              "patience_ms", builder.patience == null ? null : builder.patience.toMillis(),
+              "max_age_ms", builder.maxAge == null ? null : builder.maxAge.toMillis(),
+              "authorities", Objects.toString(builder.authorities, null),
+              "reader", reader == null ? null : reader.lend(),
+              "min_height", builder.minHeight,
+              "forgeries", id);
+      Bridge.request("open_client", "id", id, "settings", settings);
+    } catch (RuntimeException failure) {
+      close();
+      throw failure;
+    }
+  }
+
+  /** Begins a client of this network. */
+  public static Builder builder(Network network) {
+    return new Builder(network);
+  }
+
+  /**
+   * Makes a new envelope, and sends nothing. An envelope costs far more than a transaction in it,
+   * so under load put what you gather in some 25 ms into one.
+   *
+   * @param signers the first of them pays for the envelope out of its quota of bytes
+   * @return fails with a {@link SignerException}, or with an {@link IllegalArgumentException} if
+   *     the entries make no sense
+   */
+  public CompletableFuture<Envelope> sign(List<Entry> entries, Signer... signers) {
+    ObjectNode arguments = Json.object("entries", entries);
+    List<LentSigner> lent = Arrays.stream(signers).map(LentSigner::new).toList();
+    arguments.putArray("signers").addAll(lent.stream().map(LentSigner::lend).toList());
+    return operations.start(Json.object("sign", arguments), timeout, lent, Envelope::new);
+  }
+
+  /** Proves that a signer holds its key, without which the ledger accepts no key. */
+  public CompletableFuture<ProvenKey> prove(Signer signer, KeyUse use) {
+    JsonNode usage = Json.writeVariant(use);
+    LentSigner lent = new LentSigner(signer);
+    JsonNode operation = Json.object("prove", Json.object("usage", usage, "signer", lent.lend()));
+    return operations.start(operation, timeout, List.of(lent), it -> Json.read(it, ProvenKey.class));
+  }
+
+  /**
+   * Sends the envelope to as many validators as it takes, until its fate is known or the {@link
+   * Builder#timeout} is up. It is safe to call any number of times with one envelope.
+   */
+  public CompletableFuture<Verdict> submit(Envelope envelope) {
+    return submit(envelope, timeout);
+  }
+
+  /** The same with a time limit of its own. */
+  public CompletableFuture<Verdict> submit(Envelope envelope, Duration within) {
+    return ask("submit", within, Client::verdict, "envelope", envelope.hex());
+  }
+
+  /** Finds out what became of an envelope, without sending it. */
+  public CompletableFuture<Verdict> lookup(Envelope envelope) {
+    return ask("lookup", timeout, Client::verdict, "envelope", envelope.hex());
+  }
+
+  /** The same by id alone. It takes the envelope itself to prove an expiry, so this finds none. */
+  public CompletableFuture<Verdict> lookup(EnvelopeId envelope) {
+    return ask("lookup_id", timeout, Client::verdict, "id", envelope);
+  }
+
+  /**
+   * Reads an account, at or above {@link #minHeight}, so that it shows all that this client has
+   * seen happen.
+   *
+   * @return empty if it is proven not to exist; fails with a {@link DeadlineException} or a {@link
+   *     RefusedException}
+   */
+  public CompletableFuture<Optional<Account>> account(AccountId account) {
+    return ask("account", timeout, Account::read, "id", account);
+  }
+
+  /**
+   * Waits for the end of an instruction that the ledger has kept, also if that was long ago. To
+   * watch many, follow the member's {@link #notices}.
+   *
+   * @return fails with a {@link DeadlineException} if it is still pending, as far as is known
+   */
+  public CompletableFuture<Ending> ending(Instruction instruction, Duration within) {
+    return ask("ending", within, Ending::read, "instruction", instruction);
+  }
+
+  /** The member's own pending instructions. This is one validator's word, and is not verified. */
+  public CompletableFuture<List<PendingInstruction>> pendingOf(PartyId member) {
+    return ask("instructions", timeout, Client::pending, "member", member, "whose", "own");
+  }
+
+  /** The pending instructions of others that wait for this member. They are not verified either. */
+  public CompletableFuture<List<PendingInstruction>> pendingFor(PartyId member) {
+    return ask("instructions", timeout, Client::pending, "member", member, "whose", "others");
+  }
+
+  /**
+   * Follows the endings of all of a member's instructions.
+   *
+   * @param from 0, or one more than the {@link Notice#number} that was last dealt with
+   */
+  public Follower<Notice> notices(PartyId member, long from) {
+    long follower = Bridge.newId();
+    Bridge.request("follow_notices", "id", follower, "client", id, "member", member, "from", from);
+    return follower(follower, "next_notice", Notice.class);
+  }
+
+  /**
+   * Follows the chain.
+   *
+   * @param from 1, or one more than the {@link Block#height} that was last dealt with
+   */
+  public Follower<Block> blocks(long from) {
+    long follower = Bridge.newId();
+    Bridge.request("follow_blocks", "id", follower, "client", id, "from", from);
+    return follower(follower, "next_block", Block.class);
+  }
+
+  /** The highest height that this client has verified. No read is answered from below it. */
+  public long minHeight() {
+    return Bridge.request("min_height", "client", id).asLong();
+  }
+
+  /** Hangs up. Calls in progress fail with an {@link IllegalStateException}. */
+  @Override
+  public void close() {
+    Bridge.release(id);
+    operations.failAll();
+    if (reader != null) {
+      reader.release();
+    }
+  }
+
+  private <T> CompletableFuture<T> ask(
+      String name, Duration within, Function<JsonNode, T> read, Object... namesAndValues) {
+    return operations.start(Json.object(name, Json.object(namesAndValues)), within, List.of(), read);
+  }
+
+  private <T> Follower<T> follower(long follower, String next, Class<T> type) {
+    return new Follower<>(
+        within -> ask(next, within, it -> Json.read(it, type), "follower", follower),
+        () -> Bridge.release(follower));
+  }
+
+  private static Verdict verdict(JsonNode json) {
+    return Json.readVariant(json, Verdict.class).orElseThrow();
+  }
+
+  private static List<PendingInstruction> pending(JsonNode json) {
+    return List.of(Json.read(json, PendingInstruction[].class));
+  }
+
+  /** A client's settings. None has to be given. */
+  public static final class Builder {
+    private final Network network;
+    private int home;
+    private Duration timeout = Duration.ofSeconds(30);
+    private Duration lifetime;
+    private Duration patience;
+    private Duration maxAge;
+    private Path authorities;
+    private Signer reader;
+    private long minHeight;
+    private Consumer<Forgery> onForgery =
+        forgery -> System.getLogger("org.tallyrun").log(Level.WARNING, "rejected " + forgery);
+
+    private Builder(Network network) {
+      this.network = network;
+    }
+
+    /** The validator to use whenever it works, by its place among {@link Network#validators}. */
+    public Builder home(int validator) {
+      this.home = validator;
+      return this;
+    }
+
+    /** How long a call waits for validators, unless it has a limit of its own. By default 30 s. */
+    public Builder timeout(Duration timeout) {
+      this.timeout = Objects.requireNonNull(timeout);
+      return this;
+    }
+
+    /** How long after signing an envelope expires, if the network allows. By default a minute. */
+    public Builder lifetime(Duration lifetime) {
+      this.lifetime = lifetime;
+      return this;
+    }
+
+    /**
+     * How long to go on offering an envelope that nobody has taken, for a caller that would rather
+     * hear of an overload than wait it out. By default for as long as the call may last.
+     */
+    public Builder patience(Duration patience) {
+      this.patience = patience;
+      return this;
+    }
+
+    /**
+     * How old a state an account may be read from, by this machine's clock. A proof shows only that
+     * a balance was once true. By default a minute.
+     */
+    public Builder maxAge(Duration maxAge) {
+      this.maxAge = maxAge;
+      return this;
+    }
+
+    /** A PEM file of the authorities to trust for {@code https}, in place of the system's. */
+    public Builder authorities(Path pem) {
+      this.authorities = pem;
+      return this;
+    }
+
+    /** An admitted key, for validators that answer reads from parties only. */
+    public Builder reader(Signer signer) {
+      this.reader = signer;
+      return this;
+    }
+
+    /** Carries {@link Client#minHeight} over from an earlier run, so that reads never go back. */
+    public Builder minHeight(long height) {
+      this.minHeight = height;
+      return this;
+    }
+
+    /** Hears of each false answer. By default it is a warning of the logger {@code org.tallyrun}. */
+    public Builder onForgery(Consumer<Forgery> listener) {
+      this.onForgery = Objects.requireNonNull(listener);
+      return this;
+    }
+
+    /**
+     * Checks the genesis, and connects to nobody yet.
+     *
+     * @throws IllegalArgumentException if the genesis, a URL or a setting is unusable
+     */
+    public Client build() {
+      return new Client(this);
+    }
+  }
+}

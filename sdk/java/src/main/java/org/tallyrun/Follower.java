@@ -1,0 +1,57 @@
+package org.tallyrun;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+
+/**
+ * Verified blocks or notices, without a gap or a repeat, from whichever validators work. It is for
+ * one thread, which blocks: a future that was cancelled too late would take an item with it.
+ *
+ * @param <T> {@link Block} or {@link Notice}
+ */
+public final class Follower<T> implements AutoCloseable {
+  private final Function<Duration, CompletableFuture<T>> ask;
+  private final Runnable release;
+
+  /** Outlives an interrupted wait, so that the next call gets its item. */
+  private volatile CompletableFuture<T> asked;
+
+  Follower(Function<Duration, CompletableFuture<T>> ask, Runnable release) {
+    this.ask = ask;
+    this.release = release;
+  }
+
+  /**
+   * Waits for the next item. After an exception it can simply be called again.
+   *
+   * @throws DeadlineException if none comes within that time
+   */
+  public T next(Duration within) throws InterruptedException {
+    if (asked == null) {
+      asked = ask.apply(within);
+    }
+    try {
+      T item = asked.get();
+      asked = null;
+      return item;
+    } catch (ExecutionException failure) {
+      asked = null;
+      if (failure.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw new TallyrunException(failure.getMessage(), failure.getCause());
+    }
+  }
+
+  /** Ends a wait in another thread with an {@link IllegalStateException}. */
+  @Override
+  public void close() {
+    release.run();
+    CompletableFuture<T> open = asked;
+    if (open != null) {
+      open.completeExceptionally(new IllegalStateException("the follower has been closed"));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package org.tallyrun;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A genesis, and where the validators are. Only the genesis is trusted: a wrong address can cost
+ * time, but never a right answer.
+ */
+public final class Network {
+  private final String genesis;
+  private final List<URI> validators;
+  private final String id;
+  private final List<Asset> assets = new ArrayList<>();
+
+  private Network(String genesis, List<URI> validators) {
+    this.genesis = genesis;
+    this.validators = List.copyOf(validators);
+    JsonNode described = Bridge.request("describe_genesis", "genesis", genesis);
+    id = described.get("id").asText();
+    for (JsonNode asset : described.get("assets")) {
+      assets.add(Json.read(((ObjectNode) asset).put("id", assets.size()), Asset.class));
+    }
+  }
+
+  /**
+   * Reads {@code network.json}, and the genesis that it names.
+   *
+   * @param path that file or its folder, such as the one that {@code tallyrun devnet} makes
+   */
+  public static Network read(Path path) throws IOException {
+    Path file = Files.isDirectory(path) ? path.resolve("network.json") : path;
+    JsonNode listing = Json.parse(Files.readAllBytes(file), 0);
+    List<URI> validators = new ArrayList<>();
+    listing.required("validators").forEach(it -> validators.add(URI.create(it.path("api").asText())));
+    Network network = of(file.resolveSibling(listing.required("genesis").asText()), validators);
+    if (!network.id.equals(listing.required("network").asText())) {
+      throw new IOException("the genesis is not the one that " + file + " describes");
+    }
+    return network;
+  }
+
+  /**
+   * A network from its genesis file.
+   *
+   * @param validators their APIs. Give all of them, so that a client can get past those that fail.
+   */
+  public static Network of(Path genesis, List<URI> validators) throws IOException {
+    return new Network(Files.readString(genesis), validators);
+  }
+
+  /** The hash of the genesis, in hexadecimal. */
+  public String id() {
+    return id;
+  }
+
+  /** The validators' APIs. Elsewhere in this package a validator is known by its place here. */
+  public List<URI> validators() {
+    return validators;
+  }
+
+  /** The asset in which trades are paid for. */
+  public Asset cash() {
+    return assets.get(0);
+  }
+
+  /**
+   * An asset of the genesis. For one that was created later, make the {@link Asset} yourself, from
+   * the export's table {@code assets}.
+   *
+   * @throws IllegalArgumentException if the genesis has none with this symbol
+   */
+  public Asset asset(String symbol) {
+    return assets.stream()
+        .filter(asset -> asset.symbol().equals(symbol))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("the genesis has no asset " + symbol));
+  }
+
+  String genesis() {
+    return genesis;
+  }
+}

@@ -1,0 +1,164 @@
+package org.tallyrun;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Sends each piece of business at most once, however often the program crashes and asks again.
+ *
+ * <p>The caller names each piece, as by its own order number. Its envelope is synced to a file of
+ * that name before it leaves, and from then on the same name sends the same envelope. The entries
+ * are signed a second time only when that envelope is proven to have expired.
+ *
+ * <p><b>The folder is what makes this so.</b> Keep it on a disk that survives the program, and
+ * delete a file only when its name will never be sent again.
+ */
+public final class Outbox implements AutoCloseable {
+  /** Opening the lock's file a second time in one process, and closing it, would drop the lock. */
+  private static final Set<Path> OPEN_FOLDERS = ConcurrentHashMap.newKeySet();
+
+  private final Path folder;
+  private final Client client;
+  private final FileChannel lock;
+
+  /** The latest call for each name that is under way. A further one waits for it. */
+  private final Map<String, CompletableFuture<Verdict>> underWay = new ConcurrentHashMap<>();
+
+  private Outbox(Path folder, Client client, FileChannel lock) {
+    this.folder = folder;
+    this.client = client;
+    this.lock = lock;
+  }
+
+  /**
+   * Opens the folder, or makes it in one that exists.
+   *
+   * @throws IOException also if another outbox has it open, in this process or in another
+   */
+  public static Outbox open(Path path, Client client) throws IOException {
+    if (!Files.isDirectory(path)) {
+      Files.createDirectory(path);
+    }
+    Path folder = path.toRealPath();
+    sync(folder.getParent());
+    if (!OPEN_FOLDERS.add(folder)) {
+      throw new IOException("this process has " + folder + " open already");
+    }
+    FileChannel lock = null;
+    try {
+      lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+      if (lock.tryLock() == null) {
+        throw new IOException("another process is using " + folder);
+      }
+      return new Outbox(folder, client, lock);
+    } catch (IOException failure) {
+      if (lock != null) {
+        lock.close();
+      }
+      OPEN_FOLDERS.remove(folder);
+      throw failure;
+    }
+  }
+
+  /**
+   * Sends these entries, unless they were sent under this name before, and finds out what became of
+   * them. Cancelling the future does not stop that.
+   *
+   * @return {@link Verdict.Certified} is final. After any other verdict, or a failure, call this
+   *     again. It fails with an {@link IllegalArgumentException} if the name was used for other
+   *     entries, and with an {@link UncheckedIOException} if the folder cannot be used.
+   */
+  public CompletableFuture<Verdict> send(String name, List<Entry> entries, Signer... signers) {
+    Path file = folder.resolve(URLEncoder.encode(name, UTF_8) + ".envelope");
+    Job job = new Job(file, List.copyOf(entries), signers.clone());
+    CompletableFuture<Verdict> sending =
+        underWay.compute(
+            name,
+            (same, earlier) ->
+                (earlier == null ? CompletableFuture.completedFuture(null) : earlier)
+                    .handle((verdict, failure) -> job)
+                    .thenComposeAsync(this::run, Bridge.THREADS));
+    sending.whenComplete((verdict, failure) -> underWay.remove(name, sending));
+    return sending.copy();
+  }
+
+  /** Lets go of the folder. Calls in progress save, and so send, nothing new. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (lock.isOpen()) {
+      lock.close();
+      OPEN_FOLDERS.remove(folder);
+    }
+  }
+
+  private record Job(Path file, List<Entry> entries, Signer[] signers) {}
+
+  private CompletableFuture<Verdict> run(Job job) {
+    Envelope saved;
+    try {
+      saved = Envelope.parse(Files.readAllBytes(job.file));
+      // An earlier call may have renamed the file and then failed, or crashed, before this step.
+      sync(folder);
+    } catch (NoSuchFileException neverSent) {
+      return signAndSend(job);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    if (!saved.entries().equals(job.entries)) {
+      throw new IllegalArgumentException(job.file + " holds other entries than these");
+    }
+    return client
+        .submit(saved)
+        .thenCompose(
+            verdict ->
+                verdict instanceof Verdict.Expired
+                    ? signAndSend(job)
+                    : CompletableFuture.completedFuture(verdict));
+  }
+
+  private CompletableFuture<Verdict> signAndSend(Job job) {
+    return client
+        .sign(job.entries, job.signers)
+        .thenCompose(
+            envelope -> {
+              save(job.file, envelope);
+              return client.submit(envelope);
+            });
+  }
+
+  /** Afterwards the file holds the whole of this envelope; after a failure, nothing has left. */
+  private synchronized void save(Path file, Envelope envelope) {
+    if (!lock.isOpen()) {
+      throw new IllegalStateException("the outbox has been closed");
+    }
+    try {
+      Path partial = Files.write(folder.resolve("partial"), envelope.bytes());
+      sync(partial);
+      Files.move(partial, file, ATOMIC_MOVE);
+      sync(folder);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

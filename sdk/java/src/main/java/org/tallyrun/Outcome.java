@@ -1,0 +1,58 @@
+package org.tallyrun;
+
+/** What became of one transaction. {@code docs/ledger.md} says when each applies. */
+public enum Outcome {
+  SETTLED,
+  UNKNOWN_ACCOUNT,
+  UNKNOWN_ASSET,
+  UNAUTHORIZED,
+  FROZEN,
+  INSUFFICIENT_SECURITIES,
+  INSUFFICIENT_CASH,
+  /** Another transaction of the same linked group failed. */
+  LINKED_FAILURE,
+  /** There is no such party in the role that the transaction needs. */
+  UNKNOWN_PARTY,
+  KEY_IN_USE,
+  SYMBOL_IN_USE,
+  SUPPLY_EXCEEDED,
+  /** All ids of that kind are taken. */
+  LEDGER_FULL,
+  /**
+   * It is recorded, and waits for others: an instruction for the other side, or a motion for more
+   * governors.
+   */
+  PENDING,
+  /** A party whose consent it needs is suspended. */
+  SUSPENDED,
+  /** No open motion has that number and that decision. */
+  UNKNOWN_MOTION,
+  ACCOUNTS_QUOTA,
+  HOLDINGS_QUOTA,
+  ASSETS_QUOTA,
+  /** The envelope's first signer has used up its bytes for the day. */
+  BYTES_QUOTA,
+  MOTIONS_QUOTA,
+  /** The two members have already used that trade id. */
+  DUPLICATE_INSTRUCTION,
+  /** The member has no pending instruction with that counterparty and trade id. */
+  UNKNOWN_INSTRUCTION,
+  /** The block's time is past the instruction's validity. */
+  VALIDITY_ENDED,
+  /** The counterparty's pending instruction is for the same side. */
+  MISMATCH_SIDE,
+  /** The counterparty's pending instruction names another asset. */
+  MISMATCH_ASSET,
+  /** The counterparty's pending instruction names another quantity. */
+  MISMATCH_QUANTITY,
+  /** The counterparty's pending instruction names other cash. */
+  MISMATCH_CASH,
+  INSTRUCTIONS_QUOTA,
+  /** The venue has too little left today of what a member's mandate allows. */
+  MANDATE_EXCEEDED;
+
+  /** A transaction that failed has changed nothing. */
+  public boolean isFailure() {
+    return this != SETTLED && this != PENDING;
+  }
+}

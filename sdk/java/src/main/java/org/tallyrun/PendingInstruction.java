@@ -1,0 +1,9 @@
+package org.tallyrun;
+
+/**
+ * An instruction that waits for its other side, on the word of one validator.
+ *
+ * @param height of the block that holds it
+ * @param index its place in that block
+ */
+public record PendingInstruction(Instruction instruction, long height, long index) {}

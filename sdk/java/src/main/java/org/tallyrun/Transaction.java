@@ -1,0 +1,104 @@
+package org.tallyrun;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/**
+ * What a party can ask of the ledger. {@code docs/ledger.md} has the rules, and who must sign each.
+ *
+ * <p>One that makes no sense in any state, such as a transfer of nothing, is refused when it is
+ * signed.
+ */
+public sealed interface Transaction
+    permits Instruction,
+        Transaction.Cancel,
+        Transaction.Transfer,
+        Transaction.Trade,
+        Transaction.Sweep,
+        Transaction.OpenAccount,
+        Transaction.Freeze,
+        Transaction.Unfreeze,
+        Transaction.CreateAsset,
+        Transaction.Issue,
+        Transaction.Redeem,
+        Transaction.GrantMandate,
+        Transaction.RevokeMandate,
+        Transaction.RotateKey,
+        Transaction.SetRecoveryKey,
+        Transaction.Other {
+
+  /** An entry of this transaction with the sender's reference, of up to 35 characters. */
+  default Entry withReference(String reference) {
+    return new Entry(this, reference, null, false);
+  }
+
+  /** Ends the member's own pending {@link Instruction}, and releases what that holds. */
+  record Cancel(PartyId member, PartyId counterparty, String trade) implements Transaction {}
+
+  /** Moves an amount of one asset. */
+  record Transfer(AccountId from, AccountId to, AssetId asset, Amount quantity)
+      implements Transaction {}
+
+  /**
+   * {@code from} delivers a security to {@code to}, who pays cash. Both members must sign this one
+   * envelope, or a venue for them. With an {@link Instruction} each signs its own side alone.
+   */
+  record Trade(AccountId from, AccountId to, AssetId asset, Amount quantity, Amount cash)
+      implements Transaction {}
+
+  /** Moves all of an asset that is not held, even if that is nothing. */
+  record Sweep(AccountId from, AccountId to, AssetId asset) implements Transaction {}
+
+  /** Opens an account, whose id is among {@link Verdict.Certified#created}. */
+  record OpenAccount(PartyId member) implements Transaction {}
+
+  /** Stops all movements in and out of an account. */
+  record Freeze(AccountId account) implements Transaction {}
+
+  /** Undoes a {@link Freeze}. */
+  record Unfreeze(AccountId account) implements Transaction {}
+
+  /** Creates a security, whose id is among {@link Verdict.Certified#created}. */
+  record CreateAsset(PartyId issuer, String symbol, int decimals) implements Transaction {}
+
+  /** Adds to an asset's supply. */
+  record Issue(AccountId to, AssetId asset, Amount quantity) implements Transaction {}
+
+  /** Takes from an asset's supply. */
+  record Redeem(AccountId from, AssetId asset, Amount quantity) implements Transaction {}
+
+  /** Lets a venue sign the member's trades, within limits. */
+  record GrantMandate(PartyId member, PartyId venue, MandateLimits limits) implements Transaction {}
+
+  /** Ends a mandate. */
+  record RevokeMandate(PartyId member, PartyId venue) implements Transaction {}
+
+  /** Replaces the party's key with one that was proven for {@link KeyUse.Signing}. */
+  record RotateKey(PartyId party, ProvenKey key) implements Transaction {}
+
+  /** Names the key, proven for {@link KeyUse.Recovery}, that can replace the party's. */
+  record SetRecoveryKey(PartyId party, ProvenKey key) implements Transaction {}
+
+  /**
+   * A transaction of the governors or of a validator, for which there is no class.
+   *
+   * @param json as the API writes it, such as {@code {"withdraw": {"motion": 3}}}
+   */
+  record Other(String json) implements Transaction {
+    /** Equal if the JSON says the same, however it is laid out. */
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Other that && tree().equals(that.tree());
+    }
+
+    @Override
+    public int hashCode() {
+      return tree().hashCode();
+    }
+
+    JsonNode tree() {
+      return Json.parse(json.getBytes(UTF_8), 0);
+    }
+  }
+}

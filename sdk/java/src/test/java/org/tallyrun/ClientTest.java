@@ -1,0 +1,165 @@
+package org.tallyrun;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.tallyrun.Devnet.PATIENCE;
+import static org.tallyrun.Fixtures.failure;
+import static org.tallyrun.Fixtures.key;
+import static org.tallyrun.Fixtures.paidOutOf;
+import static org.tallyrun.Fixtures.payment;
+import static org.tallyrun.Fixtures.send;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client and the outbox on a healthy network. Each test has members of its own. */
+class ClientTest {
+  private static Devnet devnet;
+  private static Client client;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    devnet = new Devnet(folder);
+    client = devnet.client().build();
+  }
+
+  @AfterAll
+  static void stop() {
+    client.close();
+    devnet.close();
+  }
+
+  @Test
+  void aPaymentSettlesOnceAndItsProofsConvinceAThirdParty() throws Exception {
+    Envelope envelope = client.sign(payment(120, 5), key(20)).join();
+    var certified = assertInstanceOf(Verdict.Certified.class, client.submit(envelope).join());
+    assertEquals(List.of(Outcome.SETTLED), certified.outcomes());
+    for (var again : List.of(client.submit(envelope), client.lookup(envelope.id()))) {
+      assertEquals(certified.height(), ((Verdict.Certified) again.join()).height());
+    }
+    assertEquals(5, paidOutOf(client, 120));
+    assertTrue(client.minHeight() >= certified.height());
+    assertEquals(Optional.empty(), client.account(new AccountId(-1)).join());
+
+    assertTrue(devnet.commandLineVerifies(certified.proof()));
+    assertFalse(devnet.commandLineVerifies(certified.proof().replace("settled", "frozen")));
+    assertTrue(devnet.commandLineVerifies(client.account(new AccountId(120)).join().get().proof()));
+    try (var blocks = client.blocks(certified.height())) {
+      var expected =
+          new Block.Executed(
+              certified.firstIndex(), envelope.id(), envelope.entries().get(0), Outcome.SETTLED);
+      assertTrue(blocks.next(PATIENCE).transactions().contains(expected));
+    }
+  }
+
+  @Test
+  void twoMembersEachSendTheirOwnSideOfATrade() throws Exception {
+    PartyId seller = new PartyId(21);
+    PartyId buyer = new PartyId(22);
+    AssetId security = devnet.network.asset("S122").id();
+    Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+    var selling = Instruction.deliver(seller, new AccountId(121)).trade(buyer, "T-1").hold();
+    var buying = Instruction.receive(buyer, new AccountId(122)).trade(seller, "T-1");
+    for (var side : List.of(selling, buying)) {
+      side.security(security, Amount.of(10)).cash(Amount.of(523)).validUntil(tomorrow);
+    }
+    Instruction sale = selling.build();
+
+    assertEquals(Outcome.PENDING, instruct(sale));
+    assertEquals(Amount.of(990), client.account(sale.account()).join().get().available(security));
+    assertEquals(sale, client.pendingFor(buyer).join().get(0).instruction());
+    assertEquals(client.pendingFor(buyer).join(), client.pendingOf(seller).join());
+    failure(DeadlineException.class, client.ending(sale, Duration.ofMillis(100)));
+    assertEquals(Outcome.MISMATCH_CASH, instruct(buying.cash(Amount.of(522)).build()));
+    assertEquals(Outcome.SETTLED, instruct(buying.cash(Amount.of(523)).build()));
+
+    Ending ending = client.ending(sale, PATIENCE).join();
+    assertEquals(Ending.Kind.SETTLED, ending.kind());
+    assertEquals(new AccountId(122), ending.otherAccount());
+    assertEquals(523, paidOutOf(client, 122));
+
+    Instruction unwanted = selling.trade(buyer, "T-2").build();
+    instruct(unwanted);
+    send(client, List.of(unwanted.cancellation().withReference("")), key(21));
+    instruct(selling.trade(buyer, "T-3").validUntil(Instant.now().plusSeconds(5)).build());
+    try (var notices = client.notices(seller, 0)) {
+      assertEquals(List.of(ending), notices.next(PATIENCE).endings());
+      Thread.currentThread().interrupt();
+      assertThrows(InterruptedException.class, () -> notices.next(PATIENCE));
+      assertEquals(Ending.Kind.CANCELLED, notices.next(PATIENCE).endings().get(0).kind());
+      assertEquals(Ending.Kind.EXPIRED, notices.next(PATIENCE).endings().get(0).kind());
+    }
+  }
+
+  @Test
+  void aKeyFromAFileIsUnknownUntilItIsRotatedIn(@TempDir Path folder) throws Exception {
+    Path file = folder.resolve("next.key");
+    String printed = devnet.start("tallyrun", "keys", "new", file).inputReader().readLine();
+    SecretKey next = SecretKey.read(file);
+    assertEquals(printed, next.publicKey().toString());
+    Verdict early = client.sign(payment(123, 1), next).thenCompose(client::submit).join();
+    assertEquals("unknown_signer", assertInstanceOf(Verdict.Refused.class, early).code());
+
+    PartyId member = new PartyId(23);
+    ProvenKey proven = client.prove(next, new KeyUse.Signing(member)).join();
+    send(client, List.of(new Transaction.RotateKey(member, proven).withReference("")), key(23));
+    assertEquals(List.of(Outcome.SETTLED), send(client, payment(123, 1), next).outcomes());
+
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+    assertThrows(IOException.class, () -> SecretKey.read(file));
+  }
+
+  @Test
+  void anOutboxPaysOnceForEachNameHoweverOftenItIsAsked(@TempDir Path folder) throws Exception {
+    for (int run = 0; run < 2; run++) {
+      try (Outbox outbox = Outbox.open(folder, client)) {
+        var calls =
+            LongStream.range(0, 60)
+                .mapToObj(n -> outbox.send("../" + n % 20, payment(124, 1 + n % 20), key(24)))
+                .toList();
+        calls.forEach(call -> assertInstanceOf(Verdict.Certified.class, call.join()));
+        failure(IllegalArgumentException.class, outbox.send("../0", payment(124, 2), key(24)));
+        assertThrows(IOException.class, () -> Outbox.open(folder, client));
+      }
+    }
+    assertEquals(LongStream.rangeClosed(1, 20).sum(), paidOutOf(client, 124));
+  }
+
+  @Test
+  void anOutboxSignsAgainOnlyWhatIsProvenToHaveExpired(@TempDir Path folder) throws Exception {
+    Path file = folder.resolve("fee.envelope");
+    Envelope stale;
+    try (Client hasty = devnet.client().lifetime(Duration.ofSeconds(1)).build()) {
+      stale = hasty.sign(payment(125, 7), key(25)).join();
+    }
+    // As if the program had crashed between saving and sending.
+    Files.write(file, stale.bytes());
+    var expired = assertInstanceOf(Verdict.Expired.class, client.lookup(stale).join());
+    assertTrue(devnet.commandLineVerifies(expired.proof()));
+
+    try (Outbox outbox = Outbox.open(folder, client)) {
+      var paid = (Verdict.Certified) outbox.send("fee", payment(125, 7), key(25)).join();
+      assertEquals(paid.envelope(), Envelope.parse(Files.readAllBytes(file)).id());
+    }
+    assertEquals(7, paidOutOf(client, 125));
+  }
+
+  private static Outcome instruct(Instruction instruction) {
+    Signer own = SecretKey.development(instruction.member());
+    return send(client, List.of(instruction.withReference("")), own).outcomes().get(0);
+  }
+}

@@ -1,0 +1,101 @@
+package org.tallyrun;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.tallyrun.Fixtures.failure;
+import static org.tallyrun.Fixtures.key;
+import static org.tallyrun.Fixtures.paidOutOf;
+import static org.tallyrun.Fixtures.payment;
+import static org.tallyrun.Fixtures.send;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client when its own validator dies, lies, or asks who is reading. */
+class FaultsTest {
+  /** The liar picks its forgeries at random, so a test goes on until each check has caught one. */
+  private static final Set<String> REASONS =
+      Set.of(
+          "the answer is about something other than what was asked",
+          "the proof does not lead to the certified root",
+          "too few validators signed",
+          "the signature does not verify");
+
+  private Devnet devnet;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    devnet = new Devnet(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    devnet.close();
+  }
+
+  @Test
+  void paymentsInFlightWhenTheHomeIsKilledSettleOnce() {
+    try (Client client = devnet.client().home(2).build()) {
+      send(client, payment(100, 1), key(0));
+      List<CompletableFuture<Verdict>> verdicts = new ArrayList<>();
+      for (int count = 1; count <= 400; count++) {
+        verdicts.add(client.submit(client.sign(payment(100, 1), key(0)).join()));
+        if (count == 200) {
+          devnet.kill(2);
+        }
+      }
+      verdicts.forEach(verdict -> assertInstanceOf(Verdict.Certified.class, verdict.join()));
+      assertEquals(401, paidOutOf(client, 100));
+    }
+  }
+
+  @Test
+  void withOnlyTheLiarToAskNoFalseResultIsBelieved() throws IOException {
+    devnet.corrupt(0);
+    Set<String> caught = ConcurrentHashMap.newKeySet();
+    List<Entry> entries = List.of(payment(100, 1).get(0), payment(100, 1L << 60).get(0));
+    var builder = Client.builder(devnet.only(0)).timeout(Duration.ofSeconds(3));
+    try (Client honest = Client.builder(devnet.only(1)).timeout(Devnet.PATIENCE).build()) {
+      while (!caught.containsAll(REASONS) && !Thread.currentThread().isInterrupted()) {
+        try (Client client = builder.onForgery(it -> caught.add(it.reason())).build()) {
+          var verdicts =
+              Stream.generate(() -> client.sign(entries, key(0)).thenCompose(client::submit))
+                  .limit(150)
+                  .toList();
+          for (var verdict : verdicts) {
+            if (verdict.join() instanceof Verdict.Certified believed) {
+              var truth = (Verdict.Certified) honest.lookup(believed.envelope()).join();
+              assertEquals(truth.height(), believed.height());
+              assertEquals(truth.firstIndex(), believed.firstIndex());
+              assertEquals(List.of(Outcome.SETTLED, Outcome.INSUFFICIENT_CASH), believed.outcomes());
+            } else {
+              assertInstanceOf(Verdict.Unknown.class, verdict.join());
+            }
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aSignerInJavaMakesThePassesThatAClosedValidatorWants() throws IOException {
+    devnet.closeToStrangers(3);
+    var builder = Client.builder(devnet.only(3)).timeout(Devnet.PATIENCE);
+    try (Client stranger = builder.build();
+        Client party = builder.reader(key(0)).build()) {
+      assertEquals(0, paidOutOf(party, 100));
+      failure(RefusedException.class, stranger.account(new AccountId(100)));
+    }
+  }
+}
