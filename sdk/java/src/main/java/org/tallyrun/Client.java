@@ -35,16 +35,26 @@ public final class Client implements AutoCloseable {
     try {
       JsonNode settings =
           Json.object(
-              "genesis", builder.network.genesis(),
-              "urls", builder.network.validators(),
-              "home", builder.home,
-              "lifetime_ms", builder.lifetime == null ? null : builder.lifetime.toMillis(),
-              "patience_ms", builder.patience == null ? null : builder.patience.toMillis(),
-              "max_age_ms", builder.maxAge == null ? null : builder.maxAge.toMillis(),
-              "authorities", Objects.toString(builder.authorities, null),
-              "reader", reader == null ? null : reader.lend(),
-              "min_height", builder.minHeight,
-              "forgeries", id);
+              "genesis",
+              builder.network.genesis(),
+              "urls",
+              builder.network.validators(),
+              "home",
+              builder.home,
+              "lifetime_ms",
+              builder.lifetime == null ? null : builder.lifetime.toMillis(),
+              "patience_ms",
+              builder.patience == null ? null : builder.patience.toMillis(),
+              "max_age_ms",
+              builder.maxAge == null ? null : builder.maxAge.toMillis(),
+              "authorities",
+              Objects.toString(builder.authorities, null),
+              "reader",
+              reader == null ? null : reader.lend(),
+              "min_height",
+              builder.minHeight,
+              "forgeries",
+              id);
       Bridge.request("open_client", "id", id, "settings", settings);
     } catch (RuntimeException failure) {
       close();
@@ -77,7 +87,8 @@ public final class Client implements AutoCloseable {
     JsonNode usage = Json.writeVariant(use);
     LentSigner lent = new LentSigner(signer);
     JsonNode operation = Json.object("prove", Json.object("usage", usage, "signer", lent.lend()));
-    return operations.start(operation, timeout, List.of(lent), it -> Json.read(it, ProvenKey.class));
+    return operations.start(
+        operation, timeout, List.of(lent), it -> Json.read(it, ProvenKey.class));
   }
 
   /**
@@ -173,7 +184,8 @@ public final class Client implements AutoCloseable {
 
   private <T> CompletableFuture<T> ask(
       String name, Duration within, Function<JsonNode, T> read, Object... namesAndValues) {
-    return operations.start(Json.object(name, Json.object(namesAndValues)), within, List.of(), read);
+    return operations.start(
+        Json.object(name, Json.object(namesAndValues)), within, List.of(), read);
   }
 
   private <T> Follower<T> follower(long follower, String next, Class<T> type) {
@@ -262,7 +274,9 @@ public final class Client implements AutoCloseable {
       return this;
     }
 
-    /** Hears of each false answer. By default it is a warning of the logger {@code org.tallyrun}. */
+    /**
+     * Hears of each false answer. By default it is a warning of the logger {@code org.tallyrun}.
+     */
     public Builder onForgery(Consumer<Forgery> listener) {
       this.onForgery = Objects.requireNonNull(listener);
       return this;

@@ -42,7 +42,14 @@ public record Entry(Transaction transaction, String reference, String toReferenc
       written = Json.writeVariant(transaction);
     }
     return Json.object(
-        "transaction", written, "reference", reference, "to_reference", toReference, "linked", linked);
+        "transaction",
+        written,
+        "reference",
+        reference,
+        "to_reference",
+        toReference,
+        "linked",
+        linked);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

@@ -32,6 +32,10 @@ public final class Follower<T> implements AutoCloseable {
     if (asked == null) {
       asked = ask.apply(within);
     }
+    // A future that is already complete would not look at the flag.
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
     try {
       T item = asked.get();
       asked = null;

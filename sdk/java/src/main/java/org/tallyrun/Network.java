@@ -38,7 +38,9 @@ public final class Network {
     Path file = Files.isDirectory(path) ? path.resolve("network.json") : path;
     JsonNode listing = Json.parse(Files.readAllBytes(file), 0);
     List<URI> validators = new ArrayList<>();
-    listing.required("validators").forEach(it -> validators.add(URI.create(it.path("api").asText())));
+    listing
+        .required("validators")
+        .forEach(it -> validators.add(URI.create(it.path("api").asText())));
     Network network = of(file.resolveSibling(listing.required("genesis").asText()), validators);
     if (!network.id.equals(listing.required("network").asText())) {
       throw new IOException("the genesis is not the one that " + file + " describes");

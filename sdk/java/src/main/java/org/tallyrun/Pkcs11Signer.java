@@ -30,8 +30,7 @@ public final class Pkcs11Signer implements Signer, AutoCloseable {
    */
   public static Pkcs11Signer open(Path module, String token, String key, char[] pin) {
     long id = Bridge.newId();
-    var location =
-        Json.object("module", module.toString(), "token", token, "key", key, "pin", pin);
+    var location = Json.object("module", module.toString(), "token", token, "key", key, "pin", pin);
     String publicKey = Bridge.request("open_token", "id", id, "location", location).asText();
     return new Pkcs11Signer(id, new PublicKey(publicKey));
   }

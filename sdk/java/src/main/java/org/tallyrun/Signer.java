@@ -1,8 +1,8 @@
 package org.tallyrun;
 
 /**
- * Whatever can sign for a party: a {@link SecretKey}, a {@link Pkcs11Signer}, or a class of your own
- * that asks a signing service.
+ * Whatever can sign for a party: a {@link SecretKey}, a {@link Pkcs11Signer}, or a class of your
+ * own that asks a signing service.
  *
  * <p>It is called on the SDK's threads, perhaps on several at once, and may block. Each signature
  * is checked before it is used, so a device that is set to another key is found out at once.

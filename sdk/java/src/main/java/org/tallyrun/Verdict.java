@@ -48,7 +48,8 @@ public sealed interface Verdict {
   }
 
   /**
-   * More validators than can lie have turned it down. That is no proof: a liar may have kept a copy.
+   * More validators than can lie have turned it down. That is no proof: a liar may have kept a
+   * copy.
    *
    * @param code as in the API, such as {@code unknown_signer} or {@code backlog}
    */

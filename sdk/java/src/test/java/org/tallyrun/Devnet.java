@@ -53,7 +53,15 @@ final class Devnet implements AutoCloseable {
   void corrupt(int validator) throws IOException {
     kill(validator);
     Path config = config(validator);
-    start("tallyrun-lab", "validator", config, validator, "--liar", "client-liar", "--gang", validator);
+    start(
+        "tallyrun-lab",
+        "validator",
+        config,
+        validator,
+        "--liar",
+        "client-liar",
+        "--gang",
+        validator);
   }
 
   /** Restarts a validator so that it answers reads from parties only. */

@@ -78,7 +78,8 @@ class FaultsTest {
               var truth = (Verdict.Certified) honest.lookup(believed.envelope()).join();
               assertEquals(truth.height(), believed.height());
               assertEquals(truth.firstIndex(), believed.firstIndex());
-              assertEquals(List.of(Outcome.SETTLED, Outcome.INSUFFICIENT_CASH), believed.outcomes());
+              assertEquals(
+                  List.of(Outcome.SETTLED, Outcome.INSUFFICIENT_CASH), believed.outcomes());
             } else {
               assertInstanceOf(Verdict.Unknown.class, verdict.join());
             }

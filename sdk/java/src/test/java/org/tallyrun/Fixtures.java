@@ -17,7 +17,8 @@ final class Fixtures {
 
   static List<Entry> payment(long from, long cents) {
     var to = new AccountId(4999);
-    var transfer = new Transaction.Transfer(new AccountId(from), to, AssetId.CASH, Amount.of(cents));
+    var transfer =
+        new Transaction.Transfer(new AccountId(from), to, AssetId.CASH, Amount.of(cents));
     return List.of(transfer.withReference("PAY-" + cents));
   }
 
