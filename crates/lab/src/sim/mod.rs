@@ -22,8 +22,7 @@ mod witness;
 mod world;
 
 use std::{
-    cell::Cell,
-    fmt::Display,
+    cell::RefCell,
     num::NonZero,
     ops::Range,
     panic,
@@ -41,7 +40,10 @@ pub use violation::{Promise, Violation};
 
 type Dice = rand_chacha::ChaCha8Rng;
 
-thread_local!(static SEED: Cell<Option<u64>> = const { Cell::new(None) });
+thread_local! {
+    /// The command that repeats what this thread is running, in case it panics.
+    static REPLAY: RefCell<Option<String>> = const { RefCell::new(None) };
+}
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -62,47 +64,53 @@ pub struct Args {
 
 /// Runs the seeds, reports on them, and says whether all passed.
 pub fn run(args: &Args) -> bool {
-    let (report_panic, flags) = (panic::take_hook(), args.flags());
-    let replay = move |seed| format!("replay: tallyrun-lab sim --seeds {seed}{flags} --verbose");
-    let replay_panic = replay.clone();
+    let report_panic = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report_panic(panic);
-        SEED.get()
-            .into_iter()
-            .for_each(|seed| println!("seed {seed}: Panic\n  {}", replay_panic(seed)));
+        REPLAY.take().into_iter().for_each(|replay| println!("Panic\n  {replay}"));
     }));
 
     let Args { options, search, .. } = args;
     if search.adversary {
-        let play = |seed| search::run(seed, options.validators, search, options.verbose);
-        run_seeds(args, play, report_nearest)
-    } else {
-        let explain = |seed, violation| format!("{violation}\n  {}", replay(seed));
-        let play = |seed| episode::run(seed, *options).map_err(|found| explain(seed, found));
-        run_seeds(args, play, report_totals)
+        let play = |seeds| {
+            search::run(seeds, options.validators, search, options.verbose)
+                .map_err(|it| it.to_string())
+        };
+        return run_seeds(args, search::SEEDS_PER_SEARCH, play, report_nearest);
     }
+    let play = |Range { start: seed, .. }| {
+        let replay = format!("replay: tallyrun-lab sim --seeds {seed}{} --verbose", args.flags());
+        REPLAY.set(Some(replay.clone()));
+        episode::run(seed, *options).map_err(|found| format!("seed {seed}: {found}\n  {replay}"))
+    };
+    run_seeds(args, 1, play, report_totals)
 }
 
-fn run_seeds<T: Send, E: Display>(
+/// Plays the seeds in groups that begin at the multiples of `group`, and reports on each by its first.
+fn run_seeds<T: Send>(
     Args { seeds, max_failures, threads, .. }: &Args,
-    play: impl Fn(u64) -> Result<T, E> + Sync,
+    group: u64,
+    play: impl Fn(Range<u64>) -> Result<T, String> + Sync,
     report: fn(&[(u64, T)]),
 ) -> bool {
-    let (began, next, failures) =
-        (Instant::now(), AtomicU64::new(seeds.start), AtomicUsize::new(0));
+    let (began, next) = (Instant::now(), AtomicU64::new(seeds.start / group));
+    let (good_seeds, failures) = (AtomicU64::new(0), AtomicUsize::new(0));
     let work = || {
         let mut passed = Vec::new();
         while failures.load(Ordering::Relaxed) < *max_failures {
-            let seed = next.fetch_add(1, Ordering::Relaxed);
-            if !seeds.contains(&seed) {
+            let first = next.fetch_add(1, Ordering::Relaxed).saturating_mul(group);
+            let (first, end) = (first.max(seeds.start), first.saturating_add(group).min(seeds.end));
+            if first >= end {
                 break;
             }
-            SEED.set(Some(seed));
-            match play(seed) {
-                Ok(summary) => passed.push((seed, summary)),
+            match play(first..end) {
+                Ok(summary) => {
+                    good_seeds.fetch_add(end - first, Ordering::Relaxed);
+                    passed.push((first, summary));
+                }
                 Err(failure) => {
                     failures.fetch_add(1, Ordering::Relaxed);
-                    println!("seed {seed}: {failure}");
+                    println!("{failure}");
                 }
             }
         }
@@ -114,8 +122,8 @@ fn run_seeds<T: Send, E: Display>(
     });
     passed.sort_by_key(|&(seed, _)| seed);
 
-    let failures = failures.into_inner();
-    println!("{} seeds passed and {failures} failed in {:.1?}", passed.len(), began.elapsed());
+    let (good_seeds, failures) = (good_seeds.into_inner(), failures.into_inner());
+    println!("{good_seeds} seeds passed and {failures} failed in {:.1?}", began.elapsed());
     report(&passed);
     failures == 0
 }
@@ -147,7 +155,6 @@ impl Args {
             members,
             ..
         } = self.options;
-        let search::Options { adversary, delta_ms, aim, patience, .. } = self.search;
         let flags = [
             validators.map(|validators| format!(" --validators {validators}")),
             twins.map(|twins| format!(" --twins {twins}")),
@@ -157,8 +164,6 @@ impl Args {
             no_audit.then(|| " --no-audit".into()),
             absence.then(|| " --absence".into()),
             early_absence.then(|| " --early-absence".into()),
-            adversary.then(|| format!(" --adversary --delta-ms {delta_ms} --patience {patience}")),
-            aim.map(|aim| format!(" --aim {aim}")),
         ];
         flags.into_iter().flatten().collect()
     }
@@ -166,13 +171,15 @@ impl Args {
 
 /// Says how near the adversary came to each of its aims.
 fn report_nearest(passed: &[(u64, search::Summary)]) {
-    let total = |of: fn(&search::Summary) -> u64| passed.iter().map(|(_, it)| of(it)).sum::<u64>();
-    let (trials, seconds) = (total(|it| it.trials), total(|it| it.simulated_ms) / 1_000);
-    println!("{trials} strategies tried, {seconds} s simulated");
+    let seconds = passed.iter().map(|(_, it)| it.simulated_ms).sum::<u64>() / 1_000;
+    println!(
+        "{} searches, {seconds} s simulated. The nearest that any came to each aim:",
+        passed.len()
+    );
     for &aim in search::Aim::value_variants() {
         let harms = passed.iter().map(|(seed, summary)| (seed, &summary.nearest));
         if let Some((seed, harm)) = harms.max_by(|a, b| a.1.level(aim).total_cmp(&b.1.level(aim))) {
-            println!("{aim:13}at worst {} (seed {seed})", harm.describe(aim));
+            println!("{aim:13}{} (seeds from {seed})", harm.describe(aim));
         }
     }
 }

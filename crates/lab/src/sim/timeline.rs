@@ -10,6 +10,9 @@ pub struct Timeline {
     pub views: BTreeMap<View, Stay>,
     /// When each honest leader's block first left it.
     pub proposed_ms: HashMap<Digest, u64>,
+    /// When any of them timed out, in which view, and when any asked for batches.
+    pub timeouts: Vec<(u64, View)>,
+    pub fetches_ms: Vec<u64>,
     /// Each honest validator's view, and how many it has left by a TC.
     places: BTreeMap<ValidatorId, (View, u64)>,
 }
@@ -60,12 +63,14 @@ impl Timeline {
             Message::Certificates(shown) => {
                 self.stay(now_ms, view).high_qcs.extend(shown.qc.as_ref().map(|qc| qc.view));
             }
+            Message::FetchBatches(_) => self.fetches_ms.push(now_ms),
             _ => {}
         }
     }
 
     pub fn note_notice(&mut self, now_ms: u64, id: ValidatorId, notice: Notice) {
         if let Notice::TimedOut { view, reason, .. } = notice {
+            self.timeouts.push((now_ms, view));
             self.stay(now_ms, view).timeout.get_or_insert((id, reason));
         }
     }

@@ -24,8 +24,9 @@ const HONEST_VIEW: f64 = 5.5;
 const AFTER_TC: f64 = 2.0;
 const FAULTY_VIEW: f64 = 13.0;
 const REVEALED_QC: f64 = 8.0;
-/// From the end of the view that commits a block until everybody can prove its results.
-const ENDORSEMENTS: f64 = 1.0;
+/// From the end of the view that commits a block until everybody can prove its results. Liars' votes
+/// can end a view while its block is still on its way to some, and then come the endorsements.
+const ENDORSEMENTS: f64 = 2.0;
 /// From a batch's sealing until the leaders have it, with the acknowledgements that they may wait for.
 const BATCH_REACH: f64 = 2.0;
 
@@ -167,25 +168,42 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// An honest view's block commits by its state certificate, unless somebody executes committed
+    /// blocks alone, or times out in a later view before it has endorsed. Then the next view commits it.
     fn commits(&mut self) {
-        let on_commit =
-            self.world.honest().any(|it| it.part.config.execute_on == ExecuteOn::Commit);
-        let links = &self.world.chain.links;
+        let (world, timeline) = (self.world, &self.witness.timeline);
+        let on_commit = world.honest().any(|it| it.part.config.execute_on == ExecuteOn::Commit);
+        // Each request for batches goes to twice as many, and one may be open already.
+        let requests = 2 + (world.cast.committee.max_faulty() + 1).next_power_of_two().ilog2();
         for (view, stay) in self.stays() {
-            let last = if on_commit { view + 1 } else { view };
-            let Some(last) = self.witness.timeline.views.get(&last) else { continue };
+            let height = world.chain.links.partition_point(|link| link.block.view < view);
+            let proves = |it: &Machine| it.answerable_since(Height(height as u64));
+            let proven_ms = world.honest().map(|it| proves(it).unwrap_or(world.now)).max();
+            let proven_ms = proven_ms.unwrap_or_default();
+            let interrupts = |&(at_ms, later): &(u64, View)| later > view && at_ms <= proven_ms;
+            let needs_child = on_commit || timeline.timeouts.iter().any(interrupts);
+            let Some(last) = timeline.views.get(&(view + u64::from(needs_child))) else { continue };
             let are_honest = self.is_honestly_led(stay) && self.is_honestly_led(last);
             let Some(ended_ms) = last.ended_ms.filter(|_| are_honest) else { continue };
-            let height = Height(links.partition_point(|link| link.block.view < view) as u64);
-            let proves = |it: &Machine| it.answerable_since(height).unwrap_or(self.world.now);
-            let took = self.deltas(ended_ms, self.world.honest().map(proves).max().unwrap_or(0));
-            // Blocks that waited for this one are executed first.
-            let waiting = links.iter().take(height.0 as usize).rev();
-            let waiting = waiting.take_while(|it| it.at >= stay.entered_ms).count() as u64;
-            let allowed = ENDORSEMENTS + self.deltas(0, (waiting + 2) * Pace::BRISK.execute_ms);
+
+            let lately = ended_ms.saturating_sub(2 * self.delta_ms as u64)..=proven_ms;
+            let fetching = timeline.fetches_ms.iter().any(|at_ms| lately.contains(at_ms));
+            // Blocks that waited for this one, or for the same batches, are executed first.
+            let waited = |it: &&Link| {
+                let is_done = |machine: &Machine| {
+                    machine.answerable_since(it.block.height).is_some_and(|ms| ms <= ended_ms)
+                };
+                !world.honest().all(is_done)
+            };
+            let blocks =
+                2 + world.chain.links[..height].iter().skip(1).rev().take_while(waited).count();
+            let allowed = ENDORSEMENTS
+                + if fetching { 2.0 * f64::from(requests) } else { 0.0 }
+                + self.deltas(0, blocks as u64 * Pace::BRISK.execute_ms);
+            let took = self.deltas(ended_ms, proven_ms);
             self.harm.note(Aim::CommitGap, took / allowed, || {
                 format!(
-                    "the results of view {view} come {took:.1}Δ after it, of {allowed:.1} allowed"
+                    "results come {took:.1}Δ after view {view} is done, of {allowed:.1} allowed"
                 )
             });
         }

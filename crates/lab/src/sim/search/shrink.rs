@@ -17,6 +17,7 @@ fn simplifications(strategy: &Strategy) -> Vec<Strategy> {
         change(&mut simpler);
         all.extend((simpler != *strategy).then_some(simpler));
     };
+    add(&|it| it.seconds = it.seconds.div_ceil(2));
     for place in 0..strategy.rules.len() {
         add(&|it| drop(it.rules.remove(place)));
     }

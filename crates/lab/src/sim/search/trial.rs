@@ -1,4 +1,4 @@
-//! One trial: a fresh network, the same for all trials of a seed, under one strategy.
+//! One trial: a fresh network, the same for all trials of a search, under one strategy.
 
 use rand::{
     RngExt, SeedableRng,
@@ -23,12 +23,14 @@ use crate::sim::{
 
 /// A network that has not started by then never will.
 const START_MS: u64 = 20_000;
+/// A validator that starts may be unable to lead for so many views after the one that it finds.
+const KEPT_OUT_VIEWS: u64 = 3;
 /// No view may last as long as this many Δ.
 const OVERTIME: u64 = 24;
 /// The load of all honest lanes in a busy network, as bytes for each of a block's, a second.
 const BUSY_BLOCKS_PER_SECOND: f64 = 0.5;
 
-/// What a seed fixes, and no strategy can change.
+/// What a search fixes, and no strategy can change.
 #[derive(Clone, Copy, Debug)]
 pub struct Arena {
     pub seed: u64,
@@ -42,7 +44,7 @@ pub struct Arena {
 impl Arena {
     pub fn draw(seed: u64, validators: Option<u16>, delta_ms: u64, dice: &mut Dice) -> Self {
         // A trial's cost grows with the square of the size.
-        let sizes = [(4, 24), (5, 2), (7, 4), (10, 2)];
+        let sizes = [(4, 20), (5, 2), (7, 6), (10, 4)];
         let &(size, _) = sizes.choose_weighted(dice, |size| size.1).expect("sizes are listed");
         let validators = validators.unwrap_or(size);
         Self { seed, validators, delta_ms, busy: dice.random_ratio(1, 6) }
@@ -55,7 +57,7 @@ impl Arena {
         Ok((self.play(&mut world, strategy)?, world.now))
     }
 
-    fn play(&self, world: &mut World, strategy: &Strategy) -> Checked<Harm> {
+    pub(super) fn play(&self, world: &mut World, strategy: &Strategy) -> Checked<Harm> {
         let first = start(world)?;
         world.run_for(strategy.seconds * 1_000)?;
         // What is under way is waited for until it is plainly too late.
@@ -73,7 +75,7 @@ impl Arena {
         self.stage(cast, strategy, dice)
     }
 
-    fn cast(&self, dice: &mut Dice) -> Cast {
+    pub(super) fn cast(&self, dice: &mut Dice) -> Cast {
         let max_faulty = u64::from(self.validators - 1) / 3;
         // The limits shrink with the network, so that a few liars can fill as much of a block, and
         // of their lanes, as 33 can of those of a network of 100.
@@ -92,7 +94,7 @@ impl Arena {
         cast
     }
 
-    fn stage(&self, cast: Cast, strategy: &Strategy, mut dice: Dice) -> World {
+    pub(super) fn stage(&self, cast: Cast, strategy: &Strategy, mut dice: Dice) -> World {
         let each = cast.genesis.parameters.max_block_work as f64 * BUSY_BLOCKS_PER_SECOND
             / f64::from(self.validators);
         let load = match self.busy {
@@ -119,7 +121,7 @@ impl Arena {
     }
 }
 
-/// Lets the liars loose once all are voting and a block has committed. Returns the next view.
+/// Lets the liars loose once the start-up rule keeps nobody from voting or leading. Returns the next view.
 fn start(world: &mut World) -> Checked<View> {
     let view_if_ready = |world: &World| {
         let statuses = world.machines.iter().map(|it| Some(it.process.as_ref()?.core.status()));
@@ -128,7 +130,9 @@ fn start(world: &mut World) -> Checked<View> {
         views.collect::<Option<Vec<_>>>()?.into_iter().max()
     };
     world.run_until(START_MS, |world| view_if_ready(world).is_some())?;
-    let view = view_if_ready(world);
+    let free = view_if_ready(world).map(|view| view + KEPT_OUT_VIEWS);
+    world.run_until(START_MS, |world| view_if_ready(world) >= free)?;
+    let view = view_if_ready(world).filter(|&view| free.is_some_and(|free| view >= free));
     require!(view.is_some(), Progress, "the network never starts");
     world.gang.iter_mut().for_each(|gang| gang.begin(world.now));
     Ok(view.expect("just checked") + 1)

@@ -1,0 +1,108 @@
+//! Each check catches a fault that is planted for it: a network that breaks one of the assumptions.
+//! The check on ignored votes has its test beside it, in `witness.rs`.
+
+use rand::SeedableRng;
+use tallyrun_protocol::ValidatorId;
+
+use super::{Aim, Harm, catalog::CATALOG, trial::Arena};
+use crate::sim::{
+    Dice,
+    cast::{Cast, Role},
+    gang::{
+        Gang,
+        strategy::{Act, Rule, Strategy, Timing, When, Who},
+    },
+    world::World,
+};
+
+const ARENA: Arena = Arena { seed: 1, validators: 4, delta_ms: 240, busy: false };
+
+fn strategy(rules: &[(Who, &str, Act)]) -> Strategy {
+    let rule = |(from, kind, act): &(Who, &str, Act)| Rule {
+        from: *from,
+        kind: Some(kind.to_string()),
+        act: act.clone(),
+        to: Who::Honest,
+        when: When::default(),
+    };
+    Strategy {
+        seconds: 12,
+        timing: Timing::Even(50),
+        idle: false,
+        rules: rules.iter().map(rule).collect(),
+    }
+}
+
+fn harm(strategy: &Strategy, recast: impl Fn(&mut Cast), restage: impl Fn(&mut World)) -> Harm {
+    let mut dice = Dice::seed_from_u64(ARENA.seed);
+    let mut cast = ARENA.cast(&mut dice);
+    cast.parts.iter_mut().for_each(|part| part.config = Default::default());
+    recast(&mut cast);
+    let mut world = ARENA.stage(cast, strategy, dice);
+    restage(&mut world);
+    ARENA.play(&mut world, strategy).unwrap()
+}
+
+fn assert_breaks(harm: &Harm, aims: &[Aim]) {
+    for &aim in aims {
+        assert!(harm.breaks(aim), "{aim}: only {}", harm.describe(aim));
+    }
+}
+
+/// The adversary may then delay the honest by far more than Δ.
+fn unleash(strategy: &Strategy) -> impl Fn(&mut World) {
+    move |world| {
+        let calm = Strategy { timing: Timing::Even(2), ..strategy.clone() };
+        world.gang = Some(Gang::new(&world.cast, &calm, 5_000, &CATALOG.specimens));
+    }
+}
+
+#[test]
+fn a_network_without_a_planted_fault_breaks_nothing() {
+    let harm = harm(&strategy(&[(Who::Liars, "Proposal", Act::Withhold)]), |_| {}, |_| {});
+    for &aim in <Aim as clap::ValueEnum>::value_variants() {
+        assert!(!harm.breaks(aim), "{}", harm.describe(aim));
+    }
+}
+
+#[test]
+fn late_proposals_fail_honest_turns_and_bench_their_leader() {
+    let late = strategy(&[(Who::Victim(0), "Proposal", Act::Delay(3_000))]);
+    assert_breaks(&harm(&late, |_| {}, unleash(&late)), &[Aim::FailedTurn, Aim::Benched]);
+}
+
+#[test]
+fn late_votes_make_an_honest_view_too_long() {
+    let late = strategy(&[(Who::Honest, "Vote", Act::Delay(2_000))]);
+    assert_breaks(&harm(&late, |_| {}, unleash(&late)), &[Aim::HonestView]);
+}
+
+#[test]
+fn timers_that_are_too_long_make_a_faulty_view_too_long() {
+    let mute = strategy(&[(Who::Liars, "Proposal", Act::Withhold)]);
+    let patient =
+        |cast: &mut Cast| cast.parts.iter_mut().for_each(|it| it.config.max_delay_ms = 2_000);
+    assert_breaks(&harm(&mute, patient, |_| {}), &[Aim::FaultyView]);
+}
+
+#[test]
+fn more_than_f_liars_lead_too_often() {
+    let too_many = |cast: &mut Cast| {
+        cast.parts[0].role = Role::Honest;
+        (1..4).for_each(|id| cast.corrupt(ValidatorId(id), Role::Puppet));
+    };
+    let audit_off = |world: &mut World| world.audit = None;
+    assert_breaks(&harm(&strategy(&[]), too_many, audit_off), &[Aim::Share, Aim::FaultyRun]);
+}
+
+#[test]
+fn late_endorsements_hold_up_the_results() {
+    let late = strategy(&[(Who::Honest, "Endorsement", Act::Delay(1_000))]);
+    assert_breaks(&harm(&late, |_| {}, unleash(&late)), &[Aim::CommitGap]);
+}
+
+#[test]
+fn late_batches_wait_too_long() {
+    let late = strategy(&[(Who::Victim(0), "Batch", Act::Delay(3_000))]);
+    assert_breaks(&harm(&late, |_| {}, unleash(&late)), &[Aim::BatchWait]);
+}
