@@ -33,6 +33,8 @@ pub struct Schedule {
     pub next: [ValidatorId; 2],
     /// The last validator that got its turn by the rotation, which goes on from there.
     pub cursor: ValidatorId,
+    /// How many validators the cursor has skipped in this rotation.
+    pub passed_over: u16,
     /// The last proven validator that was put between two that are not. These have a rotation of their own.
     pub spacer: ValidatorId,
     /// Those whose last turn gave the chain a block.

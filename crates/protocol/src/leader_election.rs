@@ -1,6 +1,6 @@
 //! Who leads: a function of the view and of the hashed fields of the block being extended.
 //!
-//! Validators lead in rotation. Up to f are skipped: those that are absent, and those that have
+//! Validators lead in rotation. Each rotation skips up to f: those that are absent, and those that have
 //! missed a turn. Nothing that one author writes into a block can make an honest validator be either.
 //! Every constant here decides whether a block is valid, so all validators must have the same.
 
@@ -63,21 +63,34 @@ fn draw(committee: &Committee, schedule: &mut Schedule, view: View) -> Validator
     let (skipped, order) = (skipped(committee, schedule), order(committee, view));
     let after = |last: ValidatorId| {
         let place = order.iter().position(|&id| id == last).expect("all are in the order");
-        let lap = order.iter().cycle().skip(place + 1).take(order.len());
-        lap.copied().filter(|id| skipped[id.index()].is_none())
+        order.iter().copied().cycle().skip(place + 1).take(order.len())
     };
-    let next = after(schedule.cursor).next().expect("at most f are skipped");
+    // Who is absent changes from block to block. Liars could keep naming whoever is next, and so skip
+    // every honest validator, unless a whole rotation skips at most f.
+    if view.0.is_multiple_of(SHUFFLE_EVERY_VIEWS) {
+        schedule.passed_over = 0;
+    }
+    let mut passed_over = schedule.passed_over;
+    let leads = |&id: &ValidatorId| {
+        passed_over = if id == order[0] { 0 } else { passed_over };
+        let skips =
+            skipped[id.index()].is_some() && usize::from(passed_over) < committee.max_faulty();
+        passed_over += u16::from(skips);
+        !skips
+    };
+    let next = after(schedule.cursor).find(leads).expect("at most f are skipped");
     // A leader that votes but never proposes shows only by failing. So that such failures do not come
     // in a row, two proven leaders, who are enough for a commit, go between any two that are not.
     let is_proven = |id: &ValidatorId| schedule.proven.contains(*id);
     if !is_proven(&next)
         && !schedule.next.iter().all(is_proven)
-        && let Some(spacer) = after(schedule.spacer).find(is_proven)
+        && let Some(spacer) =
+            after(schedule.spacer).find(|id| is_proven(id) && skipped[id.index()].is_none())
     {
         schedule.spacer = spacer;
         return spacer;
     }
-    schedule.cursor = next;
+    (schedule.cursor, schedule.passed_over) = (next, passed_over);
     next
 }
 

@@ -39,6 +39,11 @@ fn is_faulty(validator: &ValidatorId) -> bool {
     validator.0 % 3 == 1
 }
 
+/// Of mute leaders. Nobody is blamed for the views before the first block.
+fn blamed_turns(leaders: &[ValidatorId]) -> usize {
+    leaders.iter().skip_while(|it| is_faulty(it)).filter(|it| is_faulty(it)).count()
+}
+
 fn faulty(validators: u16) -> Signers {
     (0..validators).map(ValidatorId).filter(is_faulty).collect()
 }
@@ -64,14 +69,14 @@ fn the_leader_that_caused_a_stall_is_not_among_those_who_follow_it() {
 fn mute_leaders_fail_once_each_and_never_twice_before_a_commit() {
     let leaders = play(100, 1_000, |leader, _| (!is_faulty(&leader)).then(Signers::default));
     assert!(leaders[20..].windows(3).all(|run| run.iter().filter(|it| is_faulty(it)).count() < 2));
-    assert_eq!(leaders.iter().filter(|leader| is_faulty(leader)).count(), 33);
+    assert_eq!(blamed_turns(&leaders), 33);
 }
 
 #[test]
 fn a_benched_validator_gets_a_new_chance_now_and_then() {
     let views = 3 * PARDON_EVERY_BLOCKS + 100;
     let leaders = play(10, views, |leader, _| (!is_faulty(&leader)).then(Signers::default));
-    assert_eq!(leaders.iter().filter(|leader| is_faulty(leader)).count(), 3 + 3);
+    assert_eq!(blamed_turns(&leaders), 3 + 3);
 }
 
 #[test]
@@ -96,4 +101,24 @@ fn liars_who_call_the_honest_absent_get_their_third_of_the_turns_and_no_more() {
         let theirs = leaders.iter().filter(|leader| is_faulty(leader)).count();
         assert!(100 * theirs <= 34 * leaders.len(), "{theirs} turns among {validators} validators");
     }
+}
+
+/// Eight blocks in a row make their victims absent. If those are whoever would lead next, the liars
+/// get the next blocks too, and could go on like that for ever.
+#[test]
+fn liars_who_call_the_coming_leaders_absent_get_under_half_of_the_turns() {
+    let committee = Committee::new(&development::genesis(100, 0, Timestamp(0))).unwrap();
+    let first = leader_election::order(&committee, View(0));
+    // Ten in a row, and the others spread out.
+    let places = (0..10).chain((12..100).step_by(4)).chain([99]);
+    let liars: Signers = places.map(|place| first[place]).collect();
+    assert_eq!(liars.count(), 33);
+    let leaders = play(100, SHUFFLE_EVERY_VIEWS - 3, |leader, _| {
+        let coming = first.iter().copied().cycle().skip_while(|&id| id != leader);
+        let victims = coming.filter(|&id| !liars.contains(id)).take(33);
+        Some(if liars.contains(leader) { victims.collect() } else { Signers::default() })
+    });
+    let last = &leaders[leaders.len() - 7 * 67..];
+    let theirs = last.iter().filter(|&&leader| liars.contains(leader)).count();
+    assert!(2 * theirs < last.len(), "{theirs} of the last {} turns", last.len());
 }

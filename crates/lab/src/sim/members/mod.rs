@@ -323,9 +323,12 @@ mod tests {
         let mut world = world();
         world.run_for(START_MS + 5_000).unwrap();
         let began = world.now;
-        for role in [Role::Lead, Role::Standby] {
+        // The first lead's refusal brings a second, a step later.
+        for (role, at) in
+            [(Role::Lead, began), (Role::Lead, began + STEP_MS), (Role::Standby, began)]
+        {
             for validator in 0..4 {
-                let attempt = Attempt { validator, role, began, taken: false };
+                let attempt = Attempt { validator, role, began: at, taken: false };
                 let problem =
                     Problem { code: Code::Backlog, message: "".into(), retry_after_ms: None };
                 let answer = Answer::Other(Reply::Refused(problem));

@@ -2,7 +2,8 @@
 //! The check on ignored votes has its test beside it, in `witness.rs`.
 
 use rand::SeedableRng;
-use tallyrun_protocol::ValidatorId;
+use tallyrun_consensus::leader_election;
+use tallyrun_protocol::{ValidatorId, View};
 
 use super::{Aim, Harm, catalog::CATALOG, trial::Arena};
 use crate::sim::{
@@ -17,10 +18,16 @@ use crate::sim::{
 
 const ARENA: Arena = Arena { seed: 1, validators: 4, delta_ms: 240, busy: false };
 
+/// The liar is silent, or it would pass on what the honest are slow to send.
+fn slow(kind: &str) -> Strategy {
+    strategy(&[(Who::Liars, "", Act::Withhold), (Who::Honest, kind, Act::Delay(2_000))])
+}
+
+/// An empty kind stands for all.
 fn strategy(rules: &[(Who, &str, Act)]) -> Strategy {
     let rule = |(from, kind, act): &(Who, &str, Act)| Rule {
         from: *from,
-        kind: Some(kind.to_string()),
+        kind: (!kind.is_empty()).then(|| kind.to_string()),
         act: act.clone(),
         to: Who::Honest,
         when: When::default(),
@@ -37,6 +44,9 @@ fn harm(strategy: &Strategy, recast: impl Fn(&mut Cast), restage: impl Fn(&mut W
     let mut dice = Dice::seed_from_u64(ARENA.seed);
     let mut cast = ARENA.cast(&mut dice);
     cast.parts.iter_mut().for_each(|part| part.config = Default::default());
+    // The first two leaders miss their turns as the network starts, so the liar is neither.
+    cast.parts.iter_mut().for_each(|part| part.role = Role::Honest);
+    cast.corrupt(leader_election::order(&cast.committee, View(0))[0], Role::Puppet);
     recast(&mut cast);
     let mut world = ARENA.stage(cast, strategy, dice);
     restage(&mut world);
@@ -67,13 +77,16 @@ fn a_network_without_a_planted_fault_breaks_nothing() {
 
 #[test]
 fn late_proposals_fail_honest_turns_and_bench_their_leader() {
-    let late = strategy(&[(Who::Victim(0), "Proposal", Act::Delay(3_000))]);
+    let late = strategy(&[
+        (Who::Liars, "", Act::Withhold),
+        (Who::Victim(2), "Proposal", Act::Delay(2_000)),
+    ]);
     assert_breaks(&harm(&late, |_| {}, unleash(&late)), &[Aim::FailedTurn, Aim::Benched]);
 }
 
 #[test]
 fn late_votes_make_an_honest_view_too_long() {
-    let late = strategy(&[(Who::Honest, "Vote", Act::Delay(2_000))]);
+    let late = slow("Vote");
     assert_breaks(&harm(&late, |_| {}, unleash(&late)), &[Aim::HonestView]);
 }
 
@@ -97,12 +110,12 @@ fn more_than_f_liars_lead_too_often() {
 
 #[test]
 fn late_endorsements_hold_up_the_results() {
-    let late = strategy(&[(Who::Honest, "Endorsement", Act::Delay(1_000))]);
+    let late = slow("Endorsement");
     assert_breaks(&harm(&late, |_| {}, unleash(&late)), &[Aim::CommitGap]);
 }
 
 #[test]
 fn late_batches_wait_too_long() {
-    let late = strategy(&[(Who::Victim(0), "Batch", Act::Delay(3_000))]);
+    let late = slow("Batch");
     assert_breaks(&harm(&late, |_| {}, unleash(&late)), &[Aim::BatchWait]);
 }
