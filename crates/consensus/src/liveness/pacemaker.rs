@@ -9,6 +9,9 @@ use tallyrun_protocol::{Digest, View};
 const ROUNDS: usize = 8;
 /// Liars and lost messages explain this many failed views in a row better than slowness does.
 const FREE_FAILURES: u64 = 3;
+/// A leader waits this long after the last block, so that a fast network does not spend its time on
+/// certificates. The timers allow for it.
+pub const PAUSE_MS: u64 = 25;
 const MAX_DELAY_MS: u64 = 15_000;
 
 #[derive(Default)]
@@ -87,7 +90,7 @@ impl Pacemaker {
     /// The limit on a view: a round trip for the proposal, the grace and a round trip for its
     /// batches, and a delay for the votes.
     pub fn timeout_ms(&self) -> u64 {
-        2 * self.round_trip_ms() + self.grace_ms() + self.delay_ms()
+        PAUSE_MS + 2 * self.round_trip_ms() + self.grace_ms() + self.delay_ms()
     }
 
     /// Longer than a healthy view, so that nothing is sent twice in one. Others rely on it to tell

@@ -72,7 +72,7 @@ pub struct Consensus {
     /// The claim is the view of the signer's highest QC.
     timeouts: Tally<View, View>,
     /// Each sender's last proposals, while their parent or their view is yet to come.
-    parked: BTreeMap<(ValidatorId, vote::Kind), Proposal>,
+    parked: BTreeMap<(ValidatorId, View, Digest), Proposal>,
     /// The valid proposals of each view. On different forks its leader can differ.
     candidates: BTreeMap<(View, Digest), vote::Candidate>,
     /// The last blocks that were handed to execution before their commit, each the parent of the next.

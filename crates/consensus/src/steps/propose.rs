@@ -6,10 +6,8 @@ use tallyrun_protocol::{
 };
 
 use super::{Consensus, vote::Candidate};
-use crate::{Certificates, Message, Misbehaviour, Proposal, Record};
+use crate::{Certificates, Message, Misbehaviour, Proposal, Record, liveness::pacemaker::PAUSE_MS};
 
-/// Keeps a fast network from spending its time on certificates.
-const BUSY_INTERVAL_MS: u64 = 25;
 /// Empty blocks go on, because they move time and carry state certificates.
 const IDLE_INTERVAL_MS: u64 = 200;
 
@@ -96,8 +94,8 @@ impl Consensus {
             return false;
         };
         // The parent's time on its way counts too, as far as its author's clock is right.
-        let left_ms = (parent.time + BUSY_INTERVAL_MS).since(self.now.wall);
-        let ready_ms = (seen_ms + BUSY_INTERVAL_MS).min(self.now.ms.saturating_add(left_ms));
+        let left_ms = (parent.time + PAUSE_MS).since(self.now.wall);
+        let ready_ms = (seen_ms + PAUSE_MS).min(self.now.ms.saturating_add(left_ms));
         if self.may_have_proposed(parent, view) || !self.is_due(ready_ms) {
             return false;
         }

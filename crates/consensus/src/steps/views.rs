@@ -6,7 +6,9 @@ use tallyrun_protocol::{Urgency, ValidatorId, leader_election};
 
 use super::Consensus;
 use crate::{
-    Message, Notice, Timeout, TimeoutReason, liveness::pacemaker::Turn, safety::block_tree::Payload,
+    Message, Notice, Timeout, TimeoutReason,
+    liveness::pacemaker::{PAUSE_MS, Turn},
+    safety::block_tree::Payload,
 };
 
 /// How many near peers are sent each new certificate, in case they lost one of its signatures.
@@ -43,8 +45,10 @@ impl Consensus {
         let (high_qc, leader) = (self.rules.high_qc(), self.leaders.first().copied());
         if self.pacemaker.turn.passed_on.replace(high_qc) != Some(high_qc) {
             let message = Message::Certificates(self.rules.certificates().clone());
+            // A QC that came before our vote goes to all in its place, or the others might get neither.
+            let has_voted = self.voted.as_ref().is_some_and(|it| it.view >= high_qc);
             match leader {
-                Some(leader) if leader != self.me => {
+                Some(leader) if leader != self.me && has_voted => {
                     let to = self.peers.nearest(NEAR_PEERS).into_iter().chain([leader]);
                     self.outbox.send(to, Urgency::Urgent, message);
                 }
@@ -136,7 +140,7 @@ impl Consensus {
             Some(Payload::Partial(it)) => (it.due_ms.min(limit_ms), TimeoutReason::MissingBatches),
             Some(Payload::Invalid) => (0, TimeoutReason::InvalidBatches),
             _ if is_silent => (0, TimeoutReason::LeaderSilent),
-            _ => (started_ms + round_trip_ms, TimeoutReason::NoProposal),
+            _ => (started_ms + round_trip_ms + PAUSE_MS, TimeoutReason::NoProposal),
         })
     }
 

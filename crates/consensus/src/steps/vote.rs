@@ -6,7 +6,7 @@ use tallyrun_protocol::{
 
 use super::Consensus;
 use crate::{
-    Certificates, Evidence, Message, Misbehaviour, Proposal, Record, Tc, Vote,
+    Evidence, Message, Misbehaviour, Proposal, Record, Tc, Vote,
     safety::{block_tree::Node, rules::Rules, verifier::Verified},
 };
 
@@ -14,6 +14,8 @@ use crate::{
 const BLOCKS_PER_TURN: usize = 2;
 /// An early proposal can come before the QC that starts its parent's view.
 const VIEWS_AHEAD: u64 = 2;
+/// Proposals can overtake each other, so those of the sender's last three views may all have to wait.
+const PARKED_PER_SENDER: usize = 3 * BLOCKS_PER_TURN;
 
 /// A valid block, signed by the leader of its view.
 pub struct Candidate {
@@ -23,14 +25,6 @@ pub struct Candidate {
     pub tc: Option<Verified<Tc>>,
     /// Whether its author had already signed another on the same parent.
     pub is_double: bool,
-}
-
-/// A sender has room for one waiting proposal of each kind, so that they may arrive in any order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    Early,
-    Ordinary,
-    Relayed,
 }
 
 impl Consensus {
@@ -56,19 +50,18 @@ impl Consensus {
         self.on_certificates(from, &proposal.certificates)?;
         // The one that this displaces may be its parent.
         self.admit_proposals();
-        let kind = match proposal.certificates == Certificates::default() {
-            _ if proposal.block.author != from => Kind::Relayed,
-            true => Kind::Early,
-            false => Kind::Ordinary,
-        };
-        self.parked.insert((from, kind), proposal);
+        let theirs = self.parked.keys().filter(|key| key.0 == from);
+        if let Some(&oldest) = theirs.rev().nth(PARKED_PER_SENDER - 1) {
+            self.parked.remove(&oldest);
+        }
+        self.parked.insert((from, proposal.block.view, proposal.block.id()), proposal);
         Ok(())
     }
 
     pub(super) fn admit_proposals(&mut self) {
         let root = self.chain.root().view;
         self.parked.retain(|_, proposal| proposal.block.view > root);
-        while let Some(((from, _), proposal)) = self.next_admissible() {
+        while let Some((from, proposal)) = self.next_admissible() {
             let view = proposal.block.view;
             if self.peers[from].bad_proposal != view
                 && let Err(misbehaviour) = self.admit(proposal)
@@ -79,10 +72,13 @@ impl Consensus {
         }
     }
 
-    fn next_admissible(&mut self) -> Option<((ValidatorId, Kind), Proposal)> {
+    fn next_admissible(&mut self) -> Option<(ValidatorId, Proposal)> {
         let (chain, last_view) = (&self.chain, self.rules.view() + VIEWS_AHEAD);
         let ready = |block: &Block| block.view <= last_view && chain.get(block.parent).is_some();
-        self.parked.extract_if(.., |_, parked| ready(&parked.block)).next()
+        self.parked
+            .extract_if(.., |_, parked| ready(&parked.block))
+            .next()
+            .map(|(key, it)| (key.0, it))
     }
 
     /// What is cheap is checked before any signature.

@@ -132,6 +132,8 @@ fn rule_7_each_ancestor_is_tested_on_its_own() {
     s.propose(&b10);
     s.wait(s.status().timeout_ms);
     s.propose_with(&b12, s.certificates(&b10, Some(11)));
+    // If the next leader were silent, we would time out at once.
+    s.show(b12.schedule.next[0].0, Certificates::default());
     s.certify(&b12);
     execute(&mut s, &b10);
     execute(&mut s, &b12);

@@ -3,7 +3,7 @@
 use tallyrun_consensus::{Certificates, Event, Message, TimeoutReason, Vote};
 use tallyrun_protocol::{Block, Digest, Statement, Tip, ValidatorId};
 
-use crate::stage::{DELAY_MS, NOTHING, OTHERS, Stage, sibling};
+use crate::stage::{DELAY_MS, NOTHING, OTHERS, PAUSE_MS, Stage, sibling};
 
 /// Makes `peer` a suspect, by a batch in another's name.
 fn misbehave(s: &mut Stage, peer: u16) {
@@ -100,7 +100,7 @@ fn whoever_enters_a_view_sends_the_leader_the_qc_and_the_block_and_waits_a_round
         s.sent().any(|(to, it)| to.contains(&leader) && matches!(it, Message::Certificates(_)))
     );
     s.transcript();
-    s.wait(2 * DELAY_MS - 1);
+    s.wait(2 * DELAY_MS + PAUSE_MS - 1);
     assert_eq!(s.transcript(), NOTHING);
     s.wait(1);
     assert_eq!(s.timeout_reasons(), [TimeoutReason::NoProposal]);
@@ -115,6 +115,30 @@ fn a_qc_that_we_could_not_form_is_passed_on_to_the_leader() {
     assert!(was_sent(&s, b10.schedule.next[0], &Message::Certificates(s.certificates(&b10, None))));
 }
 
+/// Liars can complete a QC for us alone. The others would then get neither our vote nor the QC.
+#[test]
+fn a_qc_that_comes_before_our_vote_goes_to_everybody_in_its_place() {
+    let mut s = Stage::leading(10);
+    let b10 = s.block(&s.tip, 10);
+    s.hear(1, Message::Blocks { blocks: vec![b10.clone()], qc: Some(s.qc(&b10)) });
+    let shown = Message::Certificates(s.certificates(&b10, None));
+    assert!((1..10).all(|peer| was_sent(&s, ValidatorId(peer), &shown)));
+}
+
+#[test]
+fn a_waiting_proposal_is_not_displaced_by_an_older_one_that_it_has_overtaken() {
+    let mut s = Stage::new();
+    let chain = std::iter::successors(Some(s.tip.clone()), |it| Some(s.block(it, it.view.0 + 1)));
+    let chain = Vec::from_iter(chain.skip(1).take(8));
+    let again = 1 + chain[1..].iter().position(|it| it.author == chain[0].author).unwrap();
+    s.propose(&chain[again]);
+    for block in &chain[..again] {
+        s.propose(block);
+        s.certify(block);
+    }
+    assert!(s.transcript().contains(&format!("vote {}", chain[again].view)));
+}
+
 #[test]
 fn no_timer_runs_while_we_lack_the_block_that_the_leader_must_build_on() {
     let mut s = Stage::new();
@@ -123,7 +147,7 @@ fn no_timer_runs_while_we_lack_the_block_that_the_leader_must_build_on() {
     s.wait(10_000);
     assert_eq!(s.transcript(), NOTHING);
     s.hear(b10.schedule.next[0].0, Message::Blocks { blocks: vec![b10], qc: None });
-    s.wait(2 * DELAY_MS);
+    s.wait(2 * DELAY_MS + PAUSE_MS);
     assert_eq!(s.transcript(), ["commit 9", "timeout 11 qc 10"]);
 }
 

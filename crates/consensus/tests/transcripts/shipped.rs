@@ -6,7 +6,7 @@ use tallyrun_protocol::{
     Urgency, ValidatorId, View,
 };
 
-use crate::stage::{DELAY_MS, NOTHING, OTHERS, Stage, altered, checkpoint};
+use crate::stage::{DELAY_MS, NOTHING, OTHERS, PAUSE_MS, Stage, altered, checkpoint};
 
 /// HotShot#3686, babylon-node#110.
 #[test]
@@ -96,7 +96,7 @@ fn a_qc_or_a_state_certificate_must_be_signed_by_all_whom_it_names() {
     s.propose(&altered(&b10, |block| block.certificate = Some(certificate)));
     assert!(!s.actions.iter().any(|action| matches!(action, Action::Certified(_))));
     assert_eq!(s.suspects(), [b10.author.0]);
-    s.wait(2 * DELAY_MS);
+    s.wait(2 * DELAY_MS + PAUSE_MS);
     assert_eq!(s.transcript(), ["timeout 10 qc 9"]);
 }
 
@@ -209,7 +209,7 @@ fn an_outage_of_an_hour_leaves_the_timers_short() {
     for view in 11..22 {
         s.show(1, s.certificates(&b10, Some(view)));
     }
-    assert_eq!((before_ms, s.status().timeout_ms), (11 * DELAY_MS / 2, before_ms));
+    assert_eq!((before_ms, s.status().timeout_ms), (11 * DELAY_MS / 2 + PAUSE_MS, before_ms));
 }
 
 /// The other half of that: timers must grow when messages really are slow.

@@ -28,6 +28,8 @@ pub const SUBJECT: ValidatorId = ValidatorId(0);
 pub const OTHERS: [u16; 3] = [1, 2, 3];
 /// Δ, as it is by default.
 pub const DELAY_MS: u64 = 240;
+/// How long a leader may pause between blocks.
+pub const PAUSE_MS: u64 = 25;
 pub const NOTHING: [&str; 0] = [];
 
 pub struct Stage {
