@@ -1,19 +1,21 @@
 //! Keeps its own lane as full as an honest author may, with envelopes that no party pays for.
 //!
 //! Its batches are well signed and reach everybody, so ordering sees nothing wrong. The harm is in
-//! what the others spend on checking and storing them.
+//! what the others spend on checking and storing them. As leader it orders the gang's lanes alone, so
+//! that their replays come before the originals, and honest lanes lose the credit for those.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rand::RngExt;
 use tallyrun_consensus::Message;
+use tallyrun_node::Outgoing;
 use tallyrun_protocol::{
     AccountId, AssetId, BatchBody, Content, Digest, Entry, Envelope, Malformed, PartyId, SecretKey,
     Timestamp, Transaction, ValidatorId, development,
 };
 
-use super::{Lie, Rogue};
+use super::{Lie, Rogue, censor::Censor};
 
 const PHASE_MS: u64 = 4_000;
 const BURST_PERIOD_MS: u64 = 50;
@@ -41,6 +43,7 @@ enum Sort {
 pub struct Junk {
     /// Where nobody reads envelopes, as in the simulator, this stands in for all sorts.
     filler: Option<Bytes>,
+    censor: Censor,
     began_ms: Option<u64>,
     next_burst_ms: u64,
     copies: VecDeque<Bytes>,
@@ -49,7 +52,13 @@ pub struct Junk {
 impl Junk {
     pub fn new(envelopes_are_read: bool) -> Self {
         let filler = (!envelopes_are_read).then(|| vec![0xff; 32 << 10].into());
-        Self { filler, began_ms: None, next_burst_ms: 0, copies: VecDeque::new() }
+        Self {
+            filler,
+            censor: Censor::ruthless(),
+            began_ms: None,
+            next_burst_ms: 0,
+            copies: VecDeque::new(),
+        }
     }
 
     /// A forgery is proof against its lane's author, so every second liar sends none.
@@ -90,12 +99,17 @@ impl Junk {
 
 impl Lie for Junk {
     fn hear(&mut self, rogue: &mut Rogue, from: ValidatorId, message: &Message) {
+        self.censor.hear(rogue, from, message);
         if let Message::Batch(batch) = message
             && rogue.honest.contains(&from)
         {
             self.copies.extend(batch.envelopes.iter().cloned());
             self.copies.drain(..self.copies.len().saturating_sub(COPIES_KEPT));
         }
+    }
+
+    fn say(&mut self, rogue: &mut Rogue, honest: Outgoing) {
+        self.censor.say(rogue, honest);
     }
 
     fn submissions(&mut self, rogue: &mut Rogue, room: u64) -> Vec<Bytes> {

@@ -181,10 +181,9 @@ impl Liar {
     pub fn new(kind: Kind, means: Means) -> Self {
         // Where a kind has two ways, the gang shares them out. A liar on its own takes the first.
         let is_second = means.gang.iter().filter(|&&it| it < means.me).count() % 2 == 1;
-        let max_skew_ms = means.genesis.parameters.max_skew_ms;
         let lie: Box<dyn Lie> = match kind {
             Kind::Withholder if is_second => Box::<thrifty::Thrifty>::default(),
-            Kind::TimeBomb if is_second => Box::new(post_dater::PostDater::new(max_skew_ms)),
+            Kind::TimeBomb if is_second => Box::<post_dater::PostDater>::default(),
             Kind::Equivocator => Box::<equivocator::Equivocator>::default(),
             Kind::DoubleVoter => Box::<double_voter::DoubleVoter>::default(),
             Kind::MuteLeader => Box::new(mute::Mute),

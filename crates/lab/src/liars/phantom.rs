@@ -5,14 +5,12 @@
 
 use tallyrun_consensus::Message;
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{Batch, BatchBody, Signature};
+use tallyrun_protocol::{Batch, BatchBody, LaneLimits, Signature};
 
 use super::{Lie, Rogue};
 
 /// Once would do, but for those who restart or clear the lane.
 const PERIOD_MS: u64 = 10_000;
-/// So many batches of the largest size fill a block, but for the room of one.
-const LARGE_BATCHES: usize = 15;
 /// After this many halvings, what is left of a block holds no honest batch.
 const MOST_HALVINGS: usize = 11;
 
@@ -45,10 +43,15 @@ impl Lie for Phantom {
     }
 }
 
-/// In a large gang the last few halve in size, and so fill whatever room the others leave.
+/// As large as a batch and the lane's credit allow. In a gang that can fill a block the last few halve
+/// in size, and so fill whatever room the others leave.
 fn large_size(rogue: &Rogue) -> usize {
-    let smaller = (rogue.accomplices.len() + 1).saturating_sub(LARGE_BATCHES).min(MOST_HALVINGS);
-    let halvings = (rogue.rank() + smaller).saturating_sub(rogue.accomplices.len());
+    let credit = LaneLimits::first(&rogue.parameters, rogue.committee.size()).of(rogue.me);
     let overhead = BatchBody::BASE_WORK + BatchBody::envelope_work(&Default::default());
-    ((BatchBody::MAX_WORK >> halvings) - overhead) as usize
+    let gang = rogue.accomplices.len() + 1;
+    let largest = BatchBody::MAX_WORK.min(credit - overhead - gang as u64);
+    let needed = (rogue.parameters.max_block_work.div_ceil(largest) - 1) as usize;
+    let smaller = gang.saturating_sub(needed).min(MOST_HALVINGS);
+    let halvings = (rogue.rank() + smaller).saturating_sub(rogue.accomplices.len());
+    (largest >> halvings).saturating_sub(overhead) as usize
 }

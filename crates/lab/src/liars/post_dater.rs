@@ -10,16 +10,10 @@ use tallyrun_protocol::{Block, BlockBody, Digest};
 
 use super::{Lie, Rogue};
 
+#[derive(Default)]
 pub struct PostDater {
-    max_skew_ms: u64,
     /// The block that its core proposed, and what went out in its place.
     swapped: Option<(Digest, BlockBody)>,
-}
-
-impl PostDater {
-    pub fn new(max_skew_ms: u64) -> Self {
-        Self { max_skew_ms, swapped: None }
-    }
 }
 
 impl Lie for PostDater {
@@ -28,7 +22,9 @@ impl Lie for PostDater {
             Message::Proposal(proposal) if proposal.block.author == rogue.me => {
                 let block = &proposal.block;
                 self.swapped.take_if(|(meant, _)| *meant != block.id());
-                let time = block.time.max(rogue.now.wall + self.max_skew_ms + 2 * rogue.delta_ms);
+                let time = block
+                    .time
+                    .max(rogue.now.wall + rogue.parameters.max_skew_ms + 2 * rogue.delta_ms);
                 let swap = || (block.id(), BlockBody { time, ..BlockBody::clone(block) });
                 let (_, body) = self.swapped.get_or_insert_with(swap);
                 *proposal = rogue.proposal(body.clone(), proposal.certificates.clone());

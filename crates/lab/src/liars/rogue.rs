@@ -11,8 +11,9 @@ use tallyrun_consensus::{
 use tallyrun_net::{DelayProfile, Delays};
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{
-    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Qc, SecretKey,
-    Statement, Tip, Urgency, ValidatorId, View, bls, development, validity::genesis_block,
+    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Parameters, Qc,
+    SecretKey, Statement, Tip, Urgency, ValidatorId, View, bls, development,
+    validity::genesis_block,
 };
 
 use super::Means;
@@ -22,6 +23,7 @@ const BLOCKS_KEPT: usize = 32;
 pub struct Rogue {
     pub me: ValidatorId,
     pub committee: Arc<Committee>,
+    pub parameters: Parameters,
     pub identity: SecretKey,
     pub scheme: Box<dyn SignatureScheme>,
     pub dice: ChaCha8Rng,
@@ -44,6 +46,7 @@ impl Rogue {
         Self {
             me,
             committee,
+            parameters: genesis.parameters,
             identity: development::validator_keys(me).identity,
             scheme,
             dice: ChaCha8Rng::seed_from_u64(seed),

@@ -114,7 +114,7 @@ impl Memory {
             true => batch.parent,
             false => *self.lane_ends.get(&me).unwrap_or(&Tip::START),
         };
-        parent.batch = *self.stand_ins.get(&parent.batch).unwrap_or(&parent.batch);
+        parent = self.stand_in(parent);
         let mut batch = BatchBody { lane: me, parent, ..batch.clone() };
         while let excess @ 1.. = batch.work().saturating_sub(BatchBody::MAX_WORK) as usize {
             match batch.envelopes.last_mut().filter(|last| last.len() >= excess) {
@@ -134,13 +134,18 @@ impl Memory {
         block.work = parent.work;
         block.cut.resize(parent.cut.len(), Tip::START);
         for (tip, &from) in block.cut.iter_mut().zip(&parent.cut) {
-            tip.batch = *self.stand_ins.get(&tip.batch).unwrap_or(&tip.batch);
+            *tip = self.stand_in(*tip);
             match self.work_between(from, *tip) {
                 Some(work) => block.work = block.work.saturating_add(work),
                 None => *tip = from,
             }
         }
         block
+    }
+
+    fn stand_in(&self, tip: Tip) -> Tip {
+        let forgery = self.stand_ins.get(&tip.batch).and_then(|id| self.batches.get(id));
+        forgery.map_or(tip, Batch::tip)
     }
 
     fn work_between(&self, from: Tip, mut to: Tip) -> Option<u64> {

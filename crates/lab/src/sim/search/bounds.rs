@@ -19,6 +19,9 @@ use crate::sim::{
     world::World,
 };
 
+/// A leader may pause this long between seeing a block and proposing the next.
+const PAUSE_MS: u64 = 25;
+
 // All in Δ.
 const HONEST_VIEW: f64 = 5.5;
 const AFTER_TC: f64 = 2.0;
@@ -119,7 +122,7 @@ impl<'a> Judge<'a> {
                     (Aim::FaultyView, stay.entered_ms, allowed)
                 }
             };
-            let took = self.deltas(began_ms, stay.ended_ms.unwrap_or(self.world.now));
+            let took = self.deltas(began_ms + PAUSE_MS, stay.ended_ms.unwrap_or(self.world.now));
             let account = || format!("view {view} lasts {took:.1}Δ, of {allowed} allowed");
             self.harm.note(aim, took / allowed, account);
         }

@@ -2,8 +2,7 @@
 //! The check on ignored votes has its test beside it, in `witness.rs`.
 
 use rand::SeedableRng;
-use tallyrun_consensus::leader_election;
-use tallyrun_protocol::{ValidatorId, View};
+use tallyrun_protocol::{ValidatorId, View, leader_election};
 
 use super::{Aim, Harm, catalog::CATALOG, trial::Arena};
 use crate::sim::{
