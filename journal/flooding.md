@@ -87,3 +87,9 @@ A flooder that never votes cannot be told from a validator that is catching up, 
 budget of 64 MiB/s and half a core. On one machine 67 validators cannot all afford that: with the flooder's
 votes left out, and the machine full, the chain made 0.7 blocks a second and the p99 was 25,344 ms. We have
 not tried it on separate machines. A voter that asks only for uncommitted batches is served up to the budget too.
+
+## Since then
+
+The rule that a voter is sent no history is gone, since 81242f7. It answered this one script, and the last
+paragraph above shows that a liar only had to stop voting. All queries now share one budget, with a queue for each
+peer ([liveness](liveness.md#what-was-deleted)). The budget is a setting, and validators that share a machine share it too.
