@@ -44,7 +44,8 @@ async fn lie(State(forger): State<Shared>, request: Request, next: Next) -> Resp
     }
     // Any other request goes through: the worst lie is to order an envelope and then deny it.
     let response = next.run(Request::from_parts(head, sent.into())).await;
-    if !["/v1/envelopes", "/v1/accounts", "/v1/blocks"].iter().any(|it| path.starts_with(it)) {
+    let proven = ["/v1/envelopes", "/v1/accounts", "/v1/blocks", "/v1/endings"];
+    if !proven.iter().any(|it| path.starts_with(it)) && !path.ends_with("/notices") {
         return response;
     }
     if let Some(refusal) = with(&forger, refusal) {
@@ -66,6 +67,10 @@ async fn lie(State(forger): State<Shared>, request: Request, next: Next) -> Resp
         None if path.starts_with("/v1/accounts") => {
             format.rewrite(&truth, |read| forger.read(read))
         }
+        None if path.starts_with("/v1/endings") => {
+            format.rewrite(&truth, |notice: Option<_>| forger.notices(Vec::from_iter(notice)).pop())
+        }
+        None if path.ends_with("/notices") => format.rewrite(&truth, |page| forger.notices(page)),
         None => format.rewrite(&truth, |page| forger.page(page)),
     });
     Response::from_parts(head, forged.map_or(truth.into(), Body::from))

@@ -5,11 +5,12 @@ use std::vec;
 use anyhow::Result;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyrun_protocol::{PartyId, development::MEMBERS};
+use tallyrun_protocol::{PartyId, Timestamp, development::MEMBERS};
 
 use super::scenario::Load;
 use crate::{
     market::Market,
+    matched::{Matched, Message},
     trace::{self, Row},
 };
 
@@ -40,7 +41,29 @@ pub fn of_market(load: &Load, accounts: u64, seed: u64) -> Result<Vec<Arrivals>>
         let rows = times.zip(market.of_member(member));
         Box::new(rows.map(|(at_us, transaction)| Row { at_us, transaction })) as Arrivals
     };
-    Ok((0..MEMBERS).map(PartyId).map(of_member).collect())
+    let members = (0..MEMBERS).map(PartyId).map(of_member).collect();
+    Ok(match load.matched {
+        Some(matched) => as_instructions(members, &matched, seed),
+        None => members,
+    })
+}
+
+/// Each trade's later instruction is sent when the trade would have been. A member's rows now come
+/// from every member's trades, so all are drawn beforehand. Their validity counts from time 0.
+fn as_instructions(drawn: Vec<Arrivals>, matched: &Matched, seed: u64) -> Vec<Arrivals> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed.rotate_left(32));
+    let mut members = vec![Vec::<Message>::new(); MEMBERS as usize];
+    for (Row { at_us, transaction }, number) in drawn.into_iter().flatten().zip(0..) {
+        for message in matched.story(transaction, number, &mut rng).ending_at(at_us) {
+            members[message.member.0 as usize].push(message);
+        }
+    }
+    let row = |it: Message| Row { at_us: it.at_us, transaction: it.transaction(Timestamp(0)) };
+    let of_member = |mut messages: Vec<Message>| {
+        messages.sort_by_key(|message| message.at_us);
+        Box::new(messages.into_iter().map(row)) as Arrivals
+    };
+    members.into_iter().map(of_member).collect()
 }
 
 fn moments(second: u64, count: u64, rng: &mut ChaCha8Rng) -> vec::IntoIter<u64> {

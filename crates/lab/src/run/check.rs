@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    AccountId, CertifiedBlock, Digest, Envelope, EnvelopeResult, Height, Outcome, PartyId,
-    PublicKey,
+    AccountId, CertifiedBlock, Digest, End as InstructionEnd, Envelope, EnvelopeResult, Height,
+    Notice, Outcome, PartyId, PublicKey, Transaction,
     api::Receipt,
     development::{ISSUER, MEMBERS, party_key},
 };
@@ -49,6 +49,10 @@ pub struct Checker<'a> {
     met: HashSet<Digest>,
     reads: BTreeMap<Height, Vec<&'a Read>>,
     read_accounts: HashSet<AccountId, foldhash::fast::FixedState>,
+    /// Accepted by a member, and not yet met in the chain.
+    notices: HashSet<(Height, Digest)>,
+    /// The number of each member's next notice.
+    numbers: HashMap<PartyId, u64>,
     checkpoints: Vec<Digest>,
     anchor: Option<(Height, Digest)>,
     violations: Violations,
@@ -70,6 +74,8 @@ impl<'a> Checker<'a> {
             met: HashSet::new(),
             read_accounts: reads.values().flatten().map(|read| read.account).collect(),
             reads,
+            notices: record.notices.iter().copied().collect(),
+            numbers: HashMap::new(),
             checkpoints: Vec::new(),
             anchor: None,
             violations: Violations::default(),
@@ -92,6 +98,11 @@ impl<'a> Checker<'a> {
             self.violations.add(P2, format_args!("block {height}: {error}"));
         }
         self.checkpoints.push(id);
+        let entries = block.envelopes.iter().flat_map(|envelope| &envelope.content().entries);
+        let steps = entries.filter(|it| {
+            matches!(it.transaction, Transaction::Instruct(_) | Transaction::Cancel(_))
+        });
+        self.model.begin_block(checkpoint.time, steps.count());
         let mut first_index = 0;
         for (envelope, result) in block.executed() {
             let count = envelope.content().entries.len();
@@ -107,7 +118,44 @@ impl<'a> Checker<'a> {
             self.execute(&signers, envelope, result, height);
             first_index += count as u32;
         }
+        self.check_notices(&block.notices, height, id);
         self.check_reads(height, id);
+    }
+
+    fn check_notices(&mut self, notices: &[Notice], height: Height, checkpoint: Digest) {
+        for notice in notices {
+            if self.notices.remove(&(height, notice.leaf())) {
+                self.anchor = Some((height, checkpoint));
+            }
+            let next = self.numbers.entry(notice.member).or_default();
+            if notice.number != *next
+                || notice.endings.iter().any(|it| it.instruction.member != notice.member)
+            {
+                self.violations
+                    .add(P2, format_args!("block {height} misnumbers or misdirects a notice"));
+            }
+            *next = notice.number + 1;
+        }
+        let endings = notices.iter().flat_map(|notice| &notice.endings).copied();
+        if self.depth == Depth::Replay {
+            if !endings.eq(self.model.end_block()) {
+                self.violations.add(
+                    P2,
+                    format_args!("block {height} ends other instructions than it serially does"),
+                );
+            }
+            return;
+        }
+        for ending in endings {
+            let other = match ending.end {
+                InstructionEnd::Settled { other_account, .. } => other_account,
+                _ => ending.instruction.account,
+            };
+            if [ending.instruction.account, other].iter().any(|it| self.read_accounts.contains(it))
+            {
+                self.model.follow_ending(ending);
+            }
+        }
     }
 
     fn check_envelope(
@@ -132,7 +180,7 @@ impl<'a> Checker<'a> {
         let Some(sent) = sent else {
             let member = signers.iter().find(|signer| signer.0 < MEMBERS);
             let ours = member.is_none_or(|member| self.record.members.contains(member));
-            if ours && result.outcomes.contains(&Outcome::Settled) {
+            if ours && result.outcomes.iter().any(|outcome| !outcome.is_failure()) {
                 broke(P7, format_args!("moved assets, but no member sent it"));
             }
             return;
@@ -172,10 +220,16 @@ impl<'a> Checker<'a> {
         let executed = envelope.content().entries.iter().zip(&result.outcomes);
         for ((entry, &outcome), index) in executed.zip(result.first_index..) {
             if self.depth == Depth::Replay {
-                let serial = self.model.execute(signers, &entry.transaction);
+                let serial = self.model.execute_at(signers, &entry.transaction, index);
                 if serial != outcome {
                     let what = format_args!("{height}:{index} is {outcome}, but serially {serial}");
                     self.violations.add(P2, what);
+                }
+            } else if let (Outcome::Pending, Transaction::Instruct(it)) =
+                (outcome, &entry.transaction)
+            {
+                if self.read_accounts.contains(&it.account) {
+                    self.model.follow_pending(**it);
                 }
             } else if outcome == Outcome::Settled {
                 let was_read = |account| self.read_accounts.contains(&account);
@@ -238,6 +292,19 @@ impl<'a> Checker<'a> {
                 let what = format_args!("{what}, but its member never got a proof");
                 self.violations.add(P5, what);
             }
+        }
+        if let Some((height, _)) =
+            self.notices.iter().filter(|(at, _)| whole || *at <= reached).min()
+        {
+            let what = format_args!("a member accepted a notice that block {height} does not hold");
+            self.violations.add(P7, what);
+        }
+        if self.record.unended > 0 {
+            let what = format_args!(
+                "members never learnt the end of {} instructions",
+                self.record.unended
+            );
+            self.violations.add(P5, what);
         }
         for (validator, said) in &self.record.last_words {
             if let Err(why) = said {

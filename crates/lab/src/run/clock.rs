@@ -6,20 +6,25 @@ use tallyrun_protocol::Timestamp;
 use tokio::time::{Instant, sleep_until};
 
 #[derive(Clone, Copy, Debug)]
-pub struct Clock(Instant);
+pub struct Clock(Instant, Timestamp);
 
 impl Clock {
     pub fn starting_now() -> Self {
-        Self(Instant::now())
+        Self(Instant::now(), timestamp(SystemTime::now()))
     }
 
     /// The start may be past, even before this machine booted.
     pub fn starting_at(start: SystemTime) -> Self {
         let now = Instant::now();
-        Self(match start.elapsed() {
+        let instant = match start.elapsed() {
             Ok(since) => now.checked_sub(since).unwrap_or(now),
             Err(ahead) => now + ahead.duration(),
-        })
+        };
+        Self(instant, timestamp(start))
+    }
+
+    pub fn start(self) -> Timestamp {
+        self.1
     }
 
     /// Zero until the start.

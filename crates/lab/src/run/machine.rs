@@ -130,6 +130,8 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
         members: members.iter().map(|member| member.id).collect(),
         sent: Vec::new(),
         reads: mem::take(&mut *readers.reads.lock()),
+        notices: Vec::new(),
+        unended: 0,
         outages_us: history.outages_us,
         healings_us: history.healings_us,
         backlogs_us: watched.backlogs_us,
@@ -138,6 +140,8 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     for member in &members {
         let mut diary = mem::take(&mut *member.diary.lock());
         record.sent.append(&mut diary.sent);
+        record.notices.append(&mut diary.notices);
+        record.unended += diary.endings.open();
         findings.add_member(member.id, diary);
     }
 

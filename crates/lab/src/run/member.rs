@@ -14,7 +14,8 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tallyrun_client::{Answer, Client, Config, Failure, Observation, Question, Verdict, now};
 use tallyrun_protocol::{
-    AccountId, Digest, Entry, Envelope, Outcome, PartyId, ValidatorId, api::Fate,
+    AccountId, Digest, Entry, Envelope, Height, Outcome, PartyId, Transaction, ValidatorId,
+    api::Fate,
 };
 use tokio::task::JoinSet;
 
@@ -22,6 +23,7 @@ use super::{
     arrivals::Arrivals,
     context::Run,
     distance,
+    endings::{self, Answered, Endings},
     histogram::Histogram,
     model,
     plan::Plan,
@@ -62,6 +64,9 @@ pub struct Diary {
     pub gathering: Histogram,
     /// From the intended time to the first honest receipt.
     pub receipts: Histogram,
+    pub endings: Endings,
+    /// The height and the hash of each.
+    pub notices: Vec<(Height, Digest)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -108,15 +113,24 @@ impl Member {
         let single = self.run.plan.scenario.load.one_per_envelope;
         let (gather_us, most) = if single { (0, 1) } else { (GATHER_US, MOST_ENTRIES) };
         let (mut arrivals, mut in_flight, mut nonce) = (arrivals.peekable(), JoinSet::new(), 0);
+        let matched = self.run.plan.scenario.load.matched;
+        let following = matched.map(|_| tokio::spawn(self.clone().follow_notices()));
+        let mut valid_until = now();
         while let Some(first) = arrivals.peek() {
             let closes_us = first.at_us + gather_us;
             self.run.clock.reach(closes_us).await;
             // An entry's reference is its intended time, so the chain itself tells it.
             let due = std::iter::from_fn(|| arrivals.next_if(|row| row.at_us <= closes_us));
-            let entries =
+            let mut entries =
                 Vec::from_iter(due.take(most).map(|row| {
                     Entry::new(row.transaction).with_reference(reference::of(row.at_us))
                 }));
+            for entry in &mut entries {
+                if let Transaction::Instruct(instruction) = &mut entry.transaction {
+                    instruction.valid_until = self.run.clock.start() + instruction.valid_until.0;
+                    valid_until = valid_until.max(instruction.valid_until);
+                }
+            }
             self.offer(&entries);
             let expiry = now() + LIFETIME.as_millis() as u64;
             let envelope = self.run.keyring.seal(self.id, expiry, nonce, entries);
@@ -126,6 +140,29 @@ impl Member {
             tokio::task::consume_budget().await;
         }
         in_flight.join_all().await;
+        // The last instructions may have yet to expire.
+        let last_call = valid_until.max(now()) + LAST_CALL.as_millis() as u64;
+        while self.diary.lock().endings.open() > 0 && now() < last_call {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        following.inspect(|task| task.abort());
+    }
+
+    async fn follow_notices(self: Arc<Self>) {
+        let mut follower = self.client.notices(self.id, 0);
+        loop {
+            let Ok(certified) = follower.next(LIFETIME).await else {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            let (now_us, leaf) = (self.run.clock.now_us(), certified.notice.leaf());
+            let mut diary = self.diary.lock();
+            diary.notices.push((certified.height(), leaf));
+            for ending in &certified.notice.endings {
+                let answered = diary.endings.notice(&ending.instruction, ending.end, now_us);
+                diary.count(answered);
+            }
+        }
     }
 
     fn offer(&self, entries: &[Entry]) {
@@ -133,9 +170,11 @@ impl Member {
         entries.iter().for_each(|entry| {
             diary.tallies[second(reference::number(&entry.reference))].offered += 1
         });
-        if let Some(leg) = model::legs(&entries[0].transaction).next() {
-            self.latest_account.store(leg.from.0, Relaxed);
-        }
+        let account = match &entries[0].transaction {
+            Transaction::Instruct(instruction) => Some(instruction.account),
+            payment => model::legs(payment).next().map(|leg| leg.from),
+        };
+        account.inspect(|account| self.latest_account.store(account.0, Relaxed));
     }
 
     async fn see_through(self: Arc<Self>, envelope: Envelope) {
@@ -190,6 +229,14 @@ impl Member {
 }
 
 impl Diary {
+    fn count(&mut self, answered: Option<Answered>) {
+        if let Some(Answered { intended_us, wait_us, settled }) = answered {
+            let tally = &mut self.tallies[second(intended_us)];
+            tally.waits.record(wait_us);
+            tally.settled += u64::from(settled);
+        }
+    }
+
     fn enter(
         &mut self,
         sent: Sent,
@@ -200,14 +247,22 @@ impl Diary {
     ) {
         for (position, entry) in entries.iter().enumerate() {
             let intended_us = reference::number(&entry.reference);
+            let answered = outcomes.get(position).and_then(|&outcome| match &entry.transaction {
+                Transaction::Instruct(instruction) if !outcome.is_failure() => self
+                    .endings
+                    .outcome(instruction, endings::Heard { intended_us, outcome, at_us: now_us }),
+                _ => {
+                    let (wait_us, settled) = (now_us - intended_us, outcome == Outcome::Settled);
+                    Some(Answered { intended_us, wait_us, settled })
+                }
+            });
+            self.count(answered);
             let tally = &mut self.tallies[second(intended_us)];
             match sent.end {
-                End::Certified { .. } => tally.waits.record(now_us - intended_us),
                 End::Refused => tally.refused += 1,
                 End::Expired => tally.expired += 1,
-                End::Unanswered => {}
+                End::Certified { .. } | End::Unanswered => {}
             }
-            tally.settled += u64::from(outcomes.get(position) == Some(&Outcome::Settled));
             tally.refused_once += u64::from(refused);
             self.gathering.record(sent.sent_us - intended_us);
             if let Some(committed_us) = sent.committed_us {

@@ -11,6 +11,7 @@ mod clock;
 mod context;
 mod distance;
 mod emulator;
+mod endings;
 mod expect;
 mod faults;
 mod findings;
@@ -245,6 +246,10 @@ pub fn merge(MergeArgs { findings, out }: MergeArgs) -> Result<bool> {
 impl Common {
     /// By member. A trace sets the scenario's length.
     fn arrivals(&self, scenario: &mut Scenario, seed: u64) -> Result<Vec<Arrivals>> {
+        ensure!(
+            scenario.load.matched.is_none() || self.trace.is_none() && !self.committed,
+            "a trace cannot hold instructions, so --trace and --committed need a load without them"
+        );
         let Some(rows) = self.trace.as_deref().map(trace::read).transpose()? else {
             return arrivals::of_market(&scenario.load, scenario.network.accounts, seed);
         };

@@ -1,6 +1,8 @@
-//! The checker's own serial model of transfers, trades and sweeps on the development genesis.
+//! The checker's own serial model of payments and instructions on the development genesis.
 //!
 //! It shares no code with the ledger, and holds only the balances that have been touched.
+
+mod instructions;
 
 use std::collections::HashMap;
 
@@ -10,10 +12,13 @@ use tallyrun_protocol::{
     development::{MARKET_ACCOUNTS, MEMBERS, SECURITIES, VENUE},
 };
 
+use self::instructions::Instructions;
+
 pub struct Model {
     accounts: u64,
-    /// By `account * (SECURITIES + 1) + asset`.
+    /// With what is held, by `account * (SECURITIES + 1) + asset`.
     balances: HashMap<u64, u64, FixedState>,
+    instructions: Instructions,
 }
 
 /// One debit and its credit.
@@ -26,7 +31,7 @@ pub struct Leg {
     pub amount: Option<u64>,
 }
 
-/// Empty for upkeep, which no member of the lab sends.
+/// Empty for instructions, and for upkeep, which no member of the lab sends.
 pub fn legs(transaction: &Transaction) -> impl Iterator<Item = Leg> + Clone + use<> {
     let leg = |from, to, asset, amount| Some(Leg { from, to, asset, amount });
     let legs = match *transaction {
@@ -44,10 +49,24 @@ pub fn legs(transaction: &Transaction) -> impl Iterator<Item = Leg> + Clone + us
 
 impl Model {
     pub fn new(accounts: u64) -> Self {
-        Self { accounts, balances: HashMap::default() }
+        Self { accounts, balances: HashMap::default(), instructions: Instructions::default() }
     }
 
-    pub fn execute(&mut self, signers: &[PartyId], transaction: &Transaction) -> Outcome {
+    /// `index` is the transaction's in its block.
+    pub fn execute_at(
+        &mut self,
+        signers: &[PartyId],
+        transaction: &Transaction,
+        index: u32,
+    ) -> Outcome {
+        match transaction {
+            Transaction::Instruct(instruction) => self.instruct(signers, **instruction, index),
+            Transaction::Cancel(cancellation) => self.cancel(signers, **cancellation, index),
+            payment => self.execute(signers, payment),
+        }
+    }
+
+    fn execute(&mut self, signers: &[PartyId], transaction: &Transaction) -> Outcome {
         let legs = legs(transaction);
         let by_venue = matches!(transaction, Transaction::Trade { .. }) && signers.contains(&VENUE);
         let signed = |leg: Leg| by_venue || signers.contains(&PartyId(leg.from.0 % MEMBERS));
@@ -60,21 +79,26 @@ impl Model {
         if legs.clone().next().is_none() || !legs.clone().all(signed) {
             return Outcome::Unauthorized;
         }
-        let short = |leg: &Leg| leg.amount.unwrap_or(0) > self.balance(leg.from, leg.asset);
-        match legs.clone().find(short) {
-            Some(Leg { asset: AssetId::CASH, .. }) => Outcome::InsufficientCash,
-            Some(_) => Outcome::InsufficientSecurities,
-            None => {
-                legs.for_each(|leg| self.post(leg));
-                Outcome::Settled
-            }
-        }
+        self.shortfall(legs.clone()).unwrap_or_else(|| {
+            legs.for_each(|leg| self.post(leg));
+            Outcome::Settled
+        })
+    }
+
+    /// The outcome, if one of the legs cannot be paid.
+    fn shortfall(&self, mut legs: impl Iterator<Item = Leg>) -> Option<Outcome> {
+        let short =
+            legs.find(|leg| leg.amount.unwrap_or(0) > self.available(leg.from, leg.asset))?;
+        Some(match short.asset {
+            AssetId::CASH => Outcome::InsufficientCash,
+            _ => Outcome::InsufficientSecurities,
+        })
     }
 
     /// Moves without any check. The sums wrap, so that one who posts only the legs that touch some
     /// accounts still has those right, unless something is swept into them.
     pub fn post(&mut self, Leg { from, to, asset, amount }: Leg) {
-        let amount = amount.unwrap_or_else(|| self.balance(from, asset));
+        let amount = amount.unwrap_or_else(|| self.available(from, asset));
         for (account, change) in [(from, amount.wrapping_neg()), (to, amount)] {
             let balance =
                 self.balances.entry(key(account, asset)).or_insert(opening(account, asset));
@@ -85,12 +109,22 @@ impl Model {
     pub fn account(&self, id: AccountId) -> Option<Account> {
         let holding = |asset| Holding { asset, amount: self.balance(id, asset) };
         let holdings = (0..=SECURITIES).map(AssetId).map(holding).filter(|held| held.amount > 0);
+        let on_hold = |asset| Holding { asset, amount: self.on_hold(id, asset) };
+        let held = (0..=SECURITIES).map(AssetId).map(on_hold).filter(|held| held.amount > 0);
         (id.0 < self.accounts).then(|| Account {
             member: PartyId(id.0 % MEMBERS),
             frozen: false,
             holdings: holdings.collect(),
-            held: Vec::new(),
+            held: held.collect(),
         })
+    }
+
+    fn on_hold(&self, account: AccountId, asset: AssetId) -> u64 {
+        self.instructions.held.get(&key(account, asset)).copied().unwrap_or(0)
+    }
+
+    fn available(&self, account: AccountId, asset: AssetId) -> u64 {
+        self.balance(account, asset).wrapping_sub(self.on_hold(account, asset))
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> u64 {

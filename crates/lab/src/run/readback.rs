@@ -55,7 +55,8 @@ pub async fn check(
 
 fn highest(record: &Record) -> Height {
     let reads = record.all_reads().map(|read| read.height);
-    record.sent.iter().flat_map(Sent::heights).chain(reads).max().unwrap_or_default()
+    let notices = record.notices.iter().map(|&(height, _)| height);
+    record.sent.iter().flat_map(Sent::heights).chain(reads).chain(notices).max().unwrap_or_default()
 }
 
 /// Fetches several stretches at once, as the source may be far away, and hands them on in order.

@@ -15,6 +15,10 @@ pub struct Record {
     pub members: Vec<PartyId>,
     pub sent: Vec<Sent>,
     pub reads: Vec<Read>,
+    /// The height and the hash of each notice that a member accepted.
+    pub notices: Vec<(Height, Digest)>,
+    /// How many instructions were kept, but their members never learnt how they ended.
+    pub unended: usize,
     /// When the lab had left no quorum standing.
     pub outages_us: Vec<Range<u64>>,
     /// When each partition healed.

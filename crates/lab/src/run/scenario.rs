@@ -10,7 +10,7 @@ use tallyrun_protocol::Genesis;
 use toml::{Table, Value};
 
 use super::{emulator::Packets, expect::Expectation};
-use crate::liars::Kind;
+use crate::{liars::Kind, matched::Matched};
 
 /// What `--small` changes, before the scenario's own `[small]` table.
 const SMALL: &str = "network = { validators = 4, accounts = 10_000 }\nload = { rate = 200 }";
@@ -57,6 +57,8 @@ pub struct Load {
     pub seconds: u64,
     #[serde(default)]
     pub one_per_envelope: bool,
+    /// If present, each trade is sent as two instructions. The rate still counts it once.
+    pub matched: Option<Matched>,
     /// How long a member goes on offering an envelope that is refused. By default until it expires.
     pub patience: Option<f64>,
     #[serde(default, rename = "phase")]
@@ -182,6 +184,9 @@ pub struct Overrides {
     /// Give each transaction an envelope, and so signatures, of its own.
     #[arg(long)]
     pub one_per_envelope: bool,
+    /// Send each trade as two instructions, as the scenario `matched` does.
+    #[arg(long)]
+    pub matched: bool,
     /// Change every validator's configuration, as in `--set execution.threads=4`.
     #[arg(long, value_name = "KEY=VALUE")]
     pub set: Vec<Table>,
@@ -226,6 +231,7 @@ impl Scenario {
         overrides.set.iter().for_each(|setting| overlay(&mut network.config, setting));
         load.rate = overrides.rate.unwrap_or(load.rate);
         load.one_per_envelope |= overrides.one_per_envelope;
+        load.matched = load.matched.or(overrides.matched.then(Matched::default));
         if !overrides.liars.is_empty() {
             self.liars = Some(Liars { who: Who::Third, kinds: overrides.liars.clone() });
         }
@@ -238,6 +244,9 @@ impl Scenario {
 
     pub fn set_length(&mut self, seconds: u64) {
         let scale = (seconds as f64 / self.load.seconds as f64).min(1.0);
+        if let Some(Matched { all_expire_at: Some(at), .. }) = &mut self.load.matched {
+            *at *= scale;
+        }
         self.load.seconds = seconds;
         for Fault { at, lasts, .. } in &mut self.faults {
             (*at, *lasts) = (*at * scale, lasts.map(|lasts| lasts * scale));

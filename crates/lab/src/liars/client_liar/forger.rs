@@ -2,9 +2,9 @@
 
 use rand::RngExt;
 use tallyrun_protocol::{
-    AccountId, AssetId, CertifiedAccount, CertifiedBlock, CertifiedResult, Checkpoint,
-    CheckpointProof, Digest, EnvelopeResult, ExpiryStatement, Height, Holding, Outcome,
-    StateCertificate, Timestamp, ValidatorId,
+    AccountId, AssetId, CertifiedAccount, CertifiedBlock, CertifiedNotice, CertifiedResult,
+    Checkpoint, CheckpointProof, Digest, End, EnvelopeResult, ExpiryStatement, Height, Holding,
+    Outcome, StateCertificate, Timestamp, ValidatorId,
     api::{Fate, Receipt},
     results_tree,
 };
@@ -19,11 +19,12 @@ pub struct Forger {
     result: Option<Box<CertifiedResult>>,
     reads: Vec<CertifiedAccount>,
     block: Option<CertifiedBlock>,
+    notice: Option<CertifiedNotice>,
 }
 
 impl Forger {
     pub fn new(rogue: Rogue) -> Self {
-        Self { rogue, result: None, reads: Vec::new(), block: None }
+        Self { rogue, result: None, reads: Vec::new(), block: None, notice: None }
     }
 
     pub fn fate(&mut self, truth: Fate, (envelope, expiry): (Digest, Timestamp)) -> Fate {
@@ -108,6 +109,29 @@ impl Forger {
                 self.certify(&mut forged.proof, |it| {
                     (it.results_root, it.state_root) = (root, state)
                 });
+            }
+        }
+        page
+    }
+
+    pub fn notices(&mut self, mut page: Vec<CertifiedNotice>) -> Vec<CertifiedNotice> {
+        // With nothing to tell, it tells of an earlier one: perhaps another member's.
+        let Some(forged) = page.first_mut() else { return Vec::from_iter(self.notice.clone()) };
+        let earlier = self.notice.replace(forged.clone());
+        match (self.rogue.dice.random_range(0..8), earlier) {
+            (0, Some(earlier)) if earlier.notice != forged.notice => *forged = earlier,
+            (1, _) => drop(page.remove(0)),
+            (2, _) => page.clear(),
+            (3, _) => drop(forged.notice.endings.pop()),
+            (choice, _) => {
+                for ending in &mut forged.notice.endings {
+                    let is_settled = matches!(ending.end, End::Settled { .. });
+                    let settled = End::Settled { index: 0, other_account: AccountId(0) };
+                    ending.end = if is_settled { End::Expired } else { settled };
+                }
+                if let Some(root) = forged.path.root(forged.notice.leaf()).filter(|_| choice != 4) {
+                    self.certify(&mut forged.proof, |it| it.results_root = root);
+                }
             }
         }
         page

@@ -1,8 +1,8 @@
 //! Each test plants one fault in an honest history, and expects the checker to name the promise.
 
 use tallyrun_protocol::{
-    Aggregate, AssetId, Checkpoint, CheckpointProof, Entry, StateCertificate, Timestamp,
-    Transaction, ValidatorId, bls, development::opening_account,
+    Aggregate, AssetId, Checkpoint, CheckpointProof, Ending, Entry, Instruction, Side,
+    StateCertificate, Timestamp, ValidatorId, bls, development::opening_account,
 };
 
 use super::*;
@@ -16,6 +16,7 @@ struct History {
     chain: Vec<CertifiedBlock>,
     record: Record,
     cut_short: Option<String>,
+    next_notices: Vec<Notice>,
 }
 
 fn payment(nonce: u64) -> Envelope {
@@ -28,7 +29,8 @@ fn payment(nonce: u64) -> Envelope {
 impl History {
     fn honest() -> Self {
         let record = Record { members: vec![PartyId(20)], ..Record::default() };
-        let mut history = Self { chain: Vec::new(), record, cut_short: None };
+        let mut history =
+            Self { chain: Vec::new(), record, cut_short: None, next_notices: Vec::new() };
         for nth in 1..=3 {
             history.send(nth, Outcome::Settled);
         }
@@ -66,6 +68,7 @@ impl History {
     }
 
     fn commit(&mut self, envelope: Envelope, outcome: Outcome) -> &CertifiedBlock {
+        let notices = std::mem::take(&mut self.next_notices);
         let (outcomes, created) = (vec![outcome], Vec::new());
         let results = vec![EnvelopeResult {
             envelope: envelope.id(),
@@ -79,7 +82,7 @@ impl History {
             block: Digest::ZERO,
             time: Timestamp(0),
             work: 0,
-            results_root: tallyrun_protocol::results_tree(&results, &[]).root(),
+            results_root: tallyrun_protocol::results_tree(&results, &notices).root(),
             state_root: Digest::ZERO,
             previous: self.chain.last().map_or(Digest::ZERO, |last| last.proof.checkpoint().id()),
         };
@@ -87,12 +90,7 @@ impl History {
         let quorum = Aggregate { signers: Default::default(), signature };
         let certificate = StateCertificate { checkpoint, quorum };
         let proof = CheckpointProof { links: Vec::new(), certificate };
-        self.chain.push(CertifiedBlock {
-            results,
-            notices: Vec::new(),
-            envelopes: vec![envelope],
-            proof,
-        });
+        self.chain.push(CertifiedBlock { results, notices, envelopes: vec![envelope], proof });
         &self.chain[self.chain.len() - 1]
     }
 
@@ -220,4 +218,67 @@ fn p7_a_forged_payment_result_read_and_expiry() {
         let read = &mut history.record.reads[0];
         (read.source, read.answer) = (Source::Client, None);
     });
+}
+
+/// Members of another machine hold, settle or do not, and this one reads the seller's account.
+fn matched_history(second: Outcome, ends: [Option<InstructionEnd>; 2], held: u64) -> History {
+    let sale = Instruction {
+        member: PartyId(30),
+        side: Side::Deliver,
+        account: AccountId(30),
+        counterparty: PartyId(31),
+        asset: AssetId(31),
+        quantity: 10,
+        cash: 0,
+        trade: "T".parse().unwrap(),
+        valid_until: Timestamp(0),
+        hold: true,
+    };
+    let (member, account, counterparty) = (PartyId(31), AccountId(31), PartyId(30));
+    let purchase = Instruction { member, side: Side::Receive, account, counterparty, ..sale };
+    let seal = |it: Instruction| {
+        let entries = vec![Entry::new(Transaction::Instruct(it.into()))];
+        Keyring::new(Digest::ZERO).seal(it.member, Timestamp(0), 0, entries).unwrap()
+    };
+    let mut history = History::honest();
+    let (height, checkpoint) = {
+        let block = history.commit(seal(sale), Outcome::Pending);
+        (block.height(), block.proof.checkpoint().id())
+    };
+    let held = vec![tallyrun_protocol::Holding { asset: sale.asset, amount: held }];
+    let answer = Some(tallyrun_protocol::Account { held, ..opening_account(sale.account) });
+    let read = history.record.reads[0].clone();
+    history.record.reads.push(Read { account: sale.account, height, checkpoint, answer, ..read });
+    for (instruction, end) in [sale, purchase].into_iter().zip(ends) {
+        let endings = end.map(|end| vec![Ending { instruction, end }]);
+        let notice =
+            endings.map(|endings| Notice { member: instruction.member, number: 0, endings });
+        history.next_notices.extend(notice);
+    }
+    history.commit(seal(purchase), second);
+    history
+}
+
+#[test]
+fn a_wrong_match_hold_or_ending_is_caught() {
+    let settled =
+        |other| Some(InstructionEnd::Settled { index: 0, other_account: AccountId(other) });
+    let both = [settled(31), settled(30)];
+    for depth in [Depth::Replay, Depth::Follow] {
+        assert_eq!(matched_history(Outcome::Settled, both, 10).broken(depth), []);
+        assert_eq!(matched_history(Outcome::Settled, both, 20).broken(depth), [P3]);
+    }
+    for (second, ends) in [
+        (Outcome::MismatchCash, both),
+        (Outcome::Settled, [None, settled(30)]),
+        (Outcome::Settled, [Some(InstructionEnd::Expired), settled(30)]),
+    ] {
+        assert_eq!(matched_history(second, ends, 10).broken(Depth::Replay), [P2]);
+    }
+}
+
+#[test]
+fn a_notice_that_is_not_in_the_chain_and_one_that_never_came_are_caught() {
+    catches(P7, |history| history.record.notices.push((Height(2), Digest::ZERO)));
+    catches(P5, |history| history.record.unended = 1);
 }
