@@ -5,6 +5,7 @@ The truth comes from the honest validators' JSON, which the SDK has no part in r
 
 import asyncio
 import statistics
+import time
 from collections import Counter
 from contextlib import aclosing, suppress
 
@@ -131,3 +132,35 @@ async def test_with_the_liar_as_its_own_validator_a_member_settles_once(network,
         followed = [await anext(chain) for _ in expected]
     assert [(it.height, it.index, it.outcome) for it in followed] == expected
     assert caught()
+
+
+async def test_the_liar_can_neither_falsify_nor_hide_how_an_instruction_ended(network, caught):
+    until = int(time.time() + 3_600) * 1_000
+    sales = [
+        t.Instruction(0, t.Side.DELIVER, PAYER, 1, 101, 1, 0, f"T-{n}", until, hold=True)
+        for n in range(300)
+    ]
+    async with t.Client(network.genesis, network.urls[HONEST:]) as honest:
+        await honest.submit(honest.sign([*sales, *(it.cancellation for it in sales)], [MEMBER]))
+
+    endings = [t.Ending(sale, t.Cancelled(300 + n)) for n, sale in enumerate(sales)]
+
+    async def wait(client: t.Client, nth: int, timeout: float) -> None:
+        notice = await client.ending(sales[nth], timeout=timeout)
+        assert notice.end_of(sales[nth]) == endings[nth].end
+
+    async def follow(client: t.Client, timeout: float) -> None:
+        async with aclosing(client.notices(0, timeout=timeout)) as notices:
+            for start in range(0, 300, 128):
+                assert list((await anext(notices)).notice.endings) == endings[start : start + 128]
+
+    async def ask_the_liar(nth: int) -> None:
+        async with t.Client(network.genesis, [network.urls[LIAR]]) as client:
+            with suppress(t.DeadlineError, t.RefusedError):
+                await (wait(client, nth, 0.5) if nth % 2 else follow(client, 0.5))
+
+    async with asyncio.timeout(PATIENCE):
+        while not caught().keys() >= REASONS:
+            await asyncio.gather(*map(ask_the_liar, range(0, 300, 25)))
+    async with t.Client(network.genesis, network.urls) as client:
+        await asyncio.gather(wait(client, 200, PATIENCE), follow(client, PATIENCE))

@@ -201,7 +201,8 @@ function describe(kind, fields) {
     const { member, side, account, counterparty, trade, hold } = fields;
     return [
       `${side} ${amount(quantity, asset)} ${cash === "0" ? "free" : `for ${amount(cash, 0)}`}`,
-      html("small", {}, `  ·  ${trade}${hold ? ", hold" : ""}  ·  `),
+      html("br", {}),
+      html("small", {}, `${trade}${hold ? ", hold" : ""}  ·  account `),
       link("account", account, `${account}`),
       html("small", {}, " of member "),
       link("member", member, `${member}`),
