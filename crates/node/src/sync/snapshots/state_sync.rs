@@ -222,7 +222,8 @@ impl Transfer<'_> {
             self.report(Some(Search::Fetching { height: checkpoint.height, percent }));
             for (peer, id) in download.poll(Instant::now()) {
                 let frame = PeerMessage::SnapshotRequest(Request::Piece(id)).frame();
-                self.shared.links.send(peer, frame, Urgency::Prompt);
+                // Only bulk frames keep their order, by which the download tells what was lost.
+                self.shared.links.send(peer, frame, Urgency::Bulk);
             }
             if let Some((from, Reply::Piece(piece))) = self.receive(POLL)? {
                 download.receive(from, piece, Instant::now());
