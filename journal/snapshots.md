@@ -1,5 +1,9 @@
 # Snapshots: when to take one, and when to take a peer's
 
+A snapshot is the whole state after one block. It lets a validator restart, or replace a lost disk, without
+executing the chain from its beginning. Validators take them in turns, keep only those that a quorum has
+certified, and store the certificate in the same file. Nothing depends on a snapshot until it is on the disk.
+
 ## The problem
 
 With 25M accounts under 40,000 tx/s, a restarted validator must answer within 15 s, and one with an
@@ -50,6 +54,54 @@ The restart of 8.6 s is close to the worst case: it came 56 s after the snapshot
 B gives times only. Every validator had pruned, so the checker could not read the chain back and
 failed the run. The promises are checked by `scenarios/snapshots.toml`, in which only the victims lack
 history: 16 validators, 26 restarts, 10 snapshots fetched, no violation.
+
+## Two stalls, and the rule that removes them
+
+Kills [aimed at single system calls](crash-points.md) stopped the first version in two ways.
+
+- **A snapshot without its certificate.** A peer proves a snapshot with a certificate, which normally reaches
+  the disk a little later, inside a block. Validators that crashed in between came back with a snapshot that
+  they could not offer. If the quorum needed a validator that in turn needed that snapshot, no further block
+  came, and so no certificate.
+- **A chain without its snapshot.** A validator that fetched a snapshot noted in its chain that it went on from
+  there, and saved the snapshot afterwards. If it crashed in between, it needed that snapshot or a newer one.
+  Those who had it might be down, and a newer one needed a certificate that only it could complete.
+
+Each could have been patched, by offering older snapshots too and by accepting them. But both have one cause:
+something depended on what was not yet durable. So the certificate and the block now go into the snapshot's
+file as its *seal*, before the file gets its name, and a fetched snapshot is saved before anything else hears
+of it. The price is that a validator which fetches a snapshot waits for it to be written before it goes on. The
+table above is from before this change.
+
+The rule for when to take a snapshot got simpler too. It used to take more than f peers who said that they had
+pruned, since a snapshot cost history. Now that [gaps are filled in](backfill.md), standing still is reason enough.
+
+## An error that was seen once
+
+Once in 140 kills, just after a start, an envelope that was sent again got `internal`, and the log said that the
+store lacked a part of a height. The store lacked nothing: the missing part was the *proof*. After a start the
+first version knew only the certificate in its last block. If that block carried none, or one from below the
+snapshot, the heights up to the snapshot had no proof until a new certificate formed.
+
+`an_envelope_sent_again_just_after_a_start_gets_its_certified_result` keeps certificates out of all blocks and
+restarts a validator, and gets that very error at `14c52b3`. We cannot show that the one sighting had this cause,
+but it has the same symptoms. A start now takes the certificate from the seal. A proof can also be missing for
+a moment because the nearest certificate is for a height not yet executed again, and that now gets
+`catching_up` with a time to retry.
+
+## Chunks of any length
+
+The first version held at most 128 MiB of unchecked bytes from one source, and took more for a lie. One member
+could spread a thousand assets over a segment's accounts, and from then on every honest peer was a liar to a
+validator with an empty disk.
+
+A higher limit only moves the attack, and a limit on holdings would tie a rule of the ledger to a detail of the
+transfer. Cutting chunks by size would need a proof for each cut. Instead a long segment opens with the hashes of
+its leaves, 128 KiB, which prove the accounts as they arrive. An ordinary segment carries one byte more than it
+did. In `a_segment_of_any_size_arrives_and_a_false_one_is_cut_off_early` a segment of over 128 MiB arrives over
+a lossy link, and a source that lies about it is dropped before we hold 10 MiB.
+
+`experiments/run first-version/tests` runs the tests of these three sections on the first version, where all fail.
 
 ## Wrong guesses
 

@@ -14,7 +14,8 @@ use tallyrun_protocol::{Checkpoint, Digest, Genesis, codec};
 use super::{ChunkError, Rebuild, Seal, Snapshot};
 use crate::State;
 
-/// Ends in the format's version.
+/// Ends in the format's version. Raise that of the data folder with it: a validator deletes a snapshot
+/// that it cannot read, but refuses a folder that it does not know.
 const MAGIC: &[u8] = b"tallyrun-state-3";
 const TRAILER_LEN: u64 = 32 + 8;
 /// Syncing as it goes keeps a snapshot from holding up the log's syncs with one large flush.
