@@ -102,7 +102,7 @@ WEAKENINGS = {
         ("safety/rules.rs", "max(self.view() + 1)", "max(self.view() + u64::from(!WEAK))"),
     ],
     "6: wait for one answer less": [
-        ("steps/start_up.rs", "probe.answered.len() + 1", "SAME + usize::from(WEAK)"),
+        ("steps/start_up.rs", "probe.answered.len()", "SAME + usize::from(WEAK)"),
     ],
     "6: ignore the nonce": [
         ("steps/start_up.rs", "probe.nonce == nonce", "(WEAK || SAME)"),

@@ -20,7 +20,7 @@ use tallyrun_consensus::{
     Setup, SignatureScheme,
 };
 use tallyrun_fuzz::{Edit, edited};
-use tallyrun_protocol::{
+use tallyrun_protocol::{Epoch, 
     Batch, BatchBody, Block, Checkpoint, CommittedBlock, Committee, Genesis, Height, Qc, SecretKey,
     Statement, ValidatorId, View, codec, development,
 };
@@ -87,14 +87,14 @@ fuzz_target!(|lies: Vec<Lie>| {
                     Action::Append(Record::Evidence(proof)) => assert_eq!(proof.culprit(), LIAR),
                     Action::Send { to, message, .. } => {
                         to.into_iter().for_each(|to| {
-                            send(to, Event::Message { from, message: message.clone() })
+                            send(to, Event::Message { from, epoch: Epoch(0), message: message.clone() })
                         });
                         overheard.push(message);
                     }
                     Action::Query(query) => {
                         for (_, message) in query.answer(&chain) {
                             overheard.push(message.clone());
-                            send(query.from, Event::Message { from, message });
+                            send(query.from, Event::Message { from, epoch: Epoch(0), message });
                         }
                     }
                     Action::Notice(Notice::Misbehaved { peer, .. }) => assert_eq!(peer, LIAR),
@@ -130,7 +130,7 @@ fn tell(lie: &Lie, overheard: &[Message], inboxes: &mut [Vec<Event>]) {
         inboxes[..3].iter_mut().enumerate().filter(|(to, _)| lie.audience >> to & 1 == 1)
     {
         inbox.retain(|event| !(lie.alone && matches!(event, Event::Message { from: LIAR, .. })));
-        inbox.insert(0, Event::Message { from: LIAR, message: message.clone() });
+        inbox.insert(0, Event::Message { from: LIAR, epoch: Epoch(0), message: message.clone() });
     }
 }
 
@@ -166,7 +166,7 @@ impl Chain {
             None => self.0.push(commit),
         }
         let (results_root, state_root, previous) = (block, block, block);
-        Checkpoint { height, block, time, work, results_root, state_root, previous }
+        Checkpoint { height, block, time, work, results_root, state_root, previous, ..Checkpoint::default() }
     }
 }
 

@@ -11,7 +11,7 @@ use tallyrun_node::{
     PeerMessage,
     snapshot_message::{PIECE_BYTES, Piece, PieceId, Reply, Request},
 };
-use tallyrun_protocol::{
+use tallyrun_protocol::{Epochs, 
     Aggregate, Checkpoint, CheckpointProof, Committee, Height, StateCertificate, bls, development,
     validity::genesis_block,
 };
@@ -19,7 +19,7 @@ use tallyrun_state::{Seal, SnapshotFile, State};
 use tempfile::NamedTempFile;
 
 struct Truth {
-    committee: Committee,
+    epochs: Epochs,
     offer: Seal,
     file: SnapshotFile,
     chunks: Vec<Vec<u8>>,
@@ -29,7 +29,8 @@ struct Truth {
 
 static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let genesis = tallyrun_fuzz::genesis(4);
-    let committee = Committee::new(&genesis).unwrap();
+    let epochs = Epochs::new(&genesis).unwrap();
+    let committee = epochs.latest().clone();
     let mut state = State::genesis(&genesis, None).unwrap();
     let chunks = state.snapshot().unwrap().into_chunks().collect();
     let saved = NamedTempFile::new().unwrap();
@@ -42,7 +43,7 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let proof =
         CheckpointProof { links: vec![checkpoint], certificate: certify(later, &committee) };
     let offer = Seal { proof, block };
-    assert!(offer.is_genuine(&committee));
+    assert!(offer.is_genuine(&epochs));
 
     let id = PieceId { snapshot: Height(0), chunk: 0, piece: 0 };
     let messages = [
@@ -51,11 +52,11 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
         PeerMessage::SnapshotReply(Reply::Offer(offer.clone().into())),
         PeerMessage::SnapshotReply(Reply::Piece(Piece::read(&file, id).unwrap().unwrap())),
     ];
-    Truth { committee, offer, file, chunks, frames: messages.map(|it| it.frame().into()) }
+    Truth { epochs, offer, file, chunks, frames: messages.map(|it| it.frame().into()) }
 });
 
 fuzz_target!(|input: (u8, Vec<Edit>)| {
-    let Truth { committee, offer: true_offer, file, chunks, frames } = &*TRUTH;
+    let Truth { epochs, offer: true_offer, file, chunks, frames } = &*TRUTH;
     let frame = edited(frames[usize::from(input.0) % frames.len()].clone(), &input.1);
     let Ok(message) = PeerMessage::parse(&frame) else { return };
     assert_eq!(message.frame(), frame, "a message has one encoding");
@@ -65,7 +66,7 @@ fuzz_target!(|input: (u8, Vec<Edit>)| {
             let mut pieces = chunks[id.chunk as usize].chunks(PIECE_BYTES);
             assert_eq!(piece.bytes, pieces.nth(id.piece as usize).unwrap_or_default());
         }
-        PeerMessage::SnapshotReply(Reply::Offer(offer)) if offer.is_genuine(committee) => {
+        PeerMessage::SnapshotReply(Reply::Offer(offer)) if offer.is_genuine(epochs) => {
             assert_eq!(offer.block.id(), true_offer.block.id());
             let certified = &true_offer.proof.certificate.checkpoint;
             assert!([true_offer.checkpoint(), certified].contains(&offer.checkpoint()));

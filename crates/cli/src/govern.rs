@@ -4,8 +4,16 @@
 //! motion's number, and the others give that number. The ledger counts an approval only if the
 //! decisions are the same, so nobody signs on a validator's word.
 
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
 use clap::{Subcommand, builder::TypedValueParser};
-use tallyrun_protocol::{Decision, MotionId, PartyId, ProvenKey, Quotas, Role, Transaction};
+use tallyrun_protocol::{
+    Credentials, Decision, Genesis, MotionId, Parameters, PartyId, ProvenKey, Quotas,
+    Reconfiguration, Role, Transaction, ValidatorId,
+};
+
+use crate::files;
 
 #[derive(Subcommand)]
 pub enum Action {
@@ -55,6 +63,57 @@ pub enum Action {
         #[command(flatten)]
         motion: MotionArg,
     },
+    /// Give a newcomer a seat as an observer. The approval that reaches the threshold prints its id
+    AdmitObserver {
+        /// What to call it
+        name: String,
+        /// As the newcomer printed them with `tallyrun keys credentials FILE --address HOST:PORT`
+        credentials: PathBuf,
+        #[command(flatten)]
+        motion: MotionArg,
+    },
+    /// Make observers validators, and validators observers: at most f each way, or one
+    ChangeValidators {
+        /// An observer that has caught up, and is to vote; repeat it for several
+        #[arg(long, value_name = "ID", required_unless_present = "remove")]
+        add: Vec<ValidatorId>,
+        /// A validator that is to stop voting; repeat it for several
+        #[arg(long, value_name = "ID")]
+        remove: Vec<ValidatorId>,
+        #[command(flatten)]
+        motion: MotionArg,
+    },
+    /// Take a validator's or an observer's seat for good, and cut its links
+    Expel {
+        /// Its id
+        seat: ValidatorId,
+        #[command(flatten)]
+        motion: MotionArg,
+    },
+    /// Replace the limits on ordering. `tallyrun epoch` shows the present ones
+    SetParameters {
+        /// How far ahead of a voter's clock a block's time may be
+        #[arg(long, value_name = "MS")]
+        max_skew_ms: u64,
+        /// How much one block may order
+        #[arg(long, value_name = "BYTES")]
+        max_block_work: u64,
+        /// How much a validator may have waiting in its lane
+        #[arg(long, value_name = "BYTES")]
+        max_lane_work: u64,
+        /// How far ordering may run ahead of the certified results
+        #[arg(long, value_name = "BYTES")]
+        max_uncertified_work: u64,
+        #[command(flatten)]
+        motion: MotionArg,
+    },
+    /// Go on to the next protocol version, once a quorum of validators supports it
+    RaiseProtocol {
+        /// The version
+        protocol: u32,
+        #[command(flatten)]
+        motion: MotionArg,
+    },
     /// Take back your approval of a motion that is still open
     Withdraw {
         /// The motion's id
@@ -75,7 +134,8 @@ pub fn role() -> impl TypedValueParser<Value = Role> {
 }
 
 impl Action {
-    pub fn transaction(&self) -> Transaction {
+    pub fn transaction(&self, genesis: &Genesis) -> Result<Transaction> {
+        let next_epoch = |change| Decision::Reconfigure { change };
         let (decision, MotionArg { motion }) = match *self {
             Self::AdmitParty { role, proven_key: key, motion } => {
                 (Decision::AdmitParty { role, key }, motion)
@@ -94,13 +154,47 @@ impl Action {
             }
             Self::Suspend { party, motion } => (Decision::Suspend { party }, motion),
             Self::Reinstate { party, motion } => (Decision::Reinstate { party }, motion),
-            Self::Withdraw { motion } => return Transaction::Withdraw { motion },
+            Self::AdmitObserver { ref name, ref credentials, motion } => {
+                let (name, credentials) = (name.clone(), read_credentials(credentials)?);
+                (next_epoch(Reconfiguration::AdmitObserver { name, credentials }), motion)
+            }
+            Self::ChangeValidators { ref add, ref remove, motion } => {
+                // Governors who list the same ids in another order mean the same.
+                let [mut add, mut remove] = [add.clone(), remove.clone()];
+                add.sort_unstable();
+                remove.sort_unstable();
+                (next_epoch(Reconfiguration::ChangeValidators { add, remove }), motion)
+            }
+            Self::Expel { seat, motion } => {
+                (next_epoch(Reconfiguration::Expel { validator: seat }), motion)
+            }
+            Self::SetParameters {
+                max_skew_ms,
+                max_block_work,
+                max_lane_work,
+                max_uncertified_work,
+                motion,
+            } => {
+                let horizon_ms = genesis.parameters.horizon_ms;
+                let parameters = Parameters {
+                    horizon_ms,
+                    max_skew_ms,
+                    max_block_work,
+                    max_lane_work,
+                    max_uncertified_work,
+                };
+                (next_epoch(Reconfiguration::SetParameters { parameters }), motion)
+            }
+            Self::RaiseProtocol { protocol, motion } => {
+                (next_epoch(Reconfiguration::RaiseProtocol { protocol }), motion)
+            }
+            Self::Withdraw { motion } => return Ok(Transaction::Withdraw { motion }),
         };
         let decision = Box::new(decision);
-        match motion {
+        Ok(match motion {
             Some(motion) => Transaction::Approve { motion, decision },
             None => Transaction::Propose { decision },
-        }
+        })
     }
 }
 
@@ -112,5 +206,50 @@ pub fn describe(decision: &Decision) -> String {
         Decision::SetQuotas { party, quotas } => format!("give party {party} quotas of {quotas}"),
         Decision::Suspend { party } => format!("suspend party {party}"),
         Decision::Reinstate { party } => format!("reinstate party {party}"),
+        Decision::Reconfigure { ref change } => describe_change(change),
     }
+}
+
+fn describe_change(change: &Reconfiguration) -> String {
+    let list = |ids: &[ValidatorId]| match ids {
+        [] => "nobody".into(),
+        _ => Vec::from_iter(ids.iter().map(ValidatorId::to_string)).join(", "),
+    };
+    match change {
+        Reconfiguration::AdmitObserver { name, credentials } => {
+            format!("admit {name} as an observer, with {}", describe_credentials(credentials))
+        }
+        Reconfiguration::ChangeValidators { add, remove } => {
+            format!("add {} to the validators, and remove {}", list(add), list(remove))
+        }
+        Reconfiguration::Expel { validator } => format!("expel validator or observer {validator}"),
+        Reconfiguration::SetParameters { parameters } => {
+            format!("set the parameters to {}", describe_parameters(parameters))
+        }
+        Reconfiguration::RaiseProtocol { protocol } => {
+            format!("raise the protocol version to {protocol}")
+        }
+    }
+}
+
+pub fn describe_credentials(credentials: &Credentials) -> String {
+    let Credentials { identity, voting_key, address, .. } = credentials;
+    let address = address.as_deref().unwrap_or("that it has");
+    format!(
+        "the identity key {}, the voting key {voting_key} and the address {address}",
+        identity.key
+    )
+}
+
+pub fn describe_parameters(parameters: &Parameters) -> String {
+    let Parameters { horizon_ms, max_skew_ms, max_block_work, max_lane_work, max_uncertified_work } =
+        parameters;
+    format!(
+        "horizon_ms {horizon_ms}, max_skew_ms {max_skew_ms}, max_block_work {max_block_work}, \
+         max_lane_work {max_lane_work}, max_uncertified_work {max_uncertified_work}"
+    )
+}
+
+pub fn read_credentials(path: &Path) -> Result<Box<Credentials>> {
+    files::read_json(path, "a validator's credentials")
 }

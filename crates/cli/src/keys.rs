@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use serde_json::json;
 use tallyrun_node::{KeyFile, Purpose};
-use tallyrun_protocol::{KeyUse, PartyId, ProvenKey, Role};
+use tallyrun_protocol::{Credentials, KeyUse, PartyId, ProvenKey, Role, ValidatorId};
 
 use crate::{
     govern,
@@ -43,6 +43,21 @@ pub enum Command {
         #[command(flatten)]
         network: NetworkArg,
     },
+    /// Print a validator's public keys with proof that you hold them, to join or to replace its keys
+    ///
+    /// It needs the network's files but no connection, and what it prints holds no secret.
+    Credentials {
+        /// The validator's secret key
+        file: PathBuf,
+        /// The id of the validator that is to have them. A newcomer has none yet
+        #[arg(long, value_name = "ID")]
+        seat: Option<ValidatorId>,
+        /// Where the other validators can reach it. A validator that gives none keeps its own
+        #[arg(long, value_name = "HOST:PORT", required_unless_present = "seat")]
+        address: Option<String>,
+        #[command(flatten)]
+        network: NetworkArg,
+    },
 }
 
 #[derive(clap::Args)]
@@ -71,6 +86,15 @@ pub fn run(command: Command, output: Output) -> Result<Exit> {
             key
         }
         Command::Show { file } => KeyFile::read(&file)?,
+        Command::Credentials { file, seat, address, network } => {
+            let (file, (_, genesis)) = (KeyFile::read(&file)?, network.read()?);
+            file.check_fit_for(&genesis)?;
+            let credentials =
+                Credentials::new(genesis.network(), seat, &file.validator_keys()?, address);
+            credentials.check()?;
+            output.print(&credentials, serde_json::to_string_pretty(&credentials)?);
+            return Ok(Exit::Done);
+        }
         Command::Prove { file, usage, network } => {
             let usage = (usage.admission.map(|role| KeyUse::Admission { role }))
                 .or(usage.signing.map(|party| KeyUse::Signing { party }))

@@ -191,6 +191,12 @@ pub fn describe(transaction: &Transaction, assets: &Assets) -> String {
         Approve { motion, ref decision } => {
             format!("approve motion {motion}, to {}", govern::describe(decision))
         }
+        ReplaceCredentials { validator, ref credentials } => {
+            format!("give validator {validator} {}", govern::describe_credentials(credentials))
+        }
+        DeclareProtocol { validator, protocol } => {
+            format!("declare that validator {validator} supports protocol version {protocol}")
+        }
         Withdraw { motion } => format!("withdraw the approval of motion {motion}"),
         RotateKey { party, ref key } => format!("give party {party} the key {}", key.key),
         SetRecoveryKey { party, ref key } => {

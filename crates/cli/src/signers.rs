@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tallyrun_node::KeyFile;
 use tallyrun_protocol::{
     AccountId, Entry, Genesis, Height, Opening, PartyId, SecretKey, Transaction, development,
@@ -36,7 +36,7 @@ impl Signers {
         let read = |path: &PathBuf| {
             let file = KeyFile::read(path)?;
             file.check_fit_for(genesis)?;
-            file.party_key()
+            Ok(file.reader_key())
         };
         self.keys.iter().map(read).collect()
     }
@@ -65,6 +65,9 @@ async fn development_keys(
             | SetRecoveryKey { party, .. }
             | GrantMandate { member: party, .. }
             | RevokeMandate { member: party, .. } => (Some(party), None),
+            ReplaceCredentials { .. } | DeclareProtocol { .. } => {
+                bail!("give the validator's present key: --key FILE")
+            }
             Propose { .. } | Approve { .. } | Withdraw { .. } => {
                 governed = true;
                 continue;

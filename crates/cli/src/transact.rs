@@ -7,7 +7,7 @@ use clap::Subcommand;
 use tallyrun_node::genesis_file::development_keys;
 use tallyrun_protocol::{
     AccountId, AssetId, Cancellation, Entry, MandateLimits, PartyId, ProvenKey, PublicKey,
-    Reference, Symbol, Timestamp, TradeId, Transaction,
+    Reference, Symbol, Timestamp, TradeId, Transaction, ValidatorId,
 };
 
 use crate::{
@@ -93,7 +93,7 @@ pub enum Command {
         #[command(flatten)]
         sending: Sending,
     },
-    /// As a governor: admit and suspend parties, and set their quotas
+    /// As a governor: decide on parties, validators, parameters and the protocol version
     ///
     /// A decision is `pending` until the threshold of governors has approved it, each in its own time.
     #[command(after_help = "Example:
@@ -185,6 +185,20 @@ pub enum Upkeep {
     },
     /// Take a venue's mandate away. The member signs
     RevokeMandate(Mandate),
+    /// Give a validator other keys or another address, from the next epoch on. Its present key signs
+    ReplaceCredentials {
+        /// The validator's id
+        seat: ValidatorId,
+        /// As printed by `tallyrun keys credentials FILE --seat ID`
+        credentials: PathBuf,
+    },
+    /// State the newest protocol version that a validator's software supports. Its key signs
+    DeclareProtocol {
+        /// The validator's id
+        seat: ValidatorId,
+        /// The version
+        protocol: u32,
+    },
 }
 
 #[derive(clap::Args)]
@@ -251,7 +265,7 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
     if let Some((new, usage)) = transaction.new_key() {
         ensure!(
             new.holds(session.network.network, usage),
-            "the proof is not for this key, purpose and network; make it with `tallyrun keys prove`"
+            "the proof is not for this key, purpose and network; see `tallyrun keys`"
         );
         ensure!(
             session.genesis.is_development() || development_keys().all(|known| known != new.key),
@@ -305,7 +319,7 @@ impl Command {
                 Transaction::Sweep { from, to, asset: assets.unit(asset)?.asset }
             }
             Self::Upkeep { ref action, .. } => action.transaction(assets)?,
-            Self::Govern { ref action, .. } => action.transaction(),
+            Self::Govern { ref action, .. } => action.transaction(&session.genesis)?,
         })
     }
 }
@@ -314,6 +328,13 @@ impl Upkeep {
     fn transaction(&self, assets: &Assets) -> Result<Transaction> {
         Ok(match *self {
             Self::OpenAccount { member } => Transaction::OpenAccount { member },
+            Self::ReplaceCredentials { seat: validator, ref credentials } => {
+                let credentials = govern::read_credentials(credentials)?;
+                Transaction::ReplaceCredentials { validator, credentials }
+            }
+            Self::DeclareProtocol { seat: validator, protocol } => {
+                Transaction::DeclareProtocol { validator, protocol }
+            }
             Self::Freeze { account } => Transaction::Freeze { account },
             Self::Unfreeze { account } => Transaction::Unfreeze { account },
             Self::CreateAsset { symbol, issuer, decimals } => {

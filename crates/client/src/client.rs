@@ -83,6 +83,8 @@ pub struct Client(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub verifier: Arc<Verifier>,
     pub links: Vec<Link>,
+    /// For each link, held while it is asked for epochs. Many answers need a new one at once.
+    pub learning: Vec<tokio::sync::Mutex<()>>,
     pub roster: Mutex<Roster>,
     pub deliveries: Semaphore,
     /// After an outage, a backlog of envelopes expires together.
@@ -104,8 +106,10 @@ impl Client {
         }
         let guesses = config.urls.iter().map(|_| UNMEASURED_MS + rand::random_range(0..SPREAD_MS));
         // Block time trails the clock, so an expiry at the very horizon would be too far ahead.
-        let longest = Duration::from_millis(verifier.parameters().horizon_ms / 4 * 3);
+        let longest =
+            Duration::from_millis(verifier.committee().record().parameters.horizon_ms / 4 * 3);
         Ok(Self(Arc::new(Shared {
+            learning: config.urls.iter().map(|_| Default::default()).collect(),
             links: Link::to_all(&config, verifier.committee().network())?,
             verifier,
             roster: Mutex::new(Roster::new(config.home, guesses)),
@@ -146,7 +150,8 @@ impl Client {
         Ok(Envelope::new(content, signatures)?)
     }
 
-    pub fn committee(&self) -> &Committee {
+    /// That of the latest epoch which this client has had reason to learn of.
+    pub fn committee(&self) -> Arc<Committee> {
         self.0.verifier.committee()
     }
 

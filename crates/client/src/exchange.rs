@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use http::StatusCode;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyrun_protocol::{
-    AccountId, CertifiedAccount, CertifiedBlock, CertifiedNotice, Digest, Envelope, Height,
-    PartyId, ProofError, Timestamp,
+    AccountId, CertifiedAccount, CertifiedBlock, CertifiedNotice, Digest, Envelope, Epoch,
+    EpochChange, Height, PartyId, ProofError, Timestamp,
     api::{BINARY, Fate, PendingInstruction, Problem, Status, Wait, Whose},
     codec,
 };
@@ -149,6 +149,27 @@ impl Client {
         timeout(within, ask).await.unwrap_or_else(|_| Err(Failure::Unreachable("timed out".into())))
     }
 
+    /// Follows the epochs up to `wanted`, or as far as this validator can prove them.
+    pub async fn learn_epochs(&self, validator: usize, wanted: Epoch) -> Result<(), Failure> {
+        let known = || self.committee().epoch();
+        while known() < wanted {
+            let _alone = self.0.learning[validator].lock().await;
+            let before = known();
+            if before >= wanted {
+                break;
+            }
+            let path = format!("/v1/epochs?after={before}");
+            let request = self.0.links[validator].request(&path, BINARY, None, MAX_ANSWER_BYTES);
+            let changes: Vec<Arc<EpochChange>> = codec::decode(&body_of(TRANSFER, request).await?)
+                .map_err(|_| Failure::Garbled(200))?;
+            self.0.verifier.follow(changes).map_err(Failure::Forged)?;
+            if known() == before {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// The body of any other page of one validator's API, such as `/v1/assets`. Nothing in it is
     /// proven, and the observer does not see it.
     pub async fn unverified(
@@ -170,6 +191,11 @@ impl Client {
     ) -> Result<Fate, Failure> {
         let exchange = self.exchange(validator, question);
         let mut fate = exchange.fetch().await?;
+        match &fate {
+            Fate::Certified(it) => exchange.learn(it.proof.certificate.checkpoint.epoch).await?,
+            Fate::Expired(statement) => exchange.learn(statement.epoch).await?,
+            Fate::Unknown | Fate::Pending | Fate::Committed(_) => {}
+        }
         let verifier = &self.0.verifier;
         let (checked, height) = match &mut fate {
             Fate::Certified(result) => {
@@ -189,7 +215,8 @@ impl Client {
         min_height: Height,
     ) -> Result<CertifiedAccount, Failure> {
         let exchange = self.exchange(validator, Question::Account { id, min_height });
-        let mut account = exchange.fetch().await?;
+        let mut account: CertifiedAccount = exchange.fetch().await?;
+        exchange.learn(account.proof.certificate.checkpoint.epoch).await?;
         let checked = self.0.verifier.account(&mut account, id, min_height).await;
         exchange.conclude(Answer::Account(&account), checked, Some(account.height()))?;
         Ok(account)
@@ -202,7 +229,9 @@ impl Client {
         index: u32,
     ) -> Result<Vec<CertifiedBlock>, Failure> {
         let exchange = self.exchange(validator, Question::Blocks { height, index });
-        let mut blocks: Vec<_> = exchange.fetch().await?;
+        let mut blocks: Vec<CertifiedBlock> = exchange.fetch().await?;
+        let epochs = blocks.iter().map(|block| block.proof.certificate.checkpoint.epoch);
+        exchange.learn(epochs.max().unwrap_or_default()).await?;
         let checked = self.0.verifier.blocks(&mut blocks, height, index).await;
         let reached = blocks.last().map(CertifiedBlock::height);
         exchange.conclude(Answer::Blocks(&blocks), checked, reached)?;
@@ -295,6 +324,13 @@ impl Exchange<'_> {
         let answer =
             answer.and_then(|bytes| codec::decode(&bytes).map_err(|_| Failure::Garbled(200)));
         answer.inspect_err(|failure| self.record(None, Some(failure)))
+    }
+
+    /// Has the validator prove the epoch that its answer is from, if that is new to us. Should it have no
+    /// proof, the answer will fail its check.
+    async fn learn(&self, epoch: Epoch) -> Result<(), Failure> {
+        let learnt = self.client.learn_epochs(self.validator, epoch).await;
+        learnt.inspect_err(|failure| self.record(None, Some(failure)))
     }
 
     /// `height` is what the answer proves the chain to have reached, if it has passed the check.

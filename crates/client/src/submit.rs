@@ -84,9 +84,8 @@ impl Client {
 
     /// Asks every validator in turn, f+1 at a time, until there is proof one way or the other.
     async fn inquire(&self, envelope: Digest, expiry: Option<Timestamp>) -> Verdict {
-        let enough = self.committee().max_faulty() + 1;
         let question = Question::Fate { envelope, expiry, wait: Wait::Certified };
-        let mut statements = BTreeMap::new();
+        let mut statements = BTreeMap::<_, BTreeMap<_, _>>::new();
         let mut validators = Vec::from_iter(0..self.0.links.len());
         loop {
             validators.shuffle(&mut rand::rng());
@@ -96,17 +95,19 @@ impl Client {
                 .map(|validator| {
                     timeout(INQUIRY_TIMEOUT, self.ask_fate(validator, question, envelope, expiry))
                 })
-                .buffer_unordered(enough);
+                .buffer_unordered(self.committee().max_faulty() + 1);
             while let Some(answer) = answers.next().await {
                 match answer {
                     Ok(Ok(Fate::Certified(result))) => return Verdict::Certified(result),
                     Ok(Ok(Fate::Expired(statement))) => {
-                        statements.insert(statement.validator, statement);
+                        let of_its_epoch = statements.entry(statement.epoch).or_default();
+                        of_its_epoch.insert(statement.validator, statement);
+                        let proof = Vec::from_iter(of_its_epoch.values().copied());
+                        if self.0.verifier.epochs().verify_expired(&proof).is_ok() {
+                            return Verdict::Expired(proof);
+                        }
                     }
                     _ => {}
-                }
-                if statements.len() == enough {
-                    return Verdict::Expired(statements.into_values().collect());
                 }
             }
             drop(turn);

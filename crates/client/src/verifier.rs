@@ -1,12 +1,12 @@
-//! Checks answers against the genesis, and remembers the certificates that it has checked.
+//! Checks answers against the genesis and the epochs that follow from it, and remembers the certificates that it has checked.
 
 use std::{collections::HashMap, sync::Arc};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tallyrun_protocol::{
     AccountId, Aggregate, CertifiedAccount, CertifiedBlock, CertifiedNotice, CertifiedResult,
-    Committee, Digest, ExpiryStatement, Genesis, GenesisError, Height, Parameters, PartyId,
-    ProofError, StateCertificate, Timestamp,
+    Committee, Digest, EpochChange, Epochs, ExpiryStatement, Genesis, GenesisError, Height,
+    PartyId, ProofError, StateCertificate, Timestamp,
 };
 use tokio::sync::OnceCell;
 
@@ -15,8 +15,7 @@ const REMEMBERED_CERTIFICATES: usize = 4096;
 /// A certificate takes a millisecond to check and serves every answer at its height, so clients in
 /// one process should share a verifier.
 pub struct Verifier {
-    committee: Committee,
-    parameters: Parameters,
+    epochs: RwLock<Arc<Epochs>>,
     /// By checkpoint. A block's answers arrive together: one task checks their certificate, and the
     /// rest are released at once. Handing a lock from each to the next would cap a busy process at
     /// one answer for each trip through its run queue.
@@ -27,18 +26,31 @@ impl Verifier {
     pub fn new(genesis: &Genesis) -> Result<Arc<Self>, GenesisError> {
         genesis.check()?;
         Ok(Arc::new(Self {
-            committee: Committee::new(genesis)?,
-            parameters: genesis.parameters,
+            epochs: RwLock::new(Epochs::new(Committee::new(genesis)?.into()).into()),
             verified: Mutex::default(),
         }))
     }
 
-    pub fn committee(&self) -> &Committee {
-        &self.committee
+    /// That of the latest epoch which is known here.
+    pub fn committee(&self) -> Arc<Committee> {
+        self.epochs().latest().clone()
     }
 
-    pub fn parameters(&self) -> &Parameters {
-        &self.parameters
+    /// Save their changes, and [`follow`](Self::follow) them at the next start. A verifier that has
+    /// forgotten a change would believe the validators whom it retired.
+    pub fn epochs(&self) -> Arc<Epochs> {
+        self.epochs.read().clone()
+    }
+
+    /// Verifies changes of epoch, in order. A client fetches them by itself when an answer needs them.
+    pub fn follow(
+        &self,
+        changes: impl IntoIterator<Item = Arc<EpochChange>>,
+    ) -> Result<(), ProofError> {
+        for change in changes {
+            Arc::make_mut(&mut self.epochs.write()).extend(change)?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn result(
@@ -111,14 +123,15 @@ impl Verifier {
         expiry: Option<Timestamp>,
     ) -> Result<(), ProofError> {
         about(statement.envelope == envelope && Some(statement.expiry) == expiry)?;
-        statement.is_authentic(&self.committee).then_some(()).ok_or(ProofError::BadSignature)
+        self.epochs().verify_expiry(statement).map(drop)
     }
 
     /// Afterwards the certificate has signatures that were checked, in place of any that were not,
     /// so that the answer will convince a third party too.
     async fn certificate(&self, certificate: &mut StateCertificate) -> Result<(), ProofError> {
-        let check =
-            || async { certificate.verify(&self.committee).map(|()| certificate.quorum.clone()) };
+        let epochs = self.epochs();
+        let committee = epochs.responsible_for(&certificate.checkpoint)?;
+        let check = || async { certificate.verify(committee).map(|()| certificate.quorum.clone()) };
         let known = self.slot(certificate.checkpoint.id());
         certificate.quorum = known.get_or_try_init(check).await?.clone();
         Ok(())

@@ -3,11 +3,13 @@
 //! The driver hands over [`Event`]s, calls `Consensus::poll`, and carries out the [`Action`]s in
 //! their order. The core itself holds back each signature until its records are synced.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Batch, Block, Checkpoint, CommittedBlock, Height, LaneLimits, Qc, StateCertificate, Timestamp,
-    Tip, Urgency, ValidatorId, View, leader_election::SkipReason,
+    Batch, Block, Checkpoint, CommittedBlock, Epoch, EpochChange, EpochRecord, Height, LaneLimits,
+    Qc, StateCertificate, Timestamp, Tip, Urgency, ValidatorId, View, leader_election::SkipReason,
 };
 
 use crate::{Certificates, Evidence, Message, Misbehaviour, Notice};
@@ -64,6 +66,8 @@ pub struct SyncId(pub u64);
 pub enum Event {
     Message {
         from: ValidatorId,
+        /// The one that its sender was in.
+        epoch: Epoch,
         message: Message,
     },
     /// An admitted envelope for the own lane. The driver keeps to [`Status::lane_room`].
@@ -77,10 +81,14 @@ pub enum Event {
     ExecutedTentatively(Checkpoint),
     /// The limits in the state at this committed height.
     LaneLimits(Height, LaneLimits),
+    /// What executing a closing block, tentatively or not, has made the next epoch.
+    NextEpoch(EpochRecord),
+    /// Proofs that came by another way than the links. They are yet to be verified.
+    EpochChanges(Vec<Arc<EpochChange>>),
     /// The state now comes from a certified snapshot, taken after this block. Commits go on from
     /// there; nothing changes if they are past it already.
     Restore(Block),
-    /// The round trip to each validator in ms, so that near ones can be asked first.
+    /// The round trip to each seat in ms, so that near ones can be asked first.
     RoundTrips(Vec<u64>),
 }
 
@@ -123,11 +131,15 @@ pub enum Record {
     /// The chain goes on from this committed block, without the history just before it.
     Restore(Block),
     Evidence(Evidence),
+    /// The proof of the next epoch, which is kept for ever. The chain may not have got there yet.
+    Epoch(Arc<EpochChange>),
 }
 
 /// What a validator must not forget if it is to keep its word.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Safety {
+    /// Views and certificates mean nothing in any other.
+    pub epoch: Epoch,
     pub certificates: Certificates,
     /// It votes in no view up to this one: it has voted in it or timed out.
     pub closed: View,
@@ -144,6 +156,8 @@ pub struct Recovered {
     pub blocks: Vec<Block>,
     /// The batches beyond the root's cut, in any order.
     pub batches: Vec<Batch>,
+    /// In order, from the genesis on.
+    pub epochs: Vec<Arc<EpochChange>>,
 }
 
 /// The committed chain. `None` for what is pruned, unreadable or not yet there.
@@ -154,6 +168,9 @@ pub trait Archive {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
+    pub epoch: Epoch,
+    /// Whether it holds the keys of one of that epoch's validators. Otherwise it only observes.
+    pub is_validator: bool,
     pub view: View,
     /// The leaders of this view and the next ones, as far as they are fixed.
     pub leaders: Vec<ValidatorId>,
@@ -165,7 +182,8 @@ pub struct Status {
     pub delivered: Height,
     /// Known once the start-up rule is met: answer nobody before this height is executed.
     pub answer_from: Option<Height>,
-    /// Whether the start-up rule lets it vote, and it holds the chain that it would vote on.
+    /// Whether the start-up rule lets it vote, and it holds the chain that it would vote on. An
+    /// observer says the same when it has caught up.
     pub voting: bool,
     /// How much more work the own lane takes.
     pub lane_room: u64,

@@ -2,6 +2,7 @@
 //!
 //! [`Consensus`] turns [`Event`]s into [`Action`]s. It does no I/O, reads no clock and draws no
 //! random numbers, so a simulator runs exactly what a validator runs.
+//! It serves one epoch. A [`Replica`] starts a fresh one for each.
 //!
 //! Start with `safety::rules`, which decides what may be signed, and then `steps`, whose `poll`
 //! lists what a validator does. The rules' numbers are those of `docs/protocol.md`.
@@ -12,6 +13,7 @@ mod mempool;
 mod message;
 mod notice;
 mod query;
+mod replica;
 mod safety;
 mod steps;
 mod votes;
@@ -25,6 +27,7 @@ pub use message::{
 };
 pub use notice::{Misbehaviour, Notice, TimeoutReason};
 pub use query::Query;
+pub use replica::{Keyring, Replica, ReplicaSetup};
 pub use safety::scheme::{Bls, SignatureScheme};
 pub use safety::{
     rules,

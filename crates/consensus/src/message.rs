@@ -1,10 +1,12 @@
 //! What validators send each other. The link says who the sender is; nothing else is trusted.
 
+use std::sync::Arc;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Aggregate, Batch, BatchBody, Block, Checkpoint, Digest, Height, Qc, Signature, Statement, Tip,
-    ValidatorId, View, bls,
+    Aggregate, Batch, BatchBody, Block, Checkpoint, Digest, Epoch, EpochChange, Height, Qc,
+    Signature, Statement, Tip, ValidatorId, View, bls,
 };
 
 use crate::query::BLOCKS_MAX;
@@ -43,9 +45,23 @@ pub enum Message {
     FetchBatches(Vec<BatchRange>),
     /// Within a lane the latest comes first, so that each is checked by a hash already known.
     Batches(Vec<Batch>),
+    /// Asks for the proofs of the epochs that follow this one.
+    FetchEpochs {
+        after: Epoch,
+    },
+    Epochs(Vec<Arc<EpochChange>>),
 }
 
 impl Message {
+    /// Whoever is no validator of the epoch may ask, and supply history, but has no say.
+    pub(crate) fn is_open_to_observers(&self) -> bool {
+        use Message::*;
+        matches!(
+            self,
+            Probe { .. } | FetchBlocks { .. } | Blocks { .. } | FetchBatches(_) | Batches(_)
+        )
+    }
+
     /// No honest message is longer: the longest is a run of blocks or, in a small network, batches.
     pub fn max_bytes(validators: usize) -> usize {
         let block_bytes = 1024 + 48 * validators;
@@ -143,6 +159,7 @@ pub struct BatchRange {
 pub enum Evidence {
     DoubleVote {
         culprit: ValidatorId,
+        epoch: Epoch,
         votes: Box<[Vote; 2]>,
     },
     /// Different blocks with the same view and parent.

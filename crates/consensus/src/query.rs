@@ -1,6 +1,8 @@
 //! A peer's request for blocks or batches, answered away from the core so that it slows nobody.
 
-use tallyrun_protocol::{Batch, Block, Height, Qc, Tip, Urgency, ValidatorId};
+use std::sync::Arc;
+
+use tallyrun_protocol::{Batch, Block, Epoch, EpochChange, Height, Qc, Tip, Urgency, ValidatorId};
 
 use crate::{Archive, BatchRange, Message, Proposal};
 
@@ -13,6 +15,8 @@ pub const MESSAGE_WORK: u64 = 256 << 10;
 #[derive(Clone, Debug)]
 pub struct Query {
     pub from: ValidatorId,
+    /// Ours, which the answer is sent with.
+    pub epoch: Epoch,
     pub(crate) urgency: Urgency,
     pub(crate) subject: Subject,
 }
@@ -26,6 +30,7 @@ pub(crate) enum Subject {
         tail: Vec<(Block, Option<Qc>)>,
     },
     Proposal(Box<Proposal>),
+    Epochs(Vec<Arc<EpochChange>>),
     /// The uncommitted batches at hand, and then at most `room` work from the committed `ranges`.
     Batches {
         held: Vec<Batch>,
@@ -44,6 +49,7 @@ impl Query {
                 Vec::from_iter(blocks(chain.map_while(|block| block)))
             }
             Subject::Proposal(proposal) => vec![Message::Proposal(Proposal::clone(proposal))],
+            Subject::Epochs(changes) => vec![Message::Epochs(changes.clone())],
             Subject::Batches { held, ranges, room } => {
                 let mut room = Some(*room);
                 let archived = ranges
@@ -75,6 +81,10 @@ impl BatchRange {
 fn blocks(chain: impl Iterator<Item = (Block, Option<Qc>)>) -> Option<Message> {
     let (mut blocks, mut last_qc) = (Vec::<Block>::new(), None);
     for (block, qc) in chain.take(BLOCKS_MAX) {
+        // The asker cannot verify the next epoch's QCs before it has got there.
+        if blocks.last().is_some_and(|last| last.epoch != block.epoch) {
+            break;
+        }
         let commits = qc.is_some() && blocks.last().is_some_and(|last| last.view + 1 == block.view);
         blocks.push(block);
         last_qc = qc;

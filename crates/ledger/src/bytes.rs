@@ -9,12 +9,14 @@
 //! the next days' bytes. An envelope beyond it is dropped, and its lane has to answer for it.
 
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{BatchBody, Envelope, Genesis, Timestamp};
+use tallyrun_protocol::{BatchBody, Envelope, EpochRecord, Timestamp};
 
 use crate::{Holder, Registry};
 
 /// The quota of a governor or a recovery key: thousands of the few transactions that they send.
 const UPKEEP_BYTES_PER_DAY: u64 = 1 << 20;
+/// That of a validator. It is small, because each new voting key costs everybody a pairing.
+const VALIDATOR_BYTES_PER_DAY: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Meter {
@@ -35,9 +37,9 @@ impl Meter {
 }
 
 /// What full lanes hold, and what may be ordered without being certified.
-pub(crate) fn overdraft(genesis: &Genesis) -> u64 {
-    let lanes = genesis.parameters.max_lane_work.saturating_mul(genesis.validators.len() as u64);
-    lanes.saturating_add(genesis.parameters.max_uncertified_work)
+pub(crate) fn overdraft(epoch: &EpochRecord) -> u64 {
+    let lanes = epoch.parameters.max_lane_work.saturating_mul(epoch.validators().count() as u64);
+    lanes.saturating_add(epoch.parameters.max_uncertified_work)
 }
 
 /// How a payer's bytes stand.
@@ -65,6 +67,9 @@ impl Registry {
             Holder::Party(id) => (self.record(id).bytes, self.record(id).quotas.bytes_per_day),
             Holder::Recovery(id) => (self.record(id).recovery_bytes, UPKEEP_BYTES_PER_DAY),
             Holder::Governor(place) => (self.governor_bytes[place], UPKEEP_BYTES_PER_DAY),
+            Holder::Validator(id) => {
+                (self.succession.occupants[id.index()].bytes, VALIDATOR_BYTES_PER_DAY)
+            }
         };
         Allowance { used: meter.used(now, quota), quota }
     }
@@ -91,6 +96,7 @@ impl Registry {
             Holder::Party(id) => &mut self.record_mut(id).bytes,
             Holder::Recovery(id) => &mut self.record_mut(id).recovery_bytes,
             Holder::Governor(place) => &mut self.governor_bytes[place],
+            Holder::Validator(id) => &mut self.succession.occupants[id.index()].bytes,
         } = bill.used;
     }
 }

@@ -5,6 +5,7 @@ use tallyrun_protocol::{AccountId, Asset, AssetId, Motion, MotionId, Outcome, Pa
 use crate::mandate::Grant;
 use crate::party::PartyRecord;
 use crate::payment::require;
+use crate::succession::Succession;
 use crate::{Books, Registry};
 
 /// What a transaction that did not fail came to.
@@ -39,6 +40,7 @@ enum Change {
     Party(PartyId, Box<PartyRecord>),
     /// From a member to a venue.
     Mandate(PartyId, PartyId, Option<Box<Grant>>),
+    Succession(Succession),
     /// With the number that the next motion was to get.
     Motion(MotionId, Option<Box<Motion>>, MotionId),
 }
@@ -92,6 +94,10 @@ impl Changes {
         self.0.push(Change::Mandate(member, venue, before.map(Box::new)));
     }
 
+    pub fn set_succession(&mut self, registry: &mut Registry, succession: Succession) {
+        self.0.push(Change::Succession(std::mem::replace(&mut registry.succession, succession)));
+    }
+
     /// Opens, changes or closes a motion.
     pub fn set_motion(&mut self, registry: &mut Registry, id: MotionId, motion: Option<Motion>) {
         let next = registry.next_motion;
@@ -116,6 +122,7 @@ impl Changes {
                 Change::Mandate(member, venue, grant) => {
                     books.registry_mut().set_mandate(member, venue, grant.map(|grant| *grant));
                 }
+                Change::Succession(succession) => books.registry_mut().succession = succession,
                 Change::Motion(id, motion, next) => {
                     books.registry_mut().set_motion(id, motion.map(|motion| *motion));
                     books.registry_mut().next_motion = next;

@@ -6,7 +6,7 @@ use crate::bytes::Meter;
 use crate::changes::{Changes, Done, next_id};
 use crate::party::PartyRecord;
 use crate::payment::require;
-use crate::{Holder, MAX_IDS, Registry};
+use crate::{Holder, MAX_IDS, Registry, succession};
 
 /// Opens a motion, or with `motion` adds to an open one. At the threshold, carries it out.
 pub(crate) fn approve(
@@ -29,7 +29,7 @@ pub(crate) fn approve(
             expiry: now + Motion::LIFETIME_MS,
         },
     };
-    check(registry, decision)?;
+    check(registry, decision, now)?;
     let added = Vec::from_iter(governors.into_iter().filter(|key| !motion.approvals.contains(key)));
     motion.approvals.extend(&added);
 
@@ -66,9 +66,12 @@ fn governors_among(registry: &Registry, signers: &[PublicKey]) -> Result<Vec<Pub
 }
 
 /// Every approval checks this, so that a governor learns at once of a decision that cannot be.
-fn check(registry: &Registry, decision: &Decision) -> Result<(), Outcome> {
+fn check(registry: &Registry, decision: &Decision, now: Timestamp) -> Result<(), Outcome> {
     match *decision {
         Decision::AdmitParty { key, .. } => require(!registry.knows(&key.key), Outcome::KeyInUse),
+        Decision::Reconfigure { ref change } => {
+            succession::reconfigured(registry, change, now).map(drop)
+        }
         Decision::SetQuotas { party, .. }
         | Decision::Suspend { party }
         | Decision::Reinstate { party } => {
@@ -89,6 +92,11 @@ fn carry_out(
             let record = PartyRecord::new(role, key.key, registry.default_quotas);
             changes.push_party(registry, record);
             return Ok(Done::created(id));
+        }
+        Decision::Reconfigure { ref change } => {
+            let (succession, done) = succession::reconfigured(registry, change, now)?;
+            changes.set_succession(registry, succession);
+            return Ok(done);
         }
         Decision::SetQuotas { party, quotas } => changes.edit_party(registry, party, |record| {
             // What was sent under a larger quota is no debt under a smaller one.

@@ -22,6 +22,7 @@ mod matching;
 mod party;
 mod payment;
 mod registry;
+mod succession;
 mod swept;
 mod upkeep;
 

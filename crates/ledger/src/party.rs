@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    PartyId, PublicKey, Quotas, Role, Timestamp,
+    PartyId, PublicKey, Quotas, Role, Timestamp, ValidatorId,
     api::{MandateStatus, PartyStatus},
 };
 
@@ -18,6 +18,8 @@ pub enum Holder {
     Recovery(PartyId),
     /// By its place in the genesis.
     Governor(usize),
+    /// The identity key of a validator or an observer.
+    Validator(ValidatorId),
 }
 
 impl fmt::Display for Holder {
@@ -26,6 +28,7 @@ impl fmt::Display for Holder {
             Self::Party(party) => write!(f, "party {party}"),
             Self::Recovery(party) => write!(f, "the recovery key of party {party}"),
             Self::Governor(place) => write!(f, "governor {place}"),
+            Self::Validator(id) => write!(f, "validator {id}"),
         }
     }
 }

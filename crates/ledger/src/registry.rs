@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Asset, AssetId, Digest, Genesis, Governors, LaneLimits, Mandate, Motion, MotionId, Outcome,
-    PartyId, PublicKey, Quotas, Role, Symbol, Timestamp, Transaction, api::PartyStatus, codec,
+    Asset, AssetId, Digest, EpochRecord, Genesis, Governors, LaneLimits, Mandate, Motion, MotionId,
+    Outcome, PartyId, PublicKey, Quotas, Role, Symbol, Timestamp, Transaction, api::PartyStatus,
+    codec,
 };
 
 use crate::MAX_ASSETS;
@@ -14,10 +15,11 @@ use crate::bytes::{self, Meter};
 use crate::mandate::Grant;
 use crate::party::{Holder, PartyRecord};
 use crate::payment::require;
+use crate::succession::Succession;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RegistryError {
-    #[error("party {0} has the same key as a governor or an earlier party")]
+    #[error("party {0} has the same key as a governor, a validator or an earlier party")]
     KeyInUse(usize),
     #[error("the mandate from party {} to party {} is not from a member to a venue", .0.member, .0.venue)]
     Mandate(Mandate),
@@ -40,6 +42,7 @@ pub struct Registry {
     pub(crate) next_motion: MotionId,
     pub(crate) default_quotas: Quotas,
     pub(crate) overdraft: u64,
+    pub(crate) succession: Succession,
     /// Each party, with the venues that it has mandated.
     parties: Vec<(PartyRecord, BTreeMap<PartyId, Grant>)>,
     keys: BTreeMap<KeyWords, Holder>,
@@ -79,7 +82,8 @@ impl Registry {
             motions: BTreeMap::new(),
             next_motion: MotionId(0),
             default_quotas: genesis.quotas,
-            overdraft: bytes::overdraft(genesis),
+            overdraft: bytes::overdraft(&EpochRecord::first(genesis)),
+            succession: Succession::new(genesis),
             parties: Vec::new(),
             keys: governors.map(|(place, key)| (words(key), Holder::Governor(place))).collect(),
             assets: Assets::default(),
@@ -132,12 +136,13 @@ impl Registry {
             next_motion,
             default_quotas,
             overdraft,
+            succession,
             parties,
             keys,
             assets,
             lane_limits,
         } = self;
-        let governance = (governors, governor_bytes, motions, next_motion);
+        let governance = (governors, governor_bytes, motions, next_motion, succession.digest());
         let bytes = codec::encode(&(
             governance,
             default_quotas,
@@ -150,7 +155,9 @@ impl Registry {
         RegistryOutline {
             content: Digest::of_bytes("registry-content", &bytes),
             // Whatever stands here by its digest alone must be counted as well.
-            max_bytes: bytes.len() as u64 + assets.max_bytes(),
+            max_bytes: bytes.len() as u64
+                + assets.max_bytes()
+                + codec::encoded_len(succession) as u64,
         }
     }
 
@@ -189,10 +196,11 @@ impl Registry {
 
     #[inline]
     pub fn holder(&self, key: &PublicKey) -> Option<Holder> {
-        self.keys.get(&words(key)).copied()
+        let validator = || self.succession.holder(key).map(Holder::Validator);
+        self.keys.get(&words(key)).copied().or_else(validator)
     }
 
-    /// Whether the key is a party's or a governor's, and so could authorise something.
+    /// Whether the key is a party's, a governor's or a validator's, and so could authorise something.
     pub fn knows(&self, key: &PublicKey) -> bool {
         self.holder(key).is_some()
     }

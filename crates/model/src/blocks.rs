@@ -5,8 +5,8 @@ use std::fmt;
 
 use tallyrun_consensus::{Tc, Verified};
 use tallyrun_protocol::{
-    Aggregate, Block, BlockBody, Checkpoint, Digest, Height, Qc, Schedule, Signers, Timestamp,
-    ValidatorId, View, bls,
+    Aggregate, Block, BlockBody, Checkpoint, Digest, Epoch, Height, Qc, Schedule, Signers,
+    Timestamp, ValidatorId, View, bls,
 };
 
 /// Views are counted from the root's, which is 0, and a set of them fits a byte.
@@ -56,6 +56,7 @@ impl Chain {
 
     pub fn block(self) -> Block {
         Block::new(BlockBody {
+            epoch: Epoch(0),
             height: Height(self.0.count_ones().into()),
             view: real_view(self.view()),
             author: ValidatorId(0),
@@ -115,6 +116,7 @@ pub fn checkpoint(block: &Block) -> Checkpoint {
         results_root: Digest::ZERO,
         state_root: Digest::ZERO,
         previous: Digest::ZERO,
+        ..Checkpoint::default()
     }
 }
 

@@ -90,7 +90,7 @@ fn supervise(options: &Options) -> Result<(), Box<dyn Error>> {
 async fn measure(options: Options, me: ValidatorId) -> Result<[f64; 10], tallyrun_net::Error> {
     let key = |id: u16| SecretKey::from_seed(Digest::of("mesh", &id).0);
     let address = |id| SocketAddr::from(([127, 0, 0, 1], options.first_port + id));
-    let validator = |id| (key(id).public(), address(id).to_string());
+    let validator = |id| Some((key(id).public(), address(id).to_string()));
     let delays = Delays::from(options.delays);
     let Options { lazy_ms, read_interval_ms, .. } = options;
     let config = Config {

@@ -3,24 +3,38 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Digest, PublicKey};
+use tallyrun_protocol::{Digest, PublicKey, ValidatorId};
 
 use crate::delay::Delays;
 
 /// No network has longer frames.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
+/// Every seat's identity key and `host:port`, our own included, in the order of their ids. A vacant
+/// seat has neither.
+pub type Roster = Vec<Option<(PublicKey, String)>>;
+
 /// The network to join.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// A peer that names another network is refused.
     pub network: Digest,
-    /// Every validator's identity key and `host:port`, our own included, in the order of their ids.
-    pub validators: Vec<(PublicKey, String)>,
+    pub validators: Roster,
     /// A peer that begins a longer frame loses its connection, so that unfinished frames hold little.
     pub max_frame_bytes: usize,
     pub delays: Delays,
     pub tuning: Tuning,
+}
+
+impl Config {
+    pub(crate) fn occupied(&self) -> impl Iterator<Item = (ValidatorId, &(PublicKey, String))> {
+        let seats = (0..).map(ValidatorId).zip(&self.validators);
+        seats.filter_map(|(id, seat)| Some((id, seat.as_ref()?)))
+    }
+
+    pub(crate) fn keys(&self) -> Vec<Option<PublicKey>> {
+        self.validators.iter().map(|seat| seat.as_ref().map(|(key, _)| *key)).collect()
+    }
 }
 
 /// Settings that trade latency against CPU. The defaults follow the size of the network.

@@ -125,6 +125,10 @@ impl DelayLine {
         Self { delays, me, frames: BTreeMap::new(), pushed: 0, latest: vec![now; validators] }
     }
 
+    pub fn make_room(&mut self, seats: usize, now: Instant) {
+        self.latest.resize(seats, now);
+    }
+
     pub fn push(&mut self, from: ValidatorId, frame: Bytes, received: Instant) {
         let jitter = self.delays.max_jitter().mul_f64(rand::rng().random());
         let latest = &mut self.latest[from.index()];

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyrun_protocol::{Urgency, ValidatorId};
+use tallyrun_protocol::{SecretKey, Urgency, ValidatorId};
 use tokio::sync::Notify;
 
+use crate::config::{Config, Roster};
 use crate::intake;
 use crate::outbox::Outbox;
 use crate::status::LinkStatus;
@@ -27,6 +28,7 @@ pub(crate) struct Peer {
     pub outbox: Outbox,
     pub status: LinkStatus,
     pub black_holed: bool,
+    pub vacant: bool,
     /// The receiver wants nothing read from it before then.
     pub paused_until: Option<Instant>,
     inbox_bytes: usize,
@@ -49,6 +51,8 @@ pub(crate) struct Exchange {
     pub stray_packets: u64,
     /// As last measured.
     pub backlog: Duration,
+    /// What the hub is to go on with.
+    pub update: Option<(Config, SecretKey)>,
     lazy_wait: Duration,
     /// When each peer's link next has something to send.
     turns: Vec<Option<Instant>>,
@@ -61,10 +65,19 @@ impl Exchange {
             peers: (0..validators).map(|_| Peer::default()).collect(),
             stray_packets: 0,
             backlog: Duration::ZERO,
+            update: None,
             lazy_wait,
             turns: vec![None; validators],
             inbox: Vec::new(),
         }
+    }
+
+    /// Seats are only ever added.
+    pub fn seat(&mut self, roster: &Roster) {
+        let seats = self.peers.len().max(roster.len());
+        self.peers.resize_with(seats, Peer::default);
+        self.turns.resize(seats, None);
+        self.peers.iter_mut().zip(roster).for_each(|(peer, seat)| peer.vacant = seat.is_none());
     }
 
     pub fn peer(&mut self, id: ValidatorId) -> &mut Peer {

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tallyrun_protocol::{Urgency, ValidatorId};
+use tallyrun_protocol::{SecretKey, Urgency, ValidatorId};
 use tokio::task::JoinSet;
 
-use crate::config::MAX_FRAME_BYTES;
+use crate::config::{Config, MAX_FRAME_BYTES};
 use crate::delay::Delays;
 use crate::exchange::Shared;
 use crate::status::LinkStatus;
@@ -40,10 +40,20 @@ impl Sender {
         let mut exchange = self.shared.exchange.lock();
         let now = Instant::now();
         for to in ids.map(ValidatorId) {
-            if to != self.shared.me && to.index() < exchange.peers.len() {
+            if to != self.shared.me && exchange.peers.get(to.index()).is_some_and(|it| !it.vacant) {
                 exchange.enqueue(to, frame.clone(), urgency, now);
             }
         }
+        drop(exchange);
+        self.shared.wake_hub.notify_one();
+    }
+
+    /// Goes on with the roster and the longest frame of `config`, and with `key` as our own. A link is
+    /// closed if the key at either end has changed, and all others stay up.
+    pub fn update(&self, config: Config, key: SecretKey) {
+        let mut exchange = self.shared.exchange.lock();
+        exchange.seat(&config.validators);
+        exchange.update = Some((config, key));
         drop(exchange);
         self.shared.wake_hub.notify_one();
     }
@@ -53,7 +63,7 @@ impl Sender {
         let exchange = self.shared.exchange.lock();
         let peers = (0..).map(ValidatorId).zip(&exchange.peers);
         peers
-            .filter(|(id, _)| *id != self.shared.me)
+            .filter(|(id, peer)| *id != self.shared.me && !peer.vacant)
             .map(|(id, peer)| {
                 let status = LinkStatus {
                     frames_sent: peer.outbox.frames_sent,

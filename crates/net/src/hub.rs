@@ -14,16 +14,15 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use tallyrun_protocol::ValidatorId;
+use tallyrun_protocol::{SecretKey, ValidatorId};
 use tokio::io::unix::AsyncFd;
-use tokio::sync::mpsc;
 use tokio::time::Sleep;
 
 use crate::config::Config;
 use crate::delay::DelayLine;
 use crate::exchange::Shared;
 use crate::intake::Intake;
-use crate::lookup::Found;
+use crate::lookup::Lookups;
 use crate::quic::{Arrival, Endpoint, Packets, Route};
 use crate::socket::{ReadBuffer, Socket};
 use crate::token_bucket::TokenBucket;
@@ -61,10 +60,20 @@ struct Port {
     unread: bool,
 }
 
+impl Port {
+    fn new(config: &Config, now: Instant) -> Self {
+        let rate = config.tuning.peer_bytes_per_second(config.validators.len());
+        let budget =
+            TokenBucket::new(rate.try_into().unwrap_or(NonZeroU64::MIN), BUDGET_BURST, now);
+        Self { socket: None, route: None, budget, unread: false }
+    }
+}
+
 pub(crate) struct Hub {
     shared: Arc<Shared>,
     endpoint: Endpoint,
     listening: SocketAddr,
+    lookups: Lookups,
     ports: Vec<Port>,
     trigger: Trigger,
     poll: Poll,
@@ -95,13 +104,11 @@ impl Hub {
             Duration::ZERO => Trigger::arrival(&poll)?,
             interval => Trigger::Tick(interval),
         };
-        let rate = config.tuning.peer_bytes_per_second(validators);
-        let budget =
-            TokenBucket::new(rate.try_into().unwrap_or(NonZeroU64::MIN), BUDGET_BURST, now);
-        let port = |_| Port { socket: None, route: None, budget, unread: false };
+        let listening = listener.local_addr()?;
         let mut hub = Self {
-            listening: listener.local_addr()?,
-            ports: (0..validators).map(port).collect(),
+            listening,
+            lookups: Lookups::start(&shared, config, &endpoint, listening),
+            ports: (0..validators).map(|_| Port::new(config, now)).collect(),
             trigger,
             poll,
             // Room for every event at once: the runtime reports the poller only on a new one.
@@ -122,11 +129,15 @@ impl Hub {
         Ok(hub)
     }
 
-    pub async fn run(mut self, mut found: mpsc::Receiver<Found>) {
+    pub async fn run(mut self) {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let must_poll = self.wait(timer.as_mut()).await;
             let now = Instant::now();
+            let update = self.shared.exchange.lock().update.take();
+            if let Some((config, key)) = update {
+                self.update(&config, &key, now);
+            }
             let must_inspect = now >= self.next_inspection;
             // Reading first means that a process that was paused does not blame its peers.
             if must_poll || must_inspect {
@@ -137,7 +148,7 @@ impl Hub {
             if must_inspect {
                 self.next_inspection = now + INSPECTION_PERIOD;
                 let mut exchange = self.shared.exchange.lock();
-                while let Ok((peer, addresses)) = found.try_recv() {
+                while let Ok((peer, addresses)) = self.lookups.found.try_recv() {
                     self.endpoint.locate(peer, addresses, &mut exchange, now);
                 }
                 self.endpoint.inspect(&mut exchange, now);
@@ -146,6 +157,15 @@ impl Hub {
             self.write_due(now);
             self.post_letters();
         }
+    }
+
+    fn update(&mut self, config: &Config, key: &SecretKey, now: Instant) {
+        let seats = self.ports.len().max(config.validators.len());
+        self.ports.resize_with(seats, || Port::new(config, now));
+        self.events = Events::with_capacity(2 * seats);
+        self.delay_line.make_room(seats, now);
+        self.endpoint.update(config, key, &mut self.shared.exchange.lock(), now);
+        self.lookups = Lookups::start(&self.shared, config, &self.endpoint, self.listening);
     }
 
     /// Waits until there is something to do, and returns whether that includes polling.

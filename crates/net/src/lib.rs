@@ -1,6 +1,6 @@
 //! Authenticated links between validators. They carry frames of bytes and know no message type.
 //!
-//! Each pair of validators shares one QUIC connection, pinned to the identity keys in genesis.
+//! Each pair of validators shares one QUIC connection, pinned to the identity keys in the roster.
 //! Delivery is best effort. A frame arrives whole and at most once, and some are lost when a link
 //! breaks or a queue overflows. Bulk frames keep their order, and all others may overtake each other.
 //!
@@ -26,7 +26,7 @@ mod socket;
 mod status;
 mod token_bucket;
 
-pub use config::{Config, MAX_FRAME_BYTES, Tuning};
+pub use config::{Config, MAX_FRAME_BYTES, Roster, Tuning};
 pub use delay::{DelayProfile, Delays};
 pub use handles::{BlackHoles, Receiver, Sender};
 pub use network::{Error, Network};

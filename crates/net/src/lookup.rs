@@ -7,24 +7,50 @@ use std::time::Duration;
 use tallyrun_protocol::ValidatorId;
 use tokio::net::lookup_host;
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::config::Config;
 use crate::exchange::Shared;
+use crate::quic::Endpoint;
 
 /// How often a host name is looked up again while its peer cannot be reached.
 const LOOKUP_PERIOD: Duration = Duration::from_secs(2);
 
-pub(crate) type Found = (ValidatorId, Vec<SocketAddr>);
+type Found = (ValidatorId, Vec<SocketAddr>);
+
+/// Dropping it ends the look-ups.
+pub(crate) struct Lookups {
+    pub found: mpsc::Receiver<Found>,
+    _tasks: JoinSet<()>,
+}
+
+impl Lookups {
+    pub fn start(
+        shared: &Arc<Shared>,
+        config: &Config,
+        endpoint: &Endpoint,
+        listening: SocketAddr,
+    ) -> Self {
+        let ((report, found), mut tasks) = (mpsc::channel(config.validators.len()), JoinSet::new());
+        for (peer, (_, address)) in config.occupied().filter(|(peer, _)| endpoint.dials(*peer)) {
+            tasks.spawn(follow(shared.clone(), (peer, address.clone()), listening, report.clone()));
+        }
+        Self { found, _tasks: tasks }
+    }
+}
 
 /// Reports where `address` leads, as seen from the socket that is bound to `listening`.
-pub(crate) async fn follow(
+async fn follow(
     shared: Arc<Shared>,
     (peer, address): (ValidatorId, String),
     listening: SocketAddr,
     found: mpsc::Sender<Found>,
 ) {
     loop {
-        if !shared.exchange.lock().peer(peer).status.connected {
+        if !shared.exchange.lock().peer(peer).status.connected
+            || address.parse::<SocketAddr>().is_ok()
+        {
             match lookup_host(&address).await {
                 Ok(all) => {
                     let usable: Vec<_> = all.filter_map(|it| seen_from(listening, it)).collect();

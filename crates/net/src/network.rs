@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tallyrun_protocol::{SecretKey, ValidatorId};
-use tokio::sync::{Notify, mpsc};
+use tallyrun_protocol::SecretKey;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::config::Config;
 use crate::exchange::{Exchange, Shared};
 use crate::handles::{Receiver, Sender};
 use crate::hub::Hub;
+use crate::live;
 use crate::quic::Endpoint;
 use crate::socket::Socket;
-use crate::{live, lookup};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -61,7 +61,7 @@ impl Network {
     /// runtime of one thread is enough, and is cheapest if the receiver runs there as a spawned task.
     pub fn start(self, config: Config, key: &SecretKey) -> Result<(Sender, Receiver), Error> {
         let public_key = key.public();
-        let validators = || (0..).map(ValidatorId).zip(&config.validators);
+        let validators = || config.occupied();
         let (me, _) =
             validators().find(|(_, (key, _))| *key == public_key).ok_or(Error::NotAValidator)?;
         if let Some((id, (_, address))) = validators().find(|(_, (_, it))| !is_host_and_port(it)) {
@@ -75,17 +75,14 @@ impl Network {
             wake_hub: Notify::new(),
             wake_receiver: Notify::new(),
         });
+        shared.exchange.lock().seat(&config.validators);
         live::prepare_tables();
         let endpoint = Endpoint::new(&config, me, key, rand::random(), Instant::now());
 
         let mut tasks = JoinSet::new();
-        let (report, found) = mpsc::channel(count);
-        for (peer, (_, address)) in validators().filter(|(peer, _)| endpoint.dials(*peer)) {
-            let peer = (peer, address.clone());
-            tasks.spawn(lookup::follow(shared.clone(), peer, self.address, report.clone()));
-        }
+
         let hub = Hub::new(shared.clone(), endpoint, self.listener, &config);
-        tasks.spawn(hub.map_err(Error::Start)?.run(found));
+        tasks.spawn(hub.map_err(Error::Start)?.run());
         Ok((Sender { shared: shared.clone(), delays: config.delays }, Receiver { shared, tasks }))
     }
 }

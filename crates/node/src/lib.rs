@@ -10,6 +10,7 @@
 //! | `execute` | `execution::driver` | executes committed blocks, and proves accounts |
 //! | `snapshots` | `sync::snapshots::writer` | writes snapshots, and prunes history |
 //! | `transfer` | `sync::snapshots::state_sync` | takes a snapshot from peers when far behind |
+//! | `epochs` | `sync::epochs` | exchanges the proofs of epochs with peers that it has no link to |
 //! | `backfill` | `sync::backfill::filler` | fetches the history that a snapshot skipped |
 //!
 //! `shared` says what they have in common, and who writes it. `certification` and `tickets` wake a client when its answer is ready.

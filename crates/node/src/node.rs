@@ -2,15 +2,15 @@
 
 use std::sync::{Arc, mpsc};
 
-use anyhow::{Result, anyhow, bail, ensure};
-use tallyrun_consensus::Message;
-use tallyrun_net::{DelayProfile, Delays, Network};
-use tallyrun_protocol::{Committee, Genesis, ValidatorId, ValidatorKeys};
+use anyhow::{Result, bail};
+use tallyrun_consensus::Record;
+use tallyrun_net::Network;
+use tallyrun_protocol::{Genesis, ValidatorId};
 use tallyrun_store::{self as store, Store};
 use tokio::runtime;
 
 use crate::{
-    Config, Hooks, KeyFile, api,
+    Config, Hooks, api,
     execution::{driver::Execution, queue::ExecutionQueue, sigverify::SigVerify},
     ordering::{
         disk,
@@ -21,12 +21,13 @@ use crate::{
     setup::{
         first_start::{self, Finding},
         genesis_file,
+        identity::{self, Identity},
         reload::Reloader,
     },
     shared::{self, Parts},
     sync::{
         backfill::filler::{self, Filler},
-        queries,
+        epochs, queries,
         snapshots::{state_sync, writer::SnapshotWriter},
     },
 };
@@ -36,15 +37,30 @@ use crate::{
 ///
 /// Fails if a peer proves that the network has started. Returns how many peers answered otherwise.
 pub fn init(config: &Config) -> Result<usize> {
-    let Identity { genesis, keys, me } = Identity::load(config)?;
-    genesis_file::check(&genesis)?;
-    let (port, links) = (Network::bind(config.peers.listen)?, links_config(config, &genesis)?);
-    match first_start::ask_peers(port, links, keys, Committee::new(&genesis)?.into())? {
+    let (identity, mut epochs) = Identity::load(config)?;
+    let Identity { genesis, me, .. } = &identity;
+    genesis_file::check(genesis)?;
+    epochs::learn_from_peers(config, &mut epochs)?;
+    let (committee, epoch) = (epochs.latest(), epochs.latest().epoch());
+    if epoch != genesis.epoch {
+        bail!(
+            "this network has already started (it is in epoch {epoch}), so a first state would not be \
+             safe; just run `tallyrun node`, which catches up from the peers"
+        );
+    }
+    let (port, links) =
+        (Network::bind(config.peers.listen)?, identity.links(config, committee.record())?);
+    match first_start::ask_peers(
+        port,
+        links,
+        identity.keys_for(committee.record()).clone(),
+        committee.clone(),
+    )? {
         Finding::Started(view) => bail!(
             "this network has already started (a quorum took part in view {view}), so a first state \
              would not be safe; just run `tallyrun node`, which catches up from the peers"
         ),
-        Finding::NotStarted { answered } => create_store(config, &genesis, me).map(|()| answered),
+        Finding::NotStarted { answered } => create_store(config, genesis, *me).map(|()| answered),
     }
 }
 
@@ -76,12 +92,21 @@ pub struct Node {
 impl Node {
     /// Returns once the ports are open.
     pub fn start(config: Config, hooks: Hooks) -> Result<Self> {
-        let Identity { genesis, keys, me } = Identity::load(&config)?;
-        let links = links_config(&config, &genesis)?;
-        let opened = Store::open(&config.data, store_config(&config, &genesis, me))?;
+        let (identity, mut epochs) = Identity::load(&config)?;
+        let (genesis, me) = (identity.genesis.clone(), identity.me);
+        let mut opened = Store::open(&config.data, store_config(&config, &genesis, me))?;
+        let stored = std::mem::take(&mut opened.1.epochs);
+        for fetched in epochs.changes_after(genesis.epoch + stored.len() as u64) {
+            opened.0.append(&Record::Epoch(fetched.clone()))?;
+        }
+        identity::extend(&mut epochs, stored)?;
+        let latest = epochs.latest().record();
+        identity::check_protocol(latest)?;
+        let (links, keys) = (identity.links(&config, latest)?, identity.keys_for(latest));
         let reloader = Reloader::new(config.clone())?;
         let network = Network::bind(config.peers.listen)?;
         let listener = api::bind(&config.api, reloader.tls())?;
+        let proof_port = epochs::bind(config.peers.listen)?;
         let (store, recovered) = &opened;
         if recovered.safety.is_none() {
             genesis_file::check(&genesis)?;
@@ -101,12 +126,11 @@ impl Node {
         let (mailbox, inputs) = Mailbox::new();
         let mut node = Self { threads: Threads::default(), reloader };
         let threads = &mut node.threads;
-        let (config, genesis) = (Arc::new(config), Arc::new(genesis));
+        let config = Arc::new(config);
         let handles = shared::deal(Parts {
             config: config.clone(),
-            genesis: genesis.clone(),
-            me,
-            identity: keys.identity.clone(),
+            identity: Arc::new(identity),
+            epochs,
             links: sender.clone(),
             history: store.reader(),
             ordering: mailbox,
@@ -123,8 +147,7 @@ impl Node {
         let transfer_disk = disk.clone();
         let (backfill, replies_of_history) = filler::queue();
         let filler = Filler {
-            committee: handles.ordering.committee.clone(),
-            parameters: genesis.parameters,
+            epochs: handles.ordering.epochs.reader(),
             links: sender,
             replies: replies_of_history,
             history: store.reader(),
@@ -136,7 +159,7 @@ impl Node {
         };
         let closing = Closing(handles.ordering.execution_queue.clone(), handles.signatures.clone());
         let helpers = Helpers { syncs, queries, transfer, backfill };
-        let ordering = Ordering::new(handles.ordering, keys, opened, helpers, messages);
+        let ordering = Ordering::new(handles.ordering, opened, helpers, messages);
         let stop = threads.stop.clone();
         threads.spawn("ordering", move || {
             let _closing = closing;
@@ -153,6 +176,7 @@ impl Node {
             state_sync::run(&handles.transfer, &transfer_disk, replies)
         })?;
         threads.spawn_infallible("backfill", || filler.run())?;
+        threads.spawn("epochs", move || epochs::run(&handles.epochs, proof_port))?;
         threads.spawn("api", move || api::serve(&Arc::new(handles.api), listener, router))?;
         Ok(node)
     }
@@ -207,53 +231,4 @@ impl Drop for Closing {
         self.0.close();
         self.1.close();
     }
-}
-
-/// Who this validator is, and in which network.
-struct Identity {
-    genesis: Genesis,
-    keys: ValidatorKeys,
-    me: ValidatorId,
-}
-
-impl Identity {
-    fn load(config: &Config) -> Result<Self> {
-        let (genesis, key) = (genesis_file::read(&config.genesis)?, KeyFile::read(&config.key)?);
-        key.check_fit_for(&genesis)?;
-        let keys = key.validator_keys()?;
-        let public = (keys.identity.public(), keys.voting.public());
-        let position = (genesis.validators.iter())
-            .position(|validator| (validator.identity_key, validator.voting_key) == public);
-        let me = position.ok_or_else(|| {
-            let (key, genesis) = (config.key.display(), config.genesis.display());
-            anyhow!("the key {key} is no validator's in {genesis}; check both files")
-        })?;
-        Ok(Self { genesis, keys, me: ValidatorId(me as u16) })
-    }
-}
-
-fn links_config(config: &Config, genesis: &Genesis) -> Result<tallyrun_net::Config> {
-    let (addresses, validators) = (&config.peers.addresses, &genesis.validators);
-    ensure!(
-        addresses.len() == validators.len(),
-        "`peers.addresses` has {} entries; give one for each of the genesis's {} validators",
-        addresses.len(),
-        validators.len()
-    );
-    let development = config.development;
-    ensure!(
-        genesis.is_development() || development.delays == DelayProfile::None,
-        "only a development network can have delays; remove `development.delays`"
-    );
-    let keys = validators.iter().map(|validator| validator.identity_key);
-    Ok(tallyrun_net::Config {
-        network: genesis.network(),
-        validators: keys.zip(addresses.iter().cloned()).collect(),
-        max_frame_bytes: Message::max_bytes(validators.len()),
-        delays: Delays {
-            profile: development.delays,
-            jitter_multiplier: development.jitter_multiplier,
-        },
-        tuning: config.peers.tuning.clone(),
-    })
 }

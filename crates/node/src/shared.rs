@@ -1,11 +1,12 @@
 //! What the validator's threads have in common, and which thread gets which part of it.
 //!
-//! The settings, the genesis and the committee do not change. Of the rest, each of these *values* has
+//! The settings, the genesis and the identity do not change. Of the rest, each of these *values* has
 //! one writer, and whoever else has news for it sends that thread a message:
 //!
 //! | Value | Written by | Read by |
 //! |---|---|---|
-//! | `node_status` | `ordering` | `api` |
+//! | `node_status` | `ordering` | `api`, `epochs` |
+//! | `epochs` | `ordering` | `api`, `execute`, `transfer`, `backfill`, `epochs` |
 //! | `registry`, `latest` | `execute` | `api` |
 //! | `snapshot_search` | `transfer` | `api` |
 //!
@@ -26,7 +27,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 use tallyrun_ledger::Registry;
-use tallyrun_protocol::{Committee, Genesis, SecretKey, ValidatorId};
+use tallyrun_protocol::Epochs;
 
 use crate::{
     Config,
@@ -36,8 +37,9 @@ use crate::{
     metrics::Metrics,
     ordering::{self, input::Mailbox},
     runtime::{published::Writer, stop::Stop},
+    setup::identity::Identity,
     sync::{
-        queries,
+        epochs, queries,
         snapshots::{SnapshotStore, state_sync, writer},
     },
 };
@@ -45,9 +47,8 @@ use crate::{
 /// What exists before any thread does.
 pub struct Parts {
     pub config: Arc<Config>,
-    pub genesis: Arc<Genesis>,
-    pub me: ValidatorId,
-    pub identity: SecretKey,
+    pub identity: Arc<Identity>,
+    pub epochs: Epochs,
     pub links: tallyrun_net::Sender,
     pub history: tallyrun_store::Reader,
     pub ordering: Mailbox,
@@ -63,12 +64,15 @@ pub struct Dealt {
     pub execute: execution::driver::Handles,
     pub snapshots: writer::Handles,
     pub transfer: state_sync::Handles,
+    pub epochs: epochs::Handles,
     pub api: api::shared::Shared,
 }
 
 pub fn deal(parts: Parts) -> Result<Dealt> {
-    let Parts { config, genesis, me, identity, links, history, ordering, stop } = parts;
-    let committee = Arc::new(Committee::new(&genesis)?);
+    let Parts { config, identity, epochs, links, history, ordering, stop } = parts;
+    let (genesis, me, committee) = (identity.genesis.clone(), identity.me, epochs.latest().clone());
+    let epochs = Writer::new(epochs);
+    let known = epochs.reader();
     let metrics = Arc::new(Metrics::default());
 
     let (node_status, snapshot_search) = (Writer::default(), Writer::default());
@@ -79,17 +83,24 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
     let execution_queue = Arc::new(ExecutionQueue::default());
     let certification = Arc::new(Certification::new(metrics.stages.certificate.clone()));
     let tickets = Arc::new(Tickets::default());
-    let holds = Arc::new(Holds::new(me, committee.size()));
+    let holds = Arc::new(Holds::new(me, committee.seats()));
     let rescues = Arc::new(Mutex::new(RescueBudget::new(committee.size())));
     let snapshot_store = Arc::new(SnapshotStore::new(&config.data));
 
     Ok(Dealt {
+        epochs: epochs::Handles {
+            config: config.clone(),
+            epochs: known.clone(),
+            node_status: node_status.reader(),
+            ordering: ordering.clone(),
+            stop: stop.clone(),
+        },
         api: api::shared::Shared {
             config: config.clone(),
             genesis: genesis.clone(),
-            committee: committee.clone(),
+            epochs: epochs.reader(),
             me,
-            identity,
+            identity: identity.clone(),
             links: links.clone(),
             history: history.clone(),
             ordering: ordering.clone(),
@@ -109,7 +120,8 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
         ordering: ordering::driver::Handles {
             config: config.clone(),
             genesis: genesis.clone(),
-            committee: committee.clone(),
+            identity,
+            epochs,
             me,
             links: links.clone(),
             node_status,
@@ -140,7 +152,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
         transfer: state_sync::Handles {
             config: config.clone(),
             genesis: genesis.clone(),
-            committee: committee.clone(),
+            epochs: known.clone(),
             links,
             history: history.clone(),
             execution_queue: execution_queue.clone(),
@@ -151,7 +163,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
         execute: execution::driver::Handles {
             config,
             genesis,
-            committee,
+            epochs: known,
             me,
             history,
             ordering,

@@ -15,6 +15,7 @@
 //! | `GET /v1/status` | | [`Status`] |
 //! | `GET /v1/health` | | [`Health`] |
 //! | `GET /v1/genesis` | | [`Genesis`](crate::Genesis) |
+//! | `GET /v1/epochs` | `after` | a list of the [`EpochChange`](crate::EpochChange)s that follow that epoch; ask again until it is empty |
 //! | `GET /v1/parties` | | a list of [`PartyStatus`], by id |
 //! | `GET /v1/motions` | | a list of the governors' open [`Motion`](crate::Motion)s |
 //! | `GET /v1/assets` | | a list of [`Asset`](crate::Asset), by id |
@@ -25,8 +26,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertifiedResult, Digest, ExpiryStatement, Height, Instruction, MandateLimits, PartyId,
-    PublicKey, Quotas, Role, Timestamp, ValidatorId, View,
+    CertifiedResult, Digest, Epoch, ExpiryStatement, Height, Instruction, MandateLimits, PartyId,
+    PublicKey, Quotas, Role, SeatStatus, Timestamp, ValidatorId, View,
     json::{Count, Decimal},
 };
 
@@ -115,6 +116,8 @@ pub enum Code {
     Suspended,
     /// A standby no longer holds the envelope, and has not admitted it.
     HoldEnded,
+    /// This node only observes, or is about to, and so has no lane for envelopes.
+    NotAValidator,
 }
 
 /// A party as it stands in one validator's latest state.
@@ -179,6 +182,8 @@ pub struct Status {
     pub network: Digest,
     pub validator: ValidatorId,
     pub health: Health,
+    /// The one that ordering is in. Each counts its views from 1.
+    pub epoch: Epoch,
     pub view: View,
     /// The leaders of this view and the next ones, as far as they are fixed.
     pub leaders: Vec<ValidatorId>,
@@ -215,6 +220,8 @@ pub struct ViewGivenUp {
 pub struct ValidatorStatus {
     pub id: ValidatorId,
     pub name: String,
+    /// `voting` or `observing`.
+    pub status: SeatStatus,
     pub connected: bool,
     /// It has been heard from lately.
     pub active: bool,

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, Digest, Hashed, Identify, SecretKey, Signature, Statement, ValidatorId, json::Count,
+    Committee, Digest, Epoch, Hashed, Identify, SecretKey, Signature, Statement, ValidatorId,
+    json::Count,
 };
 
 /// A position in a lane. An empty lane is at [`Tip::START`].
@@ -26,6 +27,8 @@ pub type Batch = Hashed<BatchBody>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchBody {
+    /// A batch that its epoch did not order is void, and its author seals the envelopes again.
+    pub epoch: Epoch,
     pub lane: ValidatorId,
     pub parent: Tip,
     /// Whatever the author put here. What is not an envelope is dropped after ordering, and so is the
@@ -54,14 +57,21 @@ impl BatchBody {
         parent: Tip,
         envelopes: Vec<Bytes>,
     ) -> Batch {
-        let mut body = Self { lane, parent, envelopes, signature: Signature([0; 64]) };
+        let mut body = Self {
+            epoch: committee.epoch(),
+            lane,
+            parent,
+            envelopes,
+            signature: Signature([0; 64]),
+        };
         body.signature = key.sign(&body.signed(committee));
         Batch::new(body)
     }
 
     pub fn is_authentic(&self, committee: &Committee) -> bool {
         let key = committee.identity_key(self.lane);
-        key.is_some_and(|key| key.verifies(&self.signed(committee), &self.signature))
+        self.epoch == committee.epoch()
+            && key.is_some_and(|key| key.verifies(&self.signed(committee), &self.signature))
     }
 
     /// Work is counted in bytes: an author cannot understate them, and they track the cost of

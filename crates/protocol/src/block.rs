@@ -3,20 +3,21 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aggregate, Batch, Digest, Hashed, Height, Identify, Signers, StateCertificate, Statement,
-    Timestamp, Tip, ValidatorId, View, json::Count,
+    Aggregate, Batch, Digest, Epoch, Hashed, Height, Identify, Signers, StateCertificate,
+    Statement, Timestamp, Tip, ValidatorId, View, json::Count,
 };
 
 pub type Block = Hashed<BlockBody>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockBody {
+    pub epoch: Epoch,
     pub height: Height,
     pub view: View,
     pub author: ValidatorId,
     pub parent: Digest,
     pub time: Timestamp,
-    /// How far each lane is ordered.
+    /// How far each lane is ordered. There is one for every seat, though only validators add to theirs.
     pub cut: Vec<Tip>,
     /// The work of all batches ordered so far, this block's included.
     #[serde(with = "Count")]
@@ -49,9 +50,13 @@ impl Identify for BlockBody {
     /// Covers what the certificate certifies but not who signed it, so that a validator can put
     /// one that it has already verified in its place.
     fn identify(&self) -> Digest {
-        let Self { height, view, author, parent, time, cut, work, schedule, certificate } = self;
+        let Self { epoch, height, view, author, parent, time, cut, work, schedule, certificate } =
+            self;
         let certified = certificate.as_ref().map(|certificate| &certificate.checkpoint);
-        Digest::of("block", &(height, view, author, parent, time, cut, work, schedule, certified))
+        Digest::of(
+            "block",
+            &(epoch, height, view, author, parent, time, cut, work, schedule, certified),
+        )
     }
 }
 
@@ -83,6 +88,18 @@ impl BlockBody {
     /// The height that its state certificate covers.
     pub fn certified_height(&self) -> Height {
         self.certificate.as_ref().map_or(Height(0), |certificate| certificate.checkpoint.height)
+    }
+
+    /// Whether it carries a certificate which says that its epoch is ending. The first such block of a
+    /// chain is the epoch's *closing block*. Those after it only serve to commit it.
+    pub fn is_closing(&self) -> bool {
+        let certified = self.certificate.as_ref().map(|certificate| &certificate.checkpoint);
+        certified.is_some_and(|checkpoint| checkpoint.ending && checkpoint.epoch == self.epoch)
+    }
+
+    /// How far a lane is ordered, also one whose seat was created later.
+    pub fn tip(&self, lane: ValidatorId) -> Tip {
+        self.cut.get(lane.index()).copied().unwrap_or(Tip::START)
     }
 
     /// The order in which lanes execute. It rotates, so that no member is always first.

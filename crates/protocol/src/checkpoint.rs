@@ -3,9 +3,11 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Committee, Digest, Height, ProofError, Statement, Timestamp, json::Count};
+use crate::{
+    Aggregate, Committee, Digest, Epoch, Height, ProofError, Statement, Timestamp, json::Count,
+};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Checkpoint {
     pub height: Height,
     pub block: Digest,
@@ -17,6 +19,13 @@ pub struct Checkpoint {
     pub state_root: Digest,
     /// The id of the checkpoint before, so that certifying a height certifies all below it.
     pub previous: Digest,
+    /// The block's epoch, whose validators certify this.
+    pub epoch: Epoch,
+    /// Whether a change is due. The first block that carries such a checkpoint's certificate is the
+    /// last of its epoch.
+    pub ending: bool,
+    /// In the last checkpoint of an epoch, the id of the next epoch's record.
+    pub next_epoch: Option<Digest>,
 }
 
 impl Checkpoint {
@@ -36,7 +45,11 @@ pub struct StateCertificate {
 }
 
 impl StateCertificate {
+    /// [`Epochs::verify`](crate::Epochs::verify) also finds the committee, and holds it to its term.
     pub fn verify(&self, committee: &Committee) -> Result<(), ProofError> {
+        if self.checkpoint.epoch != committee.epoch() {
+            return Err(ProofError::WrongEpoch);
+        }
         committee.verify_quorum(self.checkpoint.statement(), &self.quorum)
     }
 }

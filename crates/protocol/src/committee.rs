@@ -1,9 +1,14 @@
 //! The validators of an epoch, what they sign, and how many of them it takes.
 
+use std::sync::Arc;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, Genesis, GenesisError, PublicKey, Timestamp, ValidatorId, View, bls};
+use crate::{
+    Digest, Epoch, EpochRecord, Genesis, GenesisError, PublicKey, Seat, Timestamp, ValidatorId,
+    View, bls,
+};
 
 /// Everything that a validator ever signs. [`Committee::digest`] adds the network and the epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -35,6 +40,10 @@ pub enum ProofError {
     WrongRoot,
     #[error("the answer is about something other than what was asked")]
     WrongSubject,
+    #[error("it is from an epoch whose validators are not known here yet")]
+    UnknownEpoch,
+    #[error("its signers were not the validators at that time")]
+    WrongEpoch,
 }
 
 /// A set of validators: bit `v % 8` of byte `v / 8`.
@@ -69,33 +78,80 @@ pub struct Aggregate {
     pub signature: bls::Signature,
 }
 
+/// An epoch's record, with its validators' keys ready for use.
 #[derive(Clone, Debug)]
 pub struct Committee {
     network: Digest,
-    epoch: Epoch,
-    keys: Vec<(PublicKey, bls::Point)>,
+    record: EpochRecord,
+    validators: Arc<[ValidatorId]>,
+    /// By seat. Only a validator has one.
+    voting_keys: Vec<Option<bls::Point>>,
 }
 
 impl Committee {
-    /// Takes the genesis on trust; [`Genesis::check`] is for whoever first accepts it.
+    /// That of the first epoch. It takes the genesis on trust; [`Genesis::check`] is for whoever first
+    /// accepts it.
     pub fn new(genesis: &Genesis) -> Result<Self, GenesisError> {
-        let keys = genesis.validators.iter().map(|validator| {
-            let invalid = || GenesisError::VotingKey(validator.name.clone());
-            Ok((validator.identity_key, validator.voting_key.decompress().ok_or_else(invalid)?))
-        });
-        let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        if keys.is_empty() || keys.len() > Genesis::MAX_VALIDATORS {
+        Self::of(genesis.network(), EpochRecord::first(genesis), |_, seat| {
+            seat.voting_key.decompress()
+        })
+    }
+
+    /// Takes the record on trust. Decompressing a key is slow, and most stay the same.
+    pub fn followed_by(&self, next: EpochRecord) -> Result<Self, ProofError> {
+        let known = |id: ValidatorId, seat: &Seat| {
+            let point = self.voting_keys.get(id.index())?.clone();
+            point.filter(|_| self.record.seats[id.index()].voting_key == seat.voting_key)
+        };
+        Self::of(self.network, next, |id, it| known(id, it).or_else(|| it.voting_key.decompress()))
+            .map_err(|_| ProofError::WrongSubject)
+    }
+
+    fn of(
+        network: Digest,
+        record: EpochRecord,
+        point: impl Fn(ValidatorId, &Seat) -> Option<bls::Point>,
+    ) -> Result<Self, GenesisError> {
+        if record.seats.len() > Genesis::MAX_VALIDATORS || record.validators().next().is_none() {
             return Err(GenesisError::ValidatorCount);
         }
-        Ok(Self { network: genesis.network(), epoch: genesis.epoch, keys })
+        let mut voting_keys = vec![None; record.seats.len()];
+        for (id, seat) in record.validators() {
+            let invalid = || GenesisError::VotingKey(seat.name.clone());
+            voting_keys[id.index()] = Some(point(id, seat).ok_or_else(invalid)?);
+        }
+        let validators = record.validators().map(|(id, _)| id).collect();
+        Ok(Self { network, record, validators, voting_keys })
     }
 
     pub fn network(&self) -> Digest {
         self.network
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.record.epoch
+    }
+
+    pub fn record(&self) -> &EpochRecord {
+        &self.record
+    }
+
+    /// How many validators there are.
     pub fn size(&self) -> usize {
-        self.keys.len()
+        self.validators.len()
+    }
+
+    /// How many ids there are, with those of observers and vacant seats. Each has a lane.
+    pub fn seats(&self) -> usize {
+        self.record.seats.len()
+    }
+
+    pub fn is_validator(&self, id: ValidatorId) -> bool {
+        self.voting_key(id).is_some()
+    }
+
+    fn voting_key(&self, id: ValidatorId) -> Option<&bls::Point> {
+        self.voting_keys.get(id.index())?.as_ref()
     }
 
     /// How many may crash or lie: f.
@@ -108,26 +164,29 @@ impl Committee {
         self.size() - self.max_faulty()
     }
 
+    /// In rising order. Their ids need not be consecutive.
     pub fn validators(&self) -> impl Iterator<Item = ValidatorId> + Clone + use<> {
-        (0..self.size() as u16).map(ValidatorId)
+        let validators = self.validators.clone();
+        (0..validators.len()).map(move |at| validators[at])
     }
 
+    /// An observer has none here, so that nothing which it signs can count.
     pub fn identity_key(&self, validator: ValidatorId) -> Option<&PublicKey> {
-        self.keys.get(validator.index()).map(|(identity, _)| identity)
+        self.is_validator(validator).then(|| &self.record.seats[validator.index()].identity_key)
     }
 
     /// What is signed to make `statement` in this network and epoch.
     pub fn digest(&self, statement: Statement) -> Digest {
-        Digest::of("statement", &(self.network, self.epoch, statement))
+        Digest::of("statement", &(self.network, self.epoch(), statement))
     }
 
     /// Whether all of the aggregate's signers, however few, signed `digest`.
     pub fn verifies(&self, digest: &Digest, aggregate: &Aggregate) -> bool {
         let Aggregate { signers, signature } = aggregate;
         let known = self.validators().filter(|&validator| signers.contains(validator));
-        signers.0.len() <= self.size().div_ceil(8)
+        signers.0.len() <= self.seats().div_ceil(8)
             && known.clone().count() == signers.count()
-            && signature.is_by(known.map(|validator| &self.keys[validator.index()].1), digest)
+            && signature.is_by(known.filter_map(|validator| self.voting_key(validator)), digest)
     }
 
     pub fn verify_quorum(

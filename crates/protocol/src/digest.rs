@@ -43,6 +43,11 @@ impl<T: Identify> Hashed<T> {
         Self(Arc::new((value.identify(), value)))
     }
 
+    /// A value that goes by another's id. Its bytes would decode to its own, so it is never sent or stored.
+    pub(crate) fn standing_for(id: Digest, value: T) -> Self {
+        Self(Arc::new((id, value)))
+    }
+
     pub fn id(&self) -> Digest {
         self.0.0
     }

@@ -81,6 +81,12 @@ pub enum Malformed {
         "a new key is no point of the curve, or one of small order, for which anybody can sign"
     )]
     UnsoundKey,
+    #[error("a validator's name is 1 to 64 printable ASCII characters, without spaces")]
+    Name,
+    #[error("a validator's address is host:port, and a newcomer must give one")]
+    Address,
+    #[error("a change of validators must name at least one, and none twice")]
+    Validators,
 }
 
 impl Envelope {

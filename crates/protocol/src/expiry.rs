@@ -3,10 +3,12 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Digest, SecretKey, Signature, Statement, Timestamp, ValidatorId};
+use crate::{Committee, Digest, Epoch, SecretKey, Signature, Statement, Timestamp, ValidatorId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ExpiryStatement {
+    /// The epoch as whose validator it speaks. Statements of different epochs do not add up.
+    pub epoch: Epoch,
     pub validator: ValidatorId,
     pub envelope: Digest,
     /// As the asker gave it: the validator need never have seen the envelope.
@@ -23,12 +25,15 @@ impl ExpiryStatement {
         expiry: Timestamp,
     ) -> Self {
         let signature = key.sign(&committee.digest(Statement::Expired { envelope, expiry }));
-        Self { validator, envelope, expiry, signature }
+        Self { epoch: committee.epoch(), validator, envelope, expiry, signature }
     }
 
     pub fn is_authentic(&self, committee: &Committee) -> bool {
-        let Self { validator, envelope, expiry, signature } = *self;
+        let Self { epoch, validator, envelope, expiry, signature } = *self;
         let digest = committee.digest(Statement::Expired { envelope, expiry });
-        committee.identity_key(validator).is_some_and(|key| key.verifies(&digest, &signature))
+        epoch == committee.epoch()
+            && committee
+                .identity_key(validator)
+                .is_some_and(|key| key.verifies(&digest, &signature))
     }
 }

@@ -52,6 +52,15 @@ pub struct Parameters {
 }
 
 impl Parameters {
+    /// Beyond this a validator could not hold a block or a lane in memory.
+    pub const MAX_WORK: u64 = 1 << 30;
+
+    /// Whether a network could go on with these, if only to change them again.
+    pub fn is_sound(&self) -> bool {
+        let fits = |work| (BatchBody::MAX_WORK..=Self::MAX_WORK).contains(&work);
+        fits(self.max_block_work) && fits(self.max_lane_work) && self.horizon_ms > self.max_skew_ms
+    }
+
     pub fn for_validators(count: usize) -> Self {
         Self {
             horizon_ms: 120_000,
@@ -119,7 +128,7 @@ pub enum GenesisError {
     Duplicate(String),
     #[error("the governors must be distinct, and the threshold between 1 and their number")]
     Governors,
-    #[error("blocks and lanes must have room for a batch, and the horizon must exceed the skew")]
+    #[error("blocks and lanes must hold 512 KiB to 1 GiB, and the horizon must exceed the skew")]
     Parameters,
     #[error(
         "the key {0} is no point of the curve, or one of small order, for which anybody can sign"
@@ -168,9 +177,7 @@ impl Genesis {
         {
             return Err(GenesisError::UnsoundKey(*key));
         }
-        let Parameters { horizon_ms, max_skew_ms, max_block_work, max_lane_work, .. } =
-            self.parameters;
-        if max_block_work.min(max_lane_work) < BatchBody::MAX_WORK || horizon_ms <= max_skew_ms {
+        if !self.parameters.is_sound() {
             return Err(GenesisError::Parameters);
         }
         Ok(())

@@ -6,7 +6,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{MotionId, PartyId, ProvenKey, PublicKey, Quotas, Role, Timestamp};
+use crate::{MotionId, PartyId, ProvenKey, PublicKey, Quotas, Reconfiguration, Role, Timestamp};
 
 /// Motions know nothing of what they decide, so a new power of the governors is a new variant here.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -27,6 +27,10 @@ pub enum Decision {
     },
     Reinstate {
         party: PartyId,
+    },
+    /// Changes the validators, the parameters or the protocol version, from the next epoch on.
+    Reconfigure {
+        change: Reconfiguration,
     },
 }
 

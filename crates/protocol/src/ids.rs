@@ -32,11 +32,11 @@ macro_rules! numbers {
 }
 
 numbers! {
-    /// A validator's place in the genesis, which is also the number of its lane.
+    /// The seat of a validator or an observer, which is also the number of its lane.
     ValidatorId(u16);
     /// One term of a set of validators.
     Epoch(#[serde(with = "Count")] u64);
-    /// One leader's turn. A view yields at most one certified block.
+    /// One leader's turn. A view yields at most one certified block. Each epoch counts its own.
     View(#[serde(with = "Count")] u64);
     /// A block's place in the chain. The genesis is at height 0.
     Height(#[serde(with = "Count")] u64);
@@ -69,7 +69,7 @@ macro_rules! counters {
     )*};
 }
 
-counters!(View, Height, Timestamp);
+counters!(Epoch, View, Height, Timestamp);
 
 impl ValidatorId {
     pub fn index(self) -> usize {

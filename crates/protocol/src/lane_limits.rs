@@ -36,14 +36,15 @@ impl LaneLimits {
     }
 
     /// The limits after a block with this `cut`, in which `paid` work of each lane was paid for.
+    /// Only `validators` of the lanes are in use.
     pub fn after(
         &self,
-        parameters: &Parameters,
+        (parameters, validators): (&Parameters, usize),
         cut: &[Tip],
         paid: &[u64],
         elapsed_ms: u64,
     ) -> Self {
-        let first = first_credit(parameters, cut.len());
+        let first = first_credit(parameters, validators);
         let refill = first.saturating_mul(elapsed_ms) / REFILL_MS;
         let credit = |(lane, (tip, paid)): (usize, (&Tip, &u64))| {
             let limit = self.0.get(lane).unwrap_or(&first) + EARNED_PER_BYTE * paid;
@@ -55,13 +56,16 @@ impl LaneLimits {
         // f lanes are liars', so all are given as much as leaves no more than f short.
         let mut sorted = credits.clone();
         sorted.sort_unstable();
-        let faulty = cut.len().saturating_sub(1) / 3;
+        let faulty = validators.saturating_sub(1) / 3;
         let gift = sorted.get(faulty).map_or(0, |&credit| first.saturating_sub(credit));
         // An author has no use for more than this, and a liar should not save up more.
         let most = first.max(2 * parameters.max_lane_work);
-        let limit = |(tip, credit): (&Tip, u64)| tip.work + most.min(credit + gift);
+        // A new epoch may lower that, but no limit.
+        let limit = |(lane, (tip, credit)): (u16, (&Tip, u64))| {
+            self.of(ValidatorId(lane)).max(tip.work + most.min(credit + gift))
+        };
         let absent = self.0.iter().copied().skip(cut.len());
-        Self(cut.iter().zip(credits).map(limit).chain(absent).collect())
+        Self((0..).zip(cut.iter().zip(credits)).map(limit).chain(absent).collect())
     }
 }
 
@@ -89,7 +93,7 @@ mod tests {
                 tip.work += ordered;
                 paid[lane] = if pays(lane) { ordered } else { 0 };
             }
-            let next = limits.after(&parameters, &cut, &paid, 200);
+            let next = limits.after((&parameters, LANES), &cut, &paid, 200);
             assert!(next.0.iter().zip(&limits.0).all(|(new, old)| new >= old));
             limits = next;
         }
@@ -112,6 +116,9 @@ mod tests {
     fn an_empty_block_leaves_the_limits_of_healthy_lanes_alone() {
         let parameters = Parameters::for_validators(LANES);
         let limits = LaneLimits::first(&parameters, LANES);
-        assert_eq!(limits.after(&parameters, &[Tip::START; LANES], &[0; LANES], u64::MAX), limits);
+        assert_eq!(
+            limits.after((&parameters, LANES), &[Tip::START; LANES], &[0; LANES], u64::MAX),
+            limits
+        );
     }
 }

@@ -32,7 +32,41 @@ pub enum SkipReason {
 
 pub fn first(committee: &Committee) -> Schedule {
     let next = [1, 2].map(|view| without_history(committee, View(view)));
-    Schedule { next, cursor: next[1], absences: vec![0; committee.size()], ..Schedule::default() }
+    let spacer = committee.validators().next().expect("a committee is never empty");
+    Schedule {
+        next,
+        cursor: next[1],
+        spacer,
+        absences: vec![0; committee.seats()],
+        ..Schedule::default()
+    }
+}
+
+/// The schedule with which an epoch begins. A new epoch pardons nobody, and does not try the dead again.
+/// Whoever is new, or has new keys and so new links, counts as unproven, and does not lead first.
+pub fn carry_over(last: &Schedule, old: &Committee, new: &Committee) -> Schedule {
+    let stays = |id: &ValidatorId| {
+        old.record().seats.get(id.index()) == Some(&new.record().seats[id.index()])
+    };
+    let staying = || new.validators().filter(stays);
+    let anybody = new.validators().next().expect("a committee is never empty");
+    let or_anybody = |id| if new.is_validator(id) { id } else { anybody };
+    let mut schedule = Schedule {
+        next: [ValidatorId(u16::MAX); 2],
+        cursor: or_anybody(last.cursor),
+        passed_over: 0,
+        spacer: or_anybody(last.spacer),
+        proven: staying().filter(|&id| last.proven.contains(id)).collect(),
+        benched: last.benched.iter().copied().filter(|&id| new.is_validator(id)).collect(),
+        absences: vec![0; new.seats()],
+    };
+    for id in staying().filter(|id| last.absences[id.index()] > 0).take(new.max_faulty()) {
+        schedule.absences[id.index()] = last.absences[id.index()].min(absent_at(new));
+    }
+    for view in [1, 2].map(View) {
+        schedule.next = [schedule.next[1], draw(new, &mut schedule, view)];
+    }
+    schedule
 }
 
 /// The leader of `view`, for a block that extends `parent`.
@@ -94,7 +128,7 @@ fn draw(committee: &Committee, schedule: &mut Schedule, view: View) -> Validator
     next
 }
 
-/// For each validator, why it gets no turns. That holds for at most f, the absent first.
+/// For each seat, why its validator gets no turns. That holds for at most f, the absent first.
 pub fn skipped(committee: &Committee, schedule: &Schedule) -> Vec<Option<SkipReason>> {
     let is_absent = |&count: &u8| (count == absent_at(committee)).then_some(SkipReason::Absent);
     let mut skipped = Vec::from_iter(schedule.absences.iter().map(is_absent));
@@ -131,15 +165,16 @@ pub fn after(committee: &Committee, parent: &Block, view: View, absent: &Signers
     let is_proven =
         |id: &_| (*id == author || schedule.proven.contains(*id)) && !missed.contains(id);
     schedule.proven = committee.validators().filter(is_proven).collect();
-    for (id, count) in committee.validators().zip(&mut schedule.absences) {
-        *count = if absent.contains(id) { absent_at(committee).min(*count + 1) } else { 0 };
+    for (id, count) in (0..).map(ValidatorId).zip(&mut schedule.absences) {
+        let is_absent = absent.contains(id) && committee.is_validator(id);
+        *count = if is_absent { absent_at(committee).min(*count + 1) } else { 0 };
     }
     schedule
 }
 
 /// Whether the block's schedule follows from its parent's, with at most f called absent.
 pub fn follows(committee: &Committee, parent: &Block, block: &Block) -> bool {
-    let counts = committee.validators().zip(&block.schedule.absences);
+    let counts = (0..).map(ValidatorId).zip(&block.schedule.absences);
     let absent: Signers = counts.filter(|&(_, &count)| count > 0).map(|(id, _)| id).collect();
     absent.count() <= committee.max_faulty()
         && block.schedule == after(committee, parent, block.view, &absent)

@@ -15,6 +15,8 @@ mod digest;
 pub mod ed25519;
 mod entry;
 mod envelope;
+mod epoch;
+mod epochs;
 mod expiry;
 mod genesis;
 mod governance;
@@ -29,6 +31,7 @@ mod notice;
 mod possession;
 mod quota;
 mod read_pass;
+mod reconfiguration;
 pub mod record;
 mod result;
 mod text;
@@ -45,6 +48,8 @@ pub use digest::{Digest, Hashed, Identify};
 pub use ed25519::{PublicKey, SecretKey, Signature};
 pub use entry::Entry;
 pub use envelope::{Content, Envelope, Malformed};
+pub use epoch::{EpochChange, EpochRecord, FIRST_PROTOCOL, NEWEST_PROTOCOL, Seat, SeatStatus};
+pub use epochs::Epochs;
 pub use expiry::ExpiryStatement;
 pub use genesis::{
     Asset, Genesis, GenesisError, Governors, Opening, Parameters, Party, Validator, ValidatorKeys,
@@ -59,6 +64,7 @@ pub use notice::{CertifiedNotice, End, Ending, Notice};
 pub use possession::{KeyUse, ProvenKey};
 pub use quota::Quotas;
 pub use read_pass::ReadPass;
+pub use reconfiguration::{Credentials, Reconfiguration};
 pub use result::{
     BlockResults, CertifiedBlock, CertifiedResult, EnvelopeResult, Outcome, results_tree,
 };

@@ -8,7 +8,7 @@ use std::{fmt, str::FromStr};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, PartyId, PublicKey, Role, SecretKey, Signature};
+use crate::{Digest, PartyId, PublicKey, Role, SecretKey, Signature, ValidatorId, bls};
 
 /// Who is to hold a key, and for what.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -20,6 +20,8 @@ pub enum KeyUse {
     Signing { party: PartyId },
     /// The key that the party keeps offline, to replace the other if that is lost or stolen.
     Recovery { party: PartyId },
+    /// The identity key of a seat, or of a newcomer that has none yet, beside this voting key.
+    Validator { validator: Option<ValidatorId>, voting_key: bls::PublicKey },
 }
 
 impl KeyUse {

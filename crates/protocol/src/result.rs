@@ -58,6 +58,20 @@ pub enum Outcome {
     InstructionsQuota,
     /// The venue has too little left today of what a member's mandate allows.
     MandateExceeded,
+    /// There is no such seat, or its holder is not the validator or the observer that the change needs.
+    UnknownValidator,
+    /// Another validator or observer has that name.
+    NameInUse,
+    /// The proof of possession of a voting key does not verify.
+    BadPossession,
+    /// With the changes already decided, the next epoch would replace more than f validators.
+    TooManyChanges,
+    /// The network could not run with these parameters, or they change the horizon.
+    UnsoundParameters,
+    /// It is not the next protocol version, or no quorum has declared its support for it.
+    UnsupportedProtocol,
+    /// The validator has replaced its credentials within the last hour.
+    TooSoon,
 }
 
 impl Outcome {
@@ -80,7 +94,7 @@ pub struct EnvelopeResult {
     pub envelope: Digest,
     pub first_index: u32,
     pub outcomes: Vec<Outcome>,
-    /// The id of each account, asset, party or motion that a transaction created, in order.
+    /// The id of each account, asset, party, motion or seat that a transaction created, in order.
     pub created: Vec<u64>,
     /// What each settled sweep moved, in order. With this a block tells all its movements to a reader
     /// that knows no balance.

@@ -6,8 +6,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AssetId, Cancellation, Decision, Instruction, KeyUse, Malformed, MandateLimits,
-    MotionId, Outcome, PartyId, ProvenKey, json::Decimal,
+    AccountId, AssetId, Cancellation, Credentials, Decision, Instruction, KeyUse, Malformed,
+    MandateLimits, MotionId, Outcome, PartyId, ProvenKey, Reconfiguration, ValidatorId,
+    json::Decimal,
 };
 
 /// What is large and rare is boxed, because every trade takes the room of the largest variant.
@@ -100,6 +101,16 @@ pub enum Transaction {
         party: PartyId,
         key: Box<ProvenKey>,
     },
+    /// Gives a seat other keys or another address from the next epoch on. Signed by its identity key.
+    ReplaceCredentials {
+        validator: ValidatorId,
+        credentials: Box<Credentials>,
+    },
+    /// States the newest protocol version that a seat's software supports. Signed by its identity key.
+    DeclareProtocol {
+        validator: ValidatorId,
+        protocol: u32,
+    },
 }
 
 impl Transaction {
@@ -127,7 +138,15 @@ impl Transaction {
             CreateAsset { decimals, .. } if decimals > Self::MAX_DECIMALS => {
                 Err(Malformed::Decimals)
             }
-            _ => Ok(()),
+            ReplaceCredentials { ref credentials, .. } => credentials.check(),
+            _ => self.reconfiguration().map_or(Ok(()), Reconfiguration::check),
+        }
+    }
+
+    fn reconfiguration(&self) -> Option<&Reconfiguration> {
+        match self.decision()? {
+            Decision::Reconfigure { change } => Some(change),
+            _ => None,
         }
     }
 
@@ -146,7 +165,10 @@ impl Transaction {
         match (outcome, self) {
             (Outcome::Pending, Self::Propose { .. }) => true,
             (Outcome::Settled, Self::OpenAccount { .. } | Self::CreateAsset { .. }) => true,
-            (Outcome::Settled, _) => matches!(self.decision(), Some(Decision::AdmitParty { .. })),
+            (Outcome::Settled, _) => {
+                matches!(self.decision(), Some(Decision::AdmitParty { .. }))
+                    || matches!(self.reconfiguration(), Some(Reconfiguration::AdmitObserver { .. }))
+            }
             _ => false,
         }
     }
@@ -157,8 +179,14 @@ impl Transaction {
         match *self {
             Self::RotateKey { party, ref key } => Some((key, KeyUse::Signing { party })),
             Self::SetRecoveryKey { party, ref key } => Some((key, KeyUse::Recovery { party })),
+            Self::ReplaceCredentials { validator, ref credentials } => {
+                Some(credentials.new_key(Some(validator)))
+            }
             _ => match *self.decision()? {
                 Decision::AdmitParty { role, ref key } => Some((key, KeyUse::Admission { role })),
+                Decision::Reconfigure {
+                    change: Reconfiguration::AdmitObserver { ref credentials, .. },
+                } => Some(credentials.new_key(None)),
                 _ => None,
             },
         }

@@ -12,16 +12,36 @@ use crate::{
 /// The block at height 0, from which every chain of this network starts.
 pub fn genesis_block(genesis: &Genesis, committee: &Committee) -> Block {
     Block::new(BlockBody {
+        epoch: committee.epoch(),
         height: Height(0),
         view: View(0),
         author: ValidatorId(0),
         parent: committee.network(),
         time: genesis.time,
-        cut: vec![Tip::START; committee.size()],
+        cut: vec![Tip::START; committee.seats()],
         work: 0,
         schedule: leader_election::first(committee),
         certificate: None,
     })
+}
+
+/// What the first block of an epoch extends. It stands for the closing block of the epoch before and
+/// has its id, so that the chain has no seam. But like the genesis it is of view 0, and needs no QC.
+pub fn opening_block(
+    closing: &Block,
+    end: &StateCertificate,
+    old: &Committee,
+    new: &Committee,
+) -> Block {
+    let body = BlockBody {
+        epoch: new.epoch(),
+        view: View(0),
+        cut: (0..new.seats() as u16).map(|lane| closing.tip(ValidatorId(lane))).collect(),
+        schedule: leader_election::carry_over(&closing.schedule, old, new),
+        certificate: Some(end.clone()),
+        ..BlockBody::clone(closing)
+    };
+    Block::standing_for(closing.id(), body)
 }
 
 /// Whether `block` is a lawful child of `parent`, as far as one can tell without its batches.
@@ -31,14 +51,17 @@ pub fn is_valid_child(
     parent: &Block,
     block: &Block,
 ) -> bool {
-    let extends =
-        |(old, new): (&Tip, &Tip)| old == new || old.sequence < new.sequence && old.work < new.work;
+    let extends = |(lane, (old, new)): (ValidatorId, (&Tip, &Tip))| {
+        old == new
+            || committee.is_validator(lane) && old.sequence < new.sequence && old.work < new.work
+    };
     let room = room(parameters, parent, block.certificate.as_ref());
-    block.height == parent.height + 1
+    block.epoch == parent.epoch
+        && block.height == parent.height + 1
         && block.view > parent.view
         && block.time > parent.time
         && block.cut.len() == parent.cut.len()
-        && parent.cut.iter().zip(&block.cut).all(extends)
+        && (0..).map(ValidatorId).zip(parent.cut.iter().zip(&block.cut)).all(extends)
         && block.work.checked_sub(parent.work).is_some_and(|work| work <= room)
         && block.cut.iter().fold(0, |work, tip| tip.work.saturating_add(work)) == block.work
         && block.certified_height() >= parent.certified_height()
@@ -54,5 +77,7 @@ pub fn room(
 ) -> u64 {
     let certified_work = certificate.map_or(0, |certificate| certificate.checkpoint.work);
     let backlog = parent.work.saturating_sub(certified_work);
-    if backlog > parameters.max_uncertified_work { 0 } else { parameters.max_block_work }
+    // What follows an epoch's closing block is never executed.
+    let must_be_empty = parent.is_closing() || backlog > parameters.max_uncertified_work;
+    if must_be_empty { 0 } else { parameters.max_block_work }
 }

@@ -8,11 +8,11 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tallyrun_protocol::{
     Account, AccountId, AccountProof, Aggregate, AssetId, CertifiedAccount, CertifiedBlock,
-    CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Committee, Decision, Digest,
-    End, Ending, Entry, Envelope, EnvelopeResult, ExpiryStatement, Genesis, Height, Holding,
-    Instruction, KeyUse, MandateLimits, MotionId, Notice, Opening, Outcome, PartyId, ProvenKey,
-    Quotas, ReadPass, Role, Side, StateCertificate, StateSummary, Timestamp, Transaction,
-    ValidatorId,
+    CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Committee, Credentials,
+    Decision, Digest, End, Ending, Entry, Envelope, EnvelopeResult, ExpiryStatement, Genesis,
+    Height, Holding, Instruction, KeyUse, MandateLimits, MotionId, Notice, Opening, Outcome,
+    Parameters, PartyId, ProvenKey, Quotas, ReadPass, Reconfiguration, Role, Side,
+    StateCertificate, StateSummary, Timestamp, Transaction, ValidatorId,
     api::{Fate, Receipt},
     bls, codec,
     development::{self, VENUE, party_key, validator_keys},
@@ -115,6 +115,12 @@ fn envelopes(network: Digest) -> Vec<Envelope> {
     let prove = |usage| ProvenKey::new(network, usage, &party_key(PartyId(1)));
     let (role, party, motion) = (Role::Issuer, member, MotionId(3));
     let approve = |decision| Approve { motion, decision: Box::new(decision) };
+    let reconfigure = |change| approve(Decision::Reconfigure { change });
+    let validator = ValidatorId(2);
+    let credentials = |seat, address: Option<&str>| {
+        let keys = validator_keys(ValidatorId(4));
+        Box::new(Credentials::new(network, seat, &keys, address.map(String::from)))
+    };
     let trade = || Trade { from, to, asset, quantity: 10, cash: 52_300 };
     let every_kind = [
         Transfer { from, to, asset, quantity: u64::MAX },
@@ -142,6 +148,19 @@ fn envelopes(network: Digest) -> Vec<Envelope> {
         approve(Decision::Reinstate { party }),
         Withdraw { motion },
         SetRecoveryKey { party, key: prove(KeyUse::Recovery { party }).into() },
+        ReplaceCredentials { validator, credentials: credentials(Some(validator), None) },
+        DeclareProtocol { validator, protocol: 2 },
+        reconfigure(Reconfiguration::AdmitObserver {
+            name: "newcomer".into(),
+            credentials: credentials(None, Some("validator.example:7640")),
+        }),
+        reconfigure(Reconfiguration::ChangeValidators {
+            add: vec![ValidatorId(4)],
+            remove: vec![validator],
+        }),
+        reconfigure(Reconfiguration::Expel { validator }),
+        reconfigure(Reconfiguration::SetParameters { parameters: Parameters::for_validators(4) }),
+        reconfigure(Reconfiguration::RaiseProtocol { protocol: 2 }),
     ];
     // More trades make it as long as the list of outcomes.
     let every_kind = Vec::from_iter(
@@ -257,6 +276,7 @@ fn certify(committee: &Committee, results_root: Digest, state_root: Digest) -> C
         results_root,
         state_root,
         previous: Digest([4; 32]),
+        ..Checkpoint::default()
     };
     let checkpoint = Checkpoint {
         height: Height(301),

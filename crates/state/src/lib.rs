@@ -91,6 +91,9 @@ impl State {
             results_root: Digest::ZERO,
             state_root: summarize(&accounts, accounts.registry().digest(), &seen).root(),
             previous: Digest::ZERO,
+            epoch: genesis.epoch,
+            ending: false,
+            next_epoch: None,
         };
         Ok(Self::assemble(network, genesis.parameters, checkpoint, accounts, seen))
     }
@@ -151,12 +154,15 @@ impl State {
         let team = engine.team(transactions);
         let paid = paid::work_by_lane(block.cut.len(), batches, bills.iter().map(|it| it.envelope));
         let elapsed_ms = block.time.since(checkpoint.time);
-        let limits = registry.lane_limits.after(&self.parameters, &block.cut, &paid, elapsed_ms);
+        let epoch = (&registry.epoch().parameters, registry.epoch().validators().count());
+        let limits = registry.lane_limits.after(epoch, &block.cut, &paid, elapsed_ms);
 
         let mut accounts = self.accounts.write();
         accounts.registry_mut().lane_limits = limits;
         let Settlement { results, notices, leaves, reruns } =
             tallyrun_ledger::settle(&mut *accounts, &bills, (block.height, block.time), engine);
+        let ending = accounts.registry().is_epoch_ending(block.time);
+        let next_epoch = block.is_closing().then(|| accounts.registry_mut().close_epoch());
         accounts.rehash(team);
         self.registry = accounts.shared_registry().clone();
         self.summary = summarize(&accounts, self.registry.digest(), &self.seen);
@@ -172,6 +178,9 @@ impl State {
             results_root: tree.root(),
             state_root: self.summary.root(),
             previous: self.checkpoint.id(),
+            epoch: block.epoch,
+            ending,
+            next_epoch,
         };
         let checkpoint = self.checkpoint;
         (Executed { checkpoint, results, kept, paid, notices, tree, transactions, reruns }, undo)

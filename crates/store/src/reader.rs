@@ -7,7 +7,7 @@ use std::{ops::RangeInclusive, path::Path, sync::Arc};
 use tallyrun_consensus::{Archive, Evidence};
 use tallyrun_protocol::{
     Batch, Block, BlockResults, Checkpoint, CheckpointProof, CommittedBlock, Digest,
-    EnvelopeResult, Height, Qc, StateCertificate, Timestamp, ValidatorId,
+    EnvelopeResult, EpochChange, Height, Qc, StateCertificate, Timestamp, ValidatorId,
 };
 
 use crate::{
@@ -51,7 +51,13 @@ impl Reader {
         folder::inspect(dir, network)?;
         let executed = Arc::new(Executed::inspect(&dir.join(layout::RESULTS))?);
         let backfill = Arc::new(Backfill::inspect(&dir.join(layout::BACKFILL))?);
-        Ok(Self { history: Chain::inspect(&dir.join(layout::CHAIN))?, executed, backfill })
+        Ok(Self { history: Chain::inspect(&dir.join(layout::CHAIN))?.0, executed, backfill })
+    }
+
+    /// The proofs of the epochs that such a folder holds, in order.
+    pub fn inspect_epochs(dir: &Path, network: Digest) -> Result<Vec<Arc<EpochChange>>> {
+        folder::inspect(dir, network)?;
+        Ok(Chain::inspect(&dir.join(layout::CHAIN))?.1.epochs)
     }
 
     /// The heights, up to the last committed, that are all held with their batches. It is empty,

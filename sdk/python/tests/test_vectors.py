@@ -36,6 +36,11 @@ def variant(fields: dict):
         "side": t.Side,
         "limits": lambda limits: t.MandateLimits(**{k: v and int(v) for k, v in limits.items()}),
         "decision": variant,
+        "change": variant,
+        "add": tuple,
+        "remove": tuple,
+        "parameters": lambda parameters: t.Parameters(**parameters),
+        "credentials": credentials,
         "quotas": lambda quotas: t.Quotas(**quotas),
     }
     arguments = {
@@ -44,6 +49,11 @@ def variant(fields: dict):
     }
     name = {"instruct": "instruction", "cancel": "cancellation"}.get(kind, kind)
     return getattr(t, name.title().replace("_", ""))(**arguments)
+
+
+def credentials(fields: dict) -> t.Credentials:
+    keys = [*fields["identity"].values(), fields["voting_key"], fields["possession"]]
+    return t.Credentials(*map(bytes.fromhex, keys), fields["address"])
 
 
 def entry(fields: dict) -> t.Entry:

@@ -234,6 +234,7 @@ async fn status(State((script, me)): Actor) -> Response {
     let script = script.lock();
     let height = Height(script.chain.blocks.len() as u64);
     reply(&Status {
+        epoch: Default::default(),
         network: script.chain.committee.network(),
         validator: ValidatorId(me as u16),
         health: Health { healthy: true, reason: None },

@@ -52,6 +52,11 @@ impl Pacemaker {
         Self { turn, spoke_ms: now_ms, configured_delay_ms, ..Self::default() }
     }
 
+    /// The network is as slow in a new epoch as it was in the last.
+    pub fn follow(&mut self, last: &Self) {
+        self.rounds_ms = last.rounds_ms;
+    }
+
     pub fn enter(&mut self, view: View, entered_by_qc: bool, now_ms: u64) {
         if let Some(voted_ms) = self.turn.voted_ms.filter(|_| entered_by_qc) {
             self.rounds_ms.rotate_left(1);

@@ -2,7 +2,9 @@
 
 use std::ops::{Index, IndexMut};
 
-use tallyrun_protocol::{Batch, Digest, Tip, ValidatorId, View, leader_election::SkipReason};
+use tallyrun_protocol::{
+    Batch, Committee, Digest, Epoch, Tip, ValidatorId, View, leader_election::SkipReason,
+};
 
 use crate::{LaneAcks, Message, Misbehaviour};
 
@@ -18,6 +20,8 @@ const UNANSWERED_MS: u64 = 10_000;
 pub struct Peer {
     /// When anything last came from it.
     pub heard_ms: u64,
+    /// The epoch that it last said it was in.
+    pub epoch: Epoch,
     pub round_trip_ms: u64,
     /// The highest view and its block that it has voted for, timed out in, and shown us a QC for.
     pub voted: (View, Digest),
@@ -70,6 +74,8 @@ impl Peer {
 pub struct Peers {
     me: ValidatorId,
     peers: Vec<Peer>,
+    /// The other validators of this epoch. Everybody else can only ask for history, and supply it.
+    validators: Vec<ValidatorId>,
     /// Whoever has not been heard from since then is silent.
     pub since_ms: u64,
 }
@@ -89,16 +95,54 @@ impl IndexMut<ValidatorId> for Peers {
 }
 
 impl Peers {
-    pub fn new(me: ValidatorId, validators: usize, now_ms: u64) -> Self {
-        Self {
-            me,
-            peers: vec![Peer { heard_ms: now_ms, ..Peer::default() }; validators],
-            since_ms: 0,
+    pub fn new(me: ValidatorId, committee: &Committee, now_ms: u64) -> Self {
+        let validators = committee.validators().filter(|&id| id != me).collect();
+        let mut peers = Self { me, peers: Vec::new(), validators, since_ms: 0 };
+        peers.make_room(committee.seats().max(me.index() + 1), now_ms);
+        peers
+    }
+
+    pub fn make_room(&mut self, seats: usize, now_ms: u64) {
+        if seats > self.peers.len() {
+            self.peers.resize(seats, Peer { heard_ms: now_ms, ..Peer::default() });
         }
     }
 
+    /// Keeps all that the last epoch found out about the peers, but nothing about its views or batches.
+    pub fn follow(&mut self, last: Self, now_ms: u64) {
+        self.make_room(last.peers.len(), now_ms);
+        for (peer, last) in self.peers.iter_mut().zip(last.peers) {
+            let Peer {
+                heard_ms,
+                epoch,
+                round_trip_ms,
+                misbehaved,
+                late_until_ms,
+                turns_led,
+                turns_missed,
+                ..
+            } = last;
+            *peer = Peer {
+                heard_ms,
+                epoch,
+                round_trip_ms,
+                misbehaved,
+                late_until_ms,
+                turns_led,
+                turns_missed,
+                skipped: peer.skipped,
+                ..Peer::default()
+            };
+        }
+    }
+
+    pub fn seats(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        (0..self.peers.len() as u16).map(ValidatorId)
+    }
+
+    /// The other validators.
     pub fn others(&self) -> impl Iterator<Item = (ValidatorId, &Peer)> {
-        (0..).map(ValidatorId).zip(&self.peers).filter(|&(id, _)| id != self.me)
+        self.validators.iter().map(|&id| (id, &self[id]))
     }
 
     pub fn is_silent(&self, validator: ValidatorId) -> bool {
@@ -130,10 +174,11 @@ impl Peers {
         likely: impl Fn(ValidatorId, &Peer) -> bool,
         now_ms: u64,
     ) -> Vec<ValidatorId> {
-        let mut line = Vec::from_iter(self.others().map(|(id, _)| id));
+        // For one that is catching up from an old epoch, none of its validators may be left.
+        let mut line = Vec::from_iter(self.seats().filter(|&id| id != self.me));
         line.sort_by_cached_key(|&id| {
             let unlikely = self.is_silent(id) || !likely(id, &self[id]);
-            (unlikely, self[id].unanswered_ms.max(now_ms), self.distance(id))
+            (unlikely, self.is_silent(id), self[id].unanswered_ms.max(now_ms), self.distance(id))
         });
         line.truncate(count);
         for &id in &line {

@@ -81,7 +81,8 @@ impl Assembly {
     /// The batches in their order, unless some are missing or they are not what the block says.
     pub fn batches(&self) -> Option<Vec<Batch>> {
         let lanes = self.block.lane_order().map(|lane| self.found[lane.index()].iter().rev());
-        let fit = self.found.iter().flatten().all(|batch| batch.work() <= BatchBody::MAX_WORK);
+        let fits = |it: &Batch| it.work() <= BatchBody::MAX_WORK && it.epoch == self.block.epoch;
+        let fit = self.found.iter().flatten().all(fits);
         (fit && self.frontier == self.parent.cut).then(|| lanes.flatten().cloned().collect())
     }
 

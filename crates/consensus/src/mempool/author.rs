@@ -82,6 +82,12 @@ impl Author {
         }
     }
 
+    /// All that has not committed, in its order.
+    pub fn into_envelopes(mut self) -> impl Iterator<Item = Bytes> {
+        self.switch_to(Vec::new());
+        self.waiting.into_iter()
+    }
+
     /// Takes another run from the committed tip as ours. The envelopes that it leaves out wait
     /// again; any that commit twice are dropped as repeats.
     pub fn switch_to(&mut self, run: Vec<Batch>) {

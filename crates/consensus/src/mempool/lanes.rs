@@ -98,6 +98,11 @@ impl Lanes {
         held.is_some_and(|held| !std::mem::replace(&mut held.logged, true))
     }
 
+    pub fn logged(&self) -> impl Iterator<Item = &Batch> {
+        let held = self.lanes.iter().flat_map(|lane| lane.held.values());
+        held.filter(|held| held.logged).map(|held| &held.batch)
+    }
+
     /// The batches after `base` up to `tip`, in order, if we hold them all.
     pub fn run(&self, lane: ValidatorId, base: Tip, tip: Tip) -> Option<Vec<Batch>> {
         let range = BatchRange { lane, after: base.sequence, tip };

@@ -105,6 +105,17 @@ impl BlockTree {
         self.ancestry(id).map(|node| &node.block).chain(&self.past)
     }
 
+    /// Rule 8: the block, or else the closing block of its epoch if that comes before it. Nothing after
+    /// a closing block is ever committed, executed or endorsed.
+    pub fn within_epoch<'a>(&'a self, block: &'a Block) -> &'a Block {
+        match block.is_closing() {
+            true => {
+                self.history(block.id()).take_while(|it| it.is_closing()).last().unwrap_or(block)
+            }
+            false => block,
+        }
+    }
+
     pub fn has_batches(&self, id: Digest) -> bool {
         self.get(id).is_some_and(|node| matches!(node.payload, Payload::Whole(_)))
     }
@@ -129,7 +140,13 @@ impl BlockTree {
     pub fn add_qc(&mut self, qc: &Verified<Qc>) {
         let Some(node) = self.nodes.get_mut(&qc.block) else { return };
         node.qc.get_or_insert_with(|| Qc::clone(qc));
-        let (mut id, carried) = (qc.block, node.block.certificate.clone());
+        let carried = node.block.certificate.clone();
+        self.mark_qc_certified(qc.block);
+        // One who is catching up learns from this of commits that had no QCs in consecutive views.
+        carried.into_iter().for_each(|certificate| self.commit_by(&Verified::earlier(certificate)));
+    }
+
+    fn mark_qc_certified(&mut self, mut id: Digest) {
         while let Some(node) = self.nodes.get_mut(&id).filter(|node| !node.qc_certified) {
             node.qc_certified = true;
             // Those who had a batch from its author did not need the signature that we found bad.
@@ -141,16 +158,18 @@ impl BlockTree {
             if Rules::commits_parent(QcCertified(&child), parent)
                 && parent.height > self.committed.height
             {
-                self.committed = parent.clone();
+                self.committed = self.within_epoch(parent).clone();
             }
             id = child.parent;
         }
-        // One who is catching up learns from this of commits that had no QCs in consecutive views.
-        carried.into_iter().for_each(|certificate| self.commit_by(&Verified::earlier(certificate)));
     }
 
     /// Has no effect before the block's QC is here too, since the next block will need that.
+    /// But no block needs the QC of an epoch's last, and its endorsers have seen it.
     pub fn commit_by(&mut self, certificate: &Verified<StateCertificate>) {
+        if certificate.checkpoint.next_epoch.is_some() {
+            self.mark_qc_certified(certificate.checkpoint.block);
+        }
         if let Some(block) = self.get(certificate.checkpoint.block).and_then(Node::qc_certified)
             && block.height > self.committed.height
             && Rules::commits(certificate, &block)

@@ -31,6 +31,16 @@ impl Outbox {
         }
     }
 
+    /// The driver may still be syncing for the last epoch's outbox.
+    pub fn follow(&mut self, last: &Self) {
+        self.requested = last.requested;
+    }
+
+    /// All who are sent the chain: the other validators, and the observers.
+    pub fn others(&self) -> &[ValidatorId] {
+        &self.others
+    }
+
     pub fn push(&mut self, action: Action) {
         self.actions.push(action);
     }

@@ -138,6 +138,11 @@ impl Rules {
         self.safety.closed
     }
 
+    /// Rule 10: the epoch has begun since our start, so we have timed out in none of its views.
+    pub fn begin_afresh(&mut self) {
+        self.timed_out = View(0);
+    }
+
     /// Rule 7: we endorse a block before its commit only if every timeout of ours, for its view or a
     /// later one, will name a QC as high as its own. So there must have been none yet.
     pub fn endorse(&self, checkpoint: &Checkpoint, block: QcCertified) -> Option<Permit> {

@@ -13,10 +13,12 @@ pub enum Startup {
     ///
     /// A crash can take the proof of a commit, but not the QC of the committed block. So nothing
     /// committed before the start is above `answer_from`, the height of the highest QC.
+    /// If that QC's block is closing, the next epoch may have begun unknown to all who answered. Then
+    /// there is no such height, until that epoch's validators have been asked.
     ///
     /// It has `recovered` once it is past the forgotten views and has again held all the data that
     /// it could have voted for.
-    Joined { forgotten: View, height: Height, answer_from: Height, recovered: bool },
+    Joined { forgotten: View, height: Height, answer_from: Option<Height>, recovered: bool },
 }
 
 pub struct Probe {
@@ -31,6 +33,16 @@ pub struct Probe {
 impl Startup {
     pub fn new(nonce: u64, disk_lost: bool) -> Self {
         Self::Probing(Probe { nonce, answered: BTreeSet::new(), next_ms: 0, disk_lost })
+    }
+
+    /// Rule 10: for an epoch that has begun since our start.
+    pub fn afresh(answer_from: Height) -> Self {
+        Self::Joined {
+            forgotten: View(0),
+            height: Height(0),
+            answer_from: Some(answer_from),
+            recovered: true,
+        }
     }
 
     pub fn may_answer_probes(&self) -> bool {
@@ -51,7 +63,7 @@ impl Startup {
 
     pub fn answer_from(&self) -> Option<Height> {
         match *self {
-            Self::Joined { answer_from, .. } => Some(answer_from),
+            Self::Joined { answer_from, .. } => answer_from,
             _ => None,
         }
     }

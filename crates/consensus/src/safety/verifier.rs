@@ -57,6 +57,9 @@ impl Verifier {
         &self,
         state: &StateCertificate,
     ) -> Result<Verified<StateCertificate>, Misbehaviour> {
+        if state.checkpoint.epoch != self.committee.epoch() {
+            return Err(Misbehaviour::BadCertificate);
+        }
         self.quorum(state.checkpoint.statement(), &state.quorum).map(|()| Verified(state.clone()))
     }
 
@@ -140,7 +143,9 @@ impl Verifier {
     }
 
     fn verifies(&self, statement: Statement, aggregate: &Aggregate) -> bool {
-        self.scheme.verifies(&self.committee.digest(statement), aggregate)
+        let validators = self.committee.validators().filter(|&id| aggregate.signers.contains(id));
+        validators.count() == aggregate.signers.count()
+            && self.scheme.verifies(&self.committee.digest(statement), aggregate)
     }
 }
 

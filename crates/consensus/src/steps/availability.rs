@@ -32,7 +32,7 @@ impl Consensus {
         from: ValidatorId,
         batch: &Batch,
     ) -> Result<(), Misbehaviour> {
-        if batch.lane != from {
+        if batch.lane != from || batch.epoch != self.epoch() {
             return Err(Misbehaviour::Malformed);
         }
         self.lanes.receive_latest(batch);
@@ -45,7 +45,9 @@ impl Consensus {
 
     pub(super) fn on_batches(&mut self, from: ValidatorId, batches: &[Batch]) {
         for batch in batches {
-            if batch.lane == from || self.lanes.awaits(batch) {
+            let may_be_ordered =
+                batch.epoch == self.epoch() && self.committee.is_validator(batch.lane);
+            if may_be_ordered && (batch.lane == from || self.lanes.awaits(batch)) {
                 self.lanes.receive(batch);
             }
         }
@@ -127,6 +129,7 @@ impl Consensus {
             (node.qc_certified().is_some(), node.qc().map(|it| &it.quorum.signers));
         let has_voted = |id, peer: &Peer| {
             signers.map_or(has_qc || peer.voted.1 == block.id(), |signers| signers.contains(id))
+                || has_qc && peer.epoch > block.epoch
         };
         // The nearest may all be liars, so each request goes to twice as many as the last, until one
         // must be honest. One who is catching up has many requests open, and widens only the oldest.
@@ -153,7 +156,8 @@ impl Consensus {
         }
         self.survey.next_ms = self.now.ms + SURVEY_PERIOD_MS;
         let mut acks = LaneAcks::default();
-        for (lane, base) in self.committee.validators().zip(self.head().cut.clone()) {
+        let head = self.head().clone();
+        for (lane, base) in self.committee.validators().map(|lane| (lane, head.tip(lane))) {
             if self.peers[lane].is_late(self.now.ms) || self.peers.is_silent(lane) {
                 acks.tips.push((lane, self.lanes.reach(lane, base)));
             }

@@ -33,16 +33,24 @@ impl Consensus {
 
     pub(super) fn fetch_blocks(&mut self) {
         let after = self.chain.committed().height;
-        if !self.lacks_high_block() {
-            self.catch_up.blocks_ms = 0;
-        } else if after <= self.chain.root().height + BLOCKS_AHEAD
-            && self.is_due(self.catch_up.blocks_ms)
-            && let Some(qc) = &self.rules.certificates().qc
+        let wanted = match (self.last_certificate(), &self.rules.certificates().qc) {
+            (Some(last), _) if last.checkpoint.height > after => {
+                Some((last.checkpoint.block, &last.quorum))
+            }
+            (None, Some(qc)) if self.lacks_high_block() => Some((qc.block, &qc.quorum)),
+            _ => None,
+        };
+        let wanted = wanted.filter(|&(block, _)| self.chain.get(block).is_none());
+        let Some((toward, signers)) = wanted.map(|(block, sum)| (block, sum.signers.clone()))
+        else {
+            return self.catch_up.blocks_ms = 0;
+        };
+        if after <= self.chain.root().height + BLOCKS_AHEAD && self.is_due(self.catch_up.blocks_ms)
         {
-            let has_voted = |id, _: &Peer| qc.quorum.signers.contains(id);
-            let sources = self.peers.sources(BLOCK_SOURCES, has_voted, self.now.ms);
-            let request = Message::FetchBlocks { after, toward: qc.block };
-            self.outbox.send(sources, Urgency::Urgent, request);
+            let epoch = self.epoch();
+            let has_it = |id, peer: &Peer| signers.contains(id) || peer.epoch > epoch;
+            let sources = self.peers.sources(BLOCK_SOURCES, has_it, self.now.ms);
+            self.outbox.send(sources, Urgency::Urgent, Message::FetchBlocks { after, toward });
             self.catch_up.blocks_ms = self.now.ms + self.pacemaker.round_trip_ms();
         }
     }
@@ -67,7 +75,8 @@ impl Consensus {
         }
     }
 
-    /// A QC on the last block vouches for them all, so none needs checking as a proposal would.
+    /// A QC on the last block vouches for them all, as does the certificate that ends the epoch. So none
+    /// needs checking as a proposal would.
     pub(super) fn on_blocks(
         &mut self,
         from: ValidatorId,
@@ -76,6 +85,9 @@ impl Consensus {
     ) -> Result<(), Misbehaviour> {
         if !blocks.is_sorted_by(|parent, child| child.parent == parent.id()) {
             return Err(Misbehaviour::Malformed);
+        }
+        if blocks.last().is_some_and(|last| last.epoch != self.epoch()) {
+            return Ok(());
         }
         self.awaited = blocks.last().map_or(self.awaited, |last| last.view + 1);
         let root = self.chain.root().height;
@@ -92,9 +104,14 @@ impl Consensus {
         }
         let ours = self.rules.certificates().qc.clone().filter(|qc| qc.block == last.id());
         let qc = match (ours, qc) {
-            (Some(ours), _) => Verified::earlier(ours),
-            (None, Some(qc)) if qc.block == last.id() => self.verifier.qc(&qc)?,
+            (Some(ours), _) => Some(Verified::earlier(ours)),
+            (None, Some(qc)) if qc.block == last.id() => Some(self.verifier.qc(&qc)?),
             (None, Some(_)) => return Err(Misbehaviour::Malformed),
+            (None, None)
+                if self.last_certificate().is_some_and(|it| it.checkpoint.block == last.id()) =>
+            {
+                None
+            }
             (None, None) => return Ok(()),
         };
         for block in blocks {
@@ -104,10 +121,14 @@ impl Consensus {
             }
         }
         self.peers[from].unanswered_ms = 0;
-        self.observe_qc(&qc);
+        qc.iter().for_each(|qc| self.observe_qc(qc));
         self.chain_grew();
         self.catch_up.blocks_ms = 0;
         Ok(())
+    }
+
+    fn serve(&mut self, from: ValidatorId, urgency: Urgency, subject: Subject) {
+        self.outbox.push(Action::Query(Query { from, epoch: self.epoch(), urgency, subject }));
     }
 
     pub(super) fn on_fetch_blocks(&mut self, from: ValidatorId, after: Height, toward: Digest) {
@@ -119,7 +140,7 @@ impl Consensus {
         let has_qc = self.chain.ancestry(toward).next().and_then(Node::qc_certified).is_some();
         if let Some(proposed) = proposed.filter(|it| it.block.view > self.rules.high_qc()) {
             let subject = Subject::Proposal(Box::new(self.to_proposal(proposed)));
-            self.outbox.push(Action::Query(Query { from, urgency: Urgency::Urgent, subject }));
+            self.serve(from, Urgency::Urgent, subject);
         }
         let best = self.high_block().unwrap_or(self.chain.committed()).id();
         // Going as far as we can brings the asker level with the proposals that it has parked.
@@ -132,7 +153,7 @@ impl Consensus {
         let urgency =
             if after + RECENT_BLOCKS >= committed { Urgency::Prompt } else { Urgency::Bulk };
         let subject = Subject::Blocks { after, committed, tail };
-        self.outbox.push(Action::Query(Query { from, urgency, subject }));
+        self.serve(from, urgency, subject);
     }
 
     pub(super) fn on_fetch_batches(
@@ -140,7 +161,7 @@ impl Consensus {
         from: ValidatorId,
         mut ranges: Vec<BatchRange>,
     ) -> Result<(), Misbehaviour> {
-        let lanes = self.committee.size();
+        let lanes = self.committee.seats();
         if ranges.len() > lanes || ranges.iter().any(|range| range.lane.index() >= lanes) {
             return Err(Misbehaviour::Malformed);
         }
@@ -157,7 +178,7 @@ impl Consensus {
         ranges.retain(|range| range.tip.sequence > range.after);
         let urgency = if held.is_empty() { Urgency::Bulk } else { Urgency::Prompt };
         let subject = Subject::Batches { held, ranges, room };
-        self.outbox.push(Action::Query(Query { from, urgency, subject }));
+        self.serve(from, urgency, subject);
         Ok(())
     }
 }

@@ -30,7 +30,11 @@ impl Consensus {
                 for vote in votes {
                     self.verifier.signature(vote.statement(), (from, vote.signature))?;
                 }
-                let evidence = Evidence::DoubleVote { culprit: from, votes: Box::new(votes) };
+                let evidence = Evidence::DoubleVote {
+                    culprit: from,
+                    epoch: self.epoch(),
+                    votes: Box::new(votes),
+                };
                 self.outbox.append(Record::Evidence(evidence));
                 return Err(Misbehaviour::DoubleVote);
             }
@@ -128,6 +132,7 @@ impl Consensus {
     ) -> Result<(), Misbehaviour> {
         let round = (checkpoint.height, checkpoint.block);
         if checkpoint.height <= self.certifier.height()
+            || checkpoint.epoch != self.epoch()
             || self.certifier.endorsements.add(round, checkpoint, (from, signature)).is_some()
         {
             return Ok(());

@@ -37,7 +37,7 @@ impl Consensus {
     fn root_moved(&mut self) {
         let root = self.chain.root();
         self.lanes.commit(&root.cut);
-        self.author.commit(root.cut[self.me.index()]);
+        self.author.commit(root.tip(self.me));
         self.candidates.retain(|&(view, _), _| view > root.view);
         self.pacemaker.saw_commit();
         if root.height.0.is_multiple_of(CLEAR_LANES_EVERY) {
@@ -56,7 +56,7 @@ impl Consensus {
             }
         }
         let skipped = leader_election::skipped(&self.committee, &root.schedule);
-        for (leader, skipped) in self.committee.validators().zip(skipped) {
+        for (leader, skipped) in self.peers.seats().zip(skipped) {
             if std::mem::replace(&mut self.peers[leader].skipped, skipped) != skipped
                 && let Some(reason) = skipped
             {

@@ -32,7 +32,7 @@ impl Consensus {
             ExecuteOn::Qc => self.high_block(),
             ExecuteOn::Vote => Some(self.head()),
         };
-        let Some(tip) = tip.map(|block| block.id()) else { return };
+        let Some(tip) = tip.map(|block| self.chain.within_epoch(block).id()) else { return };
         let is_new = |Node { block, .. }: &&Node| {
             self.tentative.get(&block.height).is_none_or(|known| known.block != block.id())
         };
@@ -71,11 +71,29 @@ impl Consensus {
     }
 
     pub(super) fn on_executed(&mut self, checkpoint: Checkpoint) {
+        if !self.is_validator || checkpoint.epoch != self.epoch() {
+            return;
+        }
+        if checkpoint.next_epoch.is_some() {
+            self.last_checkpoint = Some((checkpoint, self.now.ms + self.pacemaker.resend_ms()));
+        }
         let earlier = self.tentative.get(&checkpoint.height).filter(|it| it.endorsed);
         if earlier.is_none_or(|it| it.checkpoint != Some(checkpoint))
             && checkpoint.height + RECENT_HEIGHTS > self.certifier.height()
             && let Some(permit) = Rules::endorse_committed(&checkpoint, self.chain.root())
         {
+            self.sign_endorsement(checkpoint, permit);
+            self.release(SyncId::default());
+        }
+    }
+
+    /// No later certificate will make up for a lost endorsement of the epoch's last checkpoint.
+    pub(super) fn resend_last_endorsement(&mut self) {
+        if let Some((checkpoint, due_ms)) = self.last_checkpoint
+            && self.is_due(due_ms)
+            && let Some(permit) = Rules::endorse_committed(&checkpoint, self.chain.root())
+        {
+            self.last_checkpoint = Some((checkpoint, self.now.ms + self.pacemaker.resend_ms()));
             self.sign_endorsement(checkpoint, permit);
             self.release(SyncId::default());
         }

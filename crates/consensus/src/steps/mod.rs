@@ -5,6 +5,7 @@ mod catch_up;
 mod certificates;
 mod commit;
 mod endorse;
+mod handover;
 mod own_lane;
 mod propose;
 mod start_up;
@@ -14,13 +15,13 @@ mod vote;
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use tallyrun_protocol::{
-    Block, Committee, Digest, Genesis, Height, LaneLimits, Parameters, SecretKey, Urgency,
-    ValidatorId, View, leader_election::ABSENT_AFTER_BLOCKS, validity::genesis_block,
+    Block, Checkpoint, Committee, Digest, Genesis, Height, LaneLimits, Parameters, SecretKey,
+    Urgency, ValidatorId, View, leader_election::ABSENT_AFTER_BLOCKS, validity::genesis_block,
 };
 
 use crate::{
-    Action, Certificates, Config, Event, Message, Misbehaviour, Notice, Now, Proposal, Recovered,
-    SignatureScheme, Standing, Status, SyncId, Timeout, Vote,
+    Action, Certificates, Config, Event, Message, Misbehaviour, Notice, Now, Proposal, Record,
+    Recovered, Safety, SignatureScheme, Standing, Status, SyncId, Timeout, Vote,
     liveness::{clock::Clock, pacemaker::Pacemaker, peers::Peers},
     mempool::{author::Author, lanes::Lanes, limits::Limits},
     safety::{
@@ -53,6 +54,8 @@ pub struct Consensus {
     config: Config,
     me: ValidatorId,
     identity: SecretKey,
+    /// Otherwise we only observe, and sign nothing.
+    is_validator: bool,
     now: Now,
     clock: Clock,
 
@@ -82,6 +85,8 @@ pub struct Consensus {
     /// Our last vote and timeout, as sent.
     sent_vote: Option<Vote>,
     sent_timeout: Option<Timeout>,
+    /// The epoch's last checkpoint once it has committed, and when to endorse it again.
+    last_checkpoint: Option<(Checkpoint, u64)>,
     /// The leaders of this view and the next ones.
     leaders: Vec<ValidatorId>,
     /// The last view in which we told the others what to vote on.
@@ -99,27 +104,39 @@ pub struct Consensus {
 impl Consensus {
     pub fn new(setup: Setup, recovered: Recovered, now: Now) -> Self {
         let Setup { genesis, committee, me, identity, scheme, config, nonce } = setup;
-        let Recovered { safety, root, mut blocks, batches } = recovered;
+        let Recovered { safety, root, mut blocks, batches, .. } = recovered;
+        let (epoch, parameters, seats) =
+            (committee.epoch(), committee.record().parameters, committee.seats());
         let root = root.unwrap_or_else(|| genesis_block(genesis, &committee));
         let startup = Startup::new(nonce, safety.is_none());
-        let rules = Rules::new(safety.unwrap_or_default());
+        let rules = Rules::new(
+            safety.filter(|it| it.epoch == epoch).unwrap_or(Safety { epoch, ..Safety::default() }),
+        );
 
         let mut chain = BlockTree::new(root.clone(), now.ms);
+        blocks.retain(|block| block.epoch == epoch);
         blocks.sort_by_key(|block| block.height);
         for block in blocks {
             chain.insert(block, now.ms);
         }
-        let mut lanes = Lanes::new(&root.cut, genesis.parameters.max_lane_work);
+        let mut lanes = Lanes::new(&root.cut, parameters.max_lane_work);
+        let mut outbox = Outbox::new(me, committee.record().occupied().map(|(id, _)| id));
         for batch in &batches {
-            lanes.keep(batch);
+            if batch.epoch == epoch {
+                lanes.keep(batch);
+            } else {
+                outbox.append(Record::Abandon { lane: batch.lane, tips: vec![batch.tip()] });
+            }
         }
-        let own_tip = root.cut[me.index()];
+        let is_validator = committee.identity_key(me) == Some(&identity.public());
+        let own_run = if is_validator { lanes.extension(me, root.tip(me)) } else { Vec::new() };
 
         let mut core = Self {
-            parameters: genesis.parameters,
+            parameters,
             config,
             me,
             identity,
+            is_validator,
             now,
             clock: Clock::default(),
             startup,
@@ -127,20 +144,21 @@ impl Consensus {
             rules,
             verifier: Verifier::new(committee.clone(), scheme),
             chain,
-            author: Author::new(me, own_tip, lanes.extension(me, own_tip)),
+            author: Author::new(me, root.tip(me), own_run),
             lanes,
-            limits: Limits::new(LaneLimits::first(&genesis.parameters, committee.size())),
-            certifier: Certifier::new(committee.size()),
-            peers: Peers::new(me, committee.size(), now.ms),
-            outbox: Outbox::new(me, committee.validators()),
-            votes: Tally::new(committee.size(), TALLY_DEPTH),
-            timeouts: Tally::new(committee.size(), TALLY_DEPTH),
+            limits: Limits::new(LaneLimits::first(&genesis.parameters, genesis.validators.len())),
+            certifier: Certifier::new(seats),
+            peers: Peers::new(me, &committee, now.ms),
+            outbox,
+            votes: Tally::new(seats, TALLY_DEPTH),
+            timeouts: Tally::new(seats, TALLY_DEPTH),
             parked: BTreeMap::new(),
             candidates: BTreeMap::new(),
             tentative: BTreeMap::new(),
             voted: None,
             sent_vote: None,
             sent_timeout: None,
+            last_checkpoint: None,
             leaders: Vec::new(),
             led: View(0),
             lane_clock: own_lane::LaneClock::default(),
@@ -163,8 +181,8 @@ impl Consensus {
     pub fn handle(&mut self, now: Now, event: Event) {
         self.set_time(now);
         match event {
-            Event::Message { from, message } => {
-                if from.index() < self.committee.size() && from != self.me {
+            Event::Message { from, message, .. } => {
+                if from.index() < self.peers.seats().count() && from != self.me {
                     self.receive(from, message);
                 }
             }
@@ -175,10 +193,12 @@ impl Consensus {
             Event::LaneLimits(height, limits) => self.limits.insert(height, limits),
             Event::Restore(block) => self.restore(block),
             Event::RoundTrips(round_trips_ms) => {
-                for (id, ms) in self.committee.validators().zip(round_trips_ms) {
+                for (id, ms) in self.peers.seats().zip(round_trips_ms) {
                     self.peers[id].round_trip_ms = ms;
                 }
             }
+            // These are for the replica.
+            Event::NextEpoch(_) | Event::EpochChanges(_) => {}
         }
     }
 
@@ -193,6 +213,17 @@ impl Consensus {
         self.assemble_payloads();
         self.commit();
         self.start_up();
+        if self.is_validator {
+            self.take_part();
+        } else {
+            self.execute_ahead();
+            self.resend();
+        }
+        self.outbox.take()
+    }
+
+    /// The steps that sign, with those that must come between them.
+    fn take_part(&mut self) {
         self.rejoin_lane();
         self.seal_batches();
         self.start_view();
@@ -204,8 +235,8 @@ impl Consensus {
         self.time_out();
         self.resend();
         self.resend_batch();
+        self.resend_last_endorsement();
         self.survey_lanes();
-        self.outbox.take()
     }
 
     /// When to poll again if nothing happens, in [`Now::ms`].
@@ -218,6 +249,8 @@ impl Consensus {
         let certified_work = self.certifier.highest().map_or(0, |it| it.checkpoint.work);
         let waiting_work = self.lanes.honest_work(self.committee.max_faulty());
         Status {
+            epoch: self.epoch(),
+            is_validator: self.is_validator,
             view: self.rules.view(),
             leaders: self.leaders.clone(),
             proposed: self.chain.nodes().map(|node| node.block.height).fold(root.height, Ord::max),
@@ -225,13 +258,18 @@ impl Consensus {
             delivered: root.height,
             answer_from: self.startup.answer_from(),
             voting: self.is_voting() && committed.height <= root.height + 1,
-            lane_room: if self.has_caught_up() { self.lane_room(waiting_work) } else { 0 },
+            lane_room: if self.is_validator && self.has_caught_up() {
+                self.lane_room(waiting_work)
+            } else {
+                0
+            },
             uncertified_work: waiting_work + committed.work.saturating_sub(certified_work),
             timeouts: self.timeouts_seen,
             timeout_ms: self.pacemaker.timeout_ms(),
         }
     }
 
+    /// By seat.
     pub fn standings(&self) -> Vec<Standing> {
         let standing = |id| Standing {
             active: !self.peers.is_silent(id),
@@ -241,7 +279,7 @@ impl Consensus {
             turns_led: self.peers[id].turns_led,
             turns_missed: self.peers[id].turns_missed,
         };
-        self.committee.validators().map(standing).collect()
+        self.peers.seats().map(standing).collect()
     }
 
     fn set_time(&mut self, now: Now) {
@@ -255,6 +293,9 @@ impl Consensus {
     fn receive(&mut self, from: ValidatorId, mut message: Message) {
         let peer = &mut self.peers[from];
         peer.heard_ms = self.now.ms;
+        if !self.committee.is_validator(from) && !message.is_open_to_observers() {
+            return;
+        }
         // A suspect must not cost us pairings at will. Any certificate of its we also get from others.
         if peer.misbehaviour(self.now.ms).is_some() {
             match &mut message {
@@ -291,6 +332,8 @@ impl Consensus {
             Message::Blocks { blocks, qc } => self.on_blocks(from, blocks, qc)?,
             Message::FetchBatches(ranges) => self.on_fetch_batches(from, ranges)?,
             Message::Batches(batches) => self.on_batches(from, &batches),
+            // These are for the replica.
+            Message::FetchEpochs { .. } | Message::Epochs(_) => {}
         }
         Ok(())
     }
@@ -322,7 +365,7 @@ impl Consensus {
     }
 
     /// Its signatures are kept out of sums from now on, so that they cannot spoil one again.
-    fn suspect(&mut self, peer: ValidatorId, reason: Misbehaviour) {
+    pub(crate) fn suspect(&mut self, peer: ValidatorId, reason: Misbehaviour) {
         if self.peers[peer].misbehaviour(self.now.ms).is_none() {
             self.peers[peer].set_misbehaviour(Some(reason), self.now.ms);
             self.notify(Notice::Misbehaved { peer, reason });

@@ -1,6 +1,6 @@
 //! Sealing and sending the batches of our own lane.
 
-use tallyrun_protocol::{Batch, Urgency, View};
+use tallyrun_protocol::{Batch, Urgency, ValidatorId, View};
 
 use super::Consensus;
 use crate::{Message, Record};
@@ -53,6 +53,7 @@ impl Consensus {
         let limit = self.own_limit();
         if !self.author.can_seal(limit)
             || !self.has_caught_up()
+            || self.chain.committed().is_closing()
             || !self.is_due(self.lane_clock.seal_ms)
         {
             return;
@@ -77,8 +78,8 @@ impl Consensus {
             self.lane_clock.broadcast_ms = self.now.ms;
             return self.outbox.broadcast(Urgency::Prompt, message);
         }
-        let (leaders, rest): (Vec<_>, Vec<_>) =
-            self.committee.validators().partition(|validator| self.leaders.contains(validator));
+        let (leaders, rest): (Vec<ValidatorId>, Vec<_>) =
+            self.outbox.others().iter().partition(|peer| self.leaders.contains(peer));
         self.outbox.send(leaders, Urgency::Prompt, message.clone());
         self.outbox.send(rest, Urgency::Lazy, message);
     }

@@ -114,6 +114,7 @@ impl Consensus {
             cut[batch.lane.index()] = batch.tip();
         }
         let block = Block::new(BlockBody {
+            epoch: parent.epoch,
             height: parent.height + 1,
             view,
             author: self.me,

@@ -8,7 +8,7 @@ use crate::{Certificates, Message, Misbehaviour, Record, safety::startup::Startu
 impl Consensus {
     pub(super) fn start_up(&mut self) {
         if let Startup::Probing(probe) = &mut self.startup {
-            if probe.answered.len() + 1 >= self.committee.quorum() {
+            if probe.answered.len() + usize::from(self.is_validator) >= self.committee.quorum() {
                 self.startup = Startup::Joining { forgotten: self.rules.close_forgotten_views() };
                 self.outbox.append(Record::Safety(self.rules.safety().clone()));
             } else if self.outbox.is_due(self.now.ms, probe.next_ms) {
@@ -20,8 +20,11 @@ impl Consensus {
         if let Startup::Joining { forgotten } = self.startup
             && !self.lacks_high_block()
         {
-            let height = self.chain.committed().height;
-            let answer_from = self.high_block().map_or(height, |block| block.height.max(height));
+            let committed = self.chain.committed();
+            let highest =
+                self.high_block().filter(|it| it.height > committed.height).unwrap_or(committed);
+            let (height, answer_from) =
+                (committed.height, (!highest.is_closing()).then_some(highest.height));
             self.startup = Startup::Joined { forgotten, height, answer_from, recovered: false };
         }
         if !self.startup.has_recovered()
@@ -70,6 +73,8 @@ impl Consensus {
         let grandparent = self.chain.get(parent.parent).map(|node| node.block.view);
         let follows_forgotten =
             parent.view == forgotten + 1 && grandparent.is_none_or(|view| view == forgotten);
-        parent.view + 1 == view && (parent.view == forgotten || follows_forgotten)
+        forgotten > View(0)
+            && parent.view + 1 == view
+            && (parent.view == forgotten || follows_forgotten)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_protocol::{Urgency, ValidatorId, leader_election};
+use tallyrun_protocol::{Urgency, ValidatorId, View, leader_election};
 
 use super::Consensus;
 use crate::{
@@ -72,8 +72,9 @@ impl Consensus {
     /// Only blocks by liars can have been kept from anybody, so a run of them is all that is sent.
     fn supply_blocks(&mut self, leader: ValidatorId) {
         let Some(qc) = self.rules.certificates().qc.clone() else { return };
-        let chain =
-            Vec::from_iter(self.chain.history(qc.block).take(leader_election::ABSENT_AFTER_BLOCKS));
+        // Everybody makes the block of view 0 for itself.
+        let history = self.chain.history(qc.block).take_while(|block| block.view > View(0));
+        let chain = Vec::from_iter(history.take(leader_election::ABSENT_AFTER_BLOCKS));
         if self.pacemaker.turn.entered_by_qc {
             self.clock.saw_qc(chain[0].time, self.now.ms);
         }

@@ -44,7 +44,7 @@ impl Consensus {
         from: ValidatorId,
         proposal: Proposal,
     ) -> Result<(), Misbehaviour> {
-        if proposal.block.cut.len() != self.committee.size() {
+        if proposal.block.cut.len() != self.committee.seats() {
             return Err(Misbehaviour::Malformed);
         }
         self.on_certificates(from, &proposal.certificates)?;

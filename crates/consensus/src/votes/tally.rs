@@ -60,7 +60,7 @@ impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
     }
 
     pub fn expel(&mut self, validator: ValidatorId) {
-        for round in std::mem::take(&mut self.filed[validator.index()]) {
+        for round in self.filed.get_mut(validator.index()).map(std::mem::take).unwrap_or_default() {
             self.remove(round, validator);
         }
     }

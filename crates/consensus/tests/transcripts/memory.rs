@@ -1,7 +1,7 @@
 //! A flood must not fill a validator's memory (monad-bft#1969).
 
 use tallyrun_consensus::{Certificates, Endorsement, Event, Message, Timeout, Vote};
-use tallyrun_protocol::{Checkpoint, Digest, Height, Statement, Tip, ValidatorId, View};
+use tallyrun_protocol::{Checkpoint, Digest, Epoch, Height, Statement, Tip, ValidatorId, View};
 
 use crate::stage::{Stage, altered};
 
@@ -10,7 +10,7 @@ fn flood(s: &mut Stage, count: u64, junk: impl Fn(&Stage, u64) -> Message) -> i6
     let allocations = allocation_counter::measure(|| {
         for nth in 0..count {
             let message = junk(s, nth);
-            s.core.handle(s.now, Event::Message { from: ValidatorId(3), message });
+            s.core.handle(s.now, Event::Message { from: ValidatorId(3), epoch: Epoch(0), message });
             s.core.poll(s.now);
         }
     });
@@ -39,6 +39,7 @@ fn signatures_for_the_far_future_take_a_fixed_amount() {
             results_root: block,
             state_root: block,
             previous: block,
+            ..Checkpoint::default()
         };
         match nth % 3 {
             0 => Message::Vote(Vote { view, block, signature }),

@@ -19,9 +19,9 @@ use tallyrun_consensus::{
     Recovered, Safety, Setup, SignatureScheme, Status, SyncId, Tc, Timeout, TimeoutReason, Vote,
 };
 use tallyrun_protocol::{
-    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Genesis, Height,
-    Qc, Statement, Timestamp, Tip, ValidatorId, View, bls, development, leader_election,
-    validity::genesis_block,
+    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, Committee, Digest, Epoch,
+    EpochRecord, Genesis, Height, Qc, Statement, Timestamp, Tip, ValidatorId, View, bls,
+    development, leader_election, validity::genesis_block,
 };
 
 pub const SUBJECT: ValidatorId = ValidatorId(0);
@@ -107,7 +107,7 @@ impl Stage {
 
     fn started(mut self) -> Self {
         let certificates = self.certificates(&self.tip, None);
-        self.disk.safety = Some(Safety { certificates, closed: View(7) });
+        self.disk.safety = Some(Safety { epoch: Epoch(0), certificates, closed: View(7) });
         self.disk.root = Some(self.tip.clone());
         self.restart();
         self
@@ -133,6 +133,9 @@ impl Stage {
     pub fn restart(&mut self) {
         (self.said, self.unsynced, self.pending_sync) = (Vec::new(), Vec::new(), None);
         self.nonce += 1;
+        // A test may have changed the parameters.
+        self.committee =
+            self.committee.followed_by(EpochRecord::first(&self.genesis)).unwrap().into();
         let setup = setup(&self.genesis, &self.committee, self.config, self.nonce, &self.pairings);
         self.core = Consensus::new(setup, self.disk.clone(), self.now);
         self.poll();
@@ -228,7 +231,7 @@ impl Stage {
     }
 
     pub fn hear(&mut self, from: u16, message: Message) {
-        self.handle(Event::Message { from: ValidatorId(from), message });
+        self.handle(Event::Message { from: ValidatorId(from), epoch: Epoch(0), message });
     }
 
     pub fn wait(&mut self, ms: u64) {
@@ -252,7 +255,7 @@ impl Stage {
                 Record::Abandon { lane, tips } => {
                     self.disk.batches.retain(|it| it.lane != lane || !tips.contains(&it.tip()));
                 }
-                Record::Evidence(_) => {}
+                Record::Evidence(_) | Record::Epoch(_) => {}
             }
         }
         self.handle(Event::Synced(id));
@@ -401,6 +404,7 @@ pub fn checkpoint(block: &Block) -> Checkpoint {
         results_root: block,
         state_root: block,
         previous: block,
+        ..Checkpoint::default()
     }
 }
 

@@ -8,7 +8,13 @@ fn run(lane: u16, sizes: &[usize]) -> Vec<Batch> {
     let batch = |parent: &mut Tip, &size: &usize| {
         let (lane, envelopes) = (ValidatorId(lane), vec![vec![0; size].into()]);
         let signature = Signature([0; 64]);
-        let batch = Batch::new(BatchBody { lane, parent: *parent, envelopes, signature });
+        let batch = Batch::new(BatchBody {
+            epoch: Default::default(),
+            lane,
+            parent: *parent,
+            envelopes,
+            signature,
+        });
         *parent = batch.tip();
         Some(batch)
     };

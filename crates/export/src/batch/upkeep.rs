@@ -72,6 +72,7 @@ impl Upkeep {
                 let suspended = matches!(decision, Decision::Suspend { .. });
                 self.set(("parties", "suspended", "boolean"), party.0, suspended);
             }
+            Decision::Reconfigure { .. } => {}
             Decision::SetQuotas { party, quotas } => {
                 for (column, quota) in quota_columns(quotas) {
                     self.set(("parties", column, "numeric"), party.0, quota);

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use tallyrun_executor::Engine;
-use tallyrun_protocol::{Block, BlockBody, Envelope, Genesis, Schedule, ValidatorId, View};
+use tallyrun_protocol::{Block, BlockBody, Envelope, Epoch, Genesis, Schedule, ValidatorId, View};
 use tallyrun_state::{Executed, State};
 
 pub const BLOCK_INTERVAL_MS: u64 = 200;
@@ -35,6 +35,7 @@ impl Replica {
         let last = self.state.checkpoint();
         let bytes: usize = envelopes.iter().map(Bytes::len).sum();
         let block = Block::new(BlockBody {
+            epoch: Epoch(0),
             height: last.height + 1,
             view: View(last.height.0 + 1),
             author: ValidatorId(0),

@@ -18,6 +18,8 @@ use tallyrun_protocol::{
 
 use self::instructions::Instructions;
 
+const ONE_EPOCH: &str = "the soak has no validators, and so never changes its epoch";
+
 type Place = (AccountId, AssetId);
 
 pub struct Rulebook {
@@ -323,6 +325,7 @@ impl Rulebook {
             Approve { motion, ref decision } => {
                 return self.approve(Some(motion.0), decision, signers, created);
             }
+            ReplaceCredentials { .. } | DeclareProtocol { .. } => unreachable!("{ONE_EPOCH}"),
             Withdraw { motion } => {
                 let governors = self.governors(signers)?;
                 let (_, approvals) =
@@ -347,6 +350,7 @@ impl Rulebook {
             approvals.extend(open.ok_or(UnknownMotion)?.1);
         }
         match *decision {
+            Decision::Reconfigure { .. } => unreachable!("{ONE_EPOCH}"),
             Decision::AdmitParty { key, .. } => self.unused(key.key)?,
             Decision::SetQuotas { party, .. }
             | Decision::Suspend { party }
@@ -366,6 +370,7 @@ impl Rulebook {
             return Ok(Pending);
         }
         match *decision {
+            Decision::Reconfigure { .. } => unreachable!("{ONE_EPOCH}"),
             Decision::AdmitParty { role, key } => {
                 created.push(self.parties().len() as u64);
                 self.registry.parties.push(party(role, key.key, &self.genesis));

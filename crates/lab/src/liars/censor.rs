@@ -73,8 +73,7 @@ impl Censor {
     fn censor(&self, rogue: &Rogue, proposal: &Proposal) -> Option<Proposal> {
         let parent = rogue.block(proposal.block.parent)?;
         let mut body = BlockBody { work: parent.work, ..(*proposal.block).clone() };
-        for (lane, (tip, &from)) in
-            rogue.committee.validators().zip(body.cut.iter_mut().zip(&parent.cut))
+        for (lane, (tip, &from)) in (0..).map(ValidatorId).zip(body.cut.iter_mut().zip(&parent.cut))
         {
             match self.work_between(lane, from, *tip) {
                 Some(work) => body.work += work,

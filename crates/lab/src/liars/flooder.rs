@@ -102,6 +102,7 @@ fn junk_signatures(rogue: &mut Rogue) -> Vec<Message> {
             results_root: block,
             state_root: block,
             previous: block,
+            ..Checkpoint::default()
         };
         junk.extend([
             Message::Vote(Vote { view: latest.view + far, block, signature }),
@@ -114,7 +115,7 @@ fn junk_signatures(rogue: &mut Rogue) -> Vec<Message> {
 
 fn greedy_requests(rogue: &mut Rogue) -> [Message; 5] {
     let latest = rogue.latest_block();
-    let lanes = rogue.committee.validators().zip(&latest.cut);
+    let lanes = (0..).map(ValidatorId).zip(&latest.cut);
     let everything = lanes.map(|(lane, &tip)| BatchRange { lane, after: 0, tip }).collect();
     let boast = |tip: &Tip| Tip { sequence: tip.sequence + ahead(rogue), ..*tip };
     [

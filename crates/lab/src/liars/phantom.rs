@@ -36,7 +36,13 @@ impl Lie for Phantom {
         // The lane that has had least goes next, so a tiny batch comes first to fix the gang's order.
         for size in [rogue.rank(), large_size(rogue)] {
             let (envelopes, signature) = (vec![vec![0xff; size].into()], Signature([0xee; 64]));
-            let batch = Batch::new(BatchBody { lane: rogue.me, parent, envelopes, signature });
+            let batch = Batch::new(BatchBody {
+                epoch: rogue.committee.epoch(),
+                lane: rogue.me,
+                parent,
+                envelopes,
+                signature,
+            });
             parent = batch.tip();
             rogue.tell(&everybody, Message::Batch(batch));
         }

@@ -69,7 +69,8 @@ impl Rogue {
         };
         // Accomplices send blocks that are misshapen, or from a future that would crowd out the rest.
         let likely = |block: &&Block| {
-            [block.cut.len(), block.schedule.absences.len()] == [self.committee.size(); 2]
+            [block.cut.len(), block.schedule.absences.len()] == [self.committee.seats(); 2]
+                && block.epoch == self.committee.epoch()
                 && block.cut.iter().all(|tip| tip.sequence < u64::MAX)
                 && block.work < u64::MAX
                 && block.time <= now.wall + 60_000

@@ -114,8 +114,10 @@ impl<'a> Checker<'a> {
             }
             let signers = envelope.content().signers.iter();
             let signers = Vec::from_iter(signers.filter_map(|key| self.parties.get(key).copied()));
-            self.check_envelope(&signers, result, Receipt { height, first_index }, id);
-            self.execute(&signers, envelope, result, height);
+            if !self.record.changes.contains(&result.envelope) {
+                self.check_envelope(&signers, result, Receipt { height, first_index }, id);
+                self.execute(&signers, envelope, result, height);
+            }
             first_index += count as u32;
         }
         self.check_notices(&block.notices, height, id);

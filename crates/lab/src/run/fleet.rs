@@ -61,6 +61,8 @@ pub struct Fleet {
 
 pub struct Site {
     pub id: ValidatorId,
+    /// Where its peers reach it.
+    pub address: String,
     pub config: Config,
     pub process: Mutex<Process>,
     /// Its data is on a file system of its own, which can be filled.
@@ -96,6 +98,12 @@ impl Fleet {
     /// Whether the whole network is on this machine.
     pub fn is_whole(&self) -> bool {
         self.sites.len() == self.validators
+    }
+
+    /// Those that run from the start.
+    pub fn founders<'a>(&'a self, plan: &Plan) -> impl Iterator<Item = &'a Site> + use<'a> {
+        let founders = plan.scenario.network.validators;
+        self.sites.iter().filter(move |site| site.id.0 < founders)
     }
 
     pub fn among<'a>(&'a self, ids: &'a [ValidatorId]) -> impl Iterator<Item = &'a Site> {
@@ -179,7 +187,7 @@ impl Site {
             fs::create_dir_all(&config.data)?;
             sandbox.mount_disk(&config.data)?;
         }
-        if !resumed {
+        if !resumed && id.0 < network.validators {
             devnet::create_store(&config, ground.genesis, id)?;
         }
 
@@ -193,6 +201,6 @@ impl Site {
             fs::write(&log, "")?;
         }
         let process = Mutex::new(Process::new(env::current_exe()?, arguments, log));
-        Ok(Self { id, config, process, own_disk })
+        Ok(Self { id, address: peer((id, own)), config, process, own_disk })
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     arrivals::Arrivals,
+    changes::Changes,
     check::{Depth, first_commit_us},
     clock::{Clock, timestamp},
     context::Run,
@@ -63,7 +64,7 @@ pub fn play(
     let findings = runtime.block_on(async {
         let emulated = fleet.emulator.as_ref().map(|emulator| emulator.addresses);
         let mut run = Run::new(plan, genesis, urls, emulated)?;
-        fleet.sites.iter().try_for_each(|site| site.process.lock().start())?;
+        fleet.founders(&run.plan).try_for_each(|site| site.process.lock().start())?;
         let ready_ms = if fleet.resumed { None } else { ready(&run, fleet, part.start).await? };
         run.clock = Clock::starting_at(part.start.unwrap_or_else(|| SystemTime::now() + SURVEY));
         anyhow::Ok(Findings { cores, ready_ms, ..conduct(Arc::new(run), fleet, part).await? })
@@ -77,7 +78,7 @@ pub fn play(
 /// ahead whether they have or not.
 async fn ready(run: &Run, fleet: &Fleet, start: Option<SystemTime>) -> Result<Option<u64>> {
     let deadline = Instant::now() + READY_WITHIN;
-    for site in fleet.sites.iter().filter(|site| run.plan.is_honest(site.id)) {
+    for site in fleet.founders(&run.plan).filter(|site| run.plan.is_honest(site.id)) {
         loop {
             let why = match run.status(site.id).await {
                 Ok(status) if status.health.healthy => break,
@@ -114,9 +115,11 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
         fleet.sites.iter().for_each(|site| faults.expect_return(site.id, "machine restarted"));
     }
     let reading = tokio::spawn(readers.clone().read_during_load());
+    let changing = tokio::spawn(Changes::make_all(run.clone(), fleet.clone()));
     let watching = tokio::spawn(Watch::keep(run.clone(), fleet.clone()));
     let (history, Supervised { validators_cpu_us, lab_cpu_us, packets, crashes }) =
         tokio::try_join!(faults.clone().inflict_all(), async { Ok(supervise(&run, fleet).await) })?;
+    let changes = changing.await??;
     let mut watched = watching.await?;
     reading.await?;
     join_all(sending).await.into_iter().collect::<Result<(), _>>()?;
@@ -127,6 +130,7 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     findings.returns = faults.returns().await;
     (findings.packets, findings.rivalries) = (packets, history.rivalries);
     let mut record = Record {
+        changes: changes.envelopes,
         members: members.iter().map(|member| member.id).collect(),
         sent: Vec::new(),
         reads: mem::take(&mut *readers.reads.lock()),
@@ -152,7 +156,8 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     });
     let verdict = readback::check(&run, &record, part.depth, until, part.committed.as_deref());
     findings.verdict = verdict.await.context("cannot check the run")?;
-    let crashes = crashes.into_iter().chain(fleet.sites.iter().filter_map(crash_of));
+    let crashes =
+        crashes.into_iter().chain(fleet.sites.iter().filter_map(crash_of)).chain(changes.failure);
     let crashes = crashes.map(|detail| Violation { promise: Promise::Run, detail });
     findings.verdict.violations.extend(crashes);
 

@@ -81,7 +81,7 @@ impl Member {
     pub fn new(id: PartyId, run: Arc<Run>) -> Result<Arc<Self>> {
         let heard = Arc::new(Mutex::new(HashMap::new()));
         let (notes, plan) = (heard.clone(), run.plan.clone());
-        let home = id.0 as usize % run.urls.len();
+        let home = id.0 as usize % run.plan.validators().count();
         let config = Config {
             home,
             connector: match run.emulated {

@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod breakdown;
+mod changes;
 mod chart;
 mod check;
 mod clock;
@@ -51,7 +52,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tallyrun_net::DelayProfile;
 use tallyrun_node::ports;
-use tallyrun_protocol::{PartyId, development};
+use tallyrun_protocol::{PartyId, ValidatorId, development};
 
 use self::{
     arrivals::Arrivals,
@@ -145,21 +146,21 @@ pub fn run(RunArgs { common, seed }: RunArgs) -> Result<bool> {
     let arrivals = common.arrivals(&mut scenario, seed)?;
     let plan = Plan::new(scenario, seed);
     let (network, now) = (&plan.scenario.network, SystemTime::now());
-    let ports = ports::reserve(2 * usize::from(network.validators))?;
+    let ports = ports::reserve(2 * usize::from(network.machines()))?;
     let address = |pair: &[u16]| Address {
         host: Ipv4Addr::LOCALHOST.to_string(),
         api_port: pair[0],
         peer_port: pair[1],
     };
     let emulator = sandbox.zip(network.packets).map(|(sandbox, packets)| {
-        let machines = network.validators.into();
+        let machines = network.machines().into();
         let conditions = Conditions::new(network.delays_and_jitter()?, packets, machines);
         Emulator::start(sandbox, conditions, seed).map(Arc::new)
     });
     let ground = Ground {
         genesis: &development::genesis(network.validators, network.accounts, timestamp(now)),
         addresses: &Vec::from_iter(ports.chunks(2).map(address)),
-        own: &Vec::from_iter(plan.validators()),
+        own: &Vec::from_iter((0..network.machines()).map(ValidatorId)),
         listen: if sandbox.is_some() { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST },
         data: &common.data_folder(timestamp(now).0)?,
         logs: &common.out.join("logs"),
@@ -202,6 +203,7 @@ pub fn host(args: HostArgs) -> Result<bool> {
         scenario.network.packets.is_none(),
         "the emulator works on one machine only; across machines, have the network lose packets"
     );
+    ensure!(scenario.changes.is_empty(), "the validators can be changed on one machine only");
     let arrivals = (0..).map(PartyId).zip(common.arrivals(&mut scenario, seed)?);
     let plan = Plan::new(scenario, seed);
 

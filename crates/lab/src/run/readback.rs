@@ -45,7 +45,7 @@ pub async fn check(
         block_in_place(|| {
             page.iter().try_for_each(|block| {
                 checker.block(block);
-                csv.as_mut().map_or(Ok(()), |csv| write(csv, block))
+                csv.as_mut().map_or(Ok(()), |csv| write(csv, block, record))
             })
         })?;
     }
@@ -105,8 +105,10 @@ fn create(path: &Path) -> Result<csv::Writer<File>> {
     Ok(csv)
 }
 
-fn write(csv: &mut csv::Writer<File>, block: &CertifiedBlock) -> Result<()> {
-    for (envelope, result) in block.executed() {
+fn write(csv: &mut csv::Writer<File>, block: &CertifiedBlock, record: &Record) -> Result<()> {
+    for (envelope, result) in
+        block.executed().filter(|(_, it)| !record.changes.contains(&it.envelope))
+    {
         let executed = envelope.content().entries.iter().zip(&result.outcomes);
         for ((entry, outcome), index) in executed.zip(result.first_index..) {
             let row = Row {

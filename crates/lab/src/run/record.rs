@@ -2,7 +2,7 @@
 //!
 //! Times are microseconds since the load began.
 
-use std::{fmt, ops::Range};
+use std::{collections::HashSet, fmt, ops::Range};
 
 use tallyrun_protocol::{
     Account, AccountId, CertifiedAccount, CertifiedResult, Digest, Height, PartyId, ValidatorId,
@@ -14,6 +14,8 @@ pub struct Record {
     /// The members for which this is the whole record.
     pub members: Vec<PartyId>,
     pub sent: Vec<Sent>,
+    /// The envelopes with which the lab changed the validators. They move no assets.
+    pub changes: HashSet<Digest>,
     pub reads: Vec<Read>,
     /// The height and the hash of each notice that a member accepted.
     pub notices: Vec<(Height, Digest)>,

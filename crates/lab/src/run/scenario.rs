@@ -26,6 +26,8 @@ pub struct Scenario {
     pub liars: Option<Liars>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(default, rename = "change")]
+    pub changes: Vec<Change>,
     /// Draw the faults from the seed.
     #[serde(default)]
     pub mayhem: bool,
@@ -37,6 +39,9 @@ pub struct Scenario {
 #[serde(deny_unknown_fields)]
 pub struct Network {
     pub validators: u16,
+    /// Further machines, which have no seat until a change admits them.
+    #[serde(default)]
+    pub newcomers: u16,
     pub accounts: u64,
     #[serde(default)]
     pub delays: DelayProfile,
@@ -75,6 +80,27 @@ pub struct Phase {
     pub times: Option<u64>,
     /// The part of everything that one member sends.
     pub dominant_share: Option<f64>,
+}
+
+/// It begins at its time, or when the one before has taken effect.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    pub at: f64,
+    pub step: Step,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Step {
+    /// The governors give the next newcomer a seat, and it is started with an empty disk.
+    Admit,
+    /// Once it has caught up, it takes the place of a founder, who becomes an observer.
+    Swap,
+    /// That founder is expelled, and its process killed.
+    Expel,
+    /// As many founders as one epoch allows, f, replace their keys without a restart.
+    ReplaceKeys,
 }
 
 /// They lie from the start, and take the kinds in turn.
@@ -248,6 +274,7 @@ impl Scenario {
             *at *= scale;
         }
         self.load.seconds = seconds;
+        self.changes.iter_mut().for_each(|change| change.at *= scale);
         for Fault { at, lasts, .. } in &mut self.faults {
             (*at, *lasts) = (*at * scale, lasts.map(|lasts| lasts * scale));
         }
@@ -302,6 +329,10 @@ impl Scenario {
 }
 
 impl Network {
+    pub fn machines(&self) -> u16 {
+        self.validators + self.newcomers
+    }
+
     /// With the jitter that the validators' configuration asks for.
     pub fn delays_and_jitter(&self) -> Result<Delays> {
         let development = self.config.get("development").cloned().map(Development::deserialize);

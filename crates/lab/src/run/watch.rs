@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Height, ValidatorId, View, api::Status};
+use tallyrun_protocol::{Epoch, Height, ValidatorId, View, api::Status};
 use tokio::time::sleep;
 
 use super::{context::Run, fleet::Fleet};
@@ -111,7 +111,7 @@ impl Watch {
     }
 
     async fn poll(&self, validator: ValidatorId, offset_us: u64, period_us: u64) {
-        let (mut first_view, mut timeouts) = (None::<View>, Rise::default());
+        let (mut last, mut views, mut timeouts) = (None::<(Epoch, View)>, 0, Rise::default());
         self.run.clock.reach(offset_us).await;
         while self.run.clock.now_us() < self.run.end_us() {
             let (asked_us, status) =
@@ -119,7 +119,12 @@ impl Watch {
             self.note_backlog(validator, asked_us, status.as_ref());
             if let Some(status) = status {
                 timeouts.sample(status.timeouts as f64);
-                let views = status.view.since(*first_view.get_or_insert(status.view));
+                // Each epoch counts its views anew.
+                let (epoch, view) = *last.get_or_insert((status.epoch, status.view));
+                if (status.epoch, status.view) > (epoch, view) {
+                    views += status.view.since(if status.epoch == epoch { view } else { View(0) });
+                    last = Some((status.epoch, status.view));
+                }
                 self.note_progress(&status, views, timeouts.total as u64);
             }
             sleep(Duration::from_micros(period_us)).await;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tallyrun_consensus::{Certificates, Message};
-use tallyrun_protocol::{Block, Digest, Qc, Timestamp, ValidatorId, View};
+use tallyrun_protocol::{Block, Digest, Epoch, Height, Qc, Timestamp, ValidatorId, View};
 
 use super::{
     disk::Image,
@@ -17,6 +17,7 @@ use super::{
 #[derive(Clone, Copy)]
 pub struct Signer<'a> {
     pub id: ValidatorId,
+    pub epoch: Epoch,
     pub disk: &'a Image,
     /// The latest block time that its clock has ever allowed.
     pub latest_time: Timestamp,
@@ -46,19 +47,27 @@ pub struct Audit {
     timed_out: HashMap<ValidatorId, View>,
     /// The chain that could be shown to be committed.
     decided: Vec<Digest>,
+    /// The height of the block that it begins with.
+    first: Height,
 }
 
 impl Audit {
+    /// For one epoch, which goes on from the block `genesis`.
     pub fn new(genesis: Block, enough: usize) -> Self {
         let first = Signed { certifiable: Some(genesis.id()), ..Signed::default() };
         Self {
             enough,
             decided: vec![genesis.id()],
+            first: genesis.height,
             views: [(View(0), first)].into(),
             blocks: [(genesis.id(), genesis)].into(),
             locks: HashMap::new(),
             timed_out: HashMap::new(),
         }
+    }
+
+    pub fn block(&self, id: Digest) -> Option<&Block> {
+        self.blocks.get(&id)
     }
 
     pub fn learn(&mut self, block: &Block) {
@@ -99,7 +108,7 @@ impl Audit {
 
     pub fn committed(&self, validator: ValidatorId, block: &Block) -> Checked {
         require!(
-            self.decided.get(block.height.0 as usize) == Some(&block.id()),
+            self.decided.get(block.height.since(self.first) as usize) == Some(&block.id()),
             Rules,
             "{validator} committed height {} without QCs in consecutive views or a state certificate",
             block.height
@@ -141,7 +150,7 @@ impl Audit {
     }
 
     fn vote(&mut self, signer: Signer, view: View, voted: Digest) -> Checked {
-        let Signer { id, disk, latest_time } = signer;
+        let Signer { id, disk, latest_time, .. } = signer;
         let signed = self.views.entry(view).or_default();
         if let Some(earlier) = signed.votes.insert(id, voted) {
             require!(earlier == voted, Rules, "{id} voted twice in view {view}");
@@ -202,18 +211,24 @@ impl Audit {
         check_synced(signer, view, high_qc)
     }
 
-    fn endorsement(&mut self, Signer { id, disk, .. }: Signer, endorsed: Digest) -> Checked {
+    fn endorsement(&mut self, Signer { id, epoch, disk, .. }: Signer, endorsed: Digest) -> Checked {
         let known = self.blocks.get(&endorsed).cloned();
         let certified = known.filter(|block| self.certifiable(block.view) == Some(endorsed));
         require!(certified.is_some(), Rules, "{id} endorsed a block that has no QC");
         let block = certified.expect("just checked");
         let view = block.view;
-        if self.decided.get(block.height.0 as usize) == Some(&endorsed) {
+        let is_beyond = self.blocks.get(&block.parent).is_some_and(|parent| parent.is_closing());
+        require!(!is_beyond, Rules, "{id} endorsed a block after the last of epoch {epoch}");
+        if self.decided.get(block.height.since(self.first) as usize) == Some(&endorsed) {
             return Ok(());
         }
         let in_time = self.timed_out.get(&id).is_none_or(|&timed_out| timed_out < view);
         require!(in_time, Rules, "{id} endorsed the uncommitted block of {view} after a timeout");
-        let qc = disk.safety.as_ref().and_then(|safety| safety.certificates.qc.as_ref());
+        let qc = disk
+            .safety
+            .as_ref()
+            .filter(|it| it.epoch == epoch)
+            .and_then(|safety| safety.certificates.qc.as_ref());
         let synced = qc.is_some_and(|qc| qc.view >= view) && disk.holds_block(&block);
         require!(synced, Durability, "{id} endorsed the block of {view} before its QC was synced");
 
@@ -248,13 +263,13 @@ impl Audit {
 
     fn decide(&mut self, decided: &Block) -> Checked {
         let (mut block, mut newly) = (decided, Vec::new());
-        while block.height.0 >= self.decided.len() as u64 {
+        while block.height.since(self.first) >= self.decided.len() as u64 {
             newly.push(block.id());
             block = &self.blocks[&block.parent];
         }
         let height = block.height;
         require!(
-            self.decided[height.0 as usize] == block.id(),
+            self.decided[height.since(self.first) as usize] == block.id(),
             Rules,
             "height {height} could fork"
         );
@@ -273,10 +288,10 @@ impl Audit {
     }
 }
 
-fn check_synced(Signer { id, disk, .. }: Signer, view: View, high_qc: View) -> Checked {
+fn check_synced(Signer { id, epoch, disk, .. }: Signer, view: View, high_qc: View) -> Checked {
     let synced = disk.safety.as_ref().is_some_and(|safety| {
         let kept = safety.certificates.qc.as_ref().map_or(View(0), |qc| qc.view);
-        safety.closed >= view && kept >= high_qc
+        safety.epoch == epoch && safety.closed >= view && kept >= high_qc
     });
     require!(synced, Durability, "{id} signed in view {view} before that was synced");
     Ok(())

@@ -6,12 +6,16 @@ use std::{
     sync::{Arc, Mutex, PoisonError},
 };
 
-use tallyrun_consensus::{Bls, Config, SignatureScheme};
+use rand::RngExt;
+use tallyrun_consensus::{Bls, Config, Keyring, SignatureScheme};
 use tallyrun_protocol::{
-    Committee, Genesis, Parameters, Timestamp, ValidatorId, ValidatorKeys, development,
+    Committee, Epoch, Genesis, Parameters, Timestamp, ValidatorId, ValidatorKeys, development,
 };
 
-use super::ToyNotary;
+use super::{
+    Dice, ToyNotary,
+    succession::{self, Succession},
+};
 use crate::liars::Kind;
 
 /// The wall clock when a run begins.
@@ -37,21 +41,44 @@ pub struct Part {
 
 pub struct Cast {
     pub genesis: Genesis,
+    /// That of the first epoch.
     pub committee: Arc<Committee>,
-    /// Machine `v` is validator `v`. Second twins come after all validators.
+    pub succession: Succession,
+    /// Machine `v` has, or may get, seat `v`. Second twins come after all of those.
     pub parts: Vec<Part>,
     pub real_signatures: bool,
-    keys: Arc<[ValidatorKeys]>,
+    /// How many machines come before the second twins.
+    pub seats: usize,
 }
 
 impl Cast {
     pub fn honest(validators: u16, parameters: Parameters, config: Config) -> Self {
         let (mut genesis, keys) = founders(validators);
         genesis.parameters = parameters;
-        let committee = Committee::new(&genesis).expect("development keys are valid");
+        let committee = Arc::new(Committee::new(&genesis).expect("development keys are valid"));
         let parts = committee.validators().map(|id| Part { id, role: Role::Honest, config });
         let parts = parts.collect();
-        Self { genesis, committee: Arc::new(committee), parts, real_signatures: false, keys }
+        let (succession, seats) = (Succession::none(committee.clone(), keys), committee.size());
+        Self { genesis, committee, succession, parts, real_signatures: false, seats }
+    }
+
+    /// Adds newcomers, of whom some have the role of a faulty founder or `spare_role`, and draws the epochs.
+    pub fn add_epochs(&mut self, spare_role: Role, dice: &mut Dice) {
+        let (twins, config) = (self.parts.split_off(self.seats), self.parts[0].config);
+        let role = self.faulty().first().map_or(spare_role, |id| self.parts[id.index()].role);
+        let newcomers = Vec::from_iter(
+            (0..succession::NEWCOMERS).map(|nth| ValidatorId(self.seats as u16 + nth)),
+        );
+        self.parts.extend(newcomers.iter().map(|&id| Part { id, role: Role::Honest, config }));
+        self.seats = self.parts.len();
+        self.parts.extend(twins);
+        for id in newcomers {
+            if dice.random_ratio(1, 3) {
+                self.corrupt(id, role);
+            }
+        }
+        let (_, keys) = founders(self.seats as u16 + succession::CHANGES);
+        self.succession = Succession::draw(self.committee.clone(), keys, &self.faulty(), dice);
     }
 
     pub fn corrupt(&mut self, validator: ValidatorId, role: Role) {
@@ -63,20 +90,29 @@ impl Cast {
 
     pub fn faulty(&self) -> Vec<ValidatorId> {
         let faulty = |id: &ValidatorId| self.parts[id.index()].role != Role::Honest;
-        self.committee.validators().filter(faulty).collect()
+        (0..self.seats as u16).map(ValidatorId).filter(faulty).collect()
     }
 
     pub fn keys(&self, validator: ValidatorId) -> &ValidatorKeys {
-        &self.keys[validator.index()]
+        self.succession.keys(validator, Epoch(0))
     }
 
     pub fn scheme(&self, validator: ValidatorId) -> Box<dyn SignatureScheme> {
-        if self.real_signatures {
-            let key = self.keys(validator).voting.clone();
-            Box::new(Bls { committee: self.committee.clone(), key })
-        } else {
-            Box::new(ToyNotary::new(validator, self.committee.size()))
-        }
+        self.keyring(validator, Epoch(0))(&self.committee).1
+    }
+
+    /// It lacks the keys that had been replaced by `oldest`.
+    pub fn keyring(&self, id: ValidatorId, oldest: Epoch) -> Keyring {
+        let Self { real_signatures, seats, .. } = *self;
+        let succession = self.succession.clone();
+        Box::new(move |committee| {
+            let ValidatorKeys { identity, voting } =
+                succession.keys(id, committee.epoch().max(oldest)).clone();
+            match real_signatures {
+                true => (identity, Box::new(Bls { committee: committee.clone(), key: voting })),
+                false => (identity, Box::new(ToyNotary::new(id, seats))),
+            }
+        })
     }
 }
 

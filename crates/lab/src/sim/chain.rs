@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use tallyrun_protocol::{
-    BatchBody, Block, Checkpoint, CommittedBlock, Digest, Height, LaneLimits, Parameters,
-    StateCertificate, ValidatorId,
+    Batch, BatchBody, Block, Checkpoint, CommittedBlock, Committee, Digest, Epoch, Height,
+    LaneLimits, StateCertificate, ValidatorId,
 };
 
-use super::violation::{Checked, require};
+use super::{
+    succession::Succession,
+    violation::{Checked, require},
+};
 
 /// One run of one machine's process, from a start to a crash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -18,6 +21,8 @@ pub struct Life {
 }
 
 pub struct Submission {
+    /// How far the chain had got.
+    pub epoch: Epoch,
     pub life: Life,
     pub lane: ValidatorId,
     pub at: u64,
@@ -35,7 +40,7 @@ pub struct Link {
 }
 
 pub struct Chain {
-    parameters: Parameters,
+    pub succession: Succession,
     pub links: Vec<Link>,
     /// The highest that any validator has seen certified, and so may have shown to a client.
     pub certified: Height,
@@ -47,12 +52,13 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(genesis: Block, parameters: Parameters) -> Self {
-        let checkpoint = checkpoint(&genesis, Digest::ZERO);
+    pub fn new(genesis: Block, succession: Succession) -> Self {
+        let parameters = succession.committee(genesis.epoch).record().parameters;
+        let checkpoint = succession.checkpoint(&genesis, Digest::ZERO);
         let limits = LaneLimits::first(&parameters, genesis.cut.len());
         let links = vec![Link { block: genesis, checkpoint, limits, at: 0 }];
         Self {
-            parameters,
+            succession,
             links,
             certified: Height(0),
             promised: BTreeMap::new(),
@@ -97,10 +103,17 @@ impl Chain {
             "height {} is stored with another block's QC",
             block.height
         );
-        check_data(&parent, committed)?;
+        let epoch = parent.epoch + u64::from(parent.is_closing());
+        require!(
+            block.epoch == epoch,
+            Agreement,
+            "height {} is not of epoch {epoch}",
+            block.height
+        );
+        check_data(self.succession.committee(epoch), &parent, committed)?;
         if rival.is_none() {
             self.check_bounds(&parent, block)?;
-            let checkpoint = checkpoint(block, self.head().checkpoint.id());
+            let checkpoint = self.succession.checkpoint(block, self.head().checkpoint.id());
             let kept = self.promised.remove(&block.height).is_none_or(|it| it == checkpoint);
             require!(
                 kept,
@@ -124,7 +137,13 @@ impl Chain {
             let work: u64 = accepted.map(BatchBody::envelope_work).sum();
             paid[batch.lane.index()] += if work > 0 { BatchBody::BASE_WORK + work } else { 0 };
         }
-        head.limits.after(&self.parameters, &block.cut, &paid, block.time.since(head.block.time))
+        let committee = self.succession.committee(block.epoch);
+        head.limits.after(
+            (&committee.record().parameters, committee.size()),
+            &block.cut,
+            &paid,
+            block.time.since(head.block.time),
+        )
     }
 
     pub fn check_certificate(&mut self, certificate: &StateCertificate) -> Checked {
@@ -140,17 +159,17 @@ impl Chain {
 
     fn check_bounds(&mut self, parent: &Block, block: &Block) -> Checked {
         let (height, work) = (block.height, block.work - parent.work);
+        let parameters = self.succession.committee(block.epoch).record().parameters;
         require!(block.time > parent.time, Validity, "time does not rise at height {height}");
-        require!(block.view > parent.view, Validity, "the view does not rise at height {height}");
         require!(
-            work <= self.parameters.max_block_work,
+            (block.epoch, block.view) > (parent.epoch, parent.view),
             Validity,
-            "height {height} has {work} work"
+            "the view does not rise at height {height}"
         );
+        require!(work <= parameters.max_block_work, Validity, "height {height} has {work} work");
         let certified = block.certificate.as_ref().map_or(0, |latest| latest.checkpoint.work);
         require!(
-            work == 0
-                || parent.work.saturating_sub(certified) <= self.parameters.max_uncertified_work,
+            work == 0 || parent.work.saturating_sub(certified) <= parameters.max_uncertified_work,
             Validity,
             "height {height} orders work past the bound on uncertified work"
         );
@@ -177,31 +196,30 @@ impl Chain {
 }
 
 /// The batches must be exactly those between the two cuts, in the order of execution.
-fn check_data(parent: &Block, CommittedBlock { block, batches, .. }: &CommittedBlock) -> Checked {
+fn check_data(
+    committee: &Committee,
+    parent: &Block,
+    CommittedBlock { block, batches, .. }: &CommittedBlock,
+) -> Checked {
     let height = block.height;
-    require!(block.cut.len() == parent.cut.len(), Validity, "height {height} has a misshapen cut");
+    require!(block.cut.len() == committee.seats(), Validity, "height {height} has a misshapen cut");
     let mut rest = batches.iter().peekable();
     for lane in block.lane_order() {
-        let mut tip = parent.cut[lane.index()];
+        let mut tip = parent.tip(lane);
         while let Some(batch) = rest.next_if(|batch| batch.lane == lane && batch.parent == tip) {
             tip = batch.tip();
         }
         require!(tip == block.cut[lane.index()], Data, "height {height} lacks data of lane {lane}");
     }
     require!(rest.next().is_none(), Data, "height {height} has batches outside its cut");
+    let may_be_ordered =
+        |batch: &Batch| batch.epoch == block.epoch && committee.is_validator(batch.lane);
+    require!(
+        batches.iter().all(may_be_ordered),
+        Validity,
+        "height {height} has a batch by no validator of its epoch"
+    );
     let work: u64 = batches.iter().map(|batch| batch.work()).sum();
     require!(block.work == parent.work + work, Validity, "height {height} misstates its work");
     Ok(())
-}
-
-pub fn checkpoint(block: &Block, previous: Digest) -> Checkpoint {
-    Checkpoint {
-        height: block.height,
-        block: block.id(),
-        time: block.time,
-        work: block.work,
-        results_root: block.id(),
-        state_root: previous,
-        previous,
-    }
 }

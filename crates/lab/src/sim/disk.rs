@@ -3,16 +3,20 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    sync::Arc,
 };
 
 use tallyrun_consensus::{Archive, Record, Recovered, Safety};
-use tallyrun_protocol::{Batch, Block, CommittedBlock, Digest, Height, Qc, Tip, ValidatorId};
+use tallyrun_protocol::{
+    Batch, Block, CommittedBlock, Digest, EpochChange, Height, Qc, Tip, ValidatorId,
+};
 
 /// What the synced records come to. The default is a disk that has been lost.
 #[derive(Clone, Default)]
 pub struct Image {
     pub safety: Option<Safety>,
     pub root: Option<Block>,
+    pub epochs: Vec<Arc<EpochChange>>,
     blocks: BTreeMap<(Height, Digest), Block>,
     batches: BTreeMap<(ValidatorId, Tip), Batch>,
     chain: BTreeMap<Height, (Block, Option<Qc>)>,
@@ -29,6 +33,7 @@ impl Image {
         Recovered {
             safety: self.safety.clone(),
             root: self.root.clone(),
+            epochs: self.epochs.clone(),
             blocks: self.blocks.values().cloned().collect(),
             batches: self.batches.values().cloned().collect(),
         }
@@ -47,7 +52,7 @@ impl Image {
         let kept = self.chain.split_off(&(through + 1));
         let Some((_, (last, _))) = mem::replace(&mut self.chain, kept).pop_last() else { return };
         for (lane, batches) in &mut self.history {
-            batches.retain(|batch| batch.tip().sequence > last.cut[lane.index()].sequence);
+            batches.retain(|batch| batch.tip().sequence > last.tip(*lane).sequence);
         }
     }
 
@@ -71,7 +76,7 @@ impl Image {
     }
 
     fn ordered(&self, lane: ValidatorId) -> u64 {
-        self.root.as_ref().map_or(0, |root| root.cut[lane.index()].sequence)
+        self.root.as_ref().map_or(0, |root| root.tip(lane).sequence)
     }
 
     fn apply(&mut self, record: Record) {
@@ -98,13 +103,14 @@ impl Image {
             Record::Abandon { lane, tips } => {
                 self.batches.retain(|(of, tip), _| *of != lane || !tips.contains(tip));
             }
+            Record::Epoch(change) => self.epochs.push(change),
             Record::Block(_) | Record::Batch(_) | Record::Evidence(_) => {}
         }
     }
 
     fn move_root(&mut self, root: Block) {
         self.blocks.retain(|&(height, _), _| height > root.height);
-        self.batches.retain(|(lane, tip), _| tip.sequence > root.cut[lane.index()].sequence);
+        self.batches.retain(|(lane, tip), _| tip.sequence > root.tip(*lane).sequence);
         self.root = Some(root);
     }
 }

@@ -5,11 +5,12 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tallyrun_consensus::{Config, ExecuteOn};
-use tallyrun_protocol::{BatchBody, Digest, Parameters, ValidatorId};
+use tallyrun_protocol::{BatchBody, Digest, Epoch, Parameters, Seat, SeatStatus, ValidatorId};
 
 use super::{
     Dice, absence,
     cast::{Cast, Role},
+    disk::{Disk, Image},
     faults::{Fault, up_to_one_of},
     machine::{Machine, Pace},
     members::{Habits, Members},
@@ -23,6 +24,8 @@ use crate::liars::Kind;
 const RECOVERY_MS: u64 = 5_000;
 /// From then until every honest validator has proven all that was ever accepted.
 const SETTLING_MS: u64 = 10_000;
+/// From healing until the next change of epoch is due: the slowest clock, and the latest change.
+const DUE_MS: u64 = 30_000;
 /// The clocks of a healthy network are this close to the true time.
 pub(super) const DRIFT_MS: i64 = 300;
 
@@ -53,6 +56,9 @@ pub struct Options {
     /// Add members, who run the client's policy [default: in one seed of three]
     #[arg(long)]
     pub members: bool,
+    /// Change the validators and their keys up to six times, with faults at the very boundaries.
+    #[arg(long, conflicts_with = "members")]
+    pub epochs: bool,
     /// Print every fault, event and action.
     #[arg(long)]
     pub verbose: bool,
@@ -64,6 +70,7 @@ pub struct Summary {
     pub simulated_ms: u64,
     pub faults: u64,
     pub blocks: u64,
+    pub epochs: u64,
     pub envelopes: u64,
     /// Of the members' envelopes, how many were sent, admitted by a standby, and reported as refused.
     pub members: [u64; 3],
@@ -74,7 +81,7 @@ pub fn run(seed: u64, options: Options) -> Checked<Summary> {
     let mut world = draw_world(Dice::seed_from_u64(seed), options);
     // They have dice of their own, so a seed draws the same network with and without them.
     let mut dice = Dice::seed_from_u64(!seed);
-    if dice.random_ratio(1, 3) || options.members {
+    if !options.epochs && dice.random_ratio(1, 3) || options.members {
         let patience_ms = dice.random::<bool>().then(|| dice.random_range(100..3_000));
         world.members = Some(Members::new(&world, Habits { gap_ms: 1..=1_000, patience_ms }, dice));
     }
@@ -97,6 +104,7 @@ fn play(world: &mut World, options: Options) -> Checked<Summary> {
     }
     check_bounds(world)?;
     heal(world);
+    demand_last_epoch(world)?;
     let lost_disk_ms = if options.early_absence { absence::CATCH_UP_MS } else { RECOVERY_MS };
     let recovery_ms = demand_progress(world, lost_disk_ms)?;
     if options.absence {
@@ -114,6 +122,7 @@ fn play(world: &mut World, options: Options) -> Checked<Summary> {
         simulated_ms: world.now,
         faults,
         blocks: world.chain.head().block.height.0,
+        epochs: world.chain.head().block.epoch.0,
         envelopes: world.chain.submissions.len() as u64,
         members: world.members.as_ref().map_or([0; 3], Members::totals),
         recovery_ms,
@@ -137,6 +146,10 @@ fn draw_world(mut dice: Dice, options: Options) -> World {
     cast.real_signatures = dice.random_ratio(1, 1_000);
     cast.parts.iter_mut().for_each(|part| part.config = draw_config(&mut dice));
     corrupt(&mut cast, &mut dice, options);
+    if options.epochs {
+        let kind = *Kind::TO_PEERS.choose(&mut dice).expect("liars are listed");
+        cast.add_epochs(Role::Liar(kind), &mut dice);
+    }
 
     let farthest = *[40, 100, 200].choose(&mut dice).expect("delays are listed");
     let mut row =
@@ -146,10 +159,23 @@ fn draw_world(mut dice: Dice, options: Options) -> World {
     if options.verbose {
         println!("{load:?}, delays {delays:?}");
         cast.parts.iter().enumerate().for_each(|(at, part)| println!("m{at} {part:?}"));
+        for committee in cast.succession.committees() {
+            let seats = Vec::from_iter(
+                committee.record().seats.iter().map(|it| (it.status, it.identity_key)),
+            );
+            println!("epoch {}: {seats:?}", committee.epoch());
+        }
     }
 
     let mut world = World::new(cast, network, load, dice);
     world.verbose = options.verbose;
+    if options.epochs {
+        world.boundary_percent =
+            *[0, 3, 10, 30].choose(&mut world.dice).expect("chances are listed");
+        for newcomer in &mut world.machines[world.cast.committee.size()..world.cast.seats] {
+            (newcomer.disk, newcomer.backup) = (Disk::new(Image::default()), Image::default());
+        }
+    }
     world.audit.take_if(|_| options.no_audit);
     for machine in &mut world.machines {
         machine.skew_ms = world.dice.random_range(-DRIFT_MS..=DRIFT_MS);
@@ -195,7 +221,7 @@ fn torment(world: &mut World) -> Checked<u64> {
     let end = world.now + dice.random_range(2_000..15_000);
     let mut inflicted = 0;
     // Twins that start out together are soon caught.
-    if world.machines.len() > world.cast.committee.size() && world.dice.random() {
+    if world.machines.len() > world.cast.seats && world.dice.random() {
         inflicted += u64::from(inflict(Fault::PARTITION, world));
     }
     while world.now < end {
@@ -224,6 +250,7 @@ fn heal(world: &mut World) {
         println!("{:>6} Heal", world.now);
     }
     Fault::Mend.inflict(world);
+    world.boundary_percent = 0;
     world.network.weather = Weather { jitter_ms: 20, ..Weather::default() };
     world.network.clear_backlog();
     for index in 0..world.machines.len() {
@@ -235,11 +262,37 @@ fn heal(world: &mut World) {
     }
 }
 
+/// Each change that is still to come may take as long as a recovery.
+fn demand_last_epoch(world: &mut World) -> Checked {
+    let last = world.cast.succession.last().epoch();
+    let reached = |world: &World| world.chain.head().block.epoch;
+    while let epoch = reached(world)
+        && epoch < last
+    {
+        // A change is due by block time, which lags for as long as slow clocks are believed.
+        world.run_until(DUE_MS, |world| {
+            reached(world) > epoch || world.chain.head().checkpoint.ending
+        })?;
+        world.run_until(RECOVERY_MS, |world| reached(world) > epoch)?;
+        require!(reached(world) > epoch, Progress, "epoch {epoch} never ends");
+    }
+    Ok(())
+}
+
+/// The honest machines that have this status, or a better one, in the last epoch.
+fn honest_with(world: &World, status: SeatStatus) -> impl Iterator<Item = &Machine> {
+    let seats = &world.cast.succession.last().record().seats;
+    let has_it = move |seat: &Seat| seat.status == status || seat.status == SeatStatus::Voting;
+    world.honest().filter(move |it| seats.get(it.part.id.index()).is_some_and(has_it))
+}
+
 /// One that has lost its disk must fetch the chain first, and its lane has `lost_disk_ms`.
 fn demand_progress(world: &mut World, lost_disk_ms: u64) -> Checked<u64> {
     let healed = world.now;
     let limit_ms = |machine: &Machine| if machine.stale { lost_disk_ms } else { RECOVERY_MS };
-    let mut probes = Vec::from_iter(world.honest().map(|it| (it.life.machine, limit_ms(it), None)));
+    let mut probes = Vec::from_iter(
+        honest_with(world, SeatStatus::Voting).map(|it| (it.life.machine, limit_ms(it), None)),
+    );
     while let Some(limit_ms) = probes.iter().map(|&(_, limit_ms, _)| limit_ms).min() {
         world.run_until(healed + limit_ms - world.now, |world| {
             probes.retain_mut(|(machine, _, probe)| {
@@ -271,9 +324,16 @@ fn demand_endings(world: &mut World) -> Checked {
 fn demand_settlement(world: &mut World) -> Checked {
     world.load = None;
     let unordered = |world: &World| {
+        // A validator that leaves takes what is still in its lane with it. Standbys make up for that.
+        let stays = |lane, from: Epoch| {
+            world.cast.succession.committees().skip(from.0 as usize).all(|it| it.is_validator(lane))
+        };
         let mut submissions = world.chain.submissions.iter();
-        submissions
-            .position(|it| it.height.is_none() && world.machines[it.life.machine].life == it.life)
+        submissions.position(|it| {
+            it.height.is_none()
+                && world.machines[it.life.machine].life == it.life
+                && stays(it.lane, it.epoch)
+        })
     };
     world.run_until(SETTLING_MS, |world| unordered(world).is_none())?;
     if let Some(number) = unordered(world) {
@@ -291,8 +351,11 @@ fn demand_settlement(world: &mut World) -> Checked {
                 && status.answer_from.is_some_and(|from| from <= proven)
         })
     };
-    world.run_until(SETTLING_MS, |world| world.honest().all(current))?;
-    let behind: Vec<_> = world.honest().filter(|it| !current(it)).map(|it| it.part.id.0).collect();
+    world.run_until(SETTLING_MS, |world| honest_with(world, SeatStatus::Observing).all(current))?;
+    let behind: Vec<_> = honest_with(world, SeatStatus::Observing)
+        .filter(|it| !current(it))
+        .map(|it| it.part.id.0)
+        .collect();
     require!(behind.is_empty(), Progress, "{behind:?} never catch up with height {height}");
     Ok(())
 }
@@ -319,7 +382,8 @@ pub(super) fn honest_suspicions(world: &World) -> Vec<(ValidatorId, ValidatorId)
 
 /// Whatever a peer sends, an honest validator keeps a bounded amount of it.
 pub(super) fn check_memory(world: &World) -> Checked {
-    let Parameters { max_lane_work, max_block_work, .. } = world.cast.genesis.parameters;
+    let Parameters { max_lane_work, max_block_work, .. } =
+        world.cast.succession.last().record().parameters;
     for machine in world.honest() {
         let (id, disk) = (machine.part.id, &machine.disk.synced);
         let kept = disk.recovered().blocks;

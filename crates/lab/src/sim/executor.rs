@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyrun_protocol::{Block, Checkpoint, Height};
 
-use super::chain;
+use super::succession::Succession;
 
 /// By height, each with its checkpoint once it has been executed.
 #[derive(Default)]
@@ -17,14 +17,14 @@ impl Tentative {
     }
 
     /// What the first block that is left to execute comes to, if it descends from `committed`.
-    pub fn next(&mut self, committed: Checkpoint) -> Option<Checkpoint> {
+    pub fn next(&mut self, committed: Checkpoint, succession: &Succession) -> Option<Checkpoint> {
         self.0.retain(|&height, _| height > committed.height);
         let mut last = committed;
         for (block, executed) in self.0.values() {
             if block.parent != last.block {
                 break;
             }
-            last = chain::checkpoint(block, last.id());
+            last = succession.checkpoint(block, last.id());
             if executed.is_none() {
                 return Some(last);
             }

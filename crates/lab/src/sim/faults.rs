@@ -1,7 +1,9 @@
 //! What can be done to a running network, and how a seed picks among it.
 
+use std::sync::Arc;
+
 use rand::{RngExt, seq::IndexedRandom};
-use tallyrun_protocol::Height;
+use tallyrun_protocol::{Committee, Height};
 
 use super::{
     Dice,
@@ -116,7 +118,9 @@ impl Fault {
 
     /// Does nothing, and says so, if the fault is more than the protocol claims to withstand.
     pub fn inflict(&self, world: &mut World) -> bool {
-        let (everybody, max_faulty) = (0..world.machines.len(), world.cast.committee.max_faulty());
+        let everybody = 0..world.machines.len();
+        let max_faulty =
+            world.cast.succession.committees().map(|it| it.max_faulty()).min().unwrap_or(0);
         match *self {
             Self::Weather(weather) => world.network.weather = weather,
             Self::Partition { ref sides, one_way } => world.network.partition(|from, to| {
@@ -153,10 +157,15 @@ impl Fault {
                 world.machines.iter_mut().for_each(|it| it.backup = it.disk.synced.clone())
             }
             Self::LoseDisk { machine, empty, down_ms } => {
-                let others =
-                    world.honest().filter(|it| it.stale && it.life.machine != machine).count();
-                let honest = world.machines[machine].is_honest();
-                if honest && others + world.cast.faulty().len() >= max_faulty {
+                let stale = world.honest().filter(|it| it.stale || it.life.machine == machine);
+                let faulty = Vec::from_iter(stale.map(|it| it.part.id).chain(world.cast.faulty()));
+                let is_too_many = |committee: &Arc<Committee>| {
+                    faulty.iter().filter(|&&id| committee.is_validator(id)).count()
+                        > committee.max_faulty()
+                };
+                if world.machines[machine].is_honest()
+                    && world.cast.succession.committees().any(is_too_many)
+                {
                     return false;
                 }
                 crash(world, machine, down_ms);

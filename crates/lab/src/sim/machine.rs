@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use rand::RngExt;
-use tallyrun_consensus::{Consensus, Event, Message, Now, Setup};
-use tallyrun_protocol::{Height, Timestamp, ValidatorId};
+use tallyrun_consensus::{Certificates, Event, Message, Now, Replica, ReplicaSetup};
+use tallyrun_protocol::{Epoch, Epochs, Height, Timestamp, ValidatorId};
 
 use super::{
     Dice,
     cast::{Cast, EPOCH, Part, Role},
-    chain::Life,
+    chain::{Chain, Life},
     disk::{Disk, Image},
     executor::Tentative,
 };
@@ -45,14 +45,16 @@ pub struct Machine {
     pub trip_ms: Option<u64>,
     pub process: Option<Process>,
     /// The first answer from each peer to its probes, which the network may deliver again at any start.
-    pub old_replies: BTreeMap<ValidatorId, Message>,
+    pub old_replies: BTreeMap<(ValidatorId, Epoch), Message>,
     /// Since when it could prove results up to each height.
     pub answerable: Vec<(Height, u64)>,
 }
 
 pub struct Process {
-    pub core: Consensus,
+    pub core: Replica,
     pub liar: Option<Liar>,
+    /// If it is faulty, the last certificates that it has sent.
+    pub contraband: Option<Certificates>,
     pub inbox: Vec<Event>,
     pub alarm: Option<u64>,
     /// When the disk finishes the syncs that it has been given.
@@ -101,38 +103,34 @@ impl Machine {
     }
 
     /// Starts the validator from its disk, with the state of a snapshot that may lag behind it.
-    pub fn start(&mut self, cast: &Cast, dice: &mut Dice, ms: u64, owed: Height) {
-        let Part { id, role, config } = self.part;
-        let setup = Setup {
-            genesis: &cast.genesis,
-            committee: cast.committee.clone(),
+    pub fn start(&mut self, cast: &Cast, dice: &mut Dice, ms: u64, chain: &Chain) {
+        let (Part { id, config, .. }, owed) = (self.part, chain.certified);
+        let mut epochs = Epochs::new(cast.committee.clone());
+        for change in &self.disk.synced.epochs {
+            epochs.extend_with(change.clone(), |_, _| Ok(())).expect("it was verified before");
+        }
+        let keyring = cast.keyring(id, chain.head().block.epoch);
+        let setup = ReplicaSetup {
+            genesis: cast.genesis.clone().into(),
+            epochs,
             me: id,
-            identity: cast.keys(id).identity.clone(),
-            scheme: cast.scheme(id),
+            keyring,
             config,
             nonce: dice.random(),
         };
-        let core = Consensus::new(setup, self.disk.synced.recovered(), self.clock(ms));
-        let means = |seed| Means {
-            genesis: cast.genesis.clone(),
-            committee: cast.committee.clone(),
-            me: id,
-            scheme: cast.scheme(id),
-            gang: cast.faulty(),
-            seed,
-            envelopes_are_read: false,
-        };
-        let liar = match role {
-            Role::Liar(kind) => Some(Liar::new(kind, means(dice.random()))),
-            Role::Honest | Role::Twin | Role::Puppet => None,
-        };
+        let core = Replica::new(setup, self.disk.synced.recovered(), self.clock(ms));
+        let liar = self.part.liar(cast, core.status().epoch, dice);
         let committed = self.disk.synced.height();
         let snapshot = Height(committed.0.saturating_sub(dice.random_range(0..6)));
-        let replay =
-            |(&from, reply): (_, &Message)| Event::Message { from, message: reply.clone() };
+        let replay = |(&(from, epoch), reply): (_, &Message)| Event::Message {
+            from,
+            epoch,
+            message: reply.clone(),
+        };
         self.process = Some(Process {
             core,
             liar,
+            contraband: None,
             inbox: self.old_replies.iter().map(replay).collect(),
             alarm: None,
             synced_at: ms,
@@ -165,5 +163,29 @@ impl Machine {
     pub fn answerable_since(&self, height: Height) -> Option<u64> {
         let first = self.answerable.partition_point(|&(reached, _)| reached < height);
         self.answerable.get(first).map(|&(_, ms)| ms)
+    }
+}
+
+impl Part {
+    /// A liar begins anew in each epoch in which it has a seat, even one without a vote.
+    pub fn liar(&self, cast: &Cast, epoch: Epoch, dice: &mut Dice) -> Option<Liar> {
+        let (committee, me) = (cast.succession.committee(epoch).clone(), self.id);
+        let Role::Liar(kind) = self.role else { return None };
+        let (_, scheme) = cast.keyring(me, epoch)(&committee);
+        let (genesis, gang) = (cast.genesis.clone(), cast.faulty());
+        (me.index() < committee.seats()).then(|| {
+            Liar::new(
+                kind,
+                Means {
+                    genesis,
+                    committee,
+                    me,
+                    scheme,
+                    gang,
+                    seed: dice.random(),
+                    envelopes_are_read: false,
+                },
+            )
+        })
     }
 }

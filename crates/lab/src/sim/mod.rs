@@ -2,6 +2,7 @@
 
 mod absence;
 mod audit;
+mod audits;
 mod cast;
 mod chain;
 mod disk;
@@ -16,6 +17,7 @@ mod narrate;
 mod network;
 mod scheme;
 pub mod search;
+mod succession;
 mod timeline;
 mod violation;
 mod witness;
@@ -162,6 +164,7 @@ impl Args {
             fast_clocks.then(|| " --fast-clocks".into()),
             members.then(|| " --members".into()),
             no_audit.then(|| " --no-audit".into()),
+            self.options.epochs.then(|| " --epochs".into()),
             absence.then(|| " --absence".into()),
             early_absence.then(|| " --early-absence".into()),
         ];
@@ -188,10 +191,11 @@ fn report_totals(passed: &[(u64, Summary)]) {
     let Some((seed, slowest)) = passed.iter().max_by_key(|(_, it)| it.recovery_ms) else { return };
     let total = |of: fn(&Summary) -> u64| passed.iter().map(|(_, it)| of(it)).sum::<u64>();
     println!(
-        "{} s simulated, {} faults, {} blocks, {} envelopes",
+        "{} s simulated, {} faults, {} blocks, {} changes of epoch, {} envelopes",
         total(|it| it.simulated_ms) / 1_000,
         total(|it| it.faults),
         total(|it| it.blocks),
+        total(|it| it.epochs),
         total(|it| it.envelopes),
     );
     println!(

@@ -5,7 +5,11 @@ use tallyrun_protocol::{Batch, Block, Qc};
 
 pub fn event(event: &Event) -> String {
     match event {
-        Event::Message { from, message: heard } => format!("from {from}: {}", message(heard)),
+        Event::Message { from, epoch, message: heard } => {
+            format!("from {from} e{epoch}: {}", message(heard))
+        }
+        Event::NextEpoch(record) => format!("record of epoch {}", record.epoch),
+        Event::EpochChanges(changes) => format!("{} proofs", changes.len()),
         Event::Submit(envelope) => format!("submit {} bytes", envelope.len()),
         Event::Synced(id) => format!("synced {}", id.0),
         Event::Executed(checkpoint) => format!("executed {}", checkpoint.height),
@@ -29,6 +33,7 @@ pub fn action(action: &Action) -> String {
         Action::Append(Record::Commit(committed)) => format!("commit {}", block(&committed.block)),
         Action::Append(Record::Restore(root)) => format!("restore {}", block(root)),
         Action::Append(Record::Evidence(evidence)) => format!("accuse {}", evidence.culprit()),
+        Action::Append(Record::Epoch(change)) => format!("store epoch {}", change.next.epoch),
         Action::Sync(id) => format!("sync {}", id.0),
         Action::Send { to, message: sent, .. } => {
             format!("to {:?}: {}", Vec::from_iter(to.iter().map(|id| id.0)), message(sent))
@@ -57,6 +62,10 @@ pub fn message(message: &Message) -> String {
                 "acks {:?}",
                 Vec::from_iter(marks.tips.iter().map(|(id, tip)| (id.0, tip.sequence)))
             )
+        }
+        Message::FetchEpochs { after } => format!("fetch epochs after {after}"),
+        Message::Epochs(changes) => {
+            format!("epochs {:?}", Vec::from_iter(changes.iter().map(|it| it.next.epoch.0)))
         }
         Message::Probe { .. } => "probe".into(),
         Message::ProbeReply { certificates: shown, .. } => format!("reply {}", certificates(shown)),

@@ -8,7 +8,7 @@ use std::{
 
 use rand::RngExt;
 use tallyrun_consensus::Message;
-use tallyrun_protocol::{Urgency, View};
+use tallyrun_protocol::{Epoch, Urgency, View};
 
 use super::{Dice, gang::view_of};
 
@@ -53,8 +53,8 @@ impl Sieve {
     }
 }
 
-/// Messages that travel together.
-pub type Packet = Vec<Rc<Message>>;
+/// Messages that travel together, each with its sender's epoch.
+pub type Packet = Vec<(Epoch, Rc<Message>)>;
 
 #[derive(Default)]
 struct Link {
@@ -121,11 +121,11 @@ impl Network {
         dice: &mut Dice,
         now: u64,
         (from, to): (usize, usize),
-        (view, urgency, message): (View, Urgency, Rc<Message>),
+        (view, urgency, message): (View, Urgency, (Epoch, Rc<Message>)),
     ) -> Option<Passage> {
-        let view = view_of(&message).unwrap_or(view);
+        let view = view_of(&message.1).unwrap_or(view);
         if let Some(sieve) = self.weather.sieve
-            && sieve.hides(from, to, view, &message)
+            && sieve.hides(from, to, view, &message.1)
         {
             let arrival = sieve.delay_ms.map(|delay| now + dice.random_range(1..=delay));
             return self.reaches(from, to).then(|| Passage::Sent(vec![message], [arrival, None]));

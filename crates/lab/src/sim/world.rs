@@ -1,5 +1,6 @@
 //! Simulated time: machines, links and the things that are due to happen to them.
 
+mod boundary;
 mod driver;
 
 use std::{
@@ -15,7 +16,7 @@ use tallyrun_protocol::{BatchBody, Checkpoint, Digest, Height, validity::genesis
 
 use super::{
     Dice,
-    audit::Audit,
+    audits::Audits,
     cast::Cast,
     chain::{Chain, Life, Submission},
     gang::Gang,
@@ -56,7 +57,9 @@ pub struct World {
     pub network: Network,
     pub load: Option<Load>,
     pub chain: Chain,
-    pub audit: Option<Audit>,
+    pub audit: Option<Audits>,
+    /// How likely a fault is each time that a validator is at the boundary of an epoch.
+    pub boundary_percent: u32,
     /// If there is one, it carries the messages in place of the network.
     pub gang: Option<Gang>,
     pub witness: Option<Witness>,
@@ -75,7 +78,7 @@ pub struct World {
 impl World {
     pub fn new(cast: Cast, network: Network, load: Load, dice: Dice) -> Self {
         let genesis = genesis_block(&cast.genesis, &cast.committee);
-        let enough = cast.committee.quorum().saturating_sub(cast.faulty().len());
+
         let machines = cast.parts.iter().enumerate().map(|(at, &part)| Machine::new(at, part));
         let mut world = Self {
             now: 0,
@@ -83,8 +86,9 @@ impl World {
             machines: machines.collect(),
             network,
             load: Some(load),
-            chain: Chain::new(genesis.clone(), cast.genesis.parameters),
-            audit: Some(Audit::new(genesis, enough)),
+            chain: Chain::new(genesis.clone(), cast.succession.clone()),
+            audit: Some(Audits::new(genesis, cast.succession.clone(), cast.faulty())),
+            boundary_percent: 0,
             gang: None,
             witness: None,
             members: None,
@@ -161,8 +165,14 @@ impl World {
         let host = &mut self.machines[machine];
         let (life, lane, at) = (host.life, host.part.id, self.now);
         let work = bytes as u64 + BatchBody::envelope_work(&Bytes::new());
-        let followed =
-            host.is_honest().then_some(Submission { life, lane, at, work, height: None });
+        let followed = host.is_honest().then_some(Submission {
+            epoch: self.chain.head().block.epoch,
+            life,
+            lane,
+            at,
+            work,
+            height: None,
+        });
         let process = host.process.as_mut().filter(|_| host.paused_until <= at)?;
         if process.liar.as_ref().is_some_and(|liar| !liar.takes_envelopes())
             || self.gang.as_ref().is_some_and(|gang| gang.refuses_envelopes(lane))
@@ -208,8 +218,8 @@ impl World {
         match due {
             Due::Arrival { from, to, packet } => {
                 let (from, life) = (self.machines[from].part.id, self.machines[to].life);
-                for message in packet {
-                    self.tell(life, Event::Message { from, message: (*message).clone() });
+                for (epoch, message) in packet {
+                    self.tell(life, Event::Message { from, epoch, message: (*message).clone() });
                 }
             }
             Due::Flush { from, to } => {
@@ -243,13 +253,17 @@ impl World {
         if machine.life != life || machine.process.is_some() {
             return;
         }
-        machine.start(&self.cast, &mut self.dice, self.now, self.chain.certified);
-        let lanes = 0..self.cast.committee.size();
+        machine.start(&self.cast, &mut self.dice, self.now, &self.chain);
+        let lanes = 0..self.cast.seats;
         let round_trips =
             lanes.map(|peer| self.network.round_trip_ms(life.machine, peer)).collect();
         self.tell(life, Event::RoundTrips(round_trips));
         if let Some(executed) = self.process(life).map(|process| process.executed) {
             self.tell_limits(life, executed);
+            let checkpoint = self.chain.link(executed).checkpoint;
+            if self.tell_next_epoch(life, checkpoint) {
+                self.tell(life, Event::Executed(checkpoint));
+            }
         }
         self.execute(life);
         self.plan(self.now + REVIEW_MS, Due::Review(life));
@@ -257,6 +271,15 @@ impl World {
 
     fn tell_limits(&mut self, life: Life, height: Height) {
         self.tell(life, Event::LaneLimits(height, self.chain.link(height).limits.clone()));
+    }
+
+    /// Says whether the checkpoint is the last of its epoch.
+    fn tell_next_epoch(&mut self, life: Life, checkpoint: Checkpoint) -> bool {
+        if checkpoint.next_epoch.is_some() {
+            let record = self.cast.succession.committee(checkpoint.epoch + 1).record().clone();
+            self.tell(life, Event::NextEpoch(record));
+        }
+        checkpoint.next_epoch.is_some()
     }
 
     /// Confirms the committed blocks that were executed ahead, and starts on the next block.
@@ -270,7 +293,9 @@ impl World {
             }
             Some(next)
         } else {
-            process.tentative.next(self.chain.link(process.executed).checkpoint)
+            process
+                .tentative
+                .next(self.chain.link(process.executed).checkpoint, &self.cast.succession)
         };
         if let Some(next) = next {
             process.executing = true;
@@ -280,6 +305,7 @@ impl World {
     }
 
     fn finish_block(&mut self, life: Life, checkpoint: Checkpoint) {
+        self.tell_next_epoch(life, checkpoint);
         let height = checkpoint.height;
         let is_true =
             self.chain.links.get(height.0 as usize).is_some_and(|it| it.checkpoint == checkpoint);

@@ -52,6 +52,21 @@ impl Endpoint {
         Self { me, max_frame_bytes, quic, handshakes, contacts, owners: Vec::new() }
     }
 
+    pub fn update(
+        &mut self,
+        config: &Config,
+        key: &SecretKey,
+        exchange: &mut Exchange,
+        now: Instant,
+    ) {
+        let contact = || Contact { link: None, addresses: Vec::new(), lost: now };
+        self.contacts.resize_with(self.contacts.len().max(config.validators.len()), contact);
+        self.max_frame_bytes = config.max_frame_bytes;
+        for peer in self.handshakes.update(&mut self.quic, config.keys(), key) {
+            self.end(peer, &End::KeyRetired, exchange, now);
+        }
+    }
+
     /// Whether it is for us to make the connection to this peer.
     pub fn dials(&self, peer: ValidatorId) -> bool {
         greeting::dials(self.me, peer)
@@ -168,7 +183,7 @@ impl Endpoint {
     pub fn inspect(&mut self, exchange: &mut Exchange, now: Instant) {
         self.handshakes.inspect(&mut self.quic, now);
         for (peer, contact) in (0..).map(ValidatorId).zip(&self.contacts) {
-            if contact.link.is_some() || peer == self.me {
+            if contact.link.is_some() || peer == self.me || exchange.peer(peer).vacant {
                 continue;
             }
             self.handshakes.dial(&mut self.quic, peer, &contact.addresses, now);

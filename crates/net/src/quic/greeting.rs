@@ -28,6 +28,8 @@ pub(super) enum Refusal {
     Network,
     #[error("it claims to be validator {0}, which does not dial us; check the peers' addresses")]
     Claim(u16),
+    #[error("it claims to be validator {0}, which has been expelled")]
+    Expelled(u16),
 }
 
 #[derive(Clone, Copy)]

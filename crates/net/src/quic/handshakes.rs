@@ -11,7 +11,7 @@ use quinn_proto::{
 use tallyrun_protocol::{PublicKey, SecretKey, ValidatorId};
 
 use super::admission::{self, Admission, Place, Verdict};
-use super::greeting::Greeter;
+use super::greeting::{Greeter, Refusal};
 use super::packets::Letter;
 use super::settings;
 use super::tls::Identity;
@@ -51,7 +51,8 @@ pub(super) enum Outcome {
 pub(super) struct Handshakes {
     greeter: Greeter,
     identity: Identity,
-    keys: Vec<PublicKey>,
+    /// By seat, our own too.
+    keys: Vec<Option<PublicKey>>,
     transport: Arc<TransportConfig>,
     /// The endpoint's own, from which each answer's is made.
     server: ServerConfig,
@@ -80,7 +81,7 @@ impl Handshakes {
         server.transport_config(transport.clone()).migration(false);
         let (own, listening) = (settings::endpoint(key).into(), Some(server.clone().into()));
         let handshakes = Self {
-            keys: config.validators.iter().map(|(key, _)| *key).collect(),
+            keys: config.keys(),
             pending: Vec::new(),
             dialled: vec![(0, None); validators],
             admission: Admission::new(Self::share(validators), now),
@@ -92,6 +93,23 @@ impl Handshakes {
             server,
         };
         (handshakes, Endpoint::new(own, listening, true, Some(seed)))
+    }
+
+    /// Returns the peers whose links were made with a key that no longer counts, theirs or ours.
+    pub fn update(
+        &mut self,
+        endpoint: &mut Endpoint,
+        keys: Vec<Option<PublicKey>>,
+        own: &SecretKey,
+    ) -> Vec<ValidatorId> {
+        let differs = |id: ValidatorId| keys.get(id.index()) != self.keys.get(id.index());
+        let seats = (0..self.keys.len() as u16).map(ValidatorId);
+        let retired = Vec::from_iter(seats.filter(|&id| differs(id) || differs(self.greeter.me)));
+        self.drop_if(endpoint, |it| retired.contains(&it.peer));
+        self.identity = Identity::new(own, self.greeter.protocol_name());
+        self.dialled.resize(self.dialled.len().max(keys.len()), (0, None));
+        (self.greeter.validators, self.keys) = (keys.len(), keys);
+        retired
     }
 
     /// Half of the validators dial us, so this is room for each of them twice over.
@@ -107,6 +125,7 @@ impl Handshakes {
         addresses: &[SocketAddr],
         now: Instant,
     ) {
+        let Some(&Some(key)) = self.keys.get(peer.index()) else { return };
         let (count, last) = &mut self.dialled[peer.index()];
         let answered =
             |it: &Handshake| it.peer == peer && it.role == Role::Dialling { answered: true };
@@ -118,8 +137,7 @@ impl Handshakes {
         }
         let address = addresses[*count % addresses.len()];
         (*count, *last) = (*count + 1, Some(now));
-        let mut config =
-            ClientConfig::new(Arc::new(self.identity.connector(&self.keys[peer.index()])));
+        let mut config = ClientConfig::new(Arc::new(self.identity.connector(&key)));
         let greeter = self.greeter;
         config.transport_config(self.transport.clone());
         config.initial_dst_cid_provider(Arc::new(move || greeter.write()));
@@ -136,8 +154,11 @@ impl Handshakes {
     /// Decides on a dialler's first packet, and returns whether it began a handshake.
     pub fn answer(&mut self, endpoint: &mut Endpoint, incoming: Incoming, now: Instant) -> bool {
         let (from, mut reply) = (incoming.remote_address(), Vec::new());
-        let peer = match self.greeter.read(incoming.orig_dst_cid()) {
-            Ok(peer) => peer,
+        let seated = |peer: ValidatorId| {
+            Ok((peer, self.keys[peer.index()].ok_or(Refusal::Expelled(peer.0))?))
+        };
+        let (peer, key) = match self.greeter.read(incoming.orig_dst_cid()).and_then(seated) {
+            Ok(seat) => seat,
             Err(reason) => {
                 self.warn(from, &reason, now);
                 let transmit = endpoint.refuse(incoming, &mut reply);
@@ -157,7 +178,7 @@ impl Handshakes {
                 .ok(),
             Verdict::Answer => {
                 let mut server = self.server.clone();
-                server.crypto = Arc::new(self.identity.acceptor(&self.keys[peer.index()]));
+                server.crypto = Arc::new(self.identity.acceptor(&key));
                 match endpoint.accept(incoming, now, &mut reply, Some(server.into())) {
                     Ok((handle, quic)) => {
                         self.make_room(endpoint);

@@ -48,6 +48,8 @@ pub(super) enum End {
     Replaced,
     #[error("the peer's name has a new address")]
     Moved,
+    #[error("the key at one of its ends has been replaced or expelled")]
+    KeyRetired,
     #[error("this validator is stopping")]
     Stopping,
 }

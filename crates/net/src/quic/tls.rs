@@ -1,5 +1,5 @@
 //! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250). There are no certificates, authorities
-//! or names: a peer is whoever proves that it holds the key in genesis.
+//! or names: a peer is whoever proves that it holds the key in the roster.
 
 use std::sync::Arc;
 

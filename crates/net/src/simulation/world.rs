@@ -102,7 +102,7 @@ impl World {
         let ids = (0..validators).map(ValidatorId);
         let config = Config {
             network: Digest::ZERO,
-            validators: ids.clone().map(|id| (key(id).public(), String::new())).collect(),
+            validators: ids.clone().map(|id| Some((key(id).public(), String::new()))).collect(),
             max_frame_bytes: 4 << 20,
             delays: Delays::default(),
             tuning: Tuning::default(),

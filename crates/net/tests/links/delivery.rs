@@ -130,7 +130,8 @@ async fn a_paused_peer_that_overflows_its_socket_costs_another_no_packet() {
 #[tokio::test]
 async fn a_peer_can_be_named_by_its_host() {
     connected::<2>(|config| {
-        config.validators[1].1 = config.validators[1].1.replace("127.0.0.1", "localhost");
+        config.validators[1].as_mut().unwrap().1 =
+            config.validators[1].clone().unwrap().1.replace("127.0.0.1", "localhost");
     })
     .await;
 }

@@ -98,7 +98,7 @@ async fn a_handshake_that_hangs_is_given_up() {
 async fn dials_come_from_the_listening_address() {
     let observer = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let (_, mut config) = plan::<2>();
-    config.validators[1].1 = observer.local_addr().unwrap().to_string();
+    config.validators[1].as_mut().unwrap().1 = observer.local_addr().unwrap().to_string();
     let a = Node::start(Network::bind("127.0.0.9:0".parse().unwrap()).unwrap(), &config, &key(0));
     let (_, from) = eventually(observer.recv_from(&mut [0; 1500])).await.unwrap();
     assert_eq!(from, a.address);
@@ -112,7 +112,8 @@ async fn a_validator_on_all_addresses_answers_from_the_one_that_was_dialled() {
         // Some machines have no IPv6.
         let [Ok(first), Ok(second)] = ports else { continue };
         let (_, mut config) = plan::<2>();
-        config.validators[1].1 = format!("127.0.0.9:{}", second.local_addr().port());
+        config.validators[1].as_mut().unwrap().1 =
+            format!("127.0.0.9:{}", second.local_addr().port());
         let a = Node::start(first, &config, &key(0));
         let mut b = Node::start(second, &config, &key(1));
         until(|| a.link(ACCEPTOR).last_heard.is_some()).await;

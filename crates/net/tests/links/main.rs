@@ -3,4 +3,5 @@
 mod delivery;
 mod faults;
 mod mesh;
+mod roster;
 mod strangers;

@@ -41,7 +41,7 @@ pub fn plan<const N: usize>() -> ([Network; N], Config) {
         (0..).zip(&ports).map(|(id, port)| (key(id).public(), port.local_addr().to_string()));
     let config = Config {
         network: Digest([7; 32]),
-        validators: validators.collect(),
+        validators: validators.map(Some).collect(),
         max_frame_bytes: MAX_FRAME_BYTES,
         delays: Delays::default(),
         tuning: Tuning::default(),

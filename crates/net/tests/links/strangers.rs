@@ -32,7 +32,7 @@ fn impostor(place: u16) -> impl Fn(u16, &mut Config, &mut SecretKey) {
     move |id, config, own_key| {
         if id == place {
             *own_key = key(99);
-            config.validators[usize::from(id)].0 = own_key.public();
+            config.validators[usize::from(id)].as_mut().unwrap().0 = own_key.public();
         }
     }
 }
@@ -80,6 +80,6 @@ async fn wrong_settings_are_named() {
     let taken: SocketAddr = first.local_addr();
     assert!(matches!(Network::bind(taken), Err(Error::PortInUse(address)) if address == taken));
     assert!(matches!(first.start(config.clone(), &key(5)), Err(Error::NotAValidator)));
-    config.validators[0].1 = "no-port".into();
+    config.validators[0].as_mut().unwrap().1 = "no-port".into();
     assert!(matches!(second.start(config, &key(1)), Err(Error::Address(0, _))));
 }

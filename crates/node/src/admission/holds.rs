@@ -98,6 +98,7 @@ impl Holds {
             Record::Batch(batch) => table.scan(batch, now),
             Record::Block(block) => {
                 table.proposed = table.proposed.max(block.height);
+                table.make_room(block.cut.len());
                 table.incomplete.push_back(block.clone());
             }
             Record::Commit(committed) => table.reach(&committed.block),
@@ -120,8 +121,13 @@ impl Holds {
 }
 
 impl Table {
+    fn make_room(&mut self, lanes: usize) {
+        self.scanned.resize(self.scanned.len().max(lanes), 0);
+    }
+
     fn scan(&mut self, batch: &Batch, now: Timestamp) {
         let (lane, sequence) = (batch.lane, batch.tip().sequence);
+        self.make_room(lane.index() + 1);
         self.scanned[lane.index()] = self.scanned[lane.index()].max(sequence);
         if lane == self.me {
             self.sealed.push_back((sequence, now));
@@ -134,10 +140,17 @@ impl Table {
     }
 
     fn reach(&mut self, committed: &Block) {
+        self.make_room(committed.cut.len());
         for (scanned, tip) in self.scanned.iter_mut().zip(&committed.cut) {
             *scanned = tip.sequence.max(*scanned);
         }
-        self.sealed.retain(|&(sequence, _)| sequence > committed.cut[self.me.index()].sequence);
+        self.sealed.retain(|&(sequence, _)| sequence > committed.tip(self.me).sequence);
+        if committed.is_closing() {
+            // The next epoch seals anew whatever this one has not ordered.
+            self.scanned = committed.cut.iter().map(|tip| tip.sequence).collect();
+            self.sealed.clear();
+            self.held.values_mut().for_each(|held| held.seen = None);
+        }
         self.incomplete.retain(|block| block.height >= committed.height);
     }
 
@@ -146,8 +159,7 @@ impl Table {
     }
 
     fn review(&mut self, block: &Block, now: Timestamp) {
-        let orders =
-            |(lane, sequence): (ValidatorId, _)| sequence <= block.cut[lane.index()].sequence;
+        let orders = |(lane, sequence): (ValidatorId, _)| sequence <= block.tip(lane).sequence;
         let own_left_out = self.sealed.iter().find(|&&(sequence, _)| !orders((self.me, sequence)));
         // A leader can claim a time that has not come yet.
         let made = block.time.min(now);
@@ -192,7 +204,8 @@ impl Drop for Hold {
 #[cfg(test)]
 mod tests {
     use tallyrun_protocol::{
-        BatchBody, BlockBody, Committee, Signature, Tip, development, validity::genesis_block,
+        BatchBody, BlockBody, Committee, Epoch, Signature, Tip, development,
+        validity::genesis_block,
     };
 
     use super::*;
@@ -210,7 +223,13 @@ mod tests {
 
     fn first_batch(holds: &Holds, lane: u16, envelope: Bytes, at: u64) {
         let (lane, envelopes, signature) = (ValidatorId(lane), vec![envelope], Signature([0; 64]));
-        let batch = Batch::new(BatchBody { lane, parent: Tip::START, envelopes, signature });
+        let batch = Batch::new(BatchBody {
+            epoch: Epoch(0),
+            lane,
+            parent: Tip::START,
+            envelopes,
+            signature,
+        });
         holds.observe(&Record::Batch(batch), Timestamp(at));
     }
 

@@ -82,6 +82,7 @@ impl Ingress {
         address: Arc<Address>,
     ) -> Result<(), Problem> {
         let payer = self.inspect(&envelope)?;
+        self.shared.has_a_lane()?;
         self.shared.node_status.lock().accepting(&self.shared.config.admission)?;
         // Now too, which spares the signature checks of what would be refused anyway.
         check_budget(&self.shared, envelope.payer(), purpose)?;
@@ -97,7 +98,8 @@ impl Ingress {
 
     /// The checks that cost nothing. The payer is also whose share of the lane the envelope uses.
     pub fn inspect(&self, envelope: &Envelope) -> Result<Payer, Problem> {
-        let Shared { genesis, committee, registry, .. } = &*self.shared;
+        let (Shared { genesis, registry, .. }, committee) =
+            (&*self.shared, self.shared.committee());
         let (content, now, horizon_ms) =
             (envelope.content(), clock::wall(), genesis.parameters.horizon_ms);
         if content.network != committee.network() {
@@ -125,13 +127,14 @@ impl Ingress {
 
 async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
     let (mut group, mut admitted_work) = (Vec::new(), 0);
-    let (limits, validators) = (&shared.config.admission, shared.committee.size());
+    let limits = &shared.config.admission;
     let per_second = shared.config.api.limits.party_transactions_per_second;
     let mut rates = HashMap::<PublicKey, TokenBucket>::new();
     let mut today = AdmittedToday::default();
     while waiting.recv_many(&mut group, MAX_GROUP).await > 0 {
         let envelopes = Vec::from_iter(group.iter().map(|submission| &submission.envelope));
         let (well_signed, time) = timed(|| ed25519::check_envelopes(&envelopes, rand::random()));
+        let validators = shared.committee().size();
         let forgeries = well_signed.iter().filter(|&&good| !good).count() as u32;
         let (node_status, now) = (shared.node_status.lock().clone(), Instant::now());
         if rates.len() == rates.capacity() {

@@ -29,6 +29,10 @@ impl RescueBudget {
         Self { validators, executed_work: None, recent_work: 0, spent: 0, spent_by }
     }
 
+    pub fn set_validators(&mut self, validators: usize) {
+        self.validators = validators as u64;
+    }
+
     pub fn executed(&mut self, total_work: u64) {
         let fade = |sum: u64| sum - sum.div_ceil(MEMORY_BLOCKS);
         let before = self.executed_work.replace(total_work).unwrap_or(total_work);

@@ -162,11 +162,14 @@ impl<'a> Inquiry<'a> {
     }
 
     async fn fate_without_place(&self) -> Result<Fate, Problem> {
-        let Shared { certification, committee, identity, me, .. } = &**self.shared;
+        let (Shared { certification, identity, me, .. }, committee) =
+            (&**self.shared, self.shared.committee());
         if let Some(expiry) = self.expiry.filter(|&at| at < certification.progress().certified_time)
+            && let Some(keys) =
+                identity.held_for(committee.record()).filter(|_| committee.is_validator(*me))
             && history::is_absent(self.shared, self.address, self.id, expiry).await?
         {
-            let statement = ExpiryStatement::sign(committee, identity, *me, self.id, expiry);
+            let statement = ExpiryStatement::sign(&committee, &keys.identity, *me, self.id, expiry);
             return Ok(Fate::Expired(statement));
         }
         Ok(match self.look_up().await? {

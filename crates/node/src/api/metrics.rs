@@ -38,6 +38,12 @@ fn register_chain(shared: &Shared, page: &mut Registry) {
         ("diverged", "1 if the state differs from the certified one", progress.diverged.into()),
         ("backlogged", "1 while lag makes it refuse submissions", node_status.backlogged.into()),
         ("disk_full", "1 while the disk makes it refuse submissions", node_status.disk_full.into()),
+        ("epoch", "The epoch that ordering is in", status.epoch.0),
+        (
+            "is_validator",
+            "1 if it votes in that epoch, 0 if it only observes",
+            status.is_validator.into(),
+        ),
         ("view", "The current view", status.view.0),
         ("proposed_height", "The highest block seen", status.proposed.0),
         ("committed_height", "The highest block committed here", status.delivered.0),

@@ -7,10 +7,15 @@ use axum::{
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
+use serde::Deserialize;
 use tallyrun_net::LinkStatus;
-use tallyrun_protocol::api::{PeerLink, Status, ValidatorStatus};
+use tallyrun_protocol::{
+    Epoch,
+    api::{PeerLink, Status, ValidatorStatus},
+};
 
 use super::{
+    extract::Query,
     metrics,
     reply::{Format, Reply},
 };
@@ -25,7 +30,8 @@ pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Respon
     let progress = shared.certification.progress();
     let node_status = shared.node_status.lock().clone();
     format.reply(&Status {
-        network: shared.committee.network(),
+        network: shared.committee().network(),
+        epoch: node_status.status.epoch,
         validator: shared.me,
         health: shared.health(),
         view: node_status.status.view,
@@ -50,6 +56,22 @@ pub async fn health(State(shared): State<Arc<Shared>>, format: Format) -> impl I
 
 pub async fn genesis(State(shared): State<Arc<Shared>>, format: Format) -> Response {
     format.reply(&shared.genesis)
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct After {
+    after: Epoch,
+}
+
+/// The one page here that proves itself.
+pub async fn epochs(
+    State(shared): State<Arc<Shared>>,
+    Query(After { after }): Query<After>,
+    format: Format,
+) -> Response {
+    let epochs = shared.epochs.lock().clone();
+    format.reply(&epochs.page_after(after))
 }
 
 pub async fn parties(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
@@ -78,12 +100,14 @@ pub async fn latest(State(shared): State<Arc<Shared>>, format: Format) -> Reply 
 pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     let standings = shared.node_status.lock().standings.clone();
     let links = shared.links.links();
-    let validators = shared.committee.validators().map(|id| {
+    let committee = shared.committee();
+    let validators = committee.record().occupied().map(|(id, seat)| {
         let standing = standings.get(id.index()).copied().unwrap_or_default();
         let link = links.iter().find(|(peer, _)| *peer == id).map(|(_, link)| link);
         ValidatorStatus {
             id,
-            name: shared.genesis.validators[id.index()].name.clone(),
+            name: seat.name.clone(),
+            status: seat.status,
             connected: link.is_none_or(|link| link.connected),
             active: standing.active,
             skipped: standing.skipped.map(|reason| <&str>::from(reason).into()),

@@ -8,7 +8,8 @@ use axum::{http::header, response::IntoResponse};
 use serde_json::{Value, json};
 use tallyrun_consensus::Evidence;
 use tallyrun_protocol::{
-    Asset, CertifiedAccount, CertifiedBlock, CertifiedNotice, Digest, Envelope, Genesis, Motion,
+    Asset, CertifiedAccount, CertifiedBlock, CertifiedNotice, Digest, Envelope, EpochChange,
+    Genesis, Motion,
     api::{
         BINARY, Fate, Health, PartyStatus, PendingInstruction, Problem, Status, ValidatorStatus,
     },
@@ -42,7 +43,7 @@ const REFUSALS: [(&str, &str); 8] = [
     ("410", "`pruned`: the validator no longer holds that part of history"),
     ("413", "`oversized`"),
     ("429", "`rate_limited` or `queue_full`"),
-    ("503", "`backlog`, `no_quorum`, `catching_up`, `disk_full` or `diverged`"),
+    ("503", "`backlog`, `no_quorum`, `catching_up`, `disk_full`, `diverged` or `not_a_validator`"),
 ];
 
 pub async fn serve() -> impl IntoResponse {
@@ -80,6 +81,7 @@ fn document() -> Value {
             "/v1/blocks/stream": { "get": stream(&mut types) },
             "/v1/latest": { "get": read("latest", "The last few transactions executed, newest first", types.of::<Vec<latest::Item>>()) },
             "/v1/genesis": { "get": read("genesis", "This validator's copy of the genesis", types.of::<Genesis>()) },
+            "/v1/epochs": { "get": epochs(&mut types) },
             "/v1/parties": { "get": read("parties", "The parties, by id, with their quotas and how much of each they have used", types.of::<Vec<PartyStatus>>()) },
             "/v1/motions": { "get": read("motions", "The governors' open motions, oldest first", types.of::<Vec<Motion>>()) },
             "/v1/assets": { "get": read("assets", "The assets, by id", types.of::<Vec<Asset>>()) },
@@ -193,6 +195,13 @@ fn stream(types: &mut Components) -> Value {
     stream["responses"]["200"]["content"] =
         json!({ "application/x-ndjson": { "schema": types.of::<CertifiedBlock>() }, BINARY: {} });
     refusing(stream, &["400", "410"])
+}
+
+fn epochs(types: &mut Components) -> Value {
+    let summary = "The proofs of the next few epochs; ask again until there are none";
+    let mut epochs = read("epochs", summary, types.of::<Vec<EpochChange>>());
+    epochs["parameters"] = json!([query("after", integer(), "The last epoch that you know.")]);
+    refusing(epochs, &["400"])
 }
 
 fn health(types: &mut Components) -> Value {

@@ -38,7 +38,7 @@ impl Gate {
     }
 
     fn check(&self, headers: &HeaderMap) -> Result<(), Problem> {
-        let Shared { genesis, committee, registry, .. } = &*self.shared;
+        let registry = &self.shared.registry;
         let forbidden = |reason| Err(refuse(Code::Forbidden, reason));
         let Some(pass) = pass_in(headers) else {
             return forbidden("only admitted parties may read here; send a read pass");
@@ -48,14 +48,14 @@ impl Gate {
         }
         // Until it has caught up, this validator does not know who is a party.
         self.shared.answering()?;
-        let is_operator = || genesis.validators.iter().any(|it| it.identity_key == pass.key);
-        if !registry.lock().knows(&pass.key) && !is_operator() {
+
+        if !registry.lock().knows(&pass.key) {
             return forbidden("the read pass is not a party's, a governor's or a validator's");
         }
         if self.authentic.lock().contains(&pass) {
             return Ok(());
         }
-        if !pass.is_authentic(committee.network()) {
+        if !pass.is_authentic(self.shared.committee().network()) {
             return forbidden("the read pass's signature does not verify for this network");
         }
         let mut authentic = self.authentic.lock();

@@ -81,6 +81,8 @@ fn status_of(code: Code) -> StatusCode {
         Oversized => StatusCode::PAYLOAD_TOO_LARGE,
         RateLimited | QueueFull => StatusCode::TOO_MANY_REQUESTS,
         Internal => StatusCode::INTERNAL_SERVER_ERROR,
-        Backlog | NoQuorum | CatchingUp | DiskFull | Diverged => StatusCode::SERVICE_UNAVAILABLE,
+        Backlog | NoQuorum | CatchingUp | DiskFull | Diverged | NotAValidator => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
     }
 }

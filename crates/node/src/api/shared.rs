@@ -6,18 +6,19 @@ use parking_lot::Mutex;
 use tallyrun_consensus::Status;
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{
-    Committee, Genesis, Height, SecretKey, ValidatorId,
+    Committee, Epochs, Genesis, Height, SeatStatus, ValidatorId,
     api::{Code, Health, Problem},
 };
 
 use crate::{
     Config,
     admission::{holds::Holds, rescues::RescueBudget, rules::NodeStatus, tickets::Tickets},
-    api::{latest::Latest, old_blocks::OldBlocks},
+    api::{latest::Latest, old_blocks::OldBlocks, problem::retry},
     execution::{certification::Certification, queue::ExecutionQueue},
     metrics::Metrics,
     ordering::input::Mailbox,
     runtime::{published::Reader, stop::Stop},
+    setup::identity::Identity,
     sync::snapshots::Search,
 };
 
@@ -27,9 +28,9 @@ const MAX_CERTIFICATE_WAIT: Duration = Duration::from_secs(5);
 pub struct Shared {
     pub config: Arc<Config>,
     pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
+    pub epochs: Reader<Epochs>,
     pub me: ValidatorId,
-    pub identity: SecretKey,
+    pub identity: Arc<Identity>,
     pub links: tallyrun_net::Sender,
     pub history: tallyrun_store::Reader,
     pub ordering: Mailbox,
@@ -48,6 +49,27 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// That of the latest epoch which is proven here.
+    pub fn committee(&self) -> Arc<Committee> {
+        self.epochs.lock().latest().clone()
+    }
+
+    /// Refuses from the moment that the ledger says we are to leave, so that our lane drains in time.
+    pub fn has_a_lane(&self) -> Result<(), Problem> {
+        let registry = self.registry.lock().clone();
+        let mut records = [&**registry.epoch()].into_iter().chain(registry.draft_epoch());
+        match records.all(|it| {
+            it.seats.get(self.me.index()).is_some_and(|seat| seat.status == SeatStatus::Voting)
+        }) {
+            true => Ok(()),
+            false => Err(retry(
+                Code::NotAValidator,
+                "this node is not, or will soon not be, a validator; send to another",
+                2_000,
+            )),
+        }
+    }
+
     pub fn answering(&self) -> Result<(), Problem> {
         let progress = self.certification.progress();
         self.node_status.lock().answering(&progress)
@@ -61,8 +83,13 @@ impl Shared {
     /// The reason says what the validator is waiting for. The log and the console repeat it.
     pub fn health(&self) -> Health {
         let node_status = self.node_status.lock().clone();
-        let reachable = 1 + self.links.links().iter().filter(|(_, link)| link.connected).count();
-        let quorum = self.committee.quorum();
+        let (committee, links) = (self.committee(), self.links.links());
+        if let Some(trouble) = self.identity.trouble(committee.record()) {
+            return Health { healthy: false, reason: Some(trouble) };
+        }
+        let linked = links.iter().filter(|(_, link)| link.connected).map(|&(id, _)| id);
+        let reachable = linked.chain([self.me]).filter(|&id| committee.is_validator(id)).count();
+        let quorum = committee.quorum();
         let refusal = self.answering().and(node_status.accepting(&self.config.admission));
         let uncertified = self.certification.waiting_for(MAX_CERTIFICATE_WAIT).map(|height| {
             format!("waiting for {quorum} validators to execute and endorse height {height}")

@@ -6,13 +6,18 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{
-    Block, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, Genesis, Height,
-    ed25519,
+    Block, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, Epochs, Genesis,
+    Height, ed25519,
 };
 use tallyrun_state::{Divergence, Executed, Execution, State};
 use tallyrun_store::{Error, Reader};
 
-use crate::{Config, execution::sigverify, setup::genesis_file, sync::snapshots::SnapshotStore};
+use crate::{
+    Config,
+    execution::sigverify,
+    setup::{genesis_file, identity},
+    sync::snapshots::SnapshotStore,
+};
 
 /// The file in the data folder in which a validator that diverged leaves its state.
 pub(crate) const DIVERGED_STATE: &str = "diverged.snapshot";
@@ -36,6 +41,9 @@ pub fn audit(config: &Config, mut progress: impl FnMut(Height)) -> Result<Audit>
     let genesis = genesis_file::read(&config.genesis)?;
     let history = Reader::inspect(&config.data, genesis.network())?;
     let held = history.committed_heights();
+    // Read after the chain, since an epoch is stored before its first block.
+    let mut epochs = Epochs::new(Committee::new(&genesis)?.into());
+    identity::extend(&mut epochs, Reader::inspect_epochs(&config.data, genesis.network())?)?;
     let state = match *held.start() {
         Height(0 | 1) => State::genesis(&genesis, config.balances.as_deref())?,
         first => SnapshotStore::new(&config.data).oldest_reaching(first, &genesis)?.with_context(|| {
@@ -44,7 +52,7 @@ pub fn audit(config: &Config, mut progress: impl FnMut(Height)) -> Result<Audit>
     };
     let from = state.checkpoint().height;
     let mut replay = Replay {
-        committee: Committee::new(&genesis)?,
+        epochs,
         uncertified: VecDeque::from([state.checkpoint()]),
         audit: Audit { from, height: from, certified: from, ..Audit::default() },
         config,
@@ -62,7 +70,7 @@ pub fn audit(config: &Config, mut progress: impl FnMut(Height)) -> Result<Audit>
 struct Replay<'a> {
     config: &'a Config,
     genesis: Genesis,
-    committee: Committee,
+    epochs: Epochs,
     history: Reader,
     state: State,
     /// The replayed checkpoints that no certificate has covered yet.
@@ -111,7 +119,7 @@ impl Replay<'_> {
         let certificate = block.certificate.as_ref()?;
         let height = certificate.checkpoint.height;
         let at = self.uncertified.iter().position(|replayed| replayed.height == height)?;
-        if let Err(error) = certificate.verify(&self.committee) {
+        if let Err(error) = self.epochs.verify(certificate) {
             return Some(format!("the certificate in block {} is false: {error}", block.height));
         }
         if self.uncertified[at] != certificate.checkpoint {

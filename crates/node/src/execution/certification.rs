@@ -267,6 +267,7 @@ mod tests {
                 results_root: Digest::ZERO,
                 state_root: Digest::ZERO,
                 previous,
+                ..Checkpoint::default()
             };
             previous = checkpoint.id();
             Arc::new(ExecutedBlock::loaded(checkpoint))

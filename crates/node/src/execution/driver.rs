@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tallyrun_executor::Executor;
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{
-    Batch, Block, BlockResults, CommittedBlock, Committee, Genesis, Height, ValidatorId,
+    Batch, Block, BlockResults, CommittedBlock, Epochs, Genesis, Height, ValidatorId,
 };
 use tallyrun_state::{Executed, Seal, Snapshot, State};
 use tallyrun_store::{self as store, Results};
@@ -34,7 +34,7 @@ use crate::{
     hooks::{BeforeBlock, Hook},
     metrics::Metrics,
     ordering::input::{Input, Mailbox},
-    runtime::published::Writer,
+    runtime::published::{Reader, Writer},
     sync::snapshots::{Schedule, SnapshotStore, writer::Job},
 };
 
@@ -48,7 +48,7 @@ const CERTIFICATE_STRIDE: u64 = 32;
 pub struct Handles {
     pub config: Arc<Config>,
     pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
+    pub epochs: Reader<Epochs>,
     pub me: ValidatorId,
     pub history: tallyrun_store::Reader,
     pub ordering: Mailbox,
@@ -211,6 +211,7 @@ impl Execution {
             hook(block, &mut envelopes);
         }
         self.state.execute(block, batches, envelopes, started.elapsed(), &self.executor);
+        tell_next_epoch(&self.shared, self.state.tip());
     }
 
     fn execute(&mut self, committed: &CommittedBlock, committed_at: Option<Instant>) -> Result<()> {
@@ -243,10 +244,12 @@ impl Execution {
         // In this order: whoever sees the height as executed must find its results in the store.
         self.results.append(&checkpoint, &results)?;
         self.last = Arc::new(ExecutedBlock::new(checkpoint, results, tree));
+        let validators = attempt.registry.epoch().validators().count();
         *registry.lock() = attempt.registry;
         certification.executed(self.last.clone());
         tickets.resolve(&self.last);
         self.shared.holds.executed(checkpoint.height);
+        self.shared.rescues.lock().set_validators(validators);
         self.shared.rescues.lock().executed(checkpoint.work);
         self.adopt_certificate(&committed.block);
         shown.send_replace(Some(self.last.clone()));
@@ -267,10 +270,16 @@ impl Execution {
 
     /// Consensus reports only new certificates, so old blocks are checked against those they carry.
     fn adopt_certificate(&self, block: &Block) {
-        let Handles { certification, committee, .. } = &self.shared;
+        let Handles { certification, epochs, .. } = &self.shared;
         let wanted = certification.progress().certified + CERTIFICATE_STRIDE;
         let carried = block.certificate.as_ref().filter(|it| it.checkpoint.height >= wanted);
-        if let Some(certificate) = carried.filter(|it| it.verify(committee).is_ok()) {
+        if let Some(certificate) = carried.filter(|it| {
+            ({
+                let epochs = epochs.lock().clone();
+                epochs.verify(it)
+            })
+            .is_ok()
+        }) {
             self.results.certify(certificate);
             certification.certified(certificate.clone());
         }
@@ -309,6 +318,14 @@ fn announce(shared: &Handles, results: &Results, Seal { proof, block }: Seal) {
     shared.certification.certified(proof.certificate);
 }
 
+/// With the certificate of a closing block, the record that it has put into effect proves the next epoch.
+fn tell_next_epoch(shared: &Handles, state: &State) {
+    let record = state.registry().epoch();
+    if state.checkpoint().next_epoch.is_some() {
+        shared.ordering.tell(Input::NextEpoch((**record).clone()));
+    }
+}
+
 /// Tells the other threads of a state that did not come from executing the block before.
 fn begin_at(shared: &Handles, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
     let checkpoint = state.checkpoint();
@@ -325,6 +342,7 @@ fn begin_at(shared: &Handles, state: &State) -> (Arc<ExecutedBlock>, Schedule) {
     }
     *shared.registry.lock() = state.registry().clone();
     shared.certification.executed(block.clone());
-    let who = (shared.me, shared.committee.size());
+    let who = (shared.me, shared.genesis.validators.len());
+    tell_next_epoch(shared, state);
     (block, Schedule::new(&shared.config.history, who, &checkpoint, Instant::now()))
 }

@@ -17,7 +17,7 @@ use std::{
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
-use tallyrun_protocol::{Batch, Envelope, Genesis, Tip, ed25519};
+use tallyrun_protocol::{Batch, Envelope, Genesis, Tip, ValidatorId, ed25519};
 
 /// The fewest envelopes that are worth another thread, and the most that are checked as one.
 const SHARE: std::ops::RangeInclusive<usize> = 64..=2048;
@@ -74,7 +74,7 @@ impl SigVerify {
     pub fn offer(&self, batch: &Batch, admitted: Option<Vec<Envelope>>) {
         let (sequence, work) = (batch.tip().sequence, batch.work());
         let mut table = self.table.lock();
-        let lane = &mut table.lanes[batch.lane.index()];
+        let lane = table.lane(batch.lane);
         if lane.work + work > self.max_lane_work || lane.slots.contains_key(&sequence) {
             return;
         }
@@ -168,8 +168,8 @@ impl SigVerify {
 
     /// The envelopes of each batch, or none if any of them is forged.
     fn screen(&self, batches: &[Batch]) -> Vec<Vec<Envelope>> {
-        let table = self.table.lock();
-        let suspect = Vec::from_iter(batches.iter().map(|it| table.lanes[it.lane.index()].suspect));
+        let mut table = self.table.lock();
+        let suspect = Vec::from_iter(batches.iter().map(|it| table.lane(it.lane).suspect));
         drop(table);
         let mut parsed: Vec<Vec<Envelope>> = batches.iter().map(parse).collect();
         let trusted = parsed.iter().zip(&suspect).filter(|(_, suspect)| !**suspect);
@@ -202,9 +202,15 @@ impl SigVerify {
 }
 
 impl Table {
+    /// A new epoch can add lanes.
+    fn lane(&mut self, lane: ValidatorId) -> &mut Lane {
+        self.lanes.resize_with(self.lanes.len().max(lane.index() + 1), Lane::default);
+        &mut self.lanes[lane.index()]
+    }
+
     /// The batch's stage, unless its slot is empty or holds another fork's batch.
     fn stage(&mut self, batch: &Batch) -> Option<&mut Stage> {
-        let (held, stage) = self.lanes[batch.lane.index()].slots.get_mut(&batch.tip().sequence)?;
+        let (held, stage) = self.lane(batch.lane).slots.get_mut(&batch.tip().sequence)?;
         (held.id() == batch.id()).then_some(stage)
     }
 
@@ -244,7 +250,7 @@ pub fn parse(batch: &Batch) -> Vec<Envelope> {
 mod tests {
     use bytes::Bytes;
     use tallyrun_protocol::{
-        AccountId, BatchBody, Digest, Entry, PartyId, Signature, Timestamp, Transaction,
+        AccountId, BatchBody, Digest, Entry, Epoch, PartyId, Signature, Timestamp, Transaction,
         ValidatorId, development,
     };
 
@@ -264,6 +270,7 @@ mod tests {
     /// The lane's first batch: junk, and then its envelopes.
     fn batch(lane: u16, envelopes: &[Envelope]) -> Batch {
         Batch::new(BatchBody {
+            epoch: Epoch(0),
             lane: ValidatorId(lane),
             parent: Tip::START,
             envelopes: [Bytes::from("junk")]

@@ -8,11 +8,11 @@ use std::{
 };
 
 use anyhow::Result;
-use tallyrun_consensus::{Action, Bls, Consensus, Event, Now, Record, Recovered, Setup, SyncId};
-use tallyrun_net::Receiver;
-use tallyrun_protocol::{
-    BatchBody, Block, Committee, Genesis, Timestamp, ValidatorId, ValidatorKeys,
+use tallyrun_consensus::{
+    Action, Bls, Event, Now, Record, Recovered, Replica, ReplicaSetup, SyncId,
 };
+use tallyrun_net::Receiver;
+use tallyrun_protocol::{BatchBody, Block, EpochChange, Epochs, Genesis, Timestamp, ValidatorId};
 use tallyrun_store::{self as store, Results, Store};
 use tokio::sync::mpsc;
 
@@ -28,6 +28,7 @@ use crate::{
         peer_message::PeerMessage,
     },
     runtime::{clock, published::Writer},
+    setup::identity::{self, Identity},
     sync::{
         backfill,
         queries::{Asker, Query},
@@ -45,7 +46,8 @@ const STANDINGS_PERIOD_MS: u64 = 100;
 pub struct Handles {
     pub config: Arc<Config>,
     pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
+    pub identity: Arc<Identity>,
+    pub epochs: Writer<Epochs>,
     pub me: ValidatorId,
     pub links: tallyrun_net::Sender,
     pub node_status: Writer<NodeStatus>,
@@ -66,7 +68,7 @@ pub struct Helpers {
 
 pub struct Ordering {
     shared: Handles,
-    core: Consensus,
+    core: Replica,
     store: Store,
     results: Results,
     helpers: Helpers,
@@ -90,24 +92,28 @@ pub struct Ordering {
 impl Ordering {
     pub fn new(
         shared: Handles,
-        keys: ValidatorKeys,
+
         (store, recovered): (Store, Recovered),
         helpers: Helpers,
         interceptor: Hook<dyn Interceptor>,
     ) -> Self {
         let root = recovered.root.clone();
-        let (pairings, committee) = (PairingTime::default(), shared.committee.clone());
-        let setup = Setup {
-            genesis: &shared.genesis,
-            committee: shared.committee.clone(),
+        let pairings = PairingTime::default();
+        let (identity, timer) = (shared.identity.clone(), pairings.clone());
+        let setup = ReplicaSetup {
+            genesis: shared.genesis.clone(),
+            epochs: shared.epochs.lock().clone(),
             me: shared.me,
-            identity: keys.identity,
-            scheme: Box::new(TimedBls(Bls { committee, key: keys.voting }, pairings.clone())),
+            keyring: Box::new(move |committee| {
+                let keys = identity.keys_for(committee.record());
+                let scheme = Bls { committee: committee.clone(), key: keys.voting };
+                (keys.identity, Box::new(TimedBls(scheme, timer.clone())))
+            }),
             config: shared.config.consensus,
             nonce: rand::random(),
         };
         let mut ordering = Self {
-            core: Consensus::new(setup, recovered, Now { ms: 0, wall: clock::wall() }),
+            core: Replica::new(setup, recovered, Now { ms: 0, wall: clock::wall() }),
             results: store.results(),
             store,
             helpers,
@@ -140,7 +146,8 @@ impl Ordering {
         mut inputs: mpsc::UnboundedReceiver<Input>,
     ) -> Result<()> {
         let mut frames = Vec::new();
-        let mut waiting = PeerFrames::new(self.shared.committee.size(), self.pairings.clone());
+        let mut waiting =
+            PeerFrames::new(self.core.epochs().latest().seats(), self.pairings.clone());
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let mut timer_ms = 0;
         loop {
@@ -184,7 +191,7 @@ impl Ordering {
     fn measure_links(&mut self, now: Now) {
         if now.ms >= self.measure_ms {
             self.measure_ms = now.ms + MEASURE_PERIOD_MS;
-            let mut round_trips_ms = vec![u64::MAX; self.shared.committee.size()];
+            let mut round_trips_ms = vec![u64::MAX; self.core.epochs().latest().seats()];
             for (peer, link) in self.shared.links.links() {
                 round_trips_ms[peer.index()] =
                     link.round_trip.map_or(u64::MAX, |it| it.as_millis() as u64);
@@ -239,17 +246,19 @@ impl Ordering {
                     self.core.handle(now, Event::ExecutedTentatively(checkpoint));
                 }
             }
+            Input::NextEpoch(record) => self.core.handle(now, Event::NextEpoch(record)),
+            Input::EpochChanges(changes) => self.core.handle(now, Event::EpochChanges(changes)),
             Input::Restored(block) => self.core.handle(now, Event::Restore(block)),
         }
     }
 
     fn take_message(&mut self, now: Now, from: ValidatorId, message: Result<PeerMessage>) {
         match message {
-            Ok(PeerMessage::Consensus(message)) => {
+            Ok(PeerMessage::Consensus(epoch, message)) => {
                 if let Some(interceptor) = &mut self.interceptor {
                     interceptor.received(now, from, &message);
                 }
-                self.core.handle(now, Event::Message { from, message });
+                self.core.handle(now, Event::Message { from, epoch, message });
             }
             Ok(PeerMessage::SnapshotRequest(request)) => self.ask(Query::Snapshot(from, request)),
             Ok(PeerMessage::SnapshotReply(reply)) => {
@@ -273,7 +282,8 @@ impl Ordering {
             }
         }
         let mut outgoing = Vec::new();
-        for action in self.core.poll(now) {
+        let (epoch, actions) = self.core.poll(now);
+        for action in actions {
             match action {
                 Action::Append(record) => self.append(record)?,
                 Action::Sync(id) => self.sync(id),
@@ -296,8 +306,10 @@ impl Ordering {
             outgoing = interceptor.send(now, outgoing);
         }
         for Outgoing { to, urgency, message } in outgoing {
-            let frame = PeerMessage::Consensus(message).frame();
-            if to.len() + 1 == self.shared.committee.size() {
+            let frame = PeerMessage::Consensus(epoch, message).frame();
+            if to.len() + 1 == self.core.epochs().latest().record().occupied().count()
+                && epoch == self.core.epochs().latest().epoch()
+            {
                 self.shared.links.broadcast(frame, urgency);
             } else {
                 to.into_iter().for_each(|to| self.shared.links.send(to, frame.clone(), urgency));
@@ -333,11 +345,11 @@ impl Ordering {
                 let own = (batch.lane == me).then(|| self.own_lane.sealed(&batch, Instant::now()));
                 self.shared.sigverify.offer(&batch, own.flatten());
             }
-            Record::Block(block) => self.own_lane.proposed(block.cut[me.index()], Instant::now()),
+            Record::Block(block) => self.own_lane.proposed(block.tip(me), Instant::now()),
             Record::Commit(committed) => {
                 let now = Instant::now();
                 self.last_commit = Some(now);
-                self.own_lane.committed(committed.block.cut[me.index()], now);
+                self.own_lane.committed(committed.block.tip(me), now);
                 self.reach(&committed.block);
                 self.shared.execution_queue.commit(committed);
             }
@@ -345,8 +357,28 @@ impl Ordering {
             Record::Evidence(evidence) => {
                 tracing::warn!(culprit = evidence.culprit().0, "a validator equivocated");
             }
+            Record::Epoch(change) => self.follow_epoch(&change)?,
             Record::Safety(_) | Record::Abandon { .. } => {}
         }
+        Ok(())
+    }
+
+    /// The links go by the latest epoch that is proven, even while the chain is still catching up.
+    fn follow_epoch(&mut self, EpochChange { certificate, next }: &EpochChange) -> Result<()> {
+        let Handles { config, identity, epochs, links, .. } = &self.shared;
+        tracing::info!(
+            epoch = next.epoch.0,
+            after_height = certificate.checkpoint.height.0,
+            validators = next.validators().count(),
+            protocol = next.protocol,
+            "a new epoch"
+        );
+        identity::check_protocol(next)?;
+        if next.epoch == self.core.epochs().latest().epoch() {
+            links.update(identity.links(config, next)?, identity.keys_for(next).identity);
+            identity.trouble(next).inspect(|trouble| tracing::error!("{trouble}"));
+        }
+        *epochs.lock() = self.core.epochs().clone();
         Ok(())
     }
 
@@ -360,7 +392,8 @@ impl Ordering {
         self.shared.metrics.wakeups.inc();
         let mut node_status = self.shared.node_status.lock();
         if status.voting && !node_status.status.voting {
-            tracing::info!(view = status.view.0, height = status.delivered.0, "voting");
+            let doing = if status.is_validator { "voting" } else { "observing" };
+            tracing::info!(view = status.view.0, height = status.delivered.0, "{doing}");
         }
         if status.answer_from.is_some() {
             node_status.joined.get_or_insert_with(Instant::now);

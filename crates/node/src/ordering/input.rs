@@ -1,9 +1,12 @@
 //! What the other threads tell the ordering thread.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tallyrun_consensus::SyncId;
-use tallyrun_protocol::{Block, Checkpoint, Envelope, LaneLimits};
+use tallyrun_protocol::{Block, Checkpoint, Envelope, EpochChange, EpochRecord, LaneLimits};
 use tokio::sync::mpsc;
 
 /// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more than
@@ -42,6 +45,10 @@ pub enum Input {
     /// Of a committed block, with the limits in the state after it.
     Executed(Checkpoint, LaneLimits),
     ExecutedTentatively(Checkpoint),
+    /// What executing a closing block, tentatively or not, has made the next epoch.
+    NextEpoch(EpochRecord),
+    /// From a peer, and not yet verified.
+    EpochChanges(Vec<Arc<EpochChange>>),
     /// The state now comes from a snapshot taken after this block.
     Restored(Block),
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_consensus::Message;
-use tallyrun_protocol::codec;
+use tallyrun_protocol::{Epoch, codec};
 
 use crate::sync::{
     backfill,
@@ -14,7 +14,8 @@ use crate::sync::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every frame is of the large kind")]
 pub enum PeerMessage {
-    Consensus(Message),
+    /// With the epoch that its sender is in.
+    Consensus(Epoch, Message),
     SnapshotRequest(Request),
     SnapshotReply(Reply),
     BackfillRequest(backfill::message::Request),
@@ -46,13 +47,14 @@ mod tests {
         let batch = |&size: &u64| {
             let (lane, envelopes) = (ValidatorId(0), vec![vec![0; size as usize].into()]);
             Batch::new(BatchBody {
+                epoch: Epoch(0),
                 lane,
                 parent: Tip::START,
                 envelopes,
                 signature: Signature([0; 64]),
             })
         };
-        PeerMessage::Consensus(Message::Batches(sizes.iter().map(batch).collect()))
+        PeerMessage::Consensus(Epoch(0), Message::Batches(sizes.iter().map(batch).collect()))
     }
 
     #[test]
@@ -64,7 +66,7 @@ mod tests {
         let id = PieceId { snapshot: Height(0), chunk: 0, piece: 0 };
         let piece = Piece { id, pieces: 1, bytes: vec![0; PIECE_BYTES].into() };
         for (message, validators, taken) in [
-            (PeerMessage::Consensus(Message::Blocks { blocks, qc: None }), 100, true),
+            (PeerMessage::Consensus(Epoch(0), Message::Blocks { blocks, qc: None }), 100, true),
             (PeerMessage::SnapshotReply(Reply::Piece(piece)), 1, true),
             (batches(&[256 << 10, BatchBody::MAX_WORK]), 1, true),
             (batches(&[4 << 20]), 100, false),

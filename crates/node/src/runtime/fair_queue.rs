@@ -29,6 +29,11 @@ impl<T> FairQueue<T> {
 
     /// Returns the peer's oldest item, if it now has more than `depth`.
     pub fn push(&mut self, peer: ValidatorId, item: T, depth: usize) -> Option<T> {
+        // A new epoch can add seats.
+        if peer.index() >= self.queues.len() {
+            self.queues.resize_with(peer.index() + 1, VecDeque::new);
+            self.paid_until.resize(peer.index() + 1, Instant::now());
+        }
         let queue = &mut self.queues[peer.index()];
         if queue.is_empty() {
             self.turns.push_back(peer);

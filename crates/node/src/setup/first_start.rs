@@ -37,7 +37,7 @@ pub fn ask_peers(
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let (sender, mut receiver) = port.start(links, &keys.identity)?;
-        let finding = probe(&sender, &mut receiver, &verifier, committee.size()).await;
+        let finding = probe(&sender, &mut receiver, &verifier, &committee).await;
         receiver.close().await;
         Ok(finding)
     })
@@ -47,12 +47,13 @@ async fn probe(
     sender: &Sender,
     receiver: &mut Receiver,
     verifier: &Verifier,
-    validators: usize,
+    committee: &Committee,
 ) -> Finding {
-    let question = PeerMessage::Consensus(Message::Probe { nonce: rand::random() }).frame();
+    let question =
+        PeerMessage::Consensus(committee.epoch(), Message::Probe { nonce: rand::random() }).frame();
     let (deadline, mut ticks) = (time::Instant::now() + PATIENCE, time::interval(ASK_AGAIN_AFTER));
     let (mut answered, mut frames) = (BTreeSet::new(), Vec::new());
-    while answered.len() + 1 < validators {
+    while answered.len() + 1 < committee.size() {
         tokio::select! {
             biased;
             () = time::sleep_until(deadline) => break,
@@ -60,7 +61,7 @@ async fn probe(
             () = receiver.recv(&mut frames) => {}
         }
         for (from, frame) in frames.drain(..) {
-            if let Ok(PeerMessage::Consensus(Message::ProbeReply { certificates, .. })) =
+            if let Ok(PeerMessage::Consensus(_, Message::ProbeReply { certificates, .. })) =
                 PeerMessage::parse(&frame)
                 && answered.insert(from)
                 && let Some(view) = proven_view(&certificates, verifier)

@@ -3,5 +3,6 @@
 pub mod config;
 pub mod first_start;
 pub mod genesis_file;
+pub mod identity;
 pub mod key_file;
 pub mod reload;

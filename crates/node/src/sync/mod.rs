@@ -2,5 +2,6 @@
 //! and the history that a snapshot skips.
 
 pub mod backfill;
+pub mod epochs;
 pub mod queries;
 pub mod snapshots;

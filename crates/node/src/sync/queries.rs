@@ -56,7 +56,7 @@ impl Query {
     fn answer(&self, shared: &Handles) -> Vec<(Urgency, PeerMessage)> {
         match self {
             Self::History(query) => (query.answer(&shared.history).into_iter())
-                .map(|(urgency, message)| (urgency, PeerMessage::Consensus(message)))
+                .map(|(urgency, message)| (urgency, PeerMessage::Consensus(query.epoch, message)))
                 .collect(),
             Self::Backfill(_, request) => (request.answer(&shared.history).into_iter())
                 .map(|reply| (Urgency::Bulk, PeerMessage::BackfillReply(reply)))

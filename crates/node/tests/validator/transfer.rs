@@ -106,7 +106,7 @@ impl Source {
         let links = tallyrun_net::Config {
             max_frame_bytes: tallyrun_net::MAX_FRAME_BYTES,
             network: genesis.network(),
-            validators: keys.zip(config.peers.addresses).collect(),
+            validators: keys.zip(config.peers.addresses).map(Some).collect(),
             delays: Default::default(),
             tuning: Default::default(),
         };

@@ -1,7 +1,7 @@
 //! What makes a snapshot believable without any other data.
 
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Block, Checkpoint, CheckpointProof, Committee};
+use tallyrun_protocol::{Block, Checkpoint, CheckpointProof, Epochs};
 
 /// Shows that a quorum certified a snapshot's state, and says where ordering goes on from.
 ///
@@ -19,10 +19,10 @@ impl Seal {
         self.proof.checkpoint()
     }
 
-    pub fn is_genuine(&self, committee: &Committee) -> bool {
+    pub fn is_genuine(&self, epochs: &Epochs) -> bool {
         // A block's id leaves out the signatures of the certificate in it.
         let mut certificates = self.block.certificate.iter().chain([&self.proof.certificate]);
         self.proof.verify_links().is_ok_and(|checkpoint| checkpoint.block == self.block.id())
-            && certificates.all(|certificate| certificate.verify(committee).is_ok())
+            && certificates.all(|certificate| epochs.verify(certificate).is_ok())
     }
 }

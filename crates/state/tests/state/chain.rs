@@ -159,6 +159,7 @@ impl Chain {
     pub fn block_after(&self, ms: u64) -> Block {
         let last = self.state.checkpoint();
         Block::new(BlockBody {
+            epoch: self.state.registry().epoch().epoch,
             height: last.height + 1,
             view: View(last.height.0 + 1),
             author: ValidatorId(0),

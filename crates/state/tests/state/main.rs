@@ -2,6 +2,7 @@
 
 mod chain;
 mod divergence;
+mod epochs;
 mod extremes;
 mod governance;
 mod instructions;

@@ -173,6 +173,7 @@ fn only_the_lane_that_carried_the_paid_copy_earns_by_it() {
     let forged = Envelope::new(second.content().clone(), vec![Signature([1; 64])]).unwrap();
     let batch = |lane, envelopes: &[&Envelope]| {
         Batch::new(BatchBody {
+            epoch: Epoch(0),
             lane: ValidatorId(lane),
             parent: Tip::START,
             envelopes: envelopes.iter().map(|envelope| envelope.bytes().clone()).collect(),

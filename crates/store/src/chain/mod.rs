@@ -6,7 +6,7 @@ mod history;
 mod writer;
 
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Height, ValidatorId};
+use tallyrun_protocol::{Epoch, Height, ValidatorId};
 
 pub use self::{history::History, writer::Chain};
 use crate::log::Place;
@@ -23,6 +23,7 @@ enum Label {
     /// The body is the block and its QC.
     Commit(Commit),
     Evidence,
+    Epoch(Epoch),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use tallyrun_consensus::{Evidence, Record, Recovered, Safety};
-use tallyrun_protocol::{Batch, Block, Digest, Height, Qc, Tip, ValidatorId};
+use tallyrun_protocol::{Batch, Block, Digest, Epoch, EpochChange, Height, Qc, Tip, ValidatorId};
 
 use super::{Commit, History, Label};
 use crate::{
@@ -23,6 +23,8 @@ pub struct Chain {
     blocks: BTreeMap<(Height, Digest), Place>,
     batches: BTreeMap<(ValidatorId, Tip), Place>,
     evidence: Vec<Place>,
+    /// The proof of each, which is never pruned.
+    epochs: BTreeMap<Epoch, Place>,
 }
 
 /// The last commit.
@@ -45,10 +47,10 @@ impl Chain {
         scan.finish(log)
     }
 
-    pub fn inspect(dir: &Path) -> Result<Arc<History>> {
+    pub fn inspect(dir: &Path) -> Result<(Arc<History>, Recovered)> {
         let mut scan = Scan::default();
         let log = Log::inspect(dir, |place, record| scan.see(place, record))?;
-        Ok(scan.finish(log)?.0.history)
+        scan.finish(log).map(|(chain, recovered)| (chain.history, recovered))
     }
 
     pub fn log(&self) -> &Arc<Log> {
@@ -88,6 +90,10 @@ impl Chain {
                 }
             }
             Record::Evidence(evidence) => self.keep(evidence),
+            Record::Epoch(change) => {
+                let epoch = change.next.epoch;
+                self.epochs.insert(epoch, self.log.append(None, &(Label::Epoch(epoch), change)));
+            }
             // The committed chain has passed them.
             Record::Block(_) | Record::Batch(_) | Record::Restore(_) => {}
         }
@@ -143,7 +149,11 @@ impl Chain {
     }
 
     fn roll(&mut self) -> Result<()> {
-        let pending = self.blocks.values_mut().chain(self.batches.values_mut());
+        let pending = self
+            .blocks
+            .values_mut()
+            .chain(self.batches.values_mut())
+            .chain(self.epochs.values_mut());
         let mut alive: Vec<_> = pending.chain(&mut self.safety).chain(&mut self.evidence).collect();
         alive.sort_unstable();
 
@@ -193,6 +203,7 @@ impl Scan {
             blocks: BTreeMap::new(),
             batches: BTreeMap::new(),
             evidence: Vec::new(),
+            epochs: BTreeMap::new(),
         };
         let mut recovered = Recovered::default();
         // The latest first, because a record may have been replaced or copied.
@@ -216,6 +227,7 @@ impl Scan {
                         place
                     });
                 }
+                Label::Epoch(epoch) => _ = chain.epochs.entry(epoch).or_insert(place),
                 Label::Evidence => {
                     let (_, evidence): (Label, Evidence) = log.read(place)?;
                     let mut kept = chain.history.evidence.lock();
@@ -226,6 +238,9 @@ impl Scan {
                 }
                 _ => {}
             }
+        }
+        for &place in chain.epochs.values() {
+            recovered.epochs.push(log.read::<(Label, Arc<EpochChange>)>(place)?.1);
         }
         recovered.blocks.reverse();
         recovered.batches.reverse();

@@ -10,8 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use tallyrun_consensus::{Evidence, Record, Recovered, Safety, Vote};
 use tallyrun_protocol::{
     Aggregate, Batch, BatchBody, Block, BlockBody, BlockResults, Checkpoint, CommittedBlock,
-    Digest, EnvelopeResult, Height, Outcome, Qc, Schedule, Signature, StateCertificate, Timestamp,
-    Tip, ValidatorId, View, bls,
+    Digest, EnvelopeResult, Epoch, Height, Outcome, Qc, Schedule, Signature, StateCertificate,
+    Timestamp, Tip, ValidatorId, View, bls,
 };
 use tallyrun_store::{Config, Error, Reader, Store};
 use tempfile::TempDir;
@@ -72,6 +72,7 @@ pub fn checkpoint(height: u64) -> Checkpoint {
         results_root: Digest::ZERO,
         state_root: Digest::ZERO,
         previous: Digest::ZERO,
+        ..Checkpoint::default()
     }
 }
 
@@ -134,6 +135,7 @@ impl Traffic {
                     signature: quorum().signature,
                 };
                 Record::Evidence(Evidence::DoubleVote {
+                    epoch: Epoch(0),
                     culprit: ValidatorId(lane),
                     votes: [vote; 2].into(),
                 })
@@ -172,12 +174,19 @@ impl Traffic {
         let bytes =
             Vec::from_iter((0..self.random.random_range(8..200)).map(|_| self.random.random()));
         let (lane, signature) = (ValidatorId(lane), Signature([1; 64]));
-        Batch::new(BatchBody { lane, parent, envelopes: vec![bytes.into()], signature })
+        Batch::new(BatchBody {
+            epoch: Epoch(0),
+            lane,
+            parent,
+            envelopes: vec![bytes.into()],
+            signature,
+        })
     }
 
     fn block(&mut self, height: u64) -> Block {
         let certified = height.checked_sub(CERTIFICATE_LAG).filter(|height| height % 2 == 0);
         Block::new(BlockBody {
+            epoch: Epoch(0),
             height: Height(height),
             view: View(self.random.random()),
             author: ValidatorId(0),
@@ -220,7 +229,7 @@ impl Summary {
                 Record::Commit(CommittedBlock { block, .. }) | Record::Restore(block) => {
                     all.root = Some(block)
                 }
-                Record::Abandon { .. } | Record::Evidence(_) => {}
+                Record::Abandon { .. } | Record::Evidence(_) | Record::Epoch(_) => {}
             }
         }
         let root = all.root.as_ref();

@@ -232,9 +232,12 @@ def _option(some: _Codec) -> _Codec:
 def _union(variants: tuple[type, ...]) -> _Codec:
     tag = _choice(list(variants))
 
+    by_type = {getattr(variant, "__origin__", variant): variant for variant in variants}
+
     def write(out: bytearray, value: Any) -> None:
-        tag.write(out, type(value))
-        _codec(value.__class__).write(out, value)
+        variant: Any = by_type.get(type(value), type(value))
+        tag.write(out, variant)
+        _codec(variant).write(out, value)
 
     return _Codec(write, lambda source: _codec(tag.read(source)).read(source))
 

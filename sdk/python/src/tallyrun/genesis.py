@@ -11,15 +11,7 @@ from ._codec import U8, U16, U64, Bytes32, Bytes96, encode
 from ._hashing import digest
 from .errors import MalformedError
 from .parties import MandateLimits, Quotas, Role
-
-
-@dataclass(frozen=True)
-class Parameters:
-    horizon_ms: U64
-    max_skew_ms: U64
-    max_block_work: U64
-    max_lane_work: U64
-    max_uncertified_work: U64
+from .reconfiguration import Parameters
 
 
 @dataclass(frozen=True)

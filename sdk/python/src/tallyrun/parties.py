@@ -4,6 +4,7 @@ import enum
 from dataclasses import dataclass
 
 from ._codec import U64, Bytes32, Bytes64
+from .reconfiguration import Reconfiguration
 
 
 class Role(enum.StrEnum):
@@ -87,4 +88,11 @@ class Reinstate:
     party: U64
 
 
-Decision = AdmitParty | SetQuotas | Suspend | Reinstate
+@dataclass(frozen=True)
+class Reconfigure:
+    """Changes the validators, the parameters or the protocol version, from the next epoch on."""
+
+    change: Reconfiguration
+
+
+Decision = AdmitParty | SetQuotas | Suspend | Reinstate | Reconfigure

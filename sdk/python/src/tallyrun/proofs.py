@@ -43,6 +43,13 @@ class Outcome(enum.StrEnum):
     MISMATCH_CASH = enum.auto()
     INSTRUCTIONS_QUOTA = enum.auto()
     MANDATE_EXCEEDED = enum.auto()
+    UNKNOWN_VALIDATOR = enum.auto()
+    NAME_IN_USE = enum.auto()
+    BAD_POSSESSION = enum.auto()
+    TOO_MANY_CHANGES = enum.auto()
+    UNSOUND_PARAMETERS = enum.auto()
+    UNSUPPORTED_PROTOCOL = enum.auto()
+    TOO_SOON = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -54,6 +61,9 @@ class Checkpoint:
     results_root: Bytes32
     state_root: Bytes32
     previous: Bytes32
+    epoch: U64
+    ending: bool
+    next_epoch: Bytes32 | None
 
     @property
     def id(self) -> bytes:
@@ -140,6 +150,7 @@ class CertifiedNotice(Canonical):
 
 @dataclass(frozen=True)
 class ExpiryStatement:
+    epoch: U64
     validator: U16
     envelope: Bytes32
     expiry: U64

@@ -4,10 +4,11 @@ import enum
 import re
 from dataclasses import dataclass, field
 
-from ._codec import U8, U64, encode
+from ._codec import U8, U16, U32, U64, encode
 from ._hashing import digest
 from .errors import MalformedError
 from .parties import Decision, MandateLimits, ProvenKey
+from .reconfiguration import Credentials
 
 CASH = 0
 """The id of the asset that trades are paid in."""
@@ -172,6 +173,22 @@ class SetRecoveryKey:
     key: ProvenKey
 
 
+@dataclass(frozen=True)
+class ReplaceCredentials:
+    """Signed by the validator's present identity key."""
+
+    validator: U16
+    credentials: Credentials
+
+
+@dataclass(frozen=True)
+class DeclareProtocol:
+    """Signed by the validator's identity key."""
+
+    validator: U16
+    protocol: U32
+
+
 Transaction = (
     Transfer
     | Trade
@@ -191,6 +208,8 @@ Transaction = (
     | Approve
     | Withdraw
     | SetRecoveryKey
+    | ReplaceCredentials
+    | DeclareProtocol
 )
 
 

@@ -24,6 +24,7 @@ from .proofs import (
 _CHECKPOINT, _EXPIRED = b"\0", b"\1"
 _REMEMBERED_CERTIFICATES = 1024
 _OTHER_SUBJECT = "the answer is about something other than what was asked"
+_OTHER_EPOCH = "it is from an epoch whose validators are not known here"
 _OTHER_ROOT = "the proof does not lead to the certified root"
 
 
@@ -77,6 +78,7 @@ class Verifier:
 
     def expiry(self, statement: ExpiryStatement, envelope: bytes, expiry: int | None) -> None:
         """One validator's statement. It takes ``max_faulty + 1`` different ones."""
+        _require(statement.epoch == self.genesis.epoch, _OTHER_EPOCH)
         _require((statement.envelope, statement.expiry) == (envelope, expiry), _OTHER_SUBJECT)
         _require(statement.validator < len(self._voting_keys), "there is no such validator")
         key = self.genesis.validators[statement.validator].identity_key
@@ -84,6 +86,7 @@ class Verifier:
         _require(keys.verifies(key, signed, statement.signature), "the signature does not verify")
 
     def certificate(self, certificate: StateCertificate) -> None:
+        _require(certificate.checkpoint.epoch == self.genesis.epoch, _OTHER_EPOCH)
         size, bits = len(self._voting_keys), int.from_bytes(certificate.signers, "little")
         known = len(certificate.signers) <= (size + 7) // 8 and not bits >> size
         _require(known, "there is no such validator")

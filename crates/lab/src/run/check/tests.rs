@@ -85,6 +85,7 @@ impl History {
             results_root: tallyrun_protocol::results_tree(&results, &notices).root(),
             state_root: Digest::ZERO,
             previous: self.chain.last().map_or(Digest::ZERO, |last| last.proof.checkpoint().id()),
+            ..Checkpoint::default()
         };
         let signature = bls::SecretKey::from_seed([0; 32]).prove_possession();
         let quorum = Aggregate { signers: Default::default(), signature };

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::LazyLock};
 
 use rand::SeedableRng;
 use tallyrun_consensus::{Config, Message};
-use tallyrun_protocol::Parameters;
+use tallyrun_protocol::{Aggregate, EpochChange, Parameters, StateCertificate, ValidatorId};
 
 use crate::sim::{
     Dice,
@@ -44,6 +44,7 @@ impl Catalog {
         let mut world = World::new(cast, Network::without_delays(4), load, Dice::seed_from_u64(0));
         world.gang = Some(gang);
 
+        let rare = about_epochs(&world);
         let mut kinds = BTreeMap::<_, (Message, BTreeMap<_, _>)>::new();
         for step in 0..80 {
             if step % 20 == 5 {
@@ -51,7 +52,7 @@ impl Catalog {
                 world.start_after(step / 20, 2_000);
             }
             world.run_for(250).expect("an honest network keeps its promises");
-            for message in world.gang.iter().flat_map(Gang::latest_messages) {
+            for message in world.gang.iter().flat_map(Gang::latest_messages).chain(&rare) {
                 let value = Value::of(message);
                 let (_, fields) = kinds.entry(value.name()).or_insert((message.clone(), [].into()));
                 value.walk(&mut Vec::new(), &mut |path, field| {
@@ -73,6 +74,20 @@ impl Catalog {
     pub fn kind(&self, name: &str) -> Option<&Kind> {
         self.kinds.iter().find(|kind| kind.name == name)
     }
+}
+
+/// A run of one epoch has no use for these.
+fn about_epochs(world: &World) -> [Message; 2] {
+    let (checkpoint, cast) = (world.chain.head().checkpoint, &world.cast);
+    let signer = ValidatorId(0);
+    let signature = cast.keys(signer).voting.sign(&checkpoint.id());
+    let quorum = Aggregate { signers: [signer].into_iter().collect(), signature };
+    let (certificate, next) =
+        (StateCertificate { checkpoint, quorum }, cast.committee.record().clone());
+    [
+        Message::FetchEpochs { after: next.epoch },
+        Message::Epochs(vec![EpochChange { certificate, next }.into()]),
+    ]
 }
 
 #[cfg(test)]

@@ -3,9 +3,9 @@
 use std::{mem, rc::Rc};
 
 use rand::RngExt;
-use tallyrun_consensus::{Action, Event, Message, Now, Record, Status, SyncId};
+use tallyrun_consensus::{Action, Certificates, Event, Message, Now, Record, Status, SyncId};
 use tallyrun_node::{Interceptor, Outgoing};
-use tallyrun_protocol::{Block, Digest, Timestamp, ValidatorId, codec};
+use tallyrun_protocol::{Block, Digest, Epoch, Timestamp, ValidatorId, codec};
 
 use super::{Due, World};
 use crate::sim::{
@@ -31,17 +31,22 @@ impl World {
         if process.inbox.is_empty() && process.alarm.is_some_and(|alarm| alarm > now.ms) {
             return Ok(());
         }
+        let ours = process.core.status().epoch;
         for event in process.inbox.drain(..) {
             if self.verbose {
                 println!("{:>6} m{index} {}", now.ms, narrate::event(&event));
             }
-            if let Event::Message { from, message } = &event {
-                process.liar.iter_mut().for_each(|liar| liar.received(now, *from, message));
+            if let Event::Message { from, epoch, message } = &event {
+                process
+                    .liar
+                    .iter_mut()
+                    .filter(|_| *epoch == ours)
+                    .for_each(|liar| liar.received(now, *from, message));
                 if let Some(witness) = self.witness.as_mut().filter(|_| honest) {
                     witness.given(id, *from, message);
                 }
                 if let Message::ProbeReply { .. } = message {
-                    machine.old_replies.entry(*from).or_insert_with(|| message.clone());
+                    machine.old_replies.entry((*from, *epoch)).or_insert_with(|| message.clone());
                 }
             }
             process.core.handle(now, event);
@@ -51,10 +56,11 @@ impl World {
                 process.core.handle(now, Event::Submit(envelope));
             }
         }
-        let actions = process.core.poll(now);
+        let (epoch, actions) = process.core.poll(now);
         let (status @ Status { voting, answer_from, .. }, owed) =
             (process.core.status(), process.owed);
-        machine.stale &= !voting;
+        // In an epoch that may have ended, it does not yet know what it has forgotten.
+        machine.stale &= !(voting && answer_from.is_some());
         let fresh = !honest || answer_from.is_none_or(|from| from >= owed);
         require!(fresh, Freshness, "{index} would answer from {answer_from:?}, not from {owed}");
 
@@ -71,7 +77,15 @@ impl World {
         if honest {
             self.bear_witness(life, &status, &outgoing);
         }
-        self.send_all(life, (now, &status), outgoing)?;
+        let is_at_boundary = Self::is_at_boundary(&outgoing, status.epoch != epoch, &status);
+        let outgoing = self.lie(life, now, outgoing);
+        self.send_all(life, (now, epoch, &status), outgoing)?;
+        if status.epoch != epoch && !honest {
+            let liar = self.machines[index].part.liar(&self.cast, status.epoch, &mut self.dice);
+            self.running(life).liar = liar;
+            let smuggled = self.smuggle(life);
+            self.send_all(life, (now, status.epoch, &status), smuggled)?;
+        }
         if let Some(audit) = self.audit.as_ref().filter(|_| honest) {
             committed.iter().try_for_each(|block| audit.committed(id, block))?;
         }
@@ -79,11 +93,13 @@ impl World {
         if let Some(down_ms) = self.machines[index].trip_ms.filter(|_| signed) {
             self.lose_power(index);
             self.start_after(index, down_ms);
+        } else if is_at_boundary {
+            self.strike_at_boundary(index);
         }
         Ok(())
     }
 
-    fn running(&mut self, life: Life) -> &mut Process {
+    pub(super) fn running(&mut self, life: Life) -> &mut Process {
         self.process(life).expect("only a running process is driven")
     }
 
@@ -169,6 +185,18 @@ impl World {
                 let honest = self.machines[culprit.index()].is_honest();
                 require!(!honest, Fairness, "there is evidence against honest validator {culprit}");
             }
+            Record::Epoch(change) => {
+                self.chain.check_certificate(&change.certificate)?;
+                let decided =
+                    self.cast.succession.committees().any(|it| *it.record() == change.next);
+                require!(
+                    decided,
+                    Agreement,
+                    "a false record is believed for epoch {}",
+                    change.next.epoch
+                );
+                self.audit.iter_mut().try_for_each(|audit| audit.open(change))?;
+            }
             Record::Safety(_) | Record::Batch(_) | Record::Abandon { .. } => {}
         }
         Ok(())
@@ -196,22 +224,38 @@ impl World {
         witness.judge(id, (status.view, certified), |peer| gang.has_forged(peer));
     }
 
+    /// What leaves in place of what the core wants sent.
+    fn lie(&mut self, life: Life, now: Now, outgoing: Vec<Outgoing>) -> Vec<Outgoing> {
+        if self.machines[life.machine].is_honest() {
+            return outgoing;
+        }
+        let process = self.running(life);
+        for sent in &outgoing {
+            if let Message::Certificates(certificates @ Certificates { qc: Some(_), .. }) =
+                &sent.message
+            {
+                process.contraband = Some(certificates.clone());
+            }
+        }
+        match &mut process.liar {
+            Some(liar) => liar.send(now, outgoing),
+            None => outgoing,
+        }
+    }
+
     fn send_all(
         &mut self,
         life: Life,
-        (now, status): (Now, &Status),
-        mut outgoing: Vec<Outgoing>,
+        (now, epoch, status): (Now, Epoch, &Status),
+        outgoing: Vec<Outgoing>,
     ) -> Checked {
-        if let Some(liar) = &mut self.running(life).liar {
-            outgoing = liar.send(now, outgoing);
-        }
         if outgoing.is_empty() {
             return Ok(());
         }
         let (from, view) = (life.machine, status.view);
-        let size = self.cast.committee.size();
+        let size = self.cast.seats;
         for Outgoing { to, urgency, message } in outgoing {
-            self.check_message(from, &to, &message)?;
+            self.check_message((from, epoch), &to, &message)?;
             let message = Rc::new(message);
             if let Some(gang) = &mut self.gang {
                 let sender = (self.machines[from].part.id, status);
@@ -223,7 +267,7 @@ impl World {
                 .filter(|&twin| to.contains(&self.machines[twin].part.id));
             let twins: Vec<_> = twins.collect();
             for to in to.iter().map(|id| id.index()).chain(twins) {
-                let cargo = (view, urgency, message.clone());
+                let cargo = (view, urgency, (epoch, message.clone()));
                 let passage = self.network.send(&mut self.dice, now.ms, (from, to), cargo);
                 self.carry(from, to, passage);
             }
@@ -245,11 +289,20 @@ impl World {
                 println!("{:>6} m{from}     FORGES for {to}: {forged}", self.now);
             }
         }
-        let arrival = Due::Arrival { from: from.index(), to: to.index(), packet: vec![message] };
+        let arrival = Due::Arrival {
+            from: from.index(),
+            to: to.index(),
+            packet: vec![(self.cast.committee.epoch(), message)],
+        };
         self.plan(self.now.saturating_add(after_ms), arrival);
     }
 
-    fn check_message(&mut self, from: usize, to: &[ValidatorId], message: &Message) -> Checked {
+    fn check_message(
+        &mut self,
+        (from, epoch): (usize, Epoch),
+        to: &[ValidatorId],
+        message: &Message,
+    ) -> Checked {
         let machine = &self.machines[from];
         let id = machine.part.id;
         if let (Some(audit), Message::Proposal(proposal)) = (&mut self.audit, message) {
@@ -266,7 +319,7 @@ impl World {
         let latest_wall =
             Timestamp((EPOCH + self.now).0.saturating_add_signed(machine.most_ahead_ms));
         let latest_time = latest_wall + self.cast.genesis.parameters.max_skew_ms;
-        let signer = Signer { id, disk: &machine.disk.synced, latest_time };
+        let signer = Signer { id, epoch, disk: &machine.disk.synced, latest_time };
         self.audit.iter_mut().try_for_each(|audit| audit.sent(signer, message))
     }
 

@@ -85,6 +85,7 @@ impl Inquiry<'_> {
     }
 
     fn check_load(&self) -> Result<(), Problem> {
+        self.shared.has_a_lane()?;
         self.shared.node_status.lock().standing_by(&self.shared.config.admission)
     }
 

@@ -6,23 +6,20 @@
 use std::{
     collections::BTreeMap,
     ops::RangeInclusive,
-    sync::{
-        Arc,
-        mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
-    },
+    sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
-use tallyrun_protocol::{Committee, Digest, Height, Parameters, Urgency, ValidatorId};
+use tallyrun_protocol::{Digest, Epochs, Height, Urgency, ValidatorId};
 use tallyrun_store::{Disk, Reader};
 
 use super::{
     message::{Reply, Request},
     page::{Falsehood, Page},
 };
-use crate::{metrics::BackfillMetrics, ordering::peer_message::PeerMessage};
+use crate::{metrics::BackfillMetrics, ordering::peer_message::PeerMessage, runtime::published};
 
 /// How often to look for gaps, and how long at most to leave one that could not be filled.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -63,8 +60,7 @@ enum Failure {
 struct Stopped;
 
 pub struct Filler {
-    pub committee: Arc<Committee>,
-    pub parameters: Parameters,
+    pub epochs: published::Reader<Epochs>,
     pub links: tallyrun_net::Sender,
     pub replies: Replies,
     pub history: Reader,
@@ -124,7 +120,8 @@ impl Filler {
                 continue;
             };
             let started = Instant::now();
-            let mut page = Page::new(&self.committee, &self.parameters, expected);
+            let epochs = self.epochs.lock().clone();
+            let mut page = Page::new(&epochs, expected);
             let request = Request { nonce: rand::random(), top, bottom };
             match self.fetch(peer, request, &mut page)? {
                 None => sources.charge(peer, started.elapsed()),

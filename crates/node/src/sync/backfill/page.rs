@@ -7,7 +7,8 @@
 
 use tallyrun_ledger::REMOVALS_PER_BLOCK;
 use tallyrun_protocol::{
-    Batch, BlockResults, CommittedBlock, Committee, Digest, Parameters, StateCertificate, Tip,
+    Batch, BlockResults, CommittedBlock, Digest, Epochs, Parameters, StateCertificate, Tip,
+    ValidatorId,
 };
 use tallyrun_store::WholeHeight;
 
@@ -26,7 +27,7 @@ pub enum Falsehood {
 }
 
 pub struct Page<'a> {
-    committee: &'a Committee,
+    epochs: &'a Epochs,
     /// Results cannot be checked until a height ends. A transaction's are shorter than twice the
     /// transaction, which bounds what a source can make us hold meanwhile.
     max_result_bytes: u64,
@@ -53,11 +54,11 @@ struct Partial {
 }
 
 impl<'a> Page<'a> {
-    pub fn new(committee: &'a Committee, parameters: &Parameters, top: Digest) -> Self {
+    pub fn new(epochs: &'a Epochs, top: Digest) -> Self {
         Self {
-            committee,
-            max_result_bytes: parameters.max_block_work.saturating_mul(2),
-            max_notice_bytes: max_notice_bytes(parameters),
+            epochs,
+            max_result_bytes: 0,
+            max_notice_bytes: 0,
             expected: top,
             verified: None,
             partial: None,
@@ -132,19 +133,25 @@ impl<'a> Page<'a> {
         }
         let ends = match parent {
             None if block.height.0 == 1 => vec![Tip::START; block.cut.len()],
-            Some(parent) if parent.id() == block.parent => parent.cut.clone(),
+            Some(parent) if parent.id() == block.parent => {
+                (0..block.cut.len() as u16).map(|lane| parent.tip(ValidatorId(lane))).collect()
+            }
             _ => return Err(Falsehood::Block),
         };
+        let committee = self.epochs.at(block.height);
+        let parameters = &committee.record().parameters;
+        self.max_result_bytes = parameters.max_block_work.saturating_mul(2);
+        self.max_notice_bytes = max_notice_bytes(parameters);
         if let Some(qc) = qc
             && (qc.block != block.id()
-                || self.committee.verify_quorum(qc.statement(), &qc.quorum).is_err())
+                || committee.verify_quorum(qc.statement(), &qc.quorum).is_err())
         {
             return Err(Falsehood::Signatures);
         }
         if let Some(certificate) = &block.certificate
             && self.verified.as_ref() != Some(certificate)
         {
-            certificate.verify(self.committee).map_err(|_| Falsehood::Signatures)?;
+            self.epochs.verify(certificate).map_err(|_| Falsehood::Signatures)?;
             self.verified = Some(certificate.clone());
         }
         Ok(Partial {

@@ -85,6 +85,7 @@ mod tests {
             results_root: Digest::ZERO,
             state_root: Digest::ZERO,
             previous: Digest::ZERO,
+            ..Checkpoint::default()
         };
         let zero = Instant::now();
         let clock = |height| zero + Duration::from_millis(clock_ms_per_block * height);

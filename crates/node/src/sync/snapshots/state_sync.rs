@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::Context;
 use rand::seq::SliceRandom;
-use tallyrun_protocol::{Checkpoint, Committee, Genesis, Urgency, ValidatorId};
+use tallyrun_protocol::{Checkpoint, Epochs, Genesis, Urgency, ValidatorId};
 use tallyrun_state::{Seal, State};
 use tallyrun_store::Disk;
 
@@ -33,7 +33,7 @@ use crate::{
         queue::{ExecutionQueue, Restoration},
     },
     ordering::peer_message::PeerMessage,
-    runtime::published::Writer,
+    runtime::published::{Reader, Writer},
 };
 
 /// How long to gather offers, and how often to consider asking for them.
@@ -58,7 +58,7 @@ pub fn queue(validators: usize) -> (SyncSender<(ValidatorId, Reply)>, Replies) {
 pub struct Handles {
     pub config: Arc<Config>,
     pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
+    pub epochs: Reader<Epochs>,
     pub links: tallyrun_net::Sender,
     pub history: tallyrun_store::Reader,
     pub execution_queue: Arc<ExecutionQueue>,
@@ -186,7 +186,7 @@ impl Transfer<'_> {
         starved: bool,
         offers: BTreeMap<ValidatorId, Seal>,
     ) -> Option<(Seal, Vec<ValidatorId>)> {
-        let committee = &self.shared.committee;
+        let epochs = self.shared.epochs.lock().clone();
         let helps = |ahead: &Checkpoint| {
             ahead.height > executed.height && (starved || self.is_far(executed, ahead))
         };
@@ -198,7 +198,7 @@ impl Transfer<'_> {
         offers.retain(|(peer, _)| !self.distrusted.contains(peer));
         offers.shuffle(&mut rand::rng());
 
-        let chosen = offers.iter().position(|(_, offer)| offer.is_genuine(committee));
+        let chosen = offers.iter().position(|(_, offer)| offer.is_genuine(&epochs));
         let (forged, rest) = offers.split_at(chosen.unwrap_or(offers.len()));
         self.distrusted.extend(forged.iter().map(|&(peer, _)| peer));
         let (_, offer) = rest.first()?;

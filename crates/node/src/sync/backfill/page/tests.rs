@@ -1,14 +1,14 @@
 use tallyrun_protocol::{
-    Aggregate, BatchBody, Block, BlockBody, Checkpoint, EnvelopeResult, Genesis, Height, Notice,
-    Outcome, PartyId, Qc, Signature, Statement, Timestamp, ValidatorId, bls, codec, development,
-    validity::genesis_block,
+    Aggregate, BatchBody, Block, BlockBody, Checkpoint, Committee, EnvelopeResult, Epoch, Genesis,
+    Height, Notice, Outcome, PartyId, Qc, Signature, Statement, Timestamp, ValidatorId, bls, codec,
+    development, validity::genesis_block,
 };
 
 use super::*;
 
 struct Truth {
     genesis: Genesis,
-    committee: Committee,
+    epochs: Epochs,
     /// Heights 2 and 1.
     heights: Vec<WholeHeight>,
 }
@@ -24,8 +24,13 @@ impl Truth {
             let mut cut = parent.cut.clone();
             let batches = Vec::from([(); 2].map(|()| {
                 let (lane, signature) = (ValidatorId(0), Signature([0; 64]));
-                let batch =
-                    Batch::new(BatchBody { lane, parent: cut[0], envelopes: vec![], signature });
+                let batch = Batch::new(BatchBody {
+                    epoch: Epoch(0),
+                    lane,
+                    parent: cut[0],
+                    envelopes: vec![],
+                    signature,
+                });
                 cut[0] = batch.tip();
                 batch
             }));
@@ -48,12 +53,13 @@ impl Truth {
                 results_root: results.tree().root(),
                 state_root: Digest::ZERO,
                 previous: previous.map_or(Digest::ZERO, |previous| previous.id()),
+                ..Checkpoint::default()
             };
             (parent, previous) = (block.clone(), Some(checkpoint));
             let committed = CommittedBlock { block, qc: Some(qc), batches };
             heights.insert(0, WholeHeight { committed, checkpoint, results });
         }
-        Self { genesis, committee, heights }
+        Self { genesis, epochs: Epochs::new(committee.into()), heights }
     }
 
     fn parts(&self) -> Vec<Part> {
@@ -74,7 +80,7 @@ impl Truth {
     }
 
     fn page(&self) -> Page<'_> {
-        Page::new(&self.committee, &self.genesis.parameters, self.heights[0].checkpoint.id())
+        Page::new(&self.epochs, self.heights[0].checkpoint.id())
     }
 }
 

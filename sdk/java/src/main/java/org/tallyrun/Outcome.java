@@ -49,7 +49,14 @@ public enum Outcome {
   MISMATCH_CASH,
   INSTRUCTIONS_QUOTA,
   /** The venue has too little left today of what a member's mandate allows. */
-  MANDATE_EXCEEDED;
+  MANDATE_EXCEEDED,
+  UNKNOWN_VALIDATOR,
+  NAME_IN_USE,
+  BAD_POSSESSION,
+  TOO_MANY_CHANGES,
+  UNSOUND_PARAMETERS,
+  UNSUPPORTED_PROTOCOL,
+  TOO_SOON;
 
   /** A transaction that failed has changed nothing. */
   public boolean isFailure() {

@@ -1,0 +1,254 @@
+//! One validator or observer through all epochs: a fresh [`Consensus`] core for each, and the proofs
+//! that lead from one to the next.
+//!
+//! Every message travels with its sender's epoch. A core hears only those of its own, apart from
+//! history, which hashes vouch for whoever sends it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use tallyrun_protocol::{
+    Block, Committee, Epoch, EpochChange, EpochRecord, Epochs, Genesis, Height, Identify,
+    ProofError, SecretKey, StateCertificate, Urgency, ValidatorId, codec, validity::opening_block,
+};
+
+use crate::{
+    Action, Config, Consensus, Event, Message, Misbehaviour, Now, Query, Record, Recovered, Setup,
+    SignatureScheme, Standing, Status,
+    query::{MESSAGE_WORK, Subject},
+    safety::verifier::Verifier,
+};
+
+/// Validators enter an epoch up to a message delay apart. This many messages of each are kept meanwhile.
+const EARLY_MESSAGES: usize = 16;
+/// A proof is small, but a whole epoch may be waiting, so more than one peer is asked.
+const PROOF_SOURCES: usize = 2;
+
+/// Gives our keys for an epoch. If they are not those of one of its validators, we only observe.
+pub type Keyring = Box<dyn FnMut(&Arc<Committee>) -> (SecretKey, Box<dyn SignatureScheme>) + Send>;
+
+pub struct ReplicaSetup {
+    pub genesis: Arc<Genesis>,
+    /// With the changes that the disk holds.
+    pub epochs: Epochs,
+    pub me: ValidatorId,
+    pub keyring: Keyring,
+    pub config: Config,
+    /// Must differ from start to start.
+    pub nonce: u64,
+}
+
+pub struct Replica {
+    setup: ReplicaSetup,
+    core: Consensus,
+    actions: Vec<Action>,
+    /// What executing a closing block says the next epoch is. It counts once a certificate names it.
+    next: Option<EpochRecord>,
+    /// The block of a snapshot, until we know its epoch.
+    restoring: Option<Block>,
+    early: BTreeMap<ValidatorId, VecDeque<(Epoch, Message)>>,
+    /// Those who speak from an epoch that we have no proof of, in the order in which to ask for it.
+    claimants: VecDeque<ValidatorId>,
+    ask_ms: u64,
+    certified: Height,
+    deadline_ms: u64,
+}
+
+impl Replica {
+    pub fn new(mut setup: ReplicaSetup, mut recovered: Recovered, now: Now) -> Self {
+        let height = recovered.root.as_ref().map_or(Height(0), |root| root.height);
+        recovered.root = recovered.root.map(|root| setup.root_after(root));
+        Self {
+            core: Consensus::new(setup.for_block(height + 1), recovered, now),
+            setup,
+            actions: Vec::new(),
+            next: None,
+            restoring: None,
+            early: BTreeMap::new(),
+            claimants: VecDeque::new(),
+            ask_ms: 0,
+            certified: Height(0),
+            deadline_ms: now.ms,
+        }
+    }
+
+    /// All that are proven. While catching up, the core may be in an earlier one than the latest.
+    pub fn epochs(&self) -> &Epochs {
+        &self.setup.epochs
+    }
+
+    /// Takes note of an event. Call [`Self::poll`] after the last of those at hand.
+    pub fn handle(&mut self, now: Now, event: Event) {
+        match event {
+            Event::Message { from, epoch, message } => self.receive(now, from, epoch, message),
+            Event::NextEpoch(record) => self.next = Some(record),
+            Event::EpochChanges(changes) => _ = self.learn(changes),
+            Event::Restore(block) if block.epoch > self.core.epoch() => {
+                self.restoring = Some(block)
+            }
+            event => self.core.handle(now, event),
+        }
+    }
+
+    /// Does all that can now be done. The messages among the actions are of the epoch returned.
+    pub fn poll(&mut self, now: Now) -> (Epoch, Vec<Action>) {
+        if let Some(certificate) = self.core.last_certificate().cloned()
+            && let named = certificate.checkpoint.next_epoch
+            && let Some(next) = self.next.take_if(|next| Some(next.identify()) == named)
+        {
+            self.learn(vec![Arc::new(EpochChange { certificate, next })]);
+        }
+        let epoch = self.core.epoch();
+        if let Some(end) = self.setup.epochs.end_of(epoch) {
+            self.core.conclude(end);
+        }
+        for action in self.core.poll(now) {
+            match &action {
+                // Each core begins by reporting the certificate that it starts from.
+                Action::Certified(it) if it.checkpoint.height <= self.certified => continue,
+                Action::Certified(it) => self.certified = it.checkpoint.height,
+                _ => {}
+            }
+            self.actions.push(action);
+        }
+        self.deadline_ms = self.core.deadline();
+        self.ask_for_proofs(now);
+        self.move_on(now);
+        (epoch, std::mem::take(&mut self.actions))
+    }
+
+    /// When to poll again if nothing happens, in [`Now::ms`].
+    pub fn deadline(&self) -> u64 {
+        self.deadline_ms
+    }
+
+    pub fn status(&self) -> Status {
+        self.core.status()
+    }
+
+    pub fn standings(&self) -> Vec<Standing> {
+        self.core.standings()
+    }
+
+    fn receive(&mut self, now: Now, from: ValidatorId, epoch: Epoch, message: Message) {
+        let (ours, latest) = (self.core.epoch(), self.epochs().latest());
+        let (known, seats) = (latest.epoch(), latest.seats());
+        if from.index() >= seats || from == self.setup.me {
+            return;
+        }
+        self.core.hear(from, epoch, now);
+        if epoch > known && !self.claimants.contains(&from) {
+            // Usually our own proof is about to form.
+            if self.claimants.is_empty() {
+                self.ask_ms = now.ms + self.setup.config.max_delay_ms / 2;
+            }
+            self.claimants.push_back(from);
+        }
+        let is_for_the_core = match &message {
+            Message::FetchEpochs { after } => return self.serve_proofs(from, *after),
+            Message::Epochs(changes) => {
+                if !self.core.is_suspect(from) && self.learn(changes.clone()) {
+                    self.core.suspect(from, Misbehaviour::BadCertificate);
+                }
+                return;
+            }
+            Message::Blocks { .. } | Message::Batches(_) => true,
+            Message::FetchBlocks { .. } | Message::FetchBatches(_) => epoch <= ours,
+            // An epoch that has ended has no more say. Its keys may be anybody's by now.
+            _ => epoch == ours && ours == known,
+        };
+        if is_for_the_core {
+            self.core.handle(now, Event::Message { from, epoch, message });
+        } else if epoch > ours && codec::encoded_len(&message) as u64 <= MESSAGE_WORK {
+            let early = self.early.entry(from).or_default();
+            early.truncate(EARLY_MESSAGES - 1);
+            early.push_front((epoch, message));
+        }
+    }
+
+    /// Returns whether one of them is false, and not merely too far ahead to be checked.
+    fn learn(&mut self, changes: Vec<Arc<EpochChange>>) -> bool {
+        let ReplicaSetup { epochs, keyring, .. } = &mut self.setup;
+        for change in changes {
+            let verify = |certificate: &StateCertificate, committee: &Arc<Committee>| {
+                let verifier = Verifier::new(committee.clone(), keyring(committee).1);
+                verifier.state(certificate).map(drop).map_err(|_| ProofError::BadSignature)
+            };
+            match epochs.extend_with(change.clone(), verify) {
+                Ok(true) => self.actions.push(Action::Append(Record::Epoch(change))),
+                Ok(false) => continue,
+                Err(error) => return error != ProofError::UnknownEpoch,
+            }
+            self.claimants.clear();
+        }
+        false
+    }
+
+    fn ask_for_proofs(&mut self, now: Now) {
+        if self.claimants.is_empty() {
+            return;
+        }
+        if now.ms >= self.ask_ms {
+            self.ask_ms = now.ms + self.setup.config.max_delay_ms / 2 + 1;
+            let to = self.claimants.drain(..PROOF_SOURCES.min(self.claimants.len())).collect();
+            let message = Message::FetchEpochs { after: self.epochs().latest().epoch() };
+            self.actions.push(Action::Send { to, urgency: Urgency::Urgent, message });
+        }
+        self.deadline_ms = self.deadline_ms.min(self.ask_ms);
+    }
+
+    fn serve_proofs(&mut self, from: ValidatorId, after: Epoch) {
+        let subject = Subject::Epochs(self.epochs().page_after(after).to_vec());
+        let (epoch, urgency) = (self.core.epoch(), Urgency::Prompt);
+        self.actions.push(Action::Query(Query { from, epoch, urgency, subject }));
+    }
+
+    /// Rule 9: an epoch begins for us once we hold its proof and the chain before it.
+    fn move_on(&mut self, now: Now) {
+        let epochs = &self.setup.epochs;
+        let restored = self.restoring.take_if(|block| epochs.committee(block.epoch).is_ok());
+        let restored = restored.filter(|block| block.height > self.core.root().height);
+        self.actions.extend(restored.clone().map(Record::Restore).map(Action::Append));
+        let root = restored.unwrap_or_else(|| self.core.root().clone());
+        let height = root.height + 1;
+        if root.epoch == self.core.epoch() && epochs.at(height).epoch() == root.epoch {
+            return;
+        }
+        let root = self.setup.root_after(root);
+        let epoch = root.epoch;
+        self.core.hand_over(self.setup.for_block(height), root);
+        if let [change] = self.setup.epochs.changes_after(Epoch(epoch.0 - 1)) {
+            self.core.let_leader_in(Message::Epochs(vec![change.clone()]));
+        }
+        for (from, early) in std::mem::take(&mut self.early) {
+            for (epoch, message) in early.into_iter().rev() {
+                self.receive(now, from, epoch, message);
+            }
+        }
+        self.deadline_ms = now.ms + 1;
+    }
+}
+
+impl ReplicaSetup {
+    /// For the core that orders the block at `height`.
+    fn for_block(&mut self, height: Height) -> Setup<'_> {
+        let committee = self.epochs.at(height).clone();
+        let (identity, scheme) = (self.keyring)(&committee);
+        let Self { me, config, nonce, .. } = *self;
+        Setup { genesis: &self.genesis, committee, me, identity, scheme, config, nonce }
+    }
+
+    /// The block itself, or if it closed its epoch, what stands for it in the next.
+    fn root_after(&self, block: Block) -> Block {
+        let end = self.epochs.end_of(block.epoch);
+        match end.filter(|end| end.checkpoint.height == block.height) {
+            Some(end) => {
+                let [old, new] = [0, 1].map(|ahead| self.epochs.at(block.height + ahead));
+                opening_block(&block, end, old, new)
+            }
+            None => block,
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The end of an epoch, and what its core passes on to the next one's.
+
+use std::mem;
+
+use tallyrun_protocol::{Block, Epoch, StateCertificate, Urgency, ValidatorId};
+
+use super::{Consensus, Setup};
+use crate::{Message, Now, Recovered, Safety, Verified, safety::startup::Startup};
+
+impl Consensus {
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.committee.epoch()
+    }
+
+    pub(crate) fn root(&self) -> &Block {
+        self.chain.root()
+    }
+
+    /// The certificate of this epoch's last checkpoint, once we have it.
+    pub(crate) fn last_certificate(&self) -> Option<&StateCertificate> {
+        let highest = self.certifier.highest();
+        highest
+            .filter(|it| it.checkpoint.next_epoch.is_some() && it.checkpoint.epoch == self.epoch())
+    }
+
+    /// Takes that certificate from a verified proof.
+    pub(crate) fn conclude(&mut self, certificate: &StateCertificate) {
+        self.observe_state(&Verified::earlier(certificate.clone()));
+    }
+
+    /// A peer of any epoch is alive, and one that says it is ahead is worth asking for history.
+    pub(crate) fn hear(&mut self, from: ValidatorId, epoch: Epoch, now: Now) {
+        self.peers.make_room(from.index() + 1, now.ms);
+        (self.peers[from].heard_ms, self.peers[from].epoch) = (now.ms, epoch);
+    }
+
+    pub(crate) fn is_suspect(&self, peer: ValidatorId) -> bool {
+        self.peers[peer].misbehaviour(self.now.ms).is_some()
+    }
+
+    /// As in any view, whoever enters the first sees to it that the leader can too.
+    pub(crate) fn let_leader_in(&mut self, proof: Message) {
+        self.outbox.send(self.leaders.first().copied(), Urgency::Prompt, proof);
+    }
+
+    /// Becomes the core of a later epoch, which goes on from `root`. Nothing that bears on a vote is
+    /// kept. Our waiting envelopes are, and what we have learnt about the peers and the clock.
+    pub(crate) fn hand_over(&mut self, setup: Setup, root: Block) {
+        let recovered = Recovered {
+            safety: self.startup.may_answer_probes().then(Safety::default),
+            root: Some(root),
+            batches: self.lanes.logged().cloned().collect(),
+            ..Recovered::default()
+        };
+        let old = mem::replace(self, Self::new(setup, recovered, self.now));
+        // Rule 10: if this epoch began after our start, there is nothing of it that we could have forgotten.
+        if let Some(answer_from) = old.startup.answer_from() {
+            self.startup = Startup::afresh(answer_from);
+            self.rules.begin_afresh();
+        }
+        if self.is_validator {
+            old.author.into_envelopes().for_each(|envelope| self.author.submit(envelope));
+        }
+        self.outbox.follow(&old.outbox);
+        self.pacemaker.follow(&old.pacemaker);
+        self.peers.follow(old.peers, self.now.ms);
+        (self.clock, self.limits, self.timeouts_seen) = (old.clock, old.limits, old.timeouts_seen);
+    }
+}

@@ -1,0 +1,161 @@
+//! Who this node is: its seat, its keys in each epoch, and whom it links with.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use tallyrun_consensus::Message;
+use tallyrun_net::{DelayProfile, Delays};
+use tallyrun_protocol::{
+    Committee, EpochChange, EpochRecord, Epochs, Genesis, NEWEST_PROTOCOL, SeatStatus, ValidatorId,
+    ValidatorKeys,
+};
+use tallyrun_store::Reader;
+
+use crate::{Config, KeyFile, setup::genesis_file, sync::epochs};
+
+pub struct Identity {
+    pub genesis: Arc<Genesis>,
+    pub me: ValidatorId,
+    /// The key file, and the same path with `.next` added, for the key that is to replace it.
+    paths: [PathBuf; 2],
+    /// All that those files have held since the start, the first key first.
+    keys: Mutex<Vec<ValidatorKeys>>,
+}
+
+impl Identity {
+    /// Also returns the epochs that had to be learnt to find the seat. That is none for a key of the
+    /// genesis. Any other is looked for in the data folder's epochs, and then in those of the peers.
+    pub fn load(config: &Config) -> Result<(Self, Epochs)> {
+        let (genesis, key) = (genesis_file::read(&config.genesis)?, KeyFile::read(&config.key)?);
+        key.check_fit_for(&genesis)?;
+        let mut epochs = Epochs::new(Arc::new(Committee::new(&genesis)?));
+        let mut identity = Self {
+            genesis: Arc::new(genesis),
+            me: ValidatorId(0),
+            paths: [config.key.clone(), config.key.with_added_extension("next")],
+            keys: Mutex::new(vec![key.validator_keys()?]),
+        };
+        identity.read_keys();
+        if identity.find_seat(&epochs).is_none() {
+            let stored = Reader::inspect_epochs(&config.data, identity.genesis.network());
+            extend(&mut epochs, stored.unwrap_or_default())?;
+        }
+        if identity.find_seat(&epochs).is_none() {
+            epochs::learn_from_peers(config, &mut epochs)?;
+        }
+        let (key, genesis, epoch) =
+            (config.key.display(), config.genesis.display(), epochs.latest().epoch());
+        identity.me = identity.find_seat(&epochs).with_context(|| {
+            format!(
+                "the key {key} is no validator's in {genesis}, and has no seat up to epoch {epoch}, the \
+                 last that a peer could prove; check both files, or have the governors admit it"
+            )
+        })?;
+        Ok((identity, epochs))
+    }
+
+    /// The keys that our seat has in this epoch, if we hold them.
+    pub fn held_for(&self, epoch: &EpochRecord) -> Option<ValidatorKeys> {
+        let seat = epoch.seats.get(self.me.index())?;
+        self.keys.lock().iter().find(|it| it.identity.public() == seat.identity_key).cloned()
+    }
+
+    /// The same after another look at the files, so that a new key needs no restart. Without the
+    /// right keys it gives the first, with which the node can only observe.
+    pub fn keys_for(&self, epoch: &EpochRecord) -> ValidatorKeys {
+        if self.held_for(epoch).is_none() {
+            self.read_keys();
+        }
+        self.held_for(epoch).unwrap_or_else(|| self.keys.lock()[0].clone())
+    }
+
+    /// The links of an epoch. An address in its record takes the place of the config's.
+    pub fn links(&self, config: &Config, epoch: &EpochRecord) -> Result<tallyrun_net::Config> {
+        let (addresses, founders) = (&config.peers.addresses, self.genesis.validators.len());
+        ensure!(
+            addresses.len() == founders,
+            "`peers.addresses` has {} entries; give one for each of the genesis's {founders} validators",
+            addresses.len(),
+        );
+        let development = config.development;
+        ensure!(
+            self.genesis.is_development() || development.delays == DelayProfile::None,
+            "only a development network can have delays; remove `development.delays`"
+        );
+        let own_key = self.keys_for(epoch).identity.public();
+        let roster = epoch.seats.iter().enumerate().map(|(id, seat)| {
+            let address = seat.address.as_ref().or(addresses.get(id))?.clone();
+            // One that was expelled goes on serving those who have not got that far.
+            match id == self.me.index() {
+                true => Some((own_key, address)),
+                false => {
+                    (seat.status != SeatStatus::Vacant).then_some((seat.identity_key, address))
+                }
+            }
+        });
+        Ok(tallyrun_net::Config {
+            network: self.genesis.network(),
+            validators: roster.collect(),
+            max_frame_bytes: Message::max_bytes(epoch.seats.len()),
+            delays: Delays {
+                profile: development.delays,
+                jitter_multiplier: development.jitter_multiplier,
+            },
+            tuning: config.peers.tuning.clone(),
+        })
+    }
+
+    /// What keeps this node from taking its seat in the epoch, if anything does.
+    pub fn trouble(&self, epoch: &EpochRecord) -> Option<String> {
+        let (seat, next) = (epoch.seats.get(self.me.index())?, self.paths[1].display());
+        match seat.status {
+            SeatStatus::Vacant => Some("the governors have expelled this node; stop it".into()),
+            _ => self.held_for(epoch).is_none().then(|| {
+                let key = seat.identity_key;
+                format!("its seat now has the key {key}; put that in {next}, and start it again")
+            }),
+        }
+    }
+
+    fn read_keys(&self) {
+        for path in self.paths.iter().filter(|path| path.exists()) {
+            let read = KeyFile::read(path)
+                .and_then(|file| file.check_fit_for(&self.genesis).and(file.validator_keys()));
+            let mut held = self.keys.lock();
+            match read {
+                Ok(new) if held.iter().any(|it| it.identity.public() == new.identity.public()) => {}
+                Ok(new) => held.push(new),
+                Err(error) => tracing::error!("{error:#}"),
+            }
+        }
+    }
+
+    fn find_seat(&self, epochs: &Epochs) -> Option<ValidatorId> {
+        let held = Vec::from_iter(self.keys.lock().iter().map(|keys| keys.identity.public()));
+        let mut seats = epochs.committees().iter().flat_map(|it| it.record().occupied());
+        seats.find(|(_, seat)| held.contains(&seat.identity_key)).map(|(id, _)| id)
+    }
+}
+
+/// For the changes that a data folder holds.
+pub fn extend(epochs: &mut Epochs, stored: Vec<Arc<EpochChange>>) -> Result<()> {
+    for change in stored {
+        let epoch = change.next.epoch;
+        epochs.extend(change).with_context(|| {
+            format!("the stored proof of epoch {epoch} is false; start with an empty data folder")
+        })?;
+    }
+    Ok(())
+}
+
+/// A node that does not know an epoch's rules must sign nothing in it.
+pub fn check_protocol(&EpochRecord { epoch, protocol, .. }: &EpochRecord) -> Result<()> {
+    if protocol > NEWEST_PROTOCOL {
+        bail!(
+            "the network uses protocol version {protocol} in epoch {epoch}, and this software supports \
+             only up to {NEWEST_PROTOCOL}; install a newer release, and start it on the same data folder"
+        );
+    }
+    Ok(())
+}

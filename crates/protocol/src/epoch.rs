@@ -1,0 +1,104 @@
+//! An epoch: a run of blocks with one set of validators, parameters and protocol version.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, Epoch, Genesis, Identify, Parameters, PublicKey, StateCertificate, ValidatorId, bls,
+};
+
+/// The version of the protocol with which a network begins.
+pub const FIRST_PROTOCOL: u32 = 1;
+/// The highest version that this software can take part in.
+pub const NEWEST_PROTOCOL: u32 = 1;
+
+/// All that is fixed for the length of one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EpochRecord {
+    pub epoch: Epoch,
+    pub protocol: u32,
+    pub parameters: Parameters,
+    /// A validator's id is its place here. Seats are only ever added, so an id keeps its meaning.
+    pub seats: Vec<Seat>,
+}
+
+/// The place of one validator or observer, present or past.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Seat {
+    pub name: String,
+    pub identity_key: PublicKey,
+    pub voting_key: bls::PublicKey,
+    /// The `host:port` of its links. The genesis names none, and leaves that to each one's config.
+    pub address: Option<String>,
+    pub status: SeatStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SeatStatus {
+    /// A validator: it votes, and has a lane.
+    Voting,
+    /// It is sent the chain, verifies it and serves it, but its signature counts for nothing.
+    Observing,
+    /// Its holder was expelled, and has no links any more.
+    Vacant,
+}
+
+/// The proof that an epoch has ended, and of what the next one is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EpochChange {
+    /// For the last checkpoint of the epoch that ends, by that epoch's validators.
+    pub certificate: StateCertificate,
+    /// That checkpoint names this record by its id.
+    pub next: EpochRecord,
+}
+
+impl Identify for EpochRecord {
+    fn identify(&self) -> Digest {
+        Digest::of("epoch", self)
+    }
+}
+
+impl EpochRecord {
+    pub fn first(genesis: &Genesis) -> Self {
+        let seats = genesis.validators.iter().map(|validator| Seat {
+            name: validator.name.clone(),
+            identity_key: validator.identity_key,
+            voting_key: validator.voting_key,
+            address: None,
+            status: SeatStatus::Voting,
+        });
+        let Genesis { epoch, parameters, .. } = *genesis;
+        Self { epoch, protocol: FIRST_PROTOCOL, parameters, seats: seats.collect() }
+    }
+
+    /// The seats that are not vacant.
+    pub fn occupied(&self) -> impl Iterator<Item = (ValidatorId, &Seat)> + Clone {
+        (0..).map(ValidatorId).zip(&self.seats).filter(|(_, it)| it.status != SeatStatus::Vacant)
+    }
+
+    pub fn validators(&self) -> impl Iterator<Item = (ValidatorId, &Seat)> + Clone {
+        self.occupied().filter(|(_, seat)| seat.status == SeatStatus::Voting)
+    }
+
+    /// How many validators may crash or lie: f.
+    pub fn max_faulty(&self) -> usize {
+        self.validators().count().saturating_sub(1) / 3
+    }
+
+    /// Whether going on to `next` replaces little enough, which is at most f of either epoch's
+    /// validators, or one. Then an honest validator that holds the whole chain stays as it is, and the
+    /// network survives even if none of the newcomers turns up.
+    pub fn may_precede(&self, next: &Self) -> bool {
+        let mostly_stays = |these: &Self, those: &Self| {
+            let validators = these.validators();
+            let replaced =
+                validators.filter(|&(id, seat)| those.seats.get(id.index()) != Some(seat));
+            replaced.count() <= these.max_faulty().max(1)
+        };
+        mostly_stays(self, next) && mostly_stays(next, self)
+    }
+}

@@ -1,0 +1,137 @@
+//! The epochs of a network, each proven by the one before, from the genesis on.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use crate::{
+    Checkpoint, Committee, Epoch, EpochChange, ExpiryStatement, Height, Identify, ProofError,
+    StateCertificate, codec,
+};
+
+/// Changes are sent in pages of about this size.
+const PAGE_BYTES: usize = 256 << 10;
+
+/// Copies share their memory.
+#[derive(Clone, Debug)]
+pub struct Epochs {
+    committees: Vec<Arc<Committee>>,
+    /// For each committee but the last, the change that ended its epoch.
+    changes: Vec<Arc<EpochChange>>,
+}
+
+impl Epochs {
+    /// `first` is the committee of the genesis.
+    pub fn new(first: Arc<Committee>) -> Self {
+        Self { committees: vec![first], changes: Vec::new() }
+    }
+
+    /// The committee of the last epoch that is known here. Others may know later ones.
+    pub fn latest(&self) -> &Arc<Committee> {
+        self.committees.last().expect("the genesis is always there")
+    }
+
+    /// Oldest first.
+    pub fn committees(&self) -> &[Arc<Committee>] {
+        &self.committees
+    }
+
+    pub fn committee(&self, epoch: Epoch) -> Result<&Arc<Committee>, ProofError> {
+        self.place(epoch).and_then(|at| self.committees.get(at)).ok_or(ProofError::UnknownEpoch)
+    }
+
+    /// The committee that orders the block at `height`, unless its epoch has ended unknown to us.
+    pub fn at(&self, height: Height) -> &Arc<Committee> {
+        &self.committees
+            [self.changes.partition_point(|it| it.certificate.checkpoint.height < height)]
+    }
+
+    /// The changes that lead from `epoch` to the latest, in order.
+    pub fn changes_after(&self, epoch: Epoch) -> &[Arc<EpochChange>] {
+        self.changes.get(self.place(epoch).unwrap_or(0)..).unwrap_or_default()
+    }
+
+    /// As many of those as one message takes, and at least one if there is any.
+    pub fn page_after(&self, epoch: Epoch) -> &[Arc<EpochChange>] {
+        let (changes, mut bytes) = (self.changes_after(epoch), 0);
+        let overflows = |change| {
+            bytes += codec::encoded_len(change);
+            bytes > PAGE_BYTES
+        };
+        &changes[..changes.iter().position(overflows).map_or(changes.len(), |at| at.max(1))]
+    }
+
+    /// The certificate of an epoch's last checkpoint, if it is known to have ended.
+    pub fn end_of(&self, epoch: Epoch) -> Option<&StateCertificate> {
+        Some(&self.changes.get(self.place(epoch)?)?.certificate)
+    }
+
+    /// Verifies the change that ends the latest epoch. Returns false for one that ends an earlier
+    /// epoch, which is ignored: whatever retired keys sign, they cannot replace a known change.
+    pub fn extend(&mut self, change: Arc<EpochChange>) -> Result<bool, ProofError> {
+        self.extend_with(change, |certificate, committee| certificate.verify(committee))
+    }
+
+    /// The same for a caller that checks the certificate's signature in its own way.
+    pub fn extend_with(
+        &mut self,
+        change: Arc<EpochChange>,
+        verify: impl FnOnce(&StateCertificate, &Arc<Committee>) -> Result<(), ProofError>,
+    ) -> Result<bool, ProofError> {
+        let (latest, EpochChange { certificate, next }) = (self.latest(), &*change);
+        let last = &certificate.checkpoint;
+        if last.epoch < latest.epoch() {
+            return Ok(false);
+        }
+        if last.next_epoch != Some(next.identify()) || next.epoch != last.epoch + 1 {
+            return Err(ProofError::WrongSubject);
+        }
+        self.responsible_for(last)?;
+        verify(certificate, latest)?;
+        self.committees.push(Arc::new(latest.followed_by(next.clone())?));
+        self.changes.push(change);
+        Ok(true)
+    }
+
+    /// A committee can certify only the heights of its own epoch.
+    pub fn verify(&self, certificate: &StateCertificate) -> Result<(), ProofError> {
+        certificate.verify(self.responsible_for(&certificate.checkpoint)?)
+    }
+
+    /// All of [`Self::verify`] but the signature. A caller that remembers good signatures must still
+    /// ask this each time, since it may have learnt of a change meanwhile.
+    pub fn responsible_for(&self, checkpoint: &Checkpoint) -> Result<&Committee, ProofError> {
+        let committee = self.committee(checkpoint.epoch)?;
+        if self.at(checkpoint.height).epoch() != checkpoint.epoch {
+            return Err(ProofError::WrongEpoch);
+        }
+        Ok(committee)
+    }
+
+    /// One validator's statement. It takes f+1 from the committee that is returned, and a committee
+    /// can speak only of the windows that closed before its epoch ended.
+    pub fn verify_expiry(&self, statement: &ExpiryStatement) -> Result<&Committee, ProofError> {
+        let committee = self.committee(statement.epoch)?;
+        if self.end_of(statement.epoch).is_some_and(|end| end.checkpoint.time <= statement.expiry) {
+            return Err(ProofError::WrongEpoch);
+        }
+        statement.is_authentic(committee).then_some(&**committee).ok_or(ProofError::BadSignature)
+    }
+
+    /// Whether these are statements on one envelope by f+1 validators of one epoch. The caller must
+    /// still see that it is the envelope, and the expiry, that it asked about.
+    pub fn verify_expired(&self, statements: &[ExpiryStatement]) -> Result<(), ProofError> {
+        let subject = |it: &ExpiryStatement| (it.epoch, it.envelope, it.expiry);
+        let first = statements.first().ok_or(ProofError::TooFewSigners)?;
+        if statements.iter().any(|it| subject(it) != subject(first)) {
+            return Err(ProofError::WrongSubject);
+        }
+        let signers = BTreeSet::from_iter(statements.iter().map(|it| it.validator));
+        if signers.len() <= self.committee(first.epoch)?.max_faulty() {
+            return Err(ProofError::TooFewSigners);
+        }
+        statements.iter().try_for_each(|it| self.verify_expiry(it).map(drop))
+    }
+
+    fn place(&self, epoch: Epoch) -> Option<usize> {
+        epoch.0.checked_sub(self.committees[0].epoch().0)?.try_into().ok()
+    }
+}

@@ -1,0 +1,93 @@
+//! How the next epoch is made to differ from this one.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, KeyUse, Malformed, Parameters, ProvenKey, ValidatorId, ValidatorKeys, bls};
+
+/// What the governors can change. It takes effect when the next epoch begins, a second or two later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Reconfiguration {
+    /// Creates a seat. Every newcomer begins as an observer, so that it can catch up before it counts.
+    AdmitObserver { name: String, credentials: Box<Credentials> },
+    /// The observers in `add` become validators, and the validators in `remove` become observers.
+    ChangeValidators { add: Vec<ValidatorId>, remove: Vec<ValidatorId> },
+    /// Vacates the seat of a validator or an observer for good, as when its key is lost or stolen.
+    Expel { validator: ValidatorId },
+    /// The horizon must stay as it is, because every proof of expiry depends on it.
+    SetParameters { parameters: Parameters },
+    /// To the next version, which a quorum must have declared that it supports.
+    RaiseProtocol { protocol: u32 },
+}
+
+/// A validator's public keys with their proofs of possession, and where it can be reached.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Credentials {
+    /// Its proof also covers the voting key and the seat.
+    pub identity: ProvenKey,
+    pub voting_key: bls::PublicKey,
+    pub possession: bls::Signature,
+    /// `host:port`. Without one, a validator keeps the address that it has.
+    pub address: Option<String>,
+}
+
+impl Reconfiguration {
+    pub const MAX_NAME_BYTES: usize = 64;
+
+    pub(crate) fn check(&self) -> Result<(), Malformed> {
+        match self {
+            Self::AdmitObserver { name, .. } if !is_word(name, Self::MAX_NAME_BYTES) => {
+                Err(Malformed::Name)
+            }
+            Self::AdmitObserver { credentials, .. } => {
+                credentials.address.as_ref().ok_or(Malformed::Address).and(credentials.check())
+            }
+            Self::ChangeValidators { add, remove } => {
+                let mut named = [&add[..], remove].concat();
+                named.sort_unstable();
+                let distinct = !named.is_empty() && named.is_sorted_by(|a, b| a < b);
+                distinct.then_some(()).ok_or(Malformed::Validators)
+            }
+            Self::Expel { .. } | Self::SetParameters { .. } | Self::RaiseProtocol { .. } => Ok(()),
+        }
+    }
+}
+
+impl Credentials {
+    pub const MAX_ADDRESS_BYTES: usize = 260;
+
+    /// For the seat `validator`, or without one for a newcomer.
+    pub fn new(
+        network: Digest,
+        validator: Option<ValidatorId>,
+        keys: &ValidatorKeys,
+        address: Option<String>,
+    ) -> Self {
+        let voting_key = keys.voting.public();
+        let usage = KeyUse::Validator { validator, voting_key };
+        let identity = ProvenKey::new(network, usage, &keys.identity);
+        Self { identity, voting_key, possession: keys.voting.prove_possession(), address }
+    }
+
+    /// The identity key, and what its proof must say.
+    pub fn new_key(&self, validator: Option<ValidatorId>) -> (&ProvenKey, KeyUse) {
+        (&self.identity, KeyUse::Validator { validator, voting_key: self.voting_key })
+    }
+
+    pub fn check(&self) -> Result<(), Malformed> {
+        let is_address = |address: &str| {
+            let (host, port) = address.rsplit_once(':').unwrap_or_default();
+            is_word(address, Self::MAX_ADDRESS_BYTES)
+                && !host.is_empty()
+                && port.parse::<u16>().is_ok()
+        };
+        self.address.as_deref().is_none_or(is_address).then_some(()).ok_or(Malformed::Address)
+    }
+}
+
+/// Names and addresses end up in logs and on terminals.
+fn is_word(text: &str, max_bytes: usize) -> bool {
+    (1..=max_bytes).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_graphic())
+}

@@ -1,0 +1,219 @@
+//! How changes to the validators are decided, refused and put into effect.
+
+use tallyrun_protocol::Outcome::*;
+use tallyrun_protocol::development::validator_keys;
+use tallyrun_protocol::*;
+
+use crate::chain::{Chain, START, governor, key, propose};
+
+fn network(validators: u16) -> Chain {
+    Chain::begin(development::genesis(validators, 100, START), 1)
+}
+
+fn credentials(chain: &Chain, seat: Option<u16>, keys: u16) -> Box<Credentials> {
+    let (keys, address) = (validator_keys(ValidatorId(keys)), Some("example.org:7640".into()));
+    Box::new(Credentials::new(chain.genesis.network(), seat.map(ValidatorId), &keys, address))
+}
+
+fn admit(chain: &Chain, keys: u16) -> Reconfiguration {
+    let credentials = credentials(chain, None, keys);
+    Reconfiguration::AdmitObserver { name: format!("newcomer-{keys}"), credentials }
+}
+
+fn exchange(add: &[u16], remove: &[u16]) -> Reconfiguration {
+    let ids = |ids: &[u16]| ids.iter().copied().map(ValidatorId).collect();
+    Reconfiguration::ChangeValidators { add: ids(add), remove: ids(remove) }
+}
+
+fn expel(validator: u16) -> Reconfiguration {
+    Reconfiguration::Expel { validator: ValidatorId(validator) }
+}
+
+/// Also checks that a failure leaves the next epoch as it was.
+fn run(chain: &mut Chain, signer: PublicKey, transaction: Transaction) -> Outcome {
+    let before = chain.state.registry().draft_epoch().cloned();
+    let outcome = chain.run(&[signer], &[transaction]).outcomes[0];
+    assert!(!outcome.is_failure() || chain.state.registry().draft_epoch() == before.as_ref());
+    outcome
+}
+
+fn decide(chain: &mut Chain, change: Reconfiguration) -> Outcome {
+    run(chain, governor(), propose(Decision::Reconfigure { change }))
+}
+
+fn identity(keys: u16) -> PublicKey {
+    validator_keys(ValidatorId(keys)).identity.public()
+}
+
+fn replace(chain: &mut Chain, seat: u16, signer: PublicKey, keys: u16) -> Outcome {
+    let (validator, credentials) = (ValidatorId(seat), credentials(chain, Some(seat), keys));
+    run(chain, signer, Transaction::ReplaceCredentials { validator, credentials })
+}
+
+fn declare(chain: &mut Chain, seat: u16, protocol: u32) {
+    let declaration = Transaction::DeclareProtocol { validator: ValidatorId(seat), protocol };
+    assert_eq!(run(chain, identity(seat), declaration), Settled);
+}
+
+/// Executes a block that carries a certificate for the last checkpoint, as ordering would.
+fn close(chain: &mut Chain) -> Checkpoint {
+    chain.wait(1_000);
+    let checkpoint = chain.state.checkpoint();
+    assert!(checkpoint.ending && checkpoint.next_epoch.is_none());
+    let quorum = Aggregate { signers: Signers::default(), signature: bls::Signature([0; 96]) };
+    let certificate = Some(StateCertificate { checkpoint, quorum });
+    let block = Block::new(BlockBody { certificate, ..BlockBody::clone(&chain.block_after(1)) });
+    chain.state.execute(&block, &[], [], &chain.executor).checkpoint
+}
+
+fn validators(chain: &Chain) -> Vec<u16> {
+    chain.state.registry().epoch().validators().map(|(id, _)| id.0).collect()
+}
+
+#[test]
+fn a_change_waits_for_the_closing_block_whose_checkpoint_names_the_next_epoch() {
+    let mut chain = network(4);
+    let change = admit(&chain, 4);
+    let result = chain.run(&[governor()], &[propose(Decision::Reconfigure { change })]);
+    assert_eq!((result.outcomes[0], result.created), (Settled, vec![4]));
+    assert!(!chain.state.checkpoint().ending, "lanes get time to drain");
+    assert_eq!(decide(&mut chain, exchange(&[4], &[])), UnknownValidator, "it must observe first");
+
+    let last = close(&mut chain);
+    let next = chain.state.registry().epoch().clone();
+    assert_eq!((last.epoch, last.next_epoch, next.epoch), (Epoch(0), Some(next.id()), Epoch(1)));
+    assert_eq!(validators(&chain), [0, 1, 2, 3]);
+    chain.wait(5_000);
+    let Checkpoint { epoch, ending, next_epoch, .. } = chain.state.checkpoint();
+    assert_eq!((epoch, ending, next_epoch), (Epoch(1), false, None));
+
+    assert_eq!(decide(&mut chain, exchange(&[4], &[1])), Settled);
+    assert_eq!(validators(&chain), [0, 1, 2, 3]);
+    close(&mut chain);
+    assert_eq!(validators(&chain), [0, 2, 3, 4]);
+}
+
+#[test]
+fn all_changes_of_one_epoch_together_replace_at_most_f() {
+    let mut chain = network(7);
+    assert_eq!(decide(&mut chain, exchange(&[], &[0, 1, 2])), TooManyChanges);
+    assert_eq!(replace(&mut chain, 0, identity(0), 10), Settled);
+    assert_eq!(decide(&mut chain, expel(1)), Settled);
+    assert_eq!(decide(&mut chain, exchange(&[], &[2])), TooManyChanges);
+    assert_eq!(replace(&mut chain, 3, identity(3), 11), TooManyChanges);
+    close(&mut chain);
+    assert_eq!(decide(&mut chain, exchange(&[], &[2])), Settled);
+
+    assert_eq!(decide(&mut network(1), expel(0)), TooManyChanges, "somebody must be left");
+}
+
+#[test]
+fn a_newcomer_needs_a_name_and_keys_of_its_own_and_proof_that_it_holds_them() {
+    let mut chain = network(4);
+    let Reconfiguration::AdmitObserver { name, credentials: good } = admit(&chain, 4) else {
+        unreachable!()
+    };
+    let other = credentials(&chain, None, 0);
+    let party = ProvenKey { key: key(0), ..good.identity };
+    for (name, credentials, expected) in [
+        ("validator-2", (*good).clone(), NameInUse),
+        (&name, Credentials { possession: other.possession, ..(*good).clone() }, BadPossession),
+        (&name, Credentials { identity: good.identity, ..(*other).clone() }, KeyInUse),
+        (&name, Credentials { identity: other.identity, ..(*good).clone() }, KeyInUse),
+        (&name, Credentials { identity: party, ..(*good).clone() }, KeyInUse),
+    ] {
+        let (name, credentials) = (name.into(), credentials.into());
+        let change = Reconfiguration::AdmitObserver { name, credentials };
+        assert_eq!(decide(&mut chain, change), expected);
+    }
+    let change = Decision::Reconfigure { change: admit(&chain, 4) };
+    assert_eq!(run(&mut chain, identity(0), propose(change)), Unauthorized);
+}
+
+#[test]
+fn a_malformed_change_cannot_even_be_signed() {
+    let chain = network(1);
+    let with = |name: &str, address: Option<&str>| {
+        let mut credentials = credentials(&chain, None, 4);
+        credentials.address = address.map(String::from);
+        Reconfiguration::AdmitObserver { name: name.into(), credentials }
+    };
+    for (change, expected) in [
+        (with("a\nb", Some("host:1")), Malformed::Name),
+        (with("a", None), Malformed::Address),
+        (with("a", Some("host")), Malformed::Address),
+        (exchange(&[], &[]), Malformed::Validators),
+        (exchange(&[1], &[1]), Malformed::Validators),
+    ] {
+        assert_eq!(propose(Decision::Reconfigure { change }).check(), Err(expected));
+    }
+}
+
+#[test]
+fn only_its_present_key_replaces_a_validators_credentials_and_only_once_an_hour() {
+    let mut chain = network(4);
+    assert_eq!(replace(&mut chain, 0, identity(1), 10), Unauthorized);
+    assert_eq!(replace(&mut chain, 0, identity(0), 1), KeyInUse);
+    assert_eq!(replace(&mut chain, 0, identity(0), 10), Settled);
+    assert_eq!(replace(&mut chain, 0, identity(10), 11), Unauthorized);
+    close(&mut chain);
+    assert!(!chain.state.registry().knows(&identity(0)));
+    assert_eq!(replace(&mut chain, 0, identity(10), 11), TooSoon);
+    chain.wait(3_600_000);
+    assert_eq!(replace(&mut chain, 0, identity(10), 11), Settled);
+}
+
+#[test]
+fn an_expelled_validator_has_no_say_and_its_keys_never_return() {
+    let mut chain = network(4);
+    assert_eq!(decide(&mut chain, expel(3)), Settled);
+    assert_eq!(replace(&mut chain, 3, identity(3), 10), UnknownValidator);
+    close(&mut chain);
+    assert!(!chain.state.registry().knows(&identity(3)));
+    assert_eq!(decide(&mut chain, exchange(&[3], &[])), UnknownValidator);
+    let again = admit(&chain, 3);
+    assert_eq!(decide(&mut chain, again), KeyInUse);
+}
+
+#[test]
+fn the_protocol_rises_by_one_and_only_while_a_quorum_supports_it() {
+    let mut chain = network(4);
+    let raise = |protocol| Reconfiguration::RaiseProtocol { protocol };
+    let next = chain.state.registry().epoch().protocol + 1;
+    (0..3).for_each(|seat| declare(&mut chain, seat, next + 1));
+    assert_eq!(decide(&mut chain, raise(next + 1)), UnsupportedProtocol);
+    declare(&mut chain, 2, next - 1);
+    assert_eq!(decide(&mut chain, raise(next)), UnsupportedProtocol, "one has gone back");
+    declare(&mut chain, 3, next);
+    assert_eq!(decide(&mut chain, raise(next)), Settled);
+    assert_eq!(decide(&mut chain, expel(0)), UnsupportedProtocol, "its support is needed");
+    close(&mut chain);
+    assert_eq!(chain.state.registry().epoch().protocol, next);
+}
+
+#[test]
+fn parameters_must_let_the_network_go_on_and_keep_the_horizon() {
+    let mut chain = network(4);
+    let (old, set) =
+        (chain.genesis.parameters, |it| Reconfiguration::SetParameters { parameters: it });
+    for unsound in [
+        Parameters { max_block_work: 1_000, ..old },
+        Parameters { max_lane_work: u64::MAX, ..old },
+        Parameters { horizon_ms: old.horizon_ms / 2, ..old },
+    ] {
+        assert_eq!(decide(&mut chain, set(unsound)), UnsoundParameters);
+    }
+    let new = Parameters { max_block_work: 1 << 20, ..old };
+    assert_eq!(decide(&mut chain, set(new)), Settled);
+    close(&mut chain);
+    assert_eq!(chain.state.registry().epoch().parameters, new);
+}
+
+#[test]
+fn a_change_in_a_group_that_fails_is_taken_back() {
+    let mut chain = network(4);
+    let changes = [expel(0), expel(1)].map(|change| propose(Decision::Reconfigure { change }));
+    let envelope = chain.envelope(&[governor()], &changes, true);
+    assert_eq!(chain.execute(&[envelope]).results[0].outcomes, [LinkedFailure, TooManyChanges]);
+    assert_eq!(chain.state.registry().draft_epoch(), None);
+}
