@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use crate::config::{Config, Roster};
 use crate::intake;
 use crate::outbox::Outbox;
-use crate::status::LinkStatus;
+use crate::status::{Backlog, LinkStatus};
 
 /// A peer with this much in the inbox is not read until the receiver has taken it.
 const INBOX_BYTES_PER_PEER: usize = 2 << 20;
@@ -50,7 +50,7 @@ pub(crate) struct Exchange {
     /// Packets that belonged to no connection and began none.
     pub stray_packets: u64,
     /// As last measured.
-    pub backlog: Duration,
+    pub backlog: Backlog,
     /// What the hub is to go on with.
     pub update: Option<(Config, SecretKey)>,
     lazy_wait: Duration,
@@ -64,7 +64,7 @@ impl Exchange {
         Self {
             peers: (0..validators).map(|_| Peer::default()).collect(),
             stray_packets: 0,
-            backlog: Duration::ZERO,
+            backlog: Backlog::default(),
             update: None,
             lazy_wait,
             turns: vec![None; validators],
@@ -115,14 +115,10 @@ impl Exchange {
     }
 
     pub fn measure_backlog(&mut self) {
-        let wait = |Peer { outbox, status, .. }: &Peer| {
-            let bytes = if status.connected { outbox.live_bytes() as u64 } else { 0 };
-            (bytes * 1_000_000).checked_div(status.bytes_per_second).unwrap_or(0)
-        };
-        let mut waits: Vec<_> = self.peers.iter().map(wait).collect();
-        let faulty = (waits.len() - 1) / 3;
-        self.backlog =
-            Duration::from_micros(*waits.select_nth_unstable_by(faulty, |a, b| b.cmp(a)).1);
+        let up = self.peers.iter().filter(|it| it.status.connected);
+        let links = up.map(|it| (it.outbox.live_bytes() as u64, it.status.bytes_per_second));
+        let seated = self.peers.iter().filter(|it| !it.vacant).count();
+        self.backlog = Backlog::of(links, seated.saturating_sub(1) / 3);
     }
 
     pub fn deliver(&mut self, from: ValidatorId, frame: Bytes) {

@@ -1,7 +1,7 @@
 //! What the rest of a validator holds: the two ends of its links.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tallyrun_protocol::{SecretKey, Urgency, ValidatorId};
@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use crate::config::{Config, MAX_FRAME_BYTES};
 use crate::delay::Delays;
 use crate::exchange::Shared;
-use crate::status::LinkStatus;
+use crate::status::{Backlog, LinkStatus, sending_time};
 
 /// Sends frames from any thread, and never blocks. On the runtime's own thread it costs no system
 /// call, and all that a task sends before it yields shares its packets to each peer.
@@ -69,6 +69,10 @@ impl Sender {
                     frames_sent: peer.outbox.frames_sent,
                     frames_dropped: peer.outbox.frames_dropped,
                     queued_bytes: peer.outbox.queued_bytes() as u64,
+                    wait: sending_time(
+                        peer.outbox.live_bytes() as u64,
+                        peer.status.bytes_per_second,
+                    ),
                     round_trip: (peer.status.round_trip)
                         .map(|real| real + self.delays.round_trip(self.shared.me, id)),
                     ..peer.status
@@ -78,9 +82,7 @@ impl Sender {
             .collect()
     }
 
-    /// How long a frame that is not urgent would now wait before it had left for two thirds of the
-    /// peers. The slowest third does not count, since faulty peers can be as slow as they like.
-    pub fn backlog(&self) -> Duration {
+    pub fn backlog(&self) -> Backlog {
         self.shared.exchange.lock().backlog
     }
 

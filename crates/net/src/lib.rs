@@ -31,7 +31,7 @@ pub use delay::{DelayProfile, Delays};
 pub use handles::{BlackHoles, Receiver, Sender};
 pub use network::{Error, Network};
 pub use quic::WIRE_VERSION;
-pub use status::{LinkStatus, Slowdown, Trouble};
+pub use status::{Backlog, LinkStatus, Slowdown, Trouble};
 pub use token_bucket::TokenBucket;
 
 /// What reads a peer's datagrams, for the fuzzer.

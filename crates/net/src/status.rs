@@ -46,6 +46,43 @@ pub struct LinkStatus {
     pub throttled: u64,
     /// Bytes waiting to be sent, with a fixed overhead for each frame.
     pub queued_bytes: u64,
+    /// How long a prompt frame would wait behind those.
+    pub wait: Duration,
+}
+
+/// How well a validator's links keep up with what it sends to everybody. The slowest third of the
+/// peers does not count, since faulty ones can be as slow as they like.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    /// How long a frame that is not urgent would now wait before it had left.
+    pub wait: Duration,
+    /// Zero while too few links have been measured.
+    pub bytes_per_second: u64,
+}
+
+impl Backlog {
+    /// From each link's waiting bytes and its rate.
+    pub(crate) fn of(links: impl Iterator<Item = (u64, u64)>, faulty: usize) -> Self {
+        let measured = links.filter(|&(_, rate)| rate > 0);
+        let (mut waits, mut rates): (Vec<_>, Vec<_>) =
+            measured.map(|(bytes, rate)| (sending_time(bytes, rate), rate)).unzip();
+        if rates.len() <= faulty {
+            return Self::default();
+        }
+        let wait = *waits.select_nth_unstable_by(faulty, |a, b| b.cmp(a)).1;
+        let bytes_per_second = *rates.select_nth_unstable(faulty).1;
+        Self { wait, bytes_per_second }
+    }
+
+    /// How long it takes to send so many bytes more.
+    pub fn time_for(&self, bytes: u64) -> Duration {
+        sending_time(bytes, self.bytes_per_second)
+    }
+}
+
+/// A rate of zero is one that has not been measured, and holds up nothing.
+pub(crate) fn sending_time(bytes: u64, bytes_per_second: u64) -> Duration {
+    Duration::from_micros((bytes * 1_000_000).checked_div(bytes_per_second).unwrap_or(0))
 }
 
 /// Why a link lowered its rate.

@@ -137,7 +137,7 @@ impl Channel {
     ) -> Option<Bytes> {
         let debt = self.rate.debt(now);
         let mut datagram = Writer::new(self.meter.stamp(now), capacity);
-        let (loss, parcel_bytes) = (self.rate.random_loss(), self.rate.burst_bytes());
+        let (loss, parcel_bytes) = (self.rate.random_loss(), self.rate.parcel_bytes());
         if debt.is_none_or(|debt| debt <= URGENT_OVERDRAFT) {
             self.outgoing.fill(Class::Urgent, &mut datagram, outbox, loss, parcel_bytes, now);
         }

@@ -23,11 +23,14 @@ const FIRST_RATE_OF_ONE: f64 = 12.5e6;
 const LEAST_RATE: f64 = 16e3;
 /// This much of the rate may leave at once.
 const BURST: Duration = Duration::from_millis(16);
+/// Frames that have piled up are packed together for this much of the rate.
+const PARCEL_TIME: Duration = Duration::from_millis(100);
 
 /// A queue counts from this length, which jitter does not reach.
 const LONG_QUEUE: Duration = Duration::from_millis(30);
-/// A link that has no more than this in a queue is not its cause, and cannot shorten it.
-const FAIR_QUEUE_BYTES: f64 = 3e3;
+/// A validator's links may together keep this much in any queue, as one modest TCP flow does. Flows
+/// that yield only to loss keep a queue up for ever, and would otherwise get the whole line.
+const FAIR_QUEUE_BYTES: f64 = 48e3;
 /// Loss is judged over at least this many packets. It is heavy above a share and a few packets.
 const LOSS_SAMPLE: u64 = 64;
 const HEAVY_LOSS: f64 = 0.02;
@@ -37,13 +40,15 @@ const UNLUCKY_PACKETS: f64 = 4.0;
 const SLOWDOWN: f64 = 0.8;
 const DELIVERY_REPORTS: usize = 5;
 /// After a slowdown, the fourth root of the rate grows by this much times the square of the seconds
-/// since. A link of 100 kB/s is back where it was in 2.2 s. The square keeps it gentle near the rate
+/// since. A link of 100 kB/s is back where it was in 1.8 s. The square keeps it gentle near the rate
 /// that was too much, and the root lets slow links gain on fast ones until they share evenly.
-const RECOVERY: f64 = 0.2;
+const RECOVERY: f64 = 0.3;
 
 pub(super) struct Rate {
     bytes_per_second: f64,
     first: f64,
+    /// This link's part of [`FAIR_QUEUE_BYTES`].
+    fair_queue_bytes: f64,
     /// Counts the time that packets take at the rate, so that the rate can change.
     pacer: TokenBucket,
     /// The spans and bytes of the last reports.
@@ -69,6 +74,7 @@ impl Rate {
         Self {
             bytes_per_second: first,
             first,
+            fair_queue_bytes: FAIR_QUEUE_BYTES / validators as f64,
             pacer: TokenBucket::new(nanoseconds, BURST, now),
             deliveries: VecDeque::new(),
             slowed: None,
@@ -87,6 +93,11 @@ impl Rate {
 
     pub fn burst_bytes(&self) -> usize {
         ((self.bytes_per_second * BURST.as_secs_f64()) as usize).max(2 << 10)
+    }
+
+    /// How long a parcel of several frames may be. A short one needs much parity for its bytes.
+    pub fn parcel_bytes(&self) -> usize {
+        (self.bytes_per_second * PARCEL_TIME.as_secs_f64()) as usize
     }
 
     /// The share of packets that the path loses while it has no queue. Parity follows this and not
@@ -113,15 +124,18 @@ impl Rate {
             return None;
         }
         let (heavy_loss, queue_floor) = (self.judge_loss(feedback), self.judge_queue(feedback));
+        let fair = self.fair_queue_bytes / feedback.queueing.max(LONG_QUEUE).as_secs_f64();
         let (reason, floor) = if heavy_loss {
             (Slowdown::Loss, LEAST_RATE)
         } else if feedback.marked > 0 {
             (Slowdown::Marks, LEAST_RATE)
-        } else if let Some(floor) = queue_floor {
-            (Slowdown::Queue, floor)
+        } else if let Some(floor) = queue_floor.filter(|_| self.bytes_per_second > fair) {
+            (Slowdown::Queue, floor.max(fair))
         } else {
-            if self.long_queue.is_none() && !self.lost_heavily {
-                self.speed_up(feedback.span);
+            // Never far beyond what was seen to get through, except back to the first rate.
+            let free = self.first.max(2.0 * self.delivered());
+            if !self.lost_heavily {
+                self.speed_up(feedback.span, if self.long_queue.is_some() { fair } else { free });
             }
             return None;
         };
@@ -140,8 +154,8 @@ impl Rate {
         bytes / span.as_secs_f64().max(1e-3)
     }
 
-    /// Whether loss was heavy in two samples running. Once is a burst or an outage, which is over
-    /// by the time that we hear of it.
+    /// Whether loss is heavy and comes from a full path: there is a queue, or it was heavy in the
+    /// sample before too. Otherwise it is a burst or an outage, and over by the time that we hear of it.
     fn judge_loss(&mut self, feedback: &Feedback) -> bool {
         self.sample.0 += u64::from(feedback.received) + u64::from(feedback.lost);
         self.sample.1 += u64::from(feedback.lost);
@@ -154,7 +168,8 @@ impl Rate {
             self.random_loss += (lost / packets - self.random_loss) / 16.0;
         }
         self.sample = (0, 0);
-        std::mem::replace(&mut self.lost_heavily, heavy) && heavy
+        let again = std::mem::replace(&mut self.lost_heavily, heavy);
+        heavy && (again || feedback.queueing >= LONG_QUEUE)
     }
 
     /// If a long queue has stood for two reports and is not draining, how far to yield to it.
@@ -169,13 +184,13 @@ impl Rate {
         }
         self.long_queue.replace(queue).filter(|before| queue >= *before)?;
         let half = self.delivered() / 2.0;
-        let fair = FAIR_QUEUE_BYTES / queue.as_secs_f64();
-        Some(self.queue_floor.get_or_insert(half).max(fair).max(LEAST_RATE))
+        Some(self.queue_floor.get_or_insert(half).max(LEAST_RATE))
     }
 
-    /// Never goes far beyond what was seen to get through, except back to the first rate.
-    fn speed_up(&mut self, span: Duration) {
-        let ceiling = self.first.max(2.0 * self.delivered());
+    fn speed_up(&mut self, span: Duration, ceiling: f64) {
+        if self.bytes_per_second >= ceiling {
+            return;
+        }
         let before = self.calm.as_secs_f64();
         self.calm += span;
         let growth = RECOVERY * (self.calm.as_secs_f64().powi(2) - before.powi(2));
@@ -183,6 +198,6 @@ impl Rate {
             Some(_) => (self.bytes_per_second.sqrt().sqrt() + growth).powi(4),
             None => 2.0 * self.bytes_per_second,
         };
-        self.bytes_per_second = faster.min(ceiling).max(self.bytes_per_second);
+        self.bytes_per_second = faster.min(ceiling);
     }
 }

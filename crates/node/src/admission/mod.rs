@@ -8,3 +8,4 @@ pub mod payers;
 pub mod rescues;
 pub mod rules;
 pub mod tickets;
+pub mod uplink;

@@ -12,7 +12,9 @@ use tallyrun_protocol::{
 };
 
 use crate::{
-    admission::overload::OverloadDetector, api::problem::retry, execution::certification::Progress,
+    admission::{overload::OverloadDetector, uplink::Uplink},
+    api::problem::retry,
+    execution::certification::Progress,
     setup::config,
 };
 
@@ -21,10 +23,6 @@ const MAX_UNFETCHED_BLOCKS: u64 = 16;
 /// A party may have this many times the remaining room pending. One that sends without pause thus
 /// stops at four fifths of the lane, and what is left goes to those who have little pending.
 const FAIR_SHARE: u64 = 4;
-
-/// Leaders order a batch on the assumption that the voters get it at about the same time. One that
-/// waits for the uplink much longer than this holds up their votes, and so the whole network.
-const MAX_UPLINK_BACKLOG: Duration = Duration::from_millis(200);
 
 /// What the ordering thread last knew.
 #[derive(Clone, Debug, Default)]
@@ -44,8 +42,7 @@ pub struct NodeStatus {
     /// How long that work took to come in, by the blocks' times.
     pub lag_span_ms: u64,
     pub backlogged: bool,
-    /// How long a new batch would wait for the links.
-    pub uplink_backlog: Duration,
+    pub uplink: Uplink,
     pub overload: OverloadDetector,
     /// All the work that has gone from the ingress into the lane.
     pub submitted_work: u64,
@@ -106,18 +103,15 @@ impl NodeStatus {
                  in the network"
             );
             Err(retry(Code::Backlog, reason, 250))
-        } else if self.uplink_backlog > MAX_UPLINK_BACKLOG {
-            let ms = self.uplink_backlog.as_millis();
-            let reason = format!("this validator's uplink is full: a batch would wait {ms} ms");
-            Err(retry(Code::Backlog, reason, 250))
         } else {
-            Ok(())
+            self.uplink.check_room(0, Instant::now())
         }
     }
 
     /// Refuses to be a standby, also while execution is only strained. Then envelopes are overdue
     /// because their leads have refused them, and each would get in through several standbys.
     pub fn standing_by(&self, limits: &config::Admission) -> Result<(), Problem> {
+        self.uplink.check_unstrained(Instant::now())?;
         let strained = self.overload.capacity(limits.max_lag_ms, Instant::now()).is_some();
         let refusal = match self.accepting(limits) {
             Ok(()) if !strained => return Ok(()),
@@ -139,6 +133,7 @@ impl NodeStatus {
         work: u64,
     ) -> Result<(), Problem> {
         let on_its_way = admitted_work - self.submitted_work;
+        self.uplink.check_room(on_its_way, Instant::now())?;
         let lane_room = self.status.lane_room.saturating_sub(on_its_way);
         let room = lane_room.min(limits.max_lag_work.saturating_sub(self.worst_lag()));
         if work > lane_room {

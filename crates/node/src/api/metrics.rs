@@ -87,7 +87,7 @@ fn register_links(shared: &Shared, page: &mut Registry) {
     ] {
         page.register(name, help, ConstCounter::new(value));
     }
-    let backlog = ConstGauge::new(shared.links.backlog().as_secs_f64());
+    let backlog = ConstGauge::new(shared.links.backlog().wait.as_secs_f64());
     page.register("uplink_backlog_seconds", "How long a new batch would wait to be sent", backlog);
     let slowdowns = Family::<Label<&str>, Counter>::default();
     for reason in Slowdown::ALL {

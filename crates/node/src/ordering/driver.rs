@@ -408,7 +408,7 @@ impl Ordering {
         (node_status.lag_work, node_status.lag_ms) = (self.lag.work(), self.lag.ms(self.now().ms));
         node_status.lag_span_ms = self.committed_time.0.saturating_sub(self.executed_time.0);
         node_status.submitted_work = self.submitted_work;
-        node_status.uplink_backlog = self.shared.links.backlog();
+        node_status.uplink.update(self.shared.links.backlog(), self.submitted_work, Instant::now());
         node_status.judge_backlog(&self.shared.config.admission);
     }
 }

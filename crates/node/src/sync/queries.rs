@@ -29,6 +29,9 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const QUERY_BYTES: usize = 4 << 10;
 /// A peer that has not taken this much of its earlier answers gets no more.
 const MAX_UNSENT_BYTES: u64 = 8 << 20;
+/// On a slow link a peer asks again before the first answer has left. Answering each time would fill
+/// the link with copies.
+const MAX_LINK_WAIT: Duration = Duration::from_millis(250);
 
 /// What this thread shares with others.
 pub struct Handles {
@@ -126,8 +129,8 @@ pub fn serve(shared: &Handles, queries: Arc<Queries>) {
     let bytes_per_second = (shared.config.history.serve_mib_per_second.get() << 20) as f64;
     while let Some((peer, (query, asked))) = queries.next() {
         let is_backed_up = || {
-            (shared.links.links().iter())
-                .any(|(id, link)| *id == peer && link.queued_bytes > MAX_UNSENT_BYTES)
+            (shared.links.links().iter().filter(|(id, _)| *id == peer))
+                .any(|(_, link)| link.queued_bytes > MAX_UNSENT_BYTES || link.wait > MAX_LINK_WAIT)
         };
         if asked.elapsed() > PATIENCE || is_backed_up() {
             shared.metrics.dropped_queries.inc();
