@@ -147,6 +147,9 @@ impl Delivery {
                     Role::Lead => roster.rest(validator, pause_ms, now),
                     Role::Standby => roster.rest_as_standby(validator, pause_ms, now),
                 }
+                if role == Role::Lead && matches!(problem.code, Code::Backlog | Code::NoQuorum) {
+                    roster.limit(validator);
+                }
                 let prompt = began + roster.round_trip_ms(validator) + SHORTEST_HOLD_MS / 2;
                 if role == Role::Lead && now > prompt {
                     roster.blame(validator, Fault::Slow, began, now);
@@ -156,7 +159,11 @@ impl Delivery {
                     self.refusals.insert(validator, problem);
                 }
             }
-            _ => roster.blame(validator, Fault::Failed, began, now),
+            _ => {
+                roster.blame(validator, Fault::Failed, began, now);
+                roster.limit(validator);
+                roster.rest_as_standby(validator, FIRST_ROUND_MS, now);
+            }
         }
         self.open.remove(place);
         if role == Role::Lead {

@@ -59,6 +59,8 @@ struct Record {
     /// How many envelopes it may lead at once. As in TCP's slow start, each success adds one, so a
     /// validator that is new or was at fault is trusted with little until it has delivered.
     window: u64,
+    /// The same after it has failed, or said that it is swamped. Unlike the window, this is never exceeded.
+    limit: Option<u64>,
     envelopes: u64,
     bytes: u64,
 }
@@ -108,6 +110,12 @@ impl Roster {
         *until = (now + pause_ms.min(LONGEST_REST_MS)).max(*until);
     }
 
+    /// When all validators refuse, every waiting envelope would otherwise be sent to each of them after
+    /// each pause, and on a full line those copies keep it full. The home is near, so it is exempt.
+    pub(super) fn limit(&mut self, validator: usize) {
+        self.records[validator].limit = (validator != self.home).then_some(1);
+    }
+
     pub(super) fn rest_as_standby(&mut self, validator: usize, pause_ms: u64, now: u64) {
         self.records[validator].holds_from = now + pause_ms.min(LONGEST_REST_MS);
     }
@@ -133,7 +141,10 @@ impl Roster {
         now: u64,
         eligible: impl Fn(usize) -> bool,
     ) -> Option<usize> {
-        let (near, most_bytes) = (self.near(1, now, eligible), UPLINK_BYTES / self.len());
+        let within_limit =
+            |it: usize| self.records[it].envelopes < self.records[it].limit.unwrap_or(u64::MAX);
+        let near = self.near(1, now, |it| within_limit(it) && eligible(it));
+        let most_bytes = UPLINK_BYTES / self.len();
         let has_room = |it: &&usize| {
             let record = &self.records[**it];
             record.envelopes < record.window && record.bytes < most_bytes
@@ -154,6 +165,7 @@ impl Roster {
     pub(super) fn credit(&mut self, lead: usize, asked: u64) {
         let record = &mut self.records[lead];
         record.window += u64::from(asked >= record.avoided_until);
+        record.limit = record.limit.map(|limit| limit + 1);
     }
 
     /// One from the nearest group, one from the next, and so on, in every combination by turns.

@@ -88,6 +88,8 @@ class Delivery:
         if isinstance(reply, Problem):
             rest = roster.rest if attempt.role == "lead" else roster.rest_as_standby
             rest(validator, reply.retry_after_ms or 0, now)
+            if attempt.role == "lead" and reply.code in ("backlog", "no_quorum"):
+                roster.limit(validator)
             prompt = attempt.began + roster.round_trip_ms(validator) + _SHORTEST_HOLD_MS // 2
             if attempt.role == "lead" and now > prompt:
                 roster.blame(validator, "slow", attempt.began, now)
@@ -96,6 +98,8 @@ class Delivery:
                 self._refusals[validator] = reply
         else:
             roster.blame(validator, "failed", attempt.began, now)
+            roster.limit(validator)
+            roster.rest_as_standby(validator, _FIRST_ROUND_MS, now)
         self._open.remove(attempt)
         if attempt.role == "lead":
             roster.release(validator, self._terms.size)

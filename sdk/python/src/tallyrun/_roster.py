@@ -7,6 +7,7 @@ its place among the URLs, and times are milliseconds on any clock that does not 
 
 import itertools
 import logging
+import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Literal
@@ -36,6 +37,8 @@ class _Record:
     penalty_ms: int = 0
     window: int = _FIRST_WINDOW
     """How many envelopes it may lead at once."""
+    limit: float = math.inf
+    """The same after it has failed, or said that it is swamped. It is never exceeded."""
     envelopes: int = 0
     size: int = 0
 
@@ -73,6 +76,10 @@ class Roster:
         record = self._records[validator]
         record.rests_until = max(record.rests_until, now + min(pause_ms, _LONGEST_REST_MS))
 
+    def limit(self, validator: int) -> None:
+        if validator != self._home:
+            self._records[validator].limit = 1
+
     def rest_as_standby(self, validator: int, pause_ms: int, now: int) -> None:
         self._records[validator].holds_from = now + min(pause_ms, _LONGEST_REST_MS)
 
@@ -89,7 +96,7 @@ class Roster:
 
     def lead(self, size: int, now: int, eligible: Callable[[int], bool]) -> int | None:
         """Chooses a lead for an envelope, which counts against it until it is released."""
-        near = self._near(1, now, eligible)
+        near = self._near(1, now, lambda it: self._is_within_limit(it) and eligible(it))
         if not near:
             return None
         least_busy = min(near, key=lambda it: self._records[it].size)
@@ -105,6 +112,7 @@ class Roster:
     def credit(self, lead: int, asked: int) -> None:
         record = self._records[lead]
         record.window += asked >= record.avoided_until
+        record.limit += 1
 
     def standbys(self, max_faulty: int, now: int, eligible: Callable[[int], bool]) -> list[int]:
         """One from the nearest group, one from the next, and so on, in every combination."""
@@ -124,6 +132,9 @@ class Roster:
             return False
         self._saved_results -= _RESULTS_PER_ROUND
         return True
+
+    def _is_within_limit(self, validator: int) -> bool:
+        return self._records[validator].envelopes < self._records[validator].limit
 
     def _has_room(self, validator: int) -> bool:
         record = self._records[validator]
