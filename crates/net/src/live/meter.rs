@@ -13,6 +13,8 @@ use super::datagram::Measures;
 /// The least transit is that of the last one or two such periods. That forgets a route that has
 /// changed, and clocks drift apart by only a few milliseconds in it.
 const BASE_PERIOD: Duration = Duration::from_secs(30);
+/// A path with a shorter round trip stays within one building.
+const LOCAL_ROUND_TRIP: Duration = Duration::from_millis(3);
 /// Stands for `held` in a report whose sender has received no datagram since its last.
 const NOTHING_HEARD: u32 = u32::MAX;
 
@@ -48,6 +50,9 @@ pub(super) struct Meter {
     base_since: Instant,
     round_trip: Duration,
     answered: Instant,
+    /// Whether any round trip has been under [`LOCAL_ROUND_TRIP`], and any packet lost.
+    local: bool,
+    lossy: bool,
 }
 
 /// How far one wrapping number is ahead of another.
@@ -76,6 +81,8 @@ impl Meter {
             base_since: now,
             round_trip: Duration::ZERO,
             answered: now,
+            local: false,
+            lossy: false,
         }
     }
 
@@ -85,6 +92,11 @@ impl Meter {
 
     pub fn round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    /// Whether the path is local and has never lost a packet. A long one is expected to lose some.
+    pub fn is_flawless(&self) -> bool {
+        self.local && !self.lossy
     }
 
     pub fn answered(&self) -> Instant {
@@ -144,6 +156,8 @@ impl Meter {
         self.round_trip = (7 * self.round_trip + round_trip) / 8;
         let lost = ahead(report.missing, self.most_missing).max(0) as u32;
         self.most_missing = self.most_missing.wrapping_add(lost);
+        self.local |= round_trip < LOCAL_ROUND_TRIP;
+        self.lossy |= lost > 0;
         Some(Feedback {
             sent,
             span: micros(ahead(stamp, last_stamp)),

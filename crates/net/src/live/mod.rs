@@ -137,7 +137,8 @@ impl Channel {
     ) -> Option<Bytes> {
         let debt = self.rate.debt(now);
         let mut datagram = Writer::new(self.meter.stamp(now), capacity);
-        let (loss, parcel_bytes) = (self.rate.random_loss(), self.rate.parcel_bytes());
+        let loss = (!self.meter.is_flawless()).then(|| self.rate.random_loss());
+        let parcel_bytes = self.rate.parcel_bytes();
         if debt.is_none_or(|debt| debt <= URGENT_OVERDRAFT) {
             self.outgoing.fill(Class::Urgent, &mut datagram, outbox, loss, parcel_bytes, now);
         }

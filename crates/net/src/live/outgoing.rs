@@ -62,13 +62,13 @@ pub(super) struct Outgoing {
 
 impl Outgoing {
     /// Adds to the datagram what is due of this class, but never two shards of one parcel. New
-    /// parcels are protected against `loss`, and take further frames up to `parcel_bytes`.
+    /// parcels are protected against `loss`, if any, and take further frames up to `parcel_bytes`.
     pub fn fill(
         &mut self,
         class: Class,
         datagram: &mut Writer,
         outbox: &mut Outbox,
-        loss: f64,
+        loss: Option<f64>,
         parcel_bytes: usize,
         now: Instant,
     ) {
@@ -76,7 +76,9 @@ impl Outgoing {
             let plan = &mut self.plans[class as usize];
             let next = plan.repairs.pop_front_if(|run| run.due <= now).or_else(|| plan.data.take());
             let shape = |length| {
-                Shape::choose(length, datagram.longest_shard(), class == Class::Urgent, loss)
+                let (longest, urgent) = (datagram.longest_shard(), class == Class::Urgent);
+                let shape = Shape::choose(length, longest, urgent, loss.unwrap_or(0.0));
+                Shape { parity: if loss.is_some() { shape.parity } else { 0 }, ..shape }
             };
             let Some(mut run) = next.or_else(|| self.pack(class, outbox, shape, parcel_bytes, now))
             else {
@@ -95,14 +97,15 @@ impl Outgoing {
                 let bytes = &parcel.buffer[shape.place(index)];
                 datagram.shard(&Shard { parcel: run.parcel, shape, index, bytes });
             }
-            if run.shards.is_empty() && run.purpose == Purpose::Protection {
+            let unprotected = run.purpose == Purpose::Data && loss.is_none();
+            if run.shards.is_empty() && (run.purpose == Purpose::Protection || unprotected) {
                 parcel.finished = Some(now);
             }
             let plan = &mut self.plans[class as usize];
             match (run.purpose, run.shards.is_empty()) {
                 (Purpose::Data, false) => return plan.data = Some(run),
                 (_, false) => return plan.repairs.push_front(run),
-                (Purpose::Data, true) => plan.repairs.push_back(Run {
+                (Purpose::Data, true) if !unprotected => plan.repairs.push_back(Run {
                     shards: shape.protection(),
                     due: now + PARITY_DELAY,
                     purpose: Purpose::Protection,

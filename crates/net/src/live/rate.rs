@@ -40,9 +40,9 @@ const UNLUCKY_PACKETS: f64 = 4.0;
 const SLOWDOWN: f64 = 0.8;
 const DELIVERY_REPORTS: usize = 5;
 /// After a slowdown, the fourth root of the rate grows by this much times the square of the seconds
-/// since. A link of 100 kB/s is back where it was in 1.8 s. The square keeps it gentle near the rate
+/// since. A link of 100 kB/s is back where it was in 2.2 s. The square keeps it gentle near the rate
 /// that was too much, and the root lets slow links gain on fast ones until they share evenly.
-const RECOVERY: f64 = 0.3;
+const RECOVERY: f64 = 0.2;
 
 pub(super) struct Rate {
     bytes_per_second: f64,
@@ -134,7 +134,7 @@ impl Rate {
         } else {
             // Never far beyond what was seen to get through, except back to the first rate.
             let free = self.first.max(2.0 * self.delivered());
-            if !self.lost_heavily {
+            if !self.lost_heavily || feedback.lost == 0 {
                 self.speed_up(feedback.span, if self.long_queue.is_some() { fair } else { free });
             }
             return None;

@@ -83,3 +83,21 @@ fn lazy_frames_share_the_packet_of_a_vote_and_of_its_repeat() {
     world.run(120 * MS);
     assert_eq!((world.deliveries.len(), sent(&world) - before), (3, 2));
 }
+
+#[test]
+fn a_local_path_gets_no_protection_until_it_has_lost_a_packet() {
+    let mut world = World::connected(2, Conditions { local: true, ..Conditions::default() });
+    let packets_in_a_second = |world: &mut World| {
+        let before = world.link(SENDER, PEER).packets_sent;
+        world.work(SECOND, 1_000);
+        world.link(SENDER, PEER).packets_sent - before
+    };
+    world.work(2 * SECOND, 1_000);
+    assert!(packets_in_a_second(&mut world) <= 25);
+    world.conditions.cut = [true, false];
+    world.work(100 * MS, 1_000);
+    world.conditions.cut = [false; 2];
+    world.work(SECOND, 1_000);
+    assert!(packets_in_a_second(&mut world) >= 35);
+    assert_eq!((world.undelivered(Urgent), world.undelivered(Prompt)), (0, 0));
+}

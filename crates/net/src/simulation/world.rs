@@ -34,6 +34,8 @@ pub struct Conditions {
     pub uplink: Option<Uplink>,
     /// What others' traffic adds to the sender's delay.
     pub foreign_queue: Duration,
+    /// Paths have no delay.
+    pub local: bool,
     pub longest_packet: Option<usize>,
     /// Whether the sender's packets, and the others', are all lost.
     pub cut: [bool; 2],
@@ -207,6 +209,10 @@ impl World {
         self.schedule(self.now, packet);
     }
 
+    fn delay(&self) -> Duration {
+        if self.conditions.local { Duration::ZERO } else { DELAY }
+    }
+
     fn schedule(&mut self, arrival: Instant, packet: Packet) {
         self.packets += 1;
         self.in_flight.insert((arrival, self.packets), packet);
@@ -265,7 +271,7 @@ impl World {
         let cut = conditions.cut[usize::from(from != SENDER)];
         if !(in_burst || too_long || cut || self.rng.random_bool(conditions.loss)) {
             let held = conditions.reordering.mul_f64(self.rng.random());
-            self.schedule(departure + DELAY + held, packet);
+            self.schedule(departure + self.delay() + held, packet);
         }
     }
 
@@ -288,7 +294,7 @@ impl World {
             let (sent, urgency, bytes) = self.sent[number];
             assert!(from == Some(SENDER) && received == frame(number, bytes));
             assert!(self.seen.insert((to, number)), "frame {number} came twice");
-            self.deliveries.push(Delivery { urgency, bytes, late: self.now - sent - DELAY });
+            self.deliveries.push(Delivery { urgency, bytes, late: self.now - sent - self.delay() });
         }
     }
 }
