@@ -290,7 +290,7 @@ impl Scenario {
         ensure!((1..=most).contains(&validators), "a network needs 1 to {most} validators");
         ensure!(*rate > 0 && *seconds > 0, "the rate and the seconds must be above zero");
         ensure!(patience.is_none_or(|patience| patience >= 0.0), "patience cannot be negative");
-        if let Some(Packets { loss_percent, burst_ms, uplink_mbit, queue_ms }) =
+        if let Some(Packets { loss_percent, burst_ms, uplink_mbit, queue_ms, .. }) =
             self.network.packets
         {
             check_loss(loss_percent)?;

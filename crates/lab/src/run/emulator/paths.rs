@@ -29,11 +29,19 @@ pub struct Packets {
     pub uplink_mbit: f64,
     /// A packet that would wait longer than this for the uplink is dropped.
     pub queue_ms: f64,
+    /// Otherwise members have lines of their own, which are never full.
+    pub members_share_uplink: bool,
 }
 
 impl Default for Packets {
     fn default() -> Self {
-        Self { loss_percent: 0.1, burst_ms: 0.0, uplink_mbit: 1_000.0, queue_ms: 50.0 }
+        Self {
+            loss_percent: 0.1,
+            burst_ms: 0.0,
+            uplink_mbit: 1_000.0,
+            queue_ms: 50.0,
+            members_share_uplink: true,
+        }
     }
 }
 
@@ -138,7 +146,8 @@ impl Paths {
         bytes: usize,
         now: Instant,
     ) -> Option<Instant> {
-        if from.role == Role::Sink {
+        let apart = from.role == Role::Members && !conditions.usual.members_share_uplink;
+        if apart || from.role == Role::Sink {
             return Some(now);
         }
         let free = &mut self.uplinks_free[from.machine.index()];
@@ -172,8 +181,13 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const LOSSLESS: Packets =
-        Packets { loss_percent: 0.0, burst_ms: 0.0, uplink_mbit: 1_000.0, queue_ms: 50.0 };
+    const LOSSLESS: Packets = Packets {
+        loss_percent: 0.0,
+        burst_ms: 0.0,
+        uplink_mbit: 1_000.0,
+        queue_ms: 50.0,
+        members_share_uplink: true,
+    };
 
     fn host(machine: u16, role: Role) -> Host {
         Host { machine: ValidatorId(machine), role }
