@@ -19,7 +19,7 @@ pub struct Pacemaker {
     pub turn: Turn,
     /// The last view in which we timed out.
     pub timed_out: Option<View>,
-    /// When the others last heard from us, or we from a certificate.
+    /// When we last sent the others a vote, a timeout or our certificates.
     pub spoke_ms: u64,
     configured_delay_ms: u64,
     /// The last times from our vote to the QC.
@@ -64,7 +64,6 @@ impl Pacemaker {
         }
         self.fruitless += u64::from(!entered_by_qc && self.turn.saw_proposal);
         self.turn = Turn { view, entered_ms: now_ms, entered_by_qc, ..Turn::default() };
-        self.spoke_ms = now_ms;
     }
 
     pub fn saw_commit(&mut self) {

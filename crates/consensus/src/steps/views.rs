@@ -54,6 +54,7 @@ impl Consensus {
                 }
                 // Without the block we cannot tell who leads, and it may be we.
                 _ if self.led < self.rules.view() => {
+                    self.pacemaker.spoke_ms = self.now.ms;
                     self.outbox.broadcast(Urgency::Urgent, message)
                 }
                 _ => {}

@@ -139,6 +139,18 @@ fn a_waiting_proposal_is_not_displaced_by_an_older_one_that_it_has_overtaken() {
     assert!(s.transcript().contains(&format!("vote {}", chain[again].view)));
 }
 
+/// Or the others would take us for dead, and not wait for us when our turn comes.
+#[test]
+fn entering_a_view_does_not_put_off_our_sign_of_life() {
+    let mut s = Stage::leading(10);
+    s.propose(&s.block(&s.tip, 10));
+    s.wait(DELAY_MS);
+    s.show(1, s.certificates(&s.tip, Some(10)));
+    s.transcript();
+    s.wait(DELAY_MS / 2);
+    assert!(s.sent().any(|(to, _)| to.len() == 9));
+}
+
 #[test]
 fn no_timer_runs_while_we_lack_the_block_that_the_leader_must_build_on() {
     let mut s = Stage::new();
