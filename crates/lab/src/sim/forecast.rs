@@ -31,9 +31,10 @@ late, in the second half. Writes are packets a second from each validator.
                       p50    p99  late p50  late p99    gap  recovery  timeouts  blocks/s  writes";
 const MEMBERS_HEADING: &str = "\
 Submit to certified, in ms, from the fault's start: the median, and the p99 of the worst member, of the
-worst member in the second half, and of the worst second. Copies are for each 1,000 envelopes.
+worst in the second half, of the worst whose home is honest and up, and of the worst second. Copies are
+for each 1,000 envelopes.
 
-                      p50    p99  late p99  worst second  copies  timeouts  liars' blocks";
+                      p50    p99  late p99  sound home  worst second  copies  timeouts  liars' blocks";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -225,15 +226,24 @@ fn time_members(case: Case, args: &Args) -> Checked<String> {
         print_chain(&world);
     }
 
-    let waits = Waits::of(world.members.as_ref().expect("they were made above"), from..end);
-    let Waits { p50, worst_member_p99, late_worst_member_p99, worst_second_p99, copies } = waits;
-    let [p50, p99, late, second] =
-        [p50, worst_member_p99, late_worst_member_p99, worst_second_p99].map(show);
+    let is_sound =
+        |home: usize| world.machines[home].is_honest() && world.machines[home].process.is_some();
+    let waits =
+        Waits::of(world.members.as_ref().expect("they were made above"), from..end, is_sound);
+    let [p50, p99, late, sound, second] = [
+        waits.p50,
+        waits.worst_member_p99,
+        waits.late_worst_member_p99,
+        waits.sound_home_p99,
+        waits.worst_second_p99,
+    ]
+    .map(show);
+    let copies = waits.copies;
     let (links, faulty) = (&world.chain.links, world.cast.faulty());
     let share =
         100 * links.iter().filter(|it| faulty.contains(&it.block.author)).count() / links.len();
     Ok(format!(
-        "{p50:>6}{p99:>7}{late:>10}{second:>14}{copies:>8}{:>10}{share:>14}%",
+        "{p50:>6}{p99:>7}{late:>10}{sound:>12}{second:>14}{copies:>8}{:>10}{share:>14}%",
         timeouts(&world)
     ))
 }

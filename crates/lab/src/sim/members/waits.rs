@@ -11,13 +11,15 @@ pub struct Waits {
     pub worst_member_p99: u64,
     /// The same for what was sent in the second half of the time.
     pub late_worst_member_p99: u64,
+    /// The same for members whose home validator is honest and running, who wait for the chain alone.
+    pub sound_home_p99: u64,
     pub worst_second_p99: u64,
     /// Admissions by honest validators beyond each envelope's first, for each 1,000 envelopes.
     pub copies: u64,
 }
 
 impl Waits {
-    pub fn of(members: &Members, sent: Range<u64>) -> Self {
+    pub fn of(members: &Members, sent: Range<u64>, is_sound: impl Fn(usize) -> bool) -> Self {
         let all = Vec::from_iter(members.envelopes.iter().filter(|it| sent.contains(&it.sent)));
         let half = sent.start.midpoint(sent.end);
         let copies: u64 = all.iter().map(|it| it.admissions.saturating_sub(1)).sum();
@@ -27,6 +29,7 @@ impl Waits {
             late_worst_member_p99: worst(&all, 99, |it| {
                 (it.sent >= half).then_some(it.member as u64)
             }),
+            sound_home_p99: worst(&all, 99, |it| is_sound(it.member).then_some(it.member as u64)),
             worst_second_p99: worst(&all, 99, |it| Some((it.sent - sent.start) / 1_000)),
             copies: 1_000 * copies / all.len().max(1) as u64,
         }
