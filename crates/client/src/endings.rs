@@ -148,7 +148,10 @@ impl Client {
                 },
                 _ => roster.blame(validator, Fault::Failed, asked, now),
             }
-            (last_failure, best_due) = (Some(failure), best_due.min(Instant::now() + PAUSE));
+            // Whoever it was, it is replaced soon: the others that were asked may be silent liars.
+            let soon = Instant::now() + PAUSE;
+            (best_due, other_due) = (best_due.min(soon), other_due.min(soon));
+            last_failure = Some(failure);
         }
     }
 }

@@ -161,9 +161,9 @@ impl Story {
         self.between(first_us, last_us)
     }
 
-    /// It starts no earlier than time 0.
+    /// One that would start before time 0 is shortened, in such a way that they do not all start at 0.
     pub fn ending_at(self, last_us: u64) -> impl Iterator<Item = Message> {
-        let first_us = last_us.saturating_sub(self.apart_us);
+        let first_us = last_us - self.apart_us % (last_us + 1);
         self.between(first_us, last_us)
     }
 

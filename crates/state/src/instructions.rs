@@ -13,7 +13,7 @@ use std::hash::BuildHasher;
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use tallyrun_executor::Team;
-use tallyrun_ledger::{Kept, Slot, TradeKey};
+use tallyrun_ledger::{Kept, MAX_IDS, Slot, TradeKey};
 use tallyrun_protocol::api::{PendingInstruction, Whose};
 use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
 
@@ -36,9 +36,22 @@ pub(crate) struct Instructions {
     hasher: RandomState,
     by_validity: BTreeMap<(Timestamp, Arrival), Slot>,
     /// Each pending instruction is here twice: for its member, and for its counterparty.
-    pending: BTreeMap<(PartyId, Whose, Arrival), Slot>,
+    pending: BTreeMap<ListKey, Slot>,
     /// All that the current block has overwritten, in order.
     overwritten: Undo,
+}
+
+/// A member, which of its two lists, and an arrival, in one integer: comparing tuples took much of the
+/// time that an instruction costs.
+type ListKey = u128;
+
+/// The member's id fits 32 bits, and no chain reaches the height 2^63.
+fn list_key(member: PartyId, whose: Whose, (height, index): Arrival) -> ListKey {
+    let height = height.0.min(u64::MAX >> 1);
+    u128::from(member.0) << 96
+        | (whose as u128) << 95
+        | u128::from(height) << 32
+        | u128::from(index)
 }
 
 pub(crate) type Undo = Vec<(Slot, Option<Kept>)>;
@@ -142,8 +155,9 @@ impl Instructions {
         whose: Whose,
         first: Arrival,
     ) -> impl Iterator<Item = PendingInstruction> {
-        let last = (Height(u64::MAX), u32::MAX);
-        self.pending.range((member, whose, first)..=(member, whose, last)).map(|(_, &slot)| {
+        // No party has the id `MAX_IDS`, so its lists are empty.
+        let key = |arrival| list_key(member.min(PartyId(MAX_IDS)), whose, arrival);
+        self.pending.range(key(first)..=key((Height(u64::MAX), u32::MAX))).map(|(_, &slot)| {
             let Kept { height, index, instruction, .. } = *self.get(slot);
             PendingInstruction { height, index, instruction }
         })
@@ -211,9 +225,9 @@ impl Instructions {
             [(instruction.member, Whose::Own), (instruction.counterparty, Whose::Others)]
         {
             if kept.is_pending {
-                self.pending.insert((member, whose, arrival), slot);
+                self.pending.insert(list_key(member, whose, arrival), slot);
             } else {
-                self.pending.remove(&(member, whose, arrival));
+                self.pending.remove(&list_key(member, whose, arrival));
             }
         }
     }
