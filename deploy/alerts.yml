@@ -133,3 +133,10 @@ groups:
         annotations:
           summary: "Results at {{ $labels.instance }} take {{ $value | humanizeDuration }} on average"
           runbook: docs/operating.md#slow-results
+
+      - alert: TallyrunUpgradeDue
+        expr: tallyrun_upgrade_due == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "A quorum is ready for a protocol version that {{ $labels.instance }} lacks"
+          runbook: docs/operating.md#an-upgrade-is-due

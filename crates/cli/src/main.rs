@@ -25,16 +25,25 @@ mod transact;
 mod validator;
 mod verify;
 
-use std::process::ExitCode;
+use std::{process::ExitCode, sync::LazyLock};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use tallyrun_protocol::{Release, ed25519};
 
 use crate::output::{Exit, Output};
 
 /// A validator frees on one thread what it allocates on another, which glibc is slow at.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (Release { software, newest_protocol }, verifier) =
+        (Release::current(), ed25519::verifier());
+    format!(
+        "{software} (protocol versions up to {newest_protocol}, signatures checked by {verifier})"
+    )
+});
 
 const EPILOGUE: &str = "\
 Start with `tallyrun devnet`, which prints what to try next.
@@ -44,7 +53,7 @@ Exit status: 0 done, 1 error, 2 bad usage, 3 certified but not settled, 4 refuse
 
 /// Settlement among parties that do not trust each other.
 #[derive(Parser)]
-#[command(name = "tallyrun", version, after_help = EPILOGUE)]
+#[command(name = "tallyrun", version = VERSION.as_str(), after_help = EPILOGUE)]
 struct Cli {
     /// Print JSON instead of text
     #[arg(long, global = true, display_order = 100)]

@@ -7,7 +7,10 @@ use clap::Subcommand;
 use futures::future::join_all;
 use serde_json::json;
 use tallyrun_client::now;
-use tallyrun_protocol::{AccountId, Digest, Height, PartyId};
+use tallyrun_protocol::{
+    AccountId, Digest, Height, PartyId, ValidatorId,
+    api::{NextProtocol, Status},
+};
 
 use crate::{
     assets::Assets,
@@ -122,6 +125,23 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
     }
 }
 
+/// A line on the protocol, by the validator that has executed most.
+fn versions<E>(session: &Session, answers: &[Result<Status, E>]) -> Option<String> {
+    let Status { protocol, next_protocol, .. } =
+        answers.iter().flatten().max_by_key(|status| status.executed)?;
+    let Some(NextProtocol { protocol: next, not_ready, .. }) = next_protocol else {
+        return Some(format!("\nprotocol {protocol}"));
+    };
+    let committee = session.client.committee();
+    let name = |id: &ValidatorId| {
+        committee.record().seats.get(id.index()).map_or(id.to_string(), |seat| seat.name.clone())
+    };
+    Some(match Vec::from_iter(not_ready.iter().map(name)).join(", ") {
+        names if names.is_empty() => format!("\nprotocol {protocol}; all are ready for {next}"),
+        names => format!("\nprotocol {protocol}; not ready for {next}: {names}"),
+    })
+}
+
 async fn status(session: &Session, output: Output) -> Exit {
     let listings = &session.network.validators;
     let ask = |validator| session.client.status(validator, STATUS_TIMEOUT.min(session.timeout));
@@ -129,7 +149,8 @@ async fn status(session: &Session, output: Output) -> Exit {
     let healthy = answers.iter().flatten().filter(|status| status.health.healthy).count();
     let quorum = session.client.committee().quorum();
 
-    let header = ["VALIDATOR", "API", "VIEW", "COMMITTED", "CERTIFIED", "LAST BLOCK", "HEALTH"];
+    let header =
+        ["VALIDATOR", "API", "SOFTWARE", "VIEW", "COMMITTED", "CERTIFIED", "LAST BLOCK", "HEALTH"];
     let (mut rows, mut validators) = (vec![header.map(String::from)], Vec::new());
     for (listing, answer) in listings.iter().zip(&answers) {
         let (name, api, none) = (listing.name.clone(), listing.api.clone(), || "-".to_owned());
@@ -141,20 +162,24 @@ async fn status(session: &Session, output: Output) -> Exit {
             Ok(status) => [
                 name,
                 api,
+                status.release.software.escape_default().to_string(),
                 status.view.to_string(),
                 status.committed.to_string(),
                 status.certified.to_string(),
                 format!("{:.1} s ago", now().since(status.time) as f64 / 1e3),
                 status.health.reason.clone().unwrap_or("healthy".into()),
             ],
-            Err(failure) => [name, api, none(), none(), none(), none(), failure.to_string()],
+            Err(failure) => {
+                [name, api, none(), none(), none(), none(), none(), failure.to_string()]
+            }
         });
     }
     let (name, network) = (&session.genesis.name, session.network.network);
     let text = format!(
-        "network {name} {network}\n{}\n{healthy} of {} are healthy; it takes {quorum} to commit",
+        "network {name} {network}\n{}\n{healthy} of {} are healthy; it takes {quorum} to commit{}",
         table(&rows),
-        listings.len()
+        listings.len(),
+        versions(session, &answers).unwrap_or_default(),
     );
     let value = json!({ "network": network, "healthy": healthy, "quorum": quorum, "validators": validators });
     output.print(&value, text);

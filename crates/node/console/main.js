@@ -8,6 +8,7 @@ import { showLinks } from "./links.js";
 import { recordTurns, showPipeline, showValidators } from "./network.js";
 import { $, html, show } from "./page.js";
 import { showStandings, showTimeouts } from "./standing.js";
+import { showVersions } from "./versions.js";
 
 const STATUS_PERIOD_MS = 250;
 /** Everything else is fetched with every so many statuses. */
@@ -28,11 +29,12 @@ async function poll() {
   seen.status = status;
 
   const { name } = seen.validators[status.validator];
-  show($("#identity"), `${name} · network `, html("code", {}, status.network.slice(0, 12)));
+  show($("#identity"), `${name} · ${status.release.software} · network `, html("code", {}, status.network.slice(0, 12)));
   showPipeline(status, seen.metrics.get("backlogged"));
   showValidators(seen.validators, status);
   showTimeouts(status, seen.validators);
   showStandings(seen.validators);
+  showVersions(status, seen.validators);
   announce(diagnose({ ...seen, stalledS: (performance.now() - seen.committedAt) / 1000 }));
 }
 

@@ -29,6 +29,7 @@ mod runtime;
 mod setup;
 mod shared;
 mod sync;
+mod upgrade;
 
 pub use admission::{
     holds::{Hold, Holds},

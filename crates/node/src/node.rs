@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use anyhow::{Result, bail};
 use tallyrun_consensus::Record;
 use tallyrun_net::Network;
-use tallyrun_protocol::{Genesis, ValidatorId};
+use tallyrun_protocol::{Genesis, Release, ValidatorId};
 use tallyrun_store::{self as store, Store};
 use tokio::runtime;
 
@@ -112,7 +112,16 @@ impl Node {
             genesis_file::check(&genesis)?;
             tracing::warn!("the data folder is empty, so this validator recovers from its peers");
         }
-        tracing::info!(validator = me.0, network = %links.network, api = %config.api.listen, "starting");
+        let Release { software, newest_protocol } = Release::current();
+        tracing::info!(
+            validator = me.0,
+            network = %links.network,
+            api = %config.api.listen,
+            software,
+            protocol = latest.protocol,
+            newest_protocol,
+            "starting"
+        );
 
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let (sender, receiver) = {

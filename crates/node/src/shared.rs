@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | `node_status` | `ordering` | `api`, `epochs` |
 //! | `epochs` | `ordering` | `api`, `execute`, `transfer`, `backfill`, `epochs` |
+//! | `releases` | `ordering` | `api` |
 //! | `registry`, `latest` | `execute` | `api` |
 //! | `snapshot_search` | `transfer` | `api` |
 //!
@@ -42,6 +43,7 @@ use crate::{
         epochs, queries,
         snapshots::{SnapshotStore, state_sync, writer},
     },
+    upgrade::releases::Releases,
 };
 
 /// What exists before any thread does.
@@ -77,6 +79,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
 
     let (node_status, snapshot_search) = (Writer::default(), Writer::default());
     let registry = Writer::new(Arc::new(Registry::new(&genesis)?));
+    let releases = Releases::default();
     let latest = Writer::<Latest>::default();
 
     let sigverify = Arc::new(SigVerify::new(&genesis, config.execution.signature_threads)?);
@@ -114,6 +117,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
             holds: holds.clone(),
             rescues: rescues.clone(),
             latest: latest.reader(),
+            releases: releases.reader(),
             metrics: metrics.clone(),
             stop,
         },
@@ -125,6 +129,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
             me,
             links: links.clone(),
             node_status,
+            releases,
             sigverify: sigverify.clone(),
             execution_queue: execution_queue.clone(),
             certification: certification.clone(),

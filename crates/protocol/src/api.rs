@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CertifiedResult, Digest, Epoch, ExpiryStatement, Height, Instruction, MandateLimits, PartyId,
-    PublicKey, Quotas, Role, SeatStatus, Timestamp, ValidatorId, View,
+    PublicKey, Quotas, Release, Role, SeatStatus, Timestamp, ValidatorId, View,
     json::{Count, Decimal},
 };
 
@@ -201,6 +201,22 @@ pub struct Status {
     pub time: Timestamp,
     /// Committed work that is not yet executed.
     pub lag_work: u64,
+    /// The software that this validator runs.
+    pub release: Release,
+    /// The version of the protocol in the last epoch that it has executed.
+    pub protocol: u32,
+    /// Absent until some validator has declared its support for a newer version than that.
+    pub next_protocol: Option<NextProtocol>,
+}
+
+/// How far the validators are ready for the version after the active one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct NextProtocol {
+    pub protocol: u32,
+    /// Whether enough have declared their support for the governors to raise the version.
+    pub has_quorum: bool,
+    /// The validators that have not. They would halt when it is raised.
+    pub not_ready: Vec<ValidatorId>,
 }
 
 /// A view that a validator gave up on. It ended without a block only if a quorum did the same.
@@ -235,6 +251,8 @@ pub struct ValidatorStatus {
     pub turns_missed: u64,
     /// Absent for the answering validator itself.
     pub link: Option<PeerLink>,
+    /// What it last said of its software, if it has been heard since the answering validator's start.
+    pub release: Option<Release>,
 }
 
 /// The link to a peer. Counts run from the answering validator's start.

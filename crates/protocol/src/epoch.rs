@@ -10,7 +10,7 @@ use crate::{
 /// The version of the protocol with which a network begins.
 pub const FIRST_PROTOCOL: u32 = 1;
 /// The highest version that this software can take part in.
-pub const NEWEST_PROTOCOL: u32 = 1;
+pub const NEWEST_PROTOCOL: u32 = if cfg!(feature = "next-protocol") { 2 } else { 1 };
 
 /// All that is fixed for the length of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

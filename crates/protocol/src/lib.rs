@@ -33,6 +33,7 @@ mod quota;
 mod read_pass;
 mod reconfiguration;
 pub mod record;
+mod release;
 mod result;
 mod text;
 mod transaction;
@@ -65,6 +66,7 @@ pub use possession::{KeyUse, ProvenKey};
 pub use quota::Quotas;
 pub use read_pass::ReadPass;
 pub use reconfiguration::{Credentials, Reconfiguration};
+pub use release::Release;
 pub use result::{
     BlockResults, CertifiedBlock, CertifiedResult, EnvelopeResult, Outcome, results_tree,
 };

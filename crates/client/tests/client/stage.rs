@@ -234,6 +234,9 @@ async fn status(State((script, me)): Actor) -> Response {
     let script = script.lock();
     let height = Height(script.chain.blocks.len() as u64);
     reply(&Status {
+        release: tallyrun_protocol::Release::current(),
+        protocol: 1,
+        next_protocol: None,
         epoch: Default::default(),
         network: script.chain.committee.network(),
         validator: ValidatorId(me as u16),

@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::try_join_all;
 use tallyrun_client::{Client, Config, Verdict};
 use tallyrun_node::KeyFile;
@@ -16,6 +16,7 @@ use super::{
     context::Run,
     fleet::{Fleet, Site},
     scenario::{Change, Step},
+    upgrades::{NEXT_PROTOCOL, Upgrades},
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -69,7 +70,23 @@ impl Changes {
         let fleet = self.fleet.clone();
         let site =
             |id: ValidatorId| fleet.sites.get(id.index()).context("there is no machine for it");
+        let upgrades = Upgrades { run: self.run.clone(), fleet: fleet.clone() };
+        let raise = Reconfiguration::RaiseProtocol { protocol: NEXT_PROTOCOL };
         match step {
+            Step::UpgradeAllButOne => upgrades.upgrade(1).await,
+            Step::UpgradeTheRest => {
+                upgrades.upgrade(0).await.and_then(|()| upgrades.see_new_format())
+            }
+            Step::GoBack => upgrades.go_back().await,
+            Step::RaiseProtocolTooSoon => match self.decide(raise).await {
+                Err(error) if error.downcast_ref() == Some(&Outcome::UnsupportedProtocol) => Ok(()),
+                other => other.and(Err(anyhow!("it was not refused"))),
+            },
+            Step::RaiseProtocol => {
+                let halting = upgrades.expect_halts().await?;
+                self.decide(raise).await?;
+                upgrades.see_halts(halting).await
+            }
             Step::Admit => {
                 let Site { id, address, process, .. } =
                     site(ValidatorId(committee.seats() as u16))?;
@@ -147,7 +164,7 @@ impl Changes {
                 bail!("its envelope was not certified");
             };
             let outcome = certified.result.outcomes[0];
-            ensure!(outcome == Outcome::Settled, "its outcome was {outcome}");
+            ensure!(outcome == Outcome::Settled, outcome);
             Ok(certified.proof.checkpoint().epoch)
         }));
         let decided_in = epochs.await?.into_iter().max().unwrap_or(Epoch(0));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    AccountId, CertifiedBlock, Digest, End as InstructionEnd, Envelope, EnvelopeResult, Height,
+    AccountId, CertifiedBlock, Digest, End as InstructionEnd, Entry, Envelope, EnvelopeResult, Height,
     Notice, Outcome, PartyId, PublicKey, Transaction,
     api::Receipt,
     development::{ISSUER, MEMBERS, party_key},
@@ -114,7 +114,12 @@ impl<'a> Checker<'a> {
             }
             let signers = envelope.content().signers.iter();
             let signers = Vec::from_iter(signers.filter_map(|key| self.parties.get(key).copied()));
-            if !self.record.changes.contains(&result.envelope) {
+            // A validator sends this by itself after an upgrade. It moves nothing.
+            let is_declaration = matches!(
+                envelope.content().entries[..],
+                [Entry { transaction: Transaction::DeclareProtocol { .. }, .. }]
+            );
+            if !self.record.changes.contains(&result.envelope) && !is_declaration {
                 self.check_envelope(&signers, result, Receipt { height, first_index }, id);
                 self.execute(&signers, envelope, result, height);
             }

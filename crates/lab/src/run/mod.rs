@@ -35,6 +35,7 @@ mod rival;
 mod sandbox;
 mod scenario;
 mod tally;
+mod upgrades;
 pub mod validator;
 mod violation;
 mod watch;
@@ -66,7 +67,7 @@ use self::{
     plan::Plan,
     report::Report,
     sandbox::Sandbox,
-    scenario::{Cut, Effect, Overrides, Scenario},
+    scenario::{Cut, Effect, Overrides, Scenario, Step},
 };
 use crate::trace;
 
@@ -140,11 +141,13 @@ pub struct MergeArgs {
 /// Whether every promise held and every expectation was met.
 pub fn run(RunArgs { common, seed }: RunArgs) -> Result<bool> {
     let mut scenario = Scenario::read(&common.scenario, &common.overrides)?;
+    let is_upgraded = scenario.changes.iter().any(|it| it.step == Step::UpgradeAllButOne);
+    let next_build = is_upgraded.then(upgrades::obtain_next_build).transpose()?;
     let sandbox = sandbox_for(&mut scenario)?;
     // Small enough for any reader of JSON to keep exact.
     let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
     let arrivals = common.arrivals(&mut scenario, seed)?;
-    let plan = Plan::new(scenario, seed);
+    let plan = Plan { next_build, ..Plan::new(scenario, seed) };
     let (network, now) = (&plan.scenario.network, SystemTime::now());
     let ports = ports::reserve(2 * usize::from(network.machines()))?;
     let address = |pair: &[u16]| Address {

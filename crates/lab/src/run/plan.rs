@@ -2,7 +2,7 @@
 //!
 //! Every machine of a run computes the same plan.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, path::PathBuf};
 
 use rand::{
     RngExt, SeedableRng,
@@ -23,6 +23,8 @@ pub struct Plan {
     pub seed: u64,
     pub liars: BTreeMap<ValidatorId, Kind>,
     pub episodes: Vec<Episode>,
+    /// The program to which validators are upgraded, if the scenario does that.
+    pub next_build: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,7 +66,7 @@ impl Plan {
             Episode { fault, victims }
         };
         let episodes = faults.into_iter().map(episode).collect();
-        Self { scenario, seed, liars, episodes }
+        Self { scenario, seed, liars, episodes, next_build: None }
     }
 
     pub fn validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {

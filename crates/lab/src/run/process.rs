@@ -14,7 +14,8 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use super::validator::Orders;
 
 pub struct Process {
-    program: PathBuf,
+    /// For its next start.
+    pub program: PathBuf,
     arguments: Vec<String>,
     log: PathBuf,
     child: Option<Child>,
@@ -85,6 +86,12 @@ impl Process {
     pub fn kill(&mut self) -> Option<Child> {
         self.earlier = self.usage();
         self.signal(Signal::KILL);
+        self.child.take()
+    }
+
+    /// Hands over a process that is about to end, so that its end is not taken for a crash.
+    pub fn release(&mut self) -> Option<Child> {
+        self.earlier = self.usage();
         self.child.take()
     }
 

@@ -101,6 +101,16 @@ pub enum Step {
     Expel,
     /// As many founders as one epoch allows, f, replace their keys without a restart.
     ReplaceKeys,
+    /// One at a time, the founders are stopped and started again with the next release.
+    UpgradeAllButOne,
+    /// So many go back to the old release that no quorum is ready for the next protocol version.
+    GoBack,
+    /// The governors decide to raise the version, which must be refused.
+    RaiseProtocolTooSoon,
+    /// They raise it, and whoever runs the old release must halt.
+    RaiseProtocol,
+    /// Those get the next release, and must catch up.
+    UpgradeTheRest,
 }
 
 /// They lie from the start, and take the kinds in turn.

@@ -103,7 +103,7 @@ impl Connections {
         &self.hosts[&host]
     }
 
-    fn new_address(&self, cpu_ms_per_second: Option<NonZeroU64>) -> Arc<Address> {
+    pub fn new_address(&self, cpu_ms_per_second: Option<NonZeroU64>) -> Arc<Address> {
         let waits = self.limited.counter("time_waited");
         Address::new(self.memory.share(), cpu_ms_per_second, &waits).into()
     }

@@ -26,6 +26,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "/network.js" SCRIPT,
         "/page.js" SCRIPT,
         "/standing.js" SCRIPT,
+        "/versions.js" SCRIPT,
     };
     files.into_iter().fold(Router::new(), |router, (path, content_type, text)| {
         let headers = [

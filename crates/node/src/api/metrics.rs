@@ -8,13 +8,14 @@ use prometheus_client::{
         counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
+        info::Info,
     },
     registry::Registry,
 };
 use tallyrun_net::{LinkStatus, Slowdown};
-use tallyrun_protocol::ValidatorId;
+use tallyrun_protocol::{Release, ValidatorId, ed25519};
 
-use crate::{api::shared::Shared, metrics::Label};
+use crate::{api::shared::Shared, metrics::Label, upgrade::readiness};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -23,6 +24,7 @@ pub fn render(shared: &Shared) -> String {
     shared.metrics.register(&mut page);
     register_chain(shared, &mut page);
     register_links(shared, &mut page);
+    register_versions(shared, &mut page);
     register_process(&mut page);
     let mut text = String::new();
     text::encode(&mut text, &page).expect("a string takes any text");
@@ -124,6 +126,34 @@ fn register_each_link(links: &[(ValidatorId, LinkStatus)], page: &mut Registry) 
     counter("link_parity_repairs", "Its losses that parity repaired", |it| it.repaired_by_parity);
     counter("link_requested_repairs", "Its losses asked for again", |it| it.repaired_by_request);
     counter("link_unrepaired", "Its losses that were never repaired", |link| link.unrepaired);
+}
+
+fn register_versions(shared: &Shared, page: &mut Registry) {
+    let (release, ledger) = (Release::current(), shared.registry.lock().clone());
+    let build = [("software", release.software), ("verifier", ed25519::verifier().into())];
+    page.register("build", "The software, and what checks its signatures", Info::new(build));
+
+    let (epoch, next) = (ledger.epoch(), readiness::of(&ledger));
+    let is_due = next.as_ref().is_some_and(readiness::is_upgrade_due);
+    for (name, help, value) in [
+        ("protocol_version", "The version that the network uses", epoch.protocol),
+        (
+            "newest_protocol_version",
+            "The newest that this software supports",
+            release.newest_protocol,
+        ),
+        ("upgrade_due", "1 if a quorum is ready for a version that it lacks", is_due.into()),
+    ] {
+        page.register(name, help, ConstGauge::new(i64::from(value)));
+    }
+    let declared = Family::<Label<String>, Gauge>::default();
+    for (id, protocol) in (0..).map(ValidatorId).zip(ledger.declared_protocols()) {
+        if epoch.validators().any(|(validator, _)| validator == id) {
+            declared.get_or_create(&[("validator", id.to_string())]).set(protocol.into());
+        }
+    }
+    let help = "The newest version for which each validator has declared its support";
+    page.register("declared_protocol_version", help, declared);
 }
 
 /// Only systems with a `/proc` have these.

@@ -38,8 +38,7 @@ pub use self::server::{bind, serve};
 use self::{problem::refuse, readers::Gate, reply::Refusal, shared::Shared};
 use crate::{admission::ingress::Ingress, setup::config::Readers};
 
-fn router(shared: Arc<Shared>) -> Router {
-    let ingress = Ingress::open(shared.clone());
+fn router(shared: Arc<Shared>, ingress: Ingress) -> Router {
     let unknown = async || Refusal(refuse(Code::NotFound, "there is no such path"));
     Router::new()
         .route("/v1/envelopes", post(envelopes::submit).with_state((shared.clone(), ingress)))

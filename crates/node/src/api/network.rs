@@ -10,7 +10,7 @@ use axum::{
 use serde::Deserialize;
 use tallyrun_net::LinkStatus;
 use tallyrun_protocol::{
-    Epoch,
+    Epoch, Release,
     api::{PeerLink, Status, ValidatorStatus},
 };
 
@@ -22,6 +22,7 @@ use super::{
 use crate::{
     api::{history, shared::Shared},
     runtime::clock,
+    upgrade::readiness,
 };
 
 const RECENT_SLOWDOWN: Duration = Duration::from_secs(10);
@@ -29,6 +30,7 @@ const RECENT_SLOWDOWN: Duration = Duration::from_secs(10);
 pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Response {
     let progress = shared.certification.progress();
     let node_status = shared.node_status.lock().clone();
+    let registry = shared.registry.lock().clone();
     format.reply(&Status {
         network: shared.committee().network(),
         epoch: node_status.status.epoch,
@@ -45,6 +47,9 @@ pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Respon
         oldest: history::oldest(&shared),
         time: node_status.time,
         lag_work: node_status.lag_work,
+        release: Release::current(),
+        protocol: registry.epoch().protocol,
+        next_protocol: readiness::of(&registry),
     })
 }
 
@@ -100,6 +105,8 @@ pub async fn latest(State(shared): State<Arc<Shared>>, format: Format) -> Reply 
 pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     let standings = shared.node_status.lock().standings.clone();
     let links = shared.links.links();
+    let mut releases = shared.releases.lock().clone();
+    releases.insert(shared.me, Release::current());
     let committee = shared.committee();
     let validators = committee.record().occupied().map(|(id, seat)| {
         let standing = standings.get(id.index()).copied().unwrap_or_default();
@@ -116,6 +123,7 @@ pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Re
             turns_led: standing.turns_led,
             turns_missed: standing.turns_missed,
             link: link.map(describe_link),
+            release: releases.remove(&id),
         }
     });
     Ok(format.reply(&Vec::from_iter(validators)))

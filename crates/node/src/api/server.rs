@@ -24,9 +24,11 @@ use super::{
 };
 use crate::{
     Hook,
+    admission::ingress::Ingress,
     api::shared::Shared,
     runtime::{health_log, published::Reader},
     setup::config,
+    upgrade::{declaration, readiness},
 };
 
 /// Far more than any client of this API needs for a request's line and headers.
@@ -73,17 +75,21 @@ pub fn serve(
     let runtime =
         runtime.enable_all().thread_name("api").max_blocking_threads(HISTORY_THREADS).build()?;
     runtime.block_on(async {
-        let mut router = super::router(shared.clone());
+        let ingress = Ingress::open(shared.clone());
+        let mut router = super::router(shared.clone(), ingress.clone());
         if let Some(wrap) = wrap {
             router = wrap(router);
         }
         let server = Arc::new(Server { tls, router });
         let connections =
             Connections::new(shared.config.api.limits.clone(), shared.metrics.limited.clone());
+        let own_address = connections.new_address(None);
         tokio::spawn(accept(tokio::net::TcpListener::from_std(socket)?, server, connections));
         tokio::select! {
             () = shared.stop.requested() => Ok(()),
             never = health_log::run(|| shared.health()) => match never {},
+            never = declaration::keep(shared, &ingress, own_address) => match never {},
+            never = readiness::log(&shared.registry) => match never {},
         }
     })
 }

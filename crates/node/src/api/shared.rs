@@ -1,12 +1,12 @@
 //! What the API's handlers have in common: the `api` thread's handles to the rest of the validator.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyrun_consensus::Status;
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{
-    Committee, Epochs, Genesis, Height, SeatStatus, ValidatorId,
+    Committee, Epochs, Genesis, Height, Release, SeatStatus, ValidatorId,
     api::{Code, Health, Problem},
 };
 
@@ -43,6 +43,8 @@ pub struct Shared {
     pub tickets: Arc<Tickets>,
     pub holds: Arc<Holds>,
     pub rescues: Arc<Mutex<RescueBudget>>,
+    /// What each peer last said of its software.
+    pub releases: Reader<BTreeMap<ValidatorId, Release>>,
     pub latest: Reader<Latest>,
     pub metrics: Arc<Metrics>,
     pub stop: Stop,

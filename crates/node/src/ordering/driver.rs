@@ -34,6 +34,7 @@ use crate::{
         queries::{Asker, Query},
         snapshots::message::Reply,
     },
+    upgrade::releases::Releases,
 };
 
 /// The longest sleep, whatever the core's deadline.
@@ -55,6 +56,7 @@ pub struct Handles {
     pub execution_queue: Arc<ExecutionQueue>,
     pub certification: Arc<Certification>,
     pub holds: Arc<Holds>,
+    pub releases: Releases,
     pub metrics: Arc<Metrics>,
 }
 
@@ -187,7 +189,7 @@ impl Ordering {
         }
     }
 
-    /// Tells the core now and then which peers are near.
+    /// Tells the core now and then which peers are near, and new links which release we run.
     fn measure_links(&mut self, now: Now) {
         if now.ms >= self.measure_ms {
             self.measure_ms = now.ms + MEASURE_PERIOD_MS;
@@ -195,6 +197,7 @@ impl Ordering {
             for (peer, link) in self.shared.links.links() {
                 round_trips_ms[peer.index()] =
                     link.round_trip.map_or(u64::MAX, |it| it.as_millis() as u64);
+                self.shared.releases.tell(peer, &link, &self.shared.links);
             }
             self.core.handle(now, Event::RoundTrips(round_trips_ms));
         }
@@ -268,6 +271,12 @@ impl Ordering {
             Ok(PeerMessage::BackfillReply(reply)) => {
                 drop(self.helpers.backfill.try_send((from, reply)))
             }
+            Ok(PeerMessage::Release(release)) => self.shared.releases.hear(from, release),
+            #[cfg(feature = "next-protocol")]
+            Ok(PeerMessage::CompactBatch(epoch, compact)) => {
+                let batch = compact.expand().map(tallyrun_consensus::Message::Batch);
+                self.take_message(now, from, batch.map(|it| PeerMessage::Consensus(epoch, it)));
+            }
             Err(error) => {
                 tracing::debug!(peer = from.0, %error, "a frame holds no message");
                 self.shared.metrics.undecodable_frames.inc();
@@ -306,7 +315,10 @@ impl Ordering {
             outgoing = interceptor.send(now, outgoing);
         }
         for Outgoing { to, urgency, message } in outgoing {
-            let frame = PeerMessage::Consensus(epoch, message).frame();
+            let message = PeerMessage::Consensus(epoch, message);
+            #[cfg(feature = "next-protocol")]
+            let message = message.compacted(self.core.epochs());
+            let frame = message.frame();
             if to.len() + 1 == self.core.epochs().latest().record().occupied().count()
                 && epoch == self.core.epochs().latest().epoch()
             {

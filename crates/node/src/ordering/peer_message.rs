@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_consensus::Message;
-use tallyrun_protocol::{Epoch, codec};
+use tallyrun_protocol::{Epoch, Release, codec};
 
 use crate::sync::{
     backfill,
@@ -20,12 +20,28 @@ pub enum PeerMessage {
     SnapshotReply(Reply),
     BackfillRequest(backfill::message::Request),
     BackfillReply(backfill::message::Reply),
+    Release(Release),
+    /// In place of [`Message::Batch`], from protocol version 2 on. A new kind goes above this one.
+    #[cfg(feature = "next-protocol")]
+    CompactBatch(Epoch, Box<crate::upgrade::compact_batch::CompactBatch>),
 }
 
 impl PeerMessage {
     /// A byte can decode to 32, so the links take no frame over [`Message::max_bytes`].
     pub fn parse(frame: &[u8]) -> Result<Self> {
         Ok(codec::decode(frame)?)
+    }
+
+    /// The message in the form that its epoch's protocol version gives it.
+    #[cfg(feature = "next-protocol")]
+    pub fn compacted(self, epochs: &tallyrun_protocol::Epochs) -> Self {
+        match &self {
+            Self::Consensus(epoch, Message::Batch(batch)) => (epochs.committee(*epoch).ok())
+                .and_then(|it| crate::upgrade::compact_batch::CompactBatch::of(batch, it))
+                .map(|compact| Self::CompactBatch(*epoch, compact.into())),
+            _ => None,
+        }
+        .unwrap_or(self)
     }
 
     pub fn frame(&self) -> Bytes {
