@@ -65,9 +65,9 @@ class Devnet:
         os.kill(self.pids[validator], signal.SIGKILL)
         eventually(lambda: not self._is_listening(validator))
 
-    def start(self, validator: int, **settings: dict) -> None:
+    def start(self, validator: int, binary: Path = TALLYRUN, **settings: dict) -> None:
         """Starts a killed validator, with these tables merged into its config."""
-        self._launch(validator, [TALLYRUN, "node", "--config", self._config(validator, settings)])
+        self._launch(validator, [binary, "node", "--config", self._config(validator, settings)])
 
     def start_in_lab(self, validator: int, *options: str, **settings: dict) -> Callable[..., None]:
         """The same with the lab's build, which can lie. Returns a way to give it orders."""

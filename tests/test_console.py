@@ -9,7 +9,7 @@ import pytest
 from playwright.sync_api import Page, expect
 
 import tallyrun as t
-from devnet import TALLYRUN, Devnet
+from devnet import BINARIES, TALLYRUN, Devnet
 
 
 @pytest.fixture
@@ -134,3 +134,20 @@ def test_a_restricted_ledger_opens_with_a_read_pass(network, page):
     page.get_by_role("button", name="Unlock").click()
     expect(page.locator("#found")).to_contain_text("1,000,000.00 USD")
     expect(page.locator("#latest")).to_contain_text("settled")
+
+
+def test_it_shows_who_runs_which_release_and_who_is_not_ready_for_the_next(network, page):
+    page.goto(network.urls[0])
+    versions = page.locator("#versions")
+    expect(versions).to_contain_text(re.compile("4 validators.*No validator has declared"))
+    for validator in [1, 2, 3]:
+        network.kill(validator)
+        network.start(validator, BINARIES / "tallyrun-next")
+        network.wait_until_healthy(validator)
+    expect(versions).to_contain_text(re.compile(r"\+next\s*2\s*3 validators"))
+    expect(versions.locator("[data-level=bad]")).to_contain_text(
+        "protocol 2: validator-0. A quorum"
+    )
+    assert "tallyrun_upgrade_due 1" in network.text(0, "/metrics")
+    if folder := os.environ.get("SCREENSHOTS"):
+        page.screenshot(path=Path(folder) / "Versions.png", full_page=True)

@@ -1,4 +1,4 @@
-"""Follows docs/installing.md word for word, on a throwaway copy of this machine."""
+"""Follows docs/installing.md and docs/upgrading.md word for word, on a throwaway machine."""
 
 import os
 import re
@@ -10,7 +10,7 @@ import kubernetes_validate
 import pytest
 import yaml
 
-from devnet import ROOT, TALLYRUN
+from devnet import BINARIES, ROOT, TALLYRUN
 
 HERE = ROOT / "tests/installing"
 VERSION = subprocess.check_output([TALLYRUN, "--version"], text=True).split()[1]
@@ -22,8 +22,8 @@ needs_root = pytest.mark.skipif(
 )
 
 
-def commands(section: str) -> list[str]:
-    text = (ROOT / "docs/installing.md").read_text().split(f"\n## {section}\n")[1].split("\n## ")[0]
+def commands(section: str, page: str = "installing") -> list[str]:
+    text = (ROOT / f"docs/{page}.md").read_text().split(f"\n## {section}\n")[1].split("\n## ")[0]
     return re.findall(r"^```sh\n(.*?)^```$", text, re.MULTILINE | re.DOTALL)
 
 
@@ -39,10 +39,15 @@ def follow(folder: Path, steps: list[str], log: str, afterwards: str = "") -> No
         f"[ $({log} 2>&1 | grep -c 'starting validator') = 1 ]",
         afterwards,
     ]
+    run(folder, script)
+
+
+def run(folder: Path, script: list[str], **settings: str) -> None:
     (folder / "runbook").write_text("\n".join(script))
     path = [HERE / "bin", Path(sys.executable).parent, os.environ["PATH"]]
     environment = {
         **os.environ,
+        **settings,
         "SOURCE": str(ROOT),
         "TALLYRUN_BINARY": str(TALLYRUN.resolve()),
         "CARGO_TARGET_DIR": str(folder / "target"),
@@ -75,6 +80,35 @@ def test_on_kubernetes_as_far_as_that_goes_without_a_cluster(tmp_path):
     command_line = 'ln -s "$TALLYRUN_BINARY" /usr/local/bin/tallyrun'
     steps = [build, command_line, *commands("On Kubernetes")]
     follow(tmp_path, steps, "podman logs tallyrun-0")
+
+
+@needs_root
+def test_upgrading_going_back_and_raising_the_protocol(tmp_path):
+    """The two other validators run the next release already, so this one's declaration decides."""
+    *install, _ = commands("With the Debian package")
+    [upgrade] = commands("Each operator upgrades", "upgrading")
+    [go_back] = commands("Going back", "upgrading")
+    [decide] = commands("The governors raise the protocol version", "upgrading")
+
+    def status_says(line: str) -> str:
+        return f"eventually eval 'tallyrun status --network /etc/tallyrun | grep -x \"{line}\"'"
+
+    script = [
+        *install,
+        'OLD=$package NEW=$(TALLYRUN_BINARY=$PEERS_BINARY "$SOURCE/deploy/debian/build")',
+        'cd "$lab/ceremony"',
+        upgrade,
+        status_says("protocol 1; not ready for 2: dogwood"),
+        go_back,
+        status_says("protocol 1; not ready for 2: alder, dogwood"),
+        f"refusal=$({decide.strip()} || true); grep unsupported_protocol <<<$refusal",
+        upgrade,
+        status_says("protocol 1; not ready for 2: dogwood"),
+        decide,
+        status_says("protocol 2"),
+        "settle",
+    ]
+    run(tmp_path, script, PEERS_BINARY=str((BINARIES / "tallyrun-next").resolve()))
 
 
 def test_the_manifests_are_valid_and_name_this_version():

@@ -11,6 +11,7 @@ spec:
   selector: { app.kubernetes.io/name: tallyrun }
   ports:
     - { name: peers, port: 7640, protocol: UDP }
+    - { name: epochs, port: 7640, protocol: TCP }
 ---
 # The API, inside the cluster. Read "Opening the API to others" in docs/operating.md before exposing it.
 apiVersion: v1

@@ -30,6 +30,7 @@ spec:
           args: [node]
           ports:
             - { name: peers, containerPort: 7640, protocol: UDP }
+            - { name: epochs, containerPort: 7640, protocol: TCP }
             - { name: api, containerPort: 8640 }
           # There is no liveness probe. Most reasons for ill health are the network's, and a restart
           # only adds to them. With `api.tls`, add `scheme: HTTPS`.

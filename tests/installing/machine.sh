@@ -53,7 +53,7 @@ for name in alder birch cedar; do cp genesis.json network.json balances.csv ../$
 for name in birch cedar; do
     cd "$lab/$name"
     built config --network . --key validator.key --balances balances.csv >config.toml
-    (built init && built node) >log 2>&1 &
+    (built init && "${PEERS_BINARY:-$TALLYRUN_BINARY}" node) >log 2>&1 &
 done
 
 cd "$lab/alder"

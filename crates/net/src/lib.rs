@@ -29,7 +29,7 @@ mod token_bucket;
 pub use config::{Config, MAX_FRAME_BYTES, Roster, Tuning};
 pub use delay::{DelayProfile, Delays};
 pub use handles::{BlackHoles, Receiver, Sender};
-pub use network::{Error, Network};
+pub use network::{Error, Network, is_host_and_port};
 pub use quic::WIRE_VERSION;
 pub use status::{Backlog, LinkStatus, Slowdown, Trouble};
 pub use token_bucket::TokenBucket;

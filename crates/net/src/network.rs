@@ -87,7 +87,8 @@ impl Network {
     }
 }
 
-fn is_host_and_port(address: &str) -> bool {
+/// Whether a peer's address can be written so in a roster.
+pub fn is_host_and_port(address: &str) -> bool {
     address
         .rsplit_once(':')
         .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())

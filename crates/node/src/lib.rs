@@ -46,4 +46,4 @@ pub use setup::{
     genesis_file,
     key_file::{KeyFile, Purpose},
 };
-pub use sync::snapshots::message as snapshot_message;
+pub use sync::{backfill::message as backfill_message, snapshots::message as snapshot_message};

@@ -103,7 +103,8 @@ impl Node {
         let latest = epochs.latest().record();
         identity::check_protocol(latest)?;
         let (links, keys) = (identity.links(&config, latest)?, identity.keys_for(latest));
-        let reloader = Reloader::new(config.clone())?;
+        let (mailbox, inputs) = Mailbox::new();
+        let reloader = Reloader::new(config.clone(), mailbox.clone())?;
         let network = Network::bind(config.peers.listen)?;
         let listener = api::bind(&config.api, reloader.tls())?;
         let proof_port = epochs::bind(config.peers.listen)?;
@@ -132,12 +133,10 @@ impl Node {
         if let Some(hook) = black_holes {
             hook(sender.black_holes());
         }
-        let (mailbox, inputs) = Mailbox::new();
         let mut node = Self { threads: Threads::default(), reloader };
         let threads = &mut node.threads;
-        let config = Arc::new(config);
         let handles = shared::deal(Parts {
-            config: config.clone(),
+            config: node.reloader.config(),
             identity: Arc::new(identity),
             epochs,
             links: sender.clone(),

@@ -1,10 +1,11 @@
 //! What the validator's threads have in common, and which thread gets which part of it.
 //!
-//! The settings, the genesis and the identity do not change. Of the rest, each of these *values* has
+//! The genesis and the identity do not change. Of the rest, each of these *values* has
 //! one writer, and whoever else has news for it sends that thread a message:
 //!
 //! | Value | Written by | Read by |
 //! |---|---|---|
+//! | `config`, the API's certificate | the process's main thread, on SIGHUP | `epochs`, `api` |
 //! | `node_status` | `ordering` | `api`, `epochs` |
 //! | `epochs` | `ordering` | `api`, `execute`, `transfer`, `backfill`, `epochs` |
 //! | `releases` | `ordering` | `api` |
@@ -37,7 +38,10 @@ use crate::{
     execution::{self, certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
     metrics::Metrics,
     ordering::{self, input::Mailbox},
-    runtime::{published::Writer, stop::Stop},
+    runtime::{
+        published::{Reader, Writer},
+        stop::Stop,
+    },
     setup::identity::Identity,
     sync::{
         epochs, queries,
@@ -48,7 +52,8 @@ use crate::{
 
 /// What exists before any thread does.
 pub struct Parts {
-    pub config: Arc<Config>,
+    /// With the peers' addresses as they were last reloaded.
+    pub config: Reader<Arc<Config>>,
     pub identity: Arc<Identity>,
     pub epochs: Epochs,
     pub links: tallyrun_net::Sender,
@@ -71,7 +76,8 @@ pub struct Dealt {
 }
 
 pub fn deal(parts: Parts) -> Result<Dealt> {
-    let Parts { config, identity, epochs, links, history, ordering, stop } = parts;
+    let Parts { config: reloaded, identity, epochs, links, history, ordering, stop } = parts;
+    let config = reloaded.lock().clone();
     let (genesis, me, committee) = (identity.genesis.clone(), identity.me, epochs.latest().clone());
     let epochs = Writer::new(epochs);
     let known = epochs.reader();
@@ -92,7 +98,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
 
     Ok(Dealt {
         epochs: epochs::Handles {
-            config: config.clone(),
+            config: reloaded,
             epochs: known.clone(),
             node_status: node_status.reader(),
             ordering: ordering.clone(),

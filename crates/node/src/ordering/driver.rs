@@ -161,7 +161,7 @@ impl Ordering {
             };
             let now = self.now();
             for input in first.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok())) {
-                self.take_input(now, input);
+                self.take_input(now, input)?;
             }
             self.measure_links(now);
             waiting.extend(frames.drain(..));
@@ -214,7 +214,7 @@ impl Ordering {
             .min(now.ms + MAX_SLEEP_MS)
     }
 
-    fn take_input(&mut self, now: Now, input: Input) {
+    fn take_input(&mut self, now: Now, input: Input) -> Result<()> {
         match input {
             Input::Submit(envelopes, admitted_at) => {
                 for envelope in envelopes {
@@ -228,6 +228,14 @@ impl Ordering {
             Input::Synced(id) => {
                 self.held_back = false;
                 self.core.handle(now, Event::Synced(id));
+            }
+            Input::Reloaded(config) => {
+                let (identity, epoch) =
+                    (&self.shared.identity, self.core.epochs().latest().record());
+                self.shared
+                    .links
+                    .update(identity.links(&config, epoch)?, identity.keys_for(epoch).identity);
+                self.shared.config = config;
             }
             Input::DiskSpace { free_bytes, full } => {
                 let mut node_status = self.shared.node_status.lock();
@@ -253,6 +261,7 @@ impl Ordering {
             Input::EpochChanges(changes) => self.core.handle(now, Event::EpochChanges(changes)),
             Input::Restored(block) => self.core.handle(now, Event::Restore(block)),
         }
+        Ok(())
     }
 
     fn take_message(&mut self, now: Now, from: ValidatorId, message: Result<PeerMessage>) {

@@ -9,6 +9,8 @@ use tallyrun_consensus::SyncId;
 use tallyrun_protocol::{Block, Checkpoint, Envelope, EpochChange, EpochRecord, LaneLimits};
 use tokio::sync::mpsc;
 
+use crate::Config;
+
 /// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more than
 /// the lane has room for.
 #[derive(Clone)]
@@ -30,6 +32,8 @@ pub enum Input {
     /// Envelopes that the ingress admitted, and when.
     Submit(Vec<Envelope>, Instant),
     Synced(SyncId),
+    /// The peers' addresses in it may be new.
+    Reloaded(Arc<Config>),
     /// `full` also holds while a sync finds no room.
     DiskSpace {
         free_bytes: u64,

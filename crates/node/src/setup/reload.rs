@@ -1,25 +1,34 @@
 //! The settings that a running validator can take anew, as it does on SIGHUP.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
+use tallyrun_net::is_host_and_port;
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
     api::tls,
+    ordering::input::{Input, Mailbox},
     runtime::published::{Reader, Writer},
     setup::config::Config,
 };
 
 pub struct Reloader {
     /// What is in effect.
-    config: Config,
+    config: Writer<Arc<Config>>,
+    ordering: Mailbox,
     /// For clients' next connections. Those that are open keep the certificate that they saw.
     tls: Writer<Option<TlsAcceptor>>,
 }
 
 impl Reloader {
-    pub fn new(config: Config) -> Result<Self> {
+    pub fn new(config: Config, ordering: Mailbox) -> Result<Self> {
         let tls = Writer::new(config.api.tls.as_ref().map(tls::acceptor).transpose()?);
-        Ok(Self { config, tls })
+        Ok(Self { config: Writer::new(config.into()), ordering, tls })
+    }
+
+    pub fn config(&self) -> Reader<Arc<Config>> {
+        self.config.reader()
     }
 
     pub fn tls(&self) -> Reader<Option<TlsAcceptor>> {
@@ -28,17 +37,26 @@ impl Reloader {
 
     /// Takes all that can be reloaded from `wanted`, or fails and changes nothing.
     pub fn reload(&mut self, wanted: &Config) -> Result<()> {
+        let mut next = Config::clone(&self.config.lock());
+        let (addresses, count) = (&wanted.peers.addresses, next.peers.addresses.len());
+        ensure!(addresses.len() == count, "`peers.addresses` must keep its {count} entries");
+        for address in addresses {
+            ensure!(is_host_and_port(address), "write the address {address:?} as host:port");
+        }
         // A line lost from the file must not turn encryption off under running clients.
         ensure!(
-            wanted.api.tls.is_some() == self.config.api.tls.is_some(),
+            wanted.api.tls.is_some() == next.api.tls.is_some(),
             "turning `api.tls` on or off takes a restart"
         );
         let tls = wanted.api.tls.as_ref().map(tls::acceptor).transpose()?;
 
         *self.tls.lock() = tls;
-        self.config.api.tls.clone_from(&wanted.api.tls);
+        (next.api.tls, next.peers.addresses) = (wanted.api.tls.clone(), addresses.clone());
+        let next = Arc::new(next);
+        *self.config.lock() = next.clone();
+        self.ordering.tell(Input::Reloaded(next.clone()));
         tracing::info!("reloaded the certificate and the peers' addresses");
-        if *wanted != self.config {
+        if *wanted != *next {
             tracing::warn!("other settings have changed too, and wait for a restart");
         }
         Ok(())

@@ -48,7 +48,7 @@ const MAX_ANSWER_BYTES: u64 = 1 << 20;
 
 /// What this thread shares with others.
 pub struct Handles {
-    pub config: Arc<Config>,
+    pub config: Reader<Arc<Config>>,
     pub epochs: Reader<Epochs>,
     pub node_status: Reader<NodeStatus>,
     pub ordering: Mailbox,
@@ -145,13 +145,13 @@ async fn ask_while_stalled(shared: &Handles) {
         if shared.node_status.lock().last_commit.is_some_and(|at| at.elapsed() < PERIOD) {
             continue;
         }
-        let epochs = shared.epochs.lock().clone();
+        let (config, epochs) = (shared.config.lock().clone(), shared.epochs.lock().clone());
         if peers.is_empty() {
-            peers = addresses(&shared.config, &epochs);
+            peers = addresses(&config, &epochs);
         }
         let asked = peers.split_off(peers.len().saturating_sub(SOURCES));
         let ask_one = async |peer: &String| {
-            let changes = ask(&shared.config, peer, &epochs).await;
+            let changes = ask(&config, peer, &epochs).await;
             if !changes.is_empty() {
                 shared.ordering.tell(Input::EpochChanges(changes));
             }

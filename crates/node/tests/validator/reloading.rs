@@ -3,9 +3,10 @@
 use std::fs;
 
 use tallyrun_client::{self as client, Client, Verifier};
-use tallyrun_node::config::Tls;
+use tallyrun_node::{config::Tls, ports};
+use tallyrun_protocol::{Release, api::ValidatorStatus};
 
-use crate::network::{Network, PATIENCE};
+use crate::network::{Network, PATIENCE, eventually};
 
 #[tokio::test]
 async fn a_renewed_certificate_is_served_and_a_bad_one_changes_nothing() {
@@ -47,4 +48,29 @@ async fn a_renewed_certificate_is_served_and_a_bad_one_changes_nothing() {
     assert!(is_served(&trusting("new.crt")).await);
     assert!(!is_served(&trusting("old.crt")).await);
     assert!(is_served(&connected_early).await);
+}
+
+#[tokio::test]
+async fn peers_follow_a_validator_that_has_moved_and_keep_their_other_links() {
+    let mut network = Network::running(4).await;
+    network.stop(3);
+    network.config(3).peers.listen.set_port(ports::reserve(1).unwrap()[0]);
+    let moved = network.config(3).peers.listen.to_string();
+
+    network.config(0).peers.addresses[3] = "no port".into();
+    assert!(network.reload(0).unwrap_err().to_string().contains("host:port"));
+    (0..4).for_each(|validator| network.config(validator).peers.addresses[3].clone_from(&moved));
+    (0..3).for_each(|validator| network.reload(validator).unwrap());
+    network.start_the_rest().await;
+
+    // It dials only some of its peers, and hears the others' releases only if they dial it.
+    let has_heard = |it: &ValidatorStatus| it.release == Some(Release::current());
+    eventually(async || {
+        let validators: Vec<ValidatorStatus> = network.get(3, "/v1/validators").await.ok()?;
+        validators.iter().all(has_heard).then_some(())
+    })
+    .await;
+    network.settle(3, &network.payment(1, 60_000)).await;
+    let (_, metrics) = network.exchange(0, "GET /metrics HTTP/1.0", &[]).await;
+    assert!(metrics.contains("tallyrun_peer_connections_total 4\n"), "{metrics}");
 }

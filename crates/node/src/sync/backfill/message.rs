@@ -51,7 +51,7 @@ pub struct Heading {
 }
 
 impl Request {
-    pub(crate) fn answer(self, history: &Reader) -> Vec<Reply> {
+    pub fn answer(self, history: &Reader) -> Vec<Reply> {
         let (mut replies, mut pending, mut sent) = (Vec::new(), Vec::new(), 0);
         let reply =
             |parts: Vec<u8>, is_last| Reply { nonce: self.nonce, parts: parts.into(), is_last };
