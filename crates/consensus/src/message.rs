@@ -63,9 +63,9 @@ impl Message {
     }
 
     /// No honest message is longer: the longest is a run of blocks or, in a small network, batches.
-    pub fn max_bytes(validators: usize) -> usize {
-        let block_bytes = 1024 + 48 * validators;
-        (BLOCKS_MAX * block_bytes).max(2 * BatchBody::MAX_WORK as usize)
+    pub const fn max_bytes(validators: usize) -> usize {
+        let (blocks, batches) = (BLOCKS_MAX * (1024 + 48 * validators), 2 * BatchBody::MAX_WORK);
+        if blocks > batches as usize { blocks } else { batches as usize }
     }
 }
 

@@ -9,6 +9,7 @@ use rpds::RedBlackTreeSetSync;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tallyrun_protocol::{Asset, AssetId, Digest, Symbol};
 
+/// This gives the state's root its shape, so changing it makes a new version of the protocol.
 const PAGE_LEN: usize = 64;
 
 #[derive(Clone, Debug, Default)]

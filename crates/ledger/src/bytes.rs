@@ -11,12 +11,8 @@
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{BatchBody, Envelope, EpochRecord, Timestamp};
 
+use crate::limits::{UPKEEP_BYTES_PER_DAY, VALIDATOR_BYTES_PER_DAY};
 use crate::{Holder, Registry};
-
-/// The quota of a governor or a recovery key: thousands of the few transactions that they send.
-const UPKEEP_BYTES_PER_DAY: u64 = 1 << 20;
-/// That of a validator. It is small, because each new voting key costs everybody a pairing.
-const VALIDATOR_BYTES_PER_DAY: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Meter {

@@ -9,13 +9,9 @@ use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{End, Ending, Height, Instruction, Notice, PartyId, Timestamp, TradeId};
 
 use crate::instruction::hold_of;
+use crate::limits::REMOVALS_PER_BLOCK;
 use crate::matching::{Matching, Move, Source, Stage, Step};
 use crate::{Books, Registry};
-
-/// A block removes this many instructions that are past their validity, and one more for each
-/// instruction or cancellation in it. So removal outruns any rate of arrival, and yet a block's work
-/// stays in proportion to its size, however many expire at once.
-pub const REMOVALS_PER_BLOCK: usize = 4_096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {

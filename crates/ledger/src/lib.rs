@@ -17,6 +17,7 @@ mod governance;
 mod holdings;
 mod instruction;
 mod kept;
+mod limits;
 mod mandate;
 mod matching;
 mod party;
@@ -32,15 +33,10 @@ use tallyrun_protocol::{AccountId, AssetId, PartyId, Timestamp, record::HELD};
 pub use block::{Settlement, settle};
 pub use bytes::{Allowance, Bill};
 pub use holdings::HoldingChange;
-pub use kept::{Kept, REMOVALS_PER_BLOCK, Slot, TradeKey};
+pub use kept::{Kept, Slot, TradeKey};
+pub use limits::{MAX_ASSETS, MAX_IDS, REMOVALS_PER_BLOCK};
 pub use party::Holder;
 pub use registry::{Registry, RegistryError, RegistryOutline};
-
-/// How many accounts or parties there can be. All ids fit 32 bits.
-pub const MAX_IDS: u64 = u32::MAX as u64;
-/// How many assets there can be. A holding takes at most 13 bytes in a proof, so an account that was
-/// sent some of every asset is still under 7 MB, which clients accept.
-pub const MAX_ASSETS: u64 = 1 << 19;
 
 /// Names what one account can spend of one asset. Both exist, unless this is only a hint. It can also
 /// name what the account has [on hold](Balance::held), or a [scratch counter](Books::scratch).

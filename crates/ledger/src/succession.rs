@@ -12,14 +12,8 @@ use tallyrun_protocol::{
 use crate::Registry;
 use crate::bytes::{self, Meter};
 use crate::changes::{Changes, Done, next_id};
+use crate::limits::{NOTICE_MS, REPLACEMENT_PERIOD_MS};
 use crate::payment::require;
-
-/// From the opening of a draft until the epoch may end. A validator that is to leave takes no more
-/// envelopes meanwhile, so that those which it has taken are ordered while it still has a lane.
-const NOTICE_MS: u64 = 1_000;
-/// Each new epoch costs everybody a pause and every client a proof, so a validator cannot cause one
-/// more often than this.
-const REPLACEMENT_PERIOD_MS: u64 = 3_600_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Succession {

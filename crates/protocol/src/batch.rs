@@ -45,11 +45,6 @@ impl Identify for BatchBody {
 }
 
 impl BatchBody {
-    /// The most [`work`](Self::work) that one batch may hold.
-    pub const MAX_WORK: u64 = 512 << 10;
-    /// What a batch costs before it holds anything.
-    pub const BASE_WORK: u64 = 128;
-
     pub fn seal(
         committee: &Committee,
         key: &SecretKey,
@@ -82,7 +77,7 @@ impl BatchBody {
 
     /// What an envelope adds to a batch, which is something even if it is empty.
     pub fn envelope_work(envelope: &Bytes) -> u64 {
-        envelope.len() as u64 + 32
+        envelope.len() as u64 + Self::ENVELOPE_WORK
     }
 
     fn signed(&self, committee: &Committee) -> Digest {

@@ -90,9 +90,6 @@ pub enum Malformed {
 }
 
 impl Envelope {
-    pub const MAX_BYTES: usize = 256 << 10;
-    pub const MAX_SIGNERS: usize = 128;
-
     /// Signs with keys that are all at hand.
     pub fn sign(
         network: Digest,

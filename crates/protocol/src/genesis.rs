@@ -52,9 +52,6 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    /// Beyond this a validator could not hold a block or a lane in memory.
-    pub const MAX_WORK: u64 = 1 << 30;
-
     /// Whether a network could go on with these, if only to change them again.
     pub fn is_sound(&self) -> bool {
         let fits = |work| (BatchBody::MAX_WORK..=Self::MAX_WORK).contains(&work);
@@ -137,8 +134,6 @@ pub enum GenesisError {
 }
 
 impl Genesis {
-    pub const MAX_VALIDATORS: usize = 1024;
-
     /// The network's id, which every signature in it covers.
     pub fn network(&self) -> Digest {
         Digest::of("genesis", self)

@@ -44,11 +44,3 @@ pub struct Motion {
     /// The last block time at which it can be approved.
     pub expiry: Timestamp,
 }
-
-impl Motion {
-    /// Long enough for a board to meet, and short enough that a forgotten approval does not count
-    /// in circumstances that its governor never saw.
-    pub const LIFETIME_MS: u64 = 30 * Timestamp::DAY_MS;
-    /// How many open motions one governor's approval can stand on, which bounds their memory.
-    pub const MAX_PER_GOVERNOR: usize = 32;
-}

@@ -25,6 +25,7 @@ mod instruction;
 pub mod json;
 mod lane_limits;
 pub mod leader_election;
+mod limits;
 mod mandate;
 pub mod merkle;
 mod notice;

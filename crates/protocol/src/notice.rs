@@ -49,9 +49,6 @@ pub struct Notice {
 }
 
 impl Notice {
-    /// A member with more endings in a block gets several notices, so that one ending's proof is short.
-    pub const MAX_ENDINGS: usize = 128;
-
     pub fn leaf(&self) -> Digest {
         Digest::of("notice", self)
     }

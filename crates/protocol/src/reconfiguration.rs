@@ -34,8 +34,6 @@ pub struct Credentials {
 }
 
 impl Reconfiguration {
-    pub const MAX_NAME_BYTES: usize = 64;
-
     pub(crate) fn check(&self) -> Result<(), Malformed> {
         match self {
             Self::AdmitObserver { name, .. } if !is_word(name, Self::MAX_NAME_BYTES) => {
@@ -56,8 +54,6 @@ impl Reconfiguration {
 }
 
 impl Credentials {
-    pub const MAX_ADDRESS_BYTES: usize = 260;
-
     /// For the seat `validator`, or without one for a newcomer.
     pub fn new(
         network: Digest,

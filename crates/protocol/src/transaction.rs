@@ -114,9 +114,6 @@ pub enum Transaction {
 }
 
 impl Transaction {
-    /// More would leave no room for a whole unit in 64 bits.
-    pub const MAX_DECIMALS: u8 = 18;
-
     /// Refuses what makes no sense in any state of the ledger.
     pub fn check(&self) -> Result<(), Malformed> {
         use Transaction::*;

@@ -11,6 +11,7 @@ use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use tallyrun_protocol::{Digest, Timestamp};
 
+/// This gives the state's root its shape, so changing it makes a new version of the protocol.
 const PAGE_LEN: usize = 1024;
 
 /// An id, and then its expiry in little-endian.

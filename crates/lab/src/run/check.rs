@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    AccountId, CertifiedBlock, Digest, End as InstructionEnd, Entry, Envelope, EnvelopeResult, Height,
-    Notice, Outcome, PartyId, PublicKey, Transaction,
+    AccountId, CertifiedBlock, Digest, End as InstructionEnd, Entry, Envelope, EnvelopeResult,
+    Height, Notice, Outcome, PartyId, PublicKey, Transaction,
     api::Receipt,
     development::{ISSUER, MEMBERS, party_key},
 };

@@ -231,6 +231,23 @@ mod tests {
         parse(datagram)?.1.collect()
     }
 
+    /// Validators of different releases must understand each other (`docs/upgrading.md`).
+    #[test]
+    fn the_bytes_of_records_and_of_parity_never_change() {
+        let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("{it:02x}")));
+        let mut parcel = b"twelve bytes".to_vec();
+        Shape::checked(12, 4, 2).unwrap().encode(&mut parcel);
+        let records = [
+            "4d00000000090000000700000004000100020061626364",
+            "01010000000200000003000000040000000500000006000000",
+            "000000000000000000000000000000000b000000",
+            "020800000003000500",
+        ];
+        assert_eq!(hex(&sample().0), records.concat());
+        assert_eq!(hex(&parcel[12..]), "0e126d8975744df4");
+        assert_eq!(crate::WIRE_VERSION, 4);
+    }
+
     #[test]
     fn records_come_back_as_written() {
         let (datagram, written) = sample();

@@ -19,6 +19,7 @@ use crate::status::{LinkStatus, Trouble};
 pub(super) const SILENCE: Duration = Duration::from_secs(3);
 /// Only after this long is the connection given up, so that most outages end without a handshake.
 const ABANDON_AFTER: Duration = Duration::from_secs(30);
+const _: () = assert!(SILENCE.as_millis() < ABANDON_AFTER.as_millis());
 /// The most packets for one peer before the others have their turn.
 const TURN_PACKETS: usize = 44;
 /// A turn with urgent frames ends sooner, so that the batches that ride with a vote do not fill the

@@ -11,6 +11,10 @@ pub const PAGE_BYTES: usize = 2 << 20;
 pub const PAGE_HEIGHTS: usize = 256;
 /// A reply ends with the part that takes it past this, so it fits in a frame.
 const REPLY_BYTES: usize = 256 << 10;
+const _: () = assert!(
+    REPLY_BYTES + (tallyrun_protocol::BatchBody::MAX_WORK as usize)
+        < tallyrun_consensus::Message::max_bytes(1)
+);
 
 /// Asks for a page of the heights from `top` down to `bottom`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

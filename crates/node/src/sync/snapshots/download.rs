@@ -24,6 +24,8 @@ const LONG_CHUNKS: usize = 2;
 const BYTES_PER_SECOND_PER_SOURCE: f64 = (16 << 20) as f64;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const DROP_AFTER: Duration = Duration::from_secs(7);
+// A source is asked more than once before it is dropped.
+const _: () = assert!(2 * ASK_AGAIN_AFTER.as_millis() < DROP_AFTER.as_millis());
 /// The size of an ordinary snapshot of 25 million accounts.
 const USUAL_BYTES: f64 = 300e6;
 

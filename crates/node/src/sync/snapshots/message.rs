@@ -10,6 +10,8 @@ use super::store::SnapshotStore;
 
 /// Most chunks fit in one piece.
 pub const PIECE_BYTES: usize = 512 << 10;
+// A piece fits in a frame, however small the network.
+const _: () = assert!(PIECE_BYTES + 1024 <= tallyrun_consensus::Message::max_bytes(1));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {

@@ -24,6 +24,10 @@ const CERTIFICATE_POLL: Duration = Duration::from_millis(50);
 /// A seal must fit in one frame. Its proof is longer only if certificates stopped for minutes, and
 /// then the next snapshot takes the place of this one.
 const MAX_PROOF_LINKS: usize = 2_048;
+const _: () = assert!(
+    MAX_PROOF_LINKS * size_of::<tallyrun_protocol::Checkpoint>()
+        <= tallyrun_consensus::Message::max_bytes(1) / 2
+);
 
 /// A snapshot, and the block after which it was begun.
 pub type Job = (Snapshot, Arc<ExecutedBlock>);

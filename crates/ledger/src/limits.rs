@@ -1,0 +1,40 @@
+//! The constants on which the outcome of a transaction depends.
+//!
+//! Validators that differed in one of these would compute different states, so changing one makes a new
+//! version of the protocol.
+
+use tallyrun_protocol::{BatchBody, Envelope, Timestamp, record};
+
+/// How many accounts or parties there can be. All ids fit 32 bits.
+pub const MAX_IDS: u64 = u32::MAX as u64;
+/// How many assets there can be. A holding takes at most 13 bytes in a proof, so an account that was
+/// sent some of every asset is still under 7 MB, which clients accept.
+pub const MAX_ASSETS: u64 = 1 << 19;
+
+/// The quota of a governor or a recovery key: thousands of the few transactions that they send.
+pub const UPKEEP_BYTES_PER_DAY: u64 = 1 << 20;
+/// That of a validator. It is small, because each new voting key costs everybody a pairing.
+pub const VALIDATOR_BYTES_PER_DAY: u64 = 64 << 10;
+
+/// A block removes this many instructions that are past their validity, and one more for each
+/// instruction or cancellation in it. So removal outruns any rate of arrival, and yet a block's work
+/// stays in proportion to its size, however many expire at once.
+pub const REMOVALS_PER_BLOCK: usize = 4_096;
+
+/// From the opening of a draft until the epoch may end. A validator that is to leave takes no more
+/// envelopes meanwhile, so that those which it has taken are ordered while it still has a lane.
+pub const NOTICE_MS: u64 = 1_000;
+/// Each new epoch costs everybody a pause and every client a proof, so a validator cannot cause one
+/// more often than this.
+pub const REPLACEMENT_PERIOD_MS: u64 = 3_600_000;
+
+const _: () = {
+    // An account's record stores ids in 32 bits, and an asset's beside the bit that marks a hold.
+    assert!(MAX_IDS <= u32::MAX as u64 && MAX_ASSETS <= record::HELD as u64);
+    // A governor can send any envelope that is well formed.
+    assert!(Envelope::MAX_BYTES as u64 + BatchBody::ENVELOPE_WORK <= UPKEEP_BYTES_PER_DAY);
+    // A validator that replaces its keys as often as it may, with a KiB each time, has bytes left to
+    // declare its protocol version. Each replacement has taken effect long before the next.
+    assert!((Timestamp::DAY_MS / REPLACEMENT_PERIOD_MS) << 10 < VALIDATOR_BYTES_PER_DAY);
+    assert!(NOTICE_MS < REPLACEMENT_PERIOD_MS);
+};

@@ -1,0 +1,72 @@
+//! The limits that decide whether an envelope, a batch or a genesis is valid, and what a transaction does.
+//!
+//! Validators that differed in one of these would disagree, so changing one makes a new version of the
+//! protocol. The same goes for the constants of `ledger::limits`, for those beside the rules for blocks
+//! ([`validity`](crate::validity)), and for those that give hashes their shape ([`merkle`](crate::merkle),
+//! [`record`](crate::record)). Other constants only tune, or say beside them that they are part of a format.
+
+use crate::{
+    BatchBody, Credentials, Envelope, Genesis, Motion, Notice, Parameters, Reconfiguration,
+    Timestamp, Transaction,
+};
+
+impl Envelope {
+    pub const MAX_BYTES: usize = 256 << 10;
+    pub const MAX_SIGNERS: usize = 128;
+}
+
+impl Transaction {
+    /// More would leave no room for a whole unit in 64 bits.
+    pub const MAX_DECIMALS: u8 = 18;
+}
+
+impl BatchBody {
+    /// The most [`work`](Self::work) that one batch may hold.
+    pub const MAX_WORK: u64 = 512 << 10;
+    /// What a batch costs before it holds anything.
+    pub const BASE_WORK: u64 = 128;
+    /// What an envelope costs on top of its length.
+    pub const ENVELOPE_WORK: u64 = 32;
+}
+
+impl Parameters {
+    /// Beyond this a validator could not hold a block or a lane in memory.
+    pub const MAX_WORK: u64 = 1 << 30;
+}
+
+impl Genesis {
+    pub const MAX_VALIDATORS: usize = 1024;
+}
+
+impl Notice {
+    /// A member with more endings in a block gets several notices, so that one ending's proof is short.
+    pub const MAX_ENDINGS: usize = 128;
+}
+
+impl Motion {
+    /// Long enough for a board to meet, and short enough that a forgotten approval does not count
+    /// in circumstances that its governor never saw.
+    pub const LIFETIME_MS: u64 = 30 * Timestamp::DAY_MS;
+    /// How many open motions one governor's approval can stand on, which bounds their memory.
+    pub const MAX_PER_GOVERNOR: usize = 32;
+}
+
+impl Reconfiguration {
+    pub const MAX_NAME_BYTES: usize = 64;
+}
+
+impl Credentials {
+    pub const MAX_ADDRESS_BYTES: usize = 260;
+}
+
+const _: () = {
+    // The largest envelope fits in a batch, and the largest batch in some block.
+    let largest_envelope = Envelope::MAX_BYTES as u64 + BatchBody::ENVELOPE_WORK;
+    assert!(BatchBody::BASE_WORK + largest_envelope <= BatchBody::MAX_WORK);
+    assert!(BatchBody::MAX_WORK <= Parameters::MAX_WORK);
+    // The most signers, each with a key and a signature, leave room for transactions.
+    assert!(Envelope::MAX_SIGNERS * (32 + 64) < Envelope::MAX_BYTES / 2);
+    // Every validator has an id, and a whole unit of every asset is a quantity.
+    assert!(Genesis::MAX_VALIDATORS <= u16::MAX as usize);
+    assert!(10u64.checked_pow(Transaction::MAX_DECIMALS as u32).is_some());
+};
