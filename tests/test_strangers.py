@@ -5,7 +5,6 @@ The tests judge what the validator spent, which a busy machine does not inflate.
 """
 
 import asyncio
-import contextlib
 import os
 import time
 from pathlib import Path
@@ -131,25 +130,33 @@ async def honest_waits(network: Devnet, seconds: int) -> list[float]:
     async with t.Client.open(network.folder, home=1) as client:
         start = time.monotonic()
         dues = [start + count / 20 for count in range(20 * seconds)]
-        return sorted(await asyncio.gather(*(wait(client, due) for due in dues)))
+        return await asyncio.gather(*(wait(client, due) for due in dues))
 
 
 @pytest.mark.benchmark
 @pytest.mark.parametrize("delays", ["continents", "none"])
 @pytest.mark.parametrize("addresses", [1, 3])
 def test_all_at_once_against_every_validator(tmp_path, seconds, delays, addresses):
-    """Prints the honest member's wait. Only the limit on memory is asserted."""
-    with Devnet(tmp_path, "--delays", delays) as network, contextlib.ExitStack() as attacks:
+    """Prints the honest member's wait. Only the limit on memory is asserted.
+
+    Calm and attack take turns, because the wait also drifts with the order of the leaders.
+    """
+    first, second, third = (f"127.0.0.{2 + count % addresses}" for count in range(3))
+    calm, attacked = [], []
+    with Devnet(tmp_path, "--delays", delays) as network:
         make_history(network, 20)
-        calm = asyncio.run(honest_waits(network, seconds))
         idle, urls = [peak_mib(pid) for pid in network.pids], network.urls
-        first, second, third = (f"127.0.0.{2 + count % addresses}" for count in range(3))
-        attacks.enter_context(attacking(strangers.take_no_replies, urls * 8, first))
-        attacks.enter_context(attacking(strangers.cancel, urls, second, LARGE_PAGE))
-        attacks.enter_context(attacking(strangers.forge, urls * 8, third, network.genesis))
-        attacked = asyncio.run(honest_waits(network, seconds))
+        for _ in range(3):
+            calm += asyncio.run(honest_waits(network, seconds // 2))
+            with (
+                attacking(strangers.take_no_replies, urls * 8, first),
+                attacking(strangers.cancel, urls, second, LARGE_PAGE),
+                attacking(strangers.forge, urls * 8, third, network.genesis),
+            ):
+                attacked += asyncio.run(honest_waits(network, seconds // 2))
         growth = watch_memory(network.pids, idle, 0.1)
-    for name, waits in [("calm", calm), ("attacked", attacked)]:
+        print("\nviews given up:", network.get(1, "/v1/status")["given_up"])
+    for name, waits in [("calm", sorted(calm)), ("attacked", sorted(attacked))]:
         p50, p99 = (waits[len(waits) * percent // 100] * 1e3 for percent in (50, 99))
         print(f"\n{delays}, {addresses} addresses, {name}: p50 {p50:.0f} ms, p99 {p99:.0f} ms")
     print(f"the validator that grew most: {growth} MiB")
