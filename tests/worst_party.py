@@ -13,7 +13,7 @@ import urllib.error
 import urllib.request
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import islice
+from itertools import count, islice
 from pathlib import Path
 
 import tallyrun as t
@@ -26,11 +26,15 @@ MEMBER = 7
 MARKET_ACCOUNT = 7
 OPENING_ACCOUNTS = 1_000
 QUOTAS = t.Quotas(
-    accounts=1_000_000, holdings=4_000_000, assets=0, instructions=0, bytes_per_day=512 * MIB
+    accounts=1_000_000,
+    holdings=4_000_000,
+    assets=0,
+    instructions=1_000_000,
+    bytes_per_day=512 * MIB,
 )
 
 # The manual's figures.
-ACCOUNT_BYTES, HOLDING_BYTES, ID_BYTES, DISK_PER_BYTE = 150, 200, 64, 1.5
+ACCOUNT_BYTES, HOLDING_BYTES, INSTRUCTION_BYTES, ID_BYTES, DISK_PER_BYTE = 150, 200, 500, 64, 2
 HOLDINGS_IN_A_BLOCK = 1_200_000
 
 
@@ -90,6 +94,14 @@ def deep_portfolios() -> Iterable[bytes]:
         yield from (to + tail for tail in tails)
 
 
+def unmatched_instructions() -> Iterable[bytes]:
+    """Each has a trade id of the greatest length, and stays pending for a day."""
+    trade, until = "x" * 52, int(time.time() * 1e3) + 86_400_000
+    own = t.Instruction(MEMBER, t.Side.DELIVER, MARKET_ACCOUNT, 8, 1, 1, 1, trade, until)
+    head, _, tail = entry(own).partition(trade.encode())
+    return (head + b"%052d" % number + tail for number in count())
+
+
 def measure(network: Devnet) -> tuple[int, int, int]:
     """Validator 1's memory, its history on disk, and the bytes that nobody paid for."""
     height = network.get(0, "/v1/status")["executed"]
@@ -121,6 +133,8 @@ def main(network: Devnet) -> bool:
     report("accounts")
     member.flood(deep_portfolios(), 23_000, until="holdings_quota")
     report("holdings")
+    member.flood(unmatched_instructions(), 3_000, until="instructions_quota")
+    report("instructions")
     with ThreadPoolExecutor(64) as pool:
         smallest = [entry(t.Freeze(0))]
         list(pool.map(lambda _: member.send(member.seal(smallest)), range(30_000)))
@@ -138,6 +152,7 @@ def main(network: Devnet) -> bool:
     most_memory = (
         QUOTAS.accounts * ACCOUNT_BYTES
         + (QUOTAS.holdings + HOLDINGS_IN_A_BLOCK) * HOLDING_BYTES
+        + QUOTAS.instructions * INSTRUCTION_BYTES
         + member.envelopes * ID_BYTES
     )
     most_disk = QUOTAS.bytes_per_day * (DISK_PER_BYTE + len(network.urls) - 1)
