@@ -1,12 +1,14 @@
 """Quotas, suspension and recovery keys, as a member and a governor see them through the SDK."""
 
+import time
 from dataclasses import replace
 
 import pytest
 
 import tallyrun as t
-from devnet import Devnet
+from devnet import Devnet, eventually
 from tallyrun._hashing import digest
+from worst_party import Party, entry
 
 PARTY, MEMBER, OTHER = 50, t.SecretKey.development(50), t.SecretKey.development(60)
 GOVERNOR = t.SecretKey(digest("development-governor", b""))
@@ -53,3 +55,19 @@ def test_a_suspended_member_replaces_its_key_with_its_recovery_key(client):
     assert send(client, t.Propose(t.Reinstate(PARTY)), GOVERNOR) == "settled"
     assert send(client, PAYMENT, MEMBER) == "unknown_signer"
     assert send(client, PAYMENT, successor) == "settled"
+
+
+def test_envelopes_that_expire_at_once_do_not_close_a_validator_to_the_others(distant_network):
+    """Nobody pays for those, so they use up the credit of the lane that carries them."""
+    waster, junk = Party(distant_network, MEMBER), [entry(t.Freeze(0))] * 60_000
+
+    def waste() -> str:
+        return waster.post(waster.seal(junk, lifetime_ms=40), 1, "wait=none")[1]
+
+    eventually(lambda: "party 50 has credit for" in waste())
+    end = time.monotonic() + 3
+    while time.monotonic() < end:
+        waste()
+    other = Party(distant_network, OTHER)
+    payments = other.seal([entry(t.Transfer(60, 50, t.CASH, 1))] * 30_000)
+    assert "certified" in other.post(payments, 1, "timeout_ms=10000")[1]

@@ -35,7 +35,7 @@ QUOTAS = t.Quotas(
 
 # The manual's figures.
 ACCOUNT_BYTES, HOLDING_BYTES, INSTRUCTION_BYTES, ID_BYTES, DISK_PER_BYTE = 150, 200, 500, 64, 2
-HOLDINGS_IN_A_BLOCK = 1_200_000
+HOLDINGS_IN_A_BLOCK, COPIES_PER_BYTE, FIRST_CREDITS = 1_200_000, 2, 32 * MIB
 
 
 class Party:
@@ -44,27 +44,30 @@ class Party:
     def __init__(self, network: Devnet, key: t.SecretKey) -> None:
         self.network, self.key, self.envelopes = network, key, 0
 
-    def seal(self, entries: Sequence[bytes]) -> bytes:
-        numbers = (int(time.time() * 1e3) + 110_000, random.getrandbits(56))
+    def seal(self, entries: Sequence[bytes], lifetime_ms: int = 110_000) -> bytes:
+        numbers = (int(time.time() * 1e3) + lifetime_ms, random.getrandbits(56))
         head = self.network.genesis.network + b"".join(encode(it, U64) for it in numbers)
         content = head + b"\1" + self.key.public + encode(len(entries), U64) + b"".join(entries)
         self.envelopes += 1
         return content + b"\1" + self.key.sign(digest("envelope", content))
 
+    def post(self, envelope: bytes, validator: int, query: str) -> tuple[int, str]:
+        url = f"{self.network.urls[validator]}/v1/envelopes?{query}"
+        headers = {"Content-Type": "application/octet-stream"}
+        try:
+            request = urllib.request.Request(url, envelope, headers)
+            with urllib.request.urlopen(request, timeout=PATIENCE) as answer:
+                return answer.status, answer.read().decode()
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, refusal.read().decode()
+
     def send(self, envelope: bytes, validator: int = 0) -> str:
         """The answer, or the refusal if that is final."""
-        url = self.network.urls[validator] + "/v1/envelopes?timeout_ms=50000"
-        request = urllib.request.Request(
-            url, envelope, {"Content-Type": "application/octet-stream"}
-        )
         while True:
-            try:
-                with urllib.request.urlopen(request, timeout=PATIENCE) as answer:
-                    return answer.read().decode()
-            except urllib.error.HTTPError as refusal:
-                if refusal.code not in (429, 503):
-                    return refusal.read().decode()
-                time.sleep(0.05)
+            status, answer = self.post(envelope, validator, "timeout_ms=50000")
+            if status not in (429, 503):
+                return answer
+            time.sleep(0.05)
 
     def flood(self, entries: Iterable[bytes], per_envelope: int, until: str) -> None:
         """Sends a few envelopes at a time until an answer names the quota."""
@@ -142,7 +145,7 @@ def main(network: Devnet) -> bool:
     with ThreadPoolExecutor(len(network.urls)) as pool:
         # Of all transactions these have the most results for their bytes.
         #
-        # Every validator gets a copy.
+        # Every validator gets a copy, which it takes for as long as the member has credit there.
         failing, answers = [entry(t.Freeze(0))] * 65_000, [""]
         while not all("bytes_quota" in answer for answer in answers):
             envelopes = [member.seal(failing)] * len(network.urls)
@@ -155,7 +158,7 @@ def main(network: Devnet) -> bool:
         + QUOTAS.instructions * INSTRUCTION_BYTES
         + member.envelopes * ID_BYTES
     )
-    most_disk = QUOTAS.bytes_per_day * (DISK_PER_BYTE + len(network.urls) - 1)
+    most_disk = QUOTAS.bytes_per_day * (DISK_PER_BYTE + COPIES_PER_BYTE) + FIRST_CREDITS
     print(f"the manual allows memory +{most_memory // MIB} MiB, disk +{int(most_disk) // MIB} MiB")
     return memory <= most_memory and disk <= most_disk
 

@@ -21,7 +21,7 @@
 //! | `execution_queue` | `ordering`: blocks; `api`: reads; `transfer`: a state | `execute` |
 //! | `certification` | `execute`: results; `ordering` and `execute`: certificates | `api`, `transfer` |
 //! | `tickets`, `holds` | `ordering` and `execute`: what became of an envelope | `api` |
-//! | `rescues` | `execute`: room for a standby's admissions | `api` |
+//! | `credits`, `rescues` | `execute`: room for a party's admissions, and a standby's | `api` |
 //! | `snapshot_store` | `snapshots` and `transfer`: files | `queries`, `execute` |
 
 use std::sync::Arc;
@@ -33,7 +33,7 @@ use tallyrun_protocol::Epochs;
 
 use crate::{
     Config,
-    admission::{holds::Holds, rescues::RescueBudget, tickets::Tickets},
+    admission::{credits::Credits, holds::Holds, rescues::RescueBudget, tickets::Tickets},
     api::{self, latest::Latest},
     execution::{self, certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
     metrics::Metrics,
@@ -93,6 +93,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
     let certification = Arc::new(Certification::new(metrics.stages.certificate.clone()));
     let tickets = Arc::new(Tickets::default());
     let holds = Arc::new(Holds::new(me, committee.seats()));
+    let credits = Arc::new(Mutex::new(Credits::new(&genesis.parameters, genesis.validators.len())));
     let rescues = Arc::new(Mutex::new(RescueBudget::new(committee.size())));
     let snapshot_store = Arc::new(SnapshotStore::new(&config.data));
 
@@ -121,6 +122,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
             old_blocks: Default::default(),
             tickets: tickets.clone(),
             holds: holds.clone(),
+            credits: credits.clone(),
             rescues: rescues.clone(),
             latest: latest.reader(),
             releases: releases.reader(),
@@ -185,6 +187,7 @@ pub fn deal(parts: Parts) -> Result<Dealt> {
             snapshot_store,
             tickets,
             holds,
+            credits,
             rescues,
             latest,
             metrics,

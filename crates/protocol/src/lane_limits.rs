@@ -14,12 +14,12 @@ use crate::{BatchBody, Envelope, Parameters, Tip, ValidatorId};
 
 /// Each byte that is paid for raises its lane's limit by this many. A lane can therefore treble its
 /// rate with each result, and keeps its credit even if liars order two in three of its envelopes first.
-const EARNED_PER_BYTE: u64 = 3;
+pub const EARNED_PER_BYTE: u64 = 3;
 /// At first the lanes together have credit for this many full blocks, which is about how many are
 /// ordered before the first of them has raised a limit.
 const FIRST_BLOCKS: u64 = 4;
 /// A lane that has used up its credit has the first amount again after this long.
-const REFILL_MS: u64 = 256_000;
+pub const REFILL_MS: u64 = 256_000;
 
 /// A limit never falls, so an older one is always safe to keep to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,9 +58,8 @@ impl LaneLimits {
         sorted.sort_unstable();
         let faulty = validators.saturating_sub(1) / 3;
         let gift = sorted.get(faulty).map_or(0, |&credit| first.saturating_sub(credit));
-        // An author has no use for more than this, and a liar should not save up more.
-        let most = first.max(2 * parameters.max_lane_work);
-        // A new epoch may lower that, but no limit.
+        let most = most_credit(parameters, first);
+        // A new epoch may lower the most, but no limit.
         let limit = |(lane, (tip, credit)): (u16, (&Tip, u64))| {
             self.of(ValidatorId(lane)).max(tip.work + most.min(credit + gift))
         };
@@ -69,8 +68,13 @@ impl LaneLimits {
     }
 }
 
+/// An author has no use for more than this, and a liar should not save up more.
+pub fn most_credit(parameters: &Parameters, first: u64) -> u64 {
+    first.max(2 * parameters.max_lane_work)
+}
+
 /// It is enough for any one envelope.
-fn first_credit(parameters: &Parameters, lanes: usize) -> u64 {
+pub fn first_credit(parameters: &Parameters, lanes: usize) -> u64 {
     let share = FIRST_BLOCKS * parameters.max_block_work / lanes.max(1) as u64;
     share.max(Envelope::MAX_BYTES as u64 + 2 * BatchBody::BASE_WORK)
 }

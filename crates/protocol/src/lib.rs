@@ -23,7 +23,7 @@ mod governance;
 mod ids;
 mod instruction;
 pub mod json;
-mod lane_limits;
+pub mod lane_limits;
 pub mod leader_election;
 mod limits;
 mod mandate;

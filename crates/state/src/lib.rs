@@ -12,7 +12,7 @@ mod hashing;
 mod instructions;
 mod memory;
 mod opening;
-mod paid;
+pub mod paid;
 mod portfolio;
 mod seen;
 mod segment;

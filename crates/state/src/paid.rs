@@ -4,18 +4,29 @@
 
 use tallyrun_protocol::{Batch, BatchBody, Envelope};
 
-/// The paid work of each of `lanes` lanes, given a block's batches and the envelopes that it kept, in
-/// order. A batch's own overhead counts as paid if anything in the batch was.
-pub fn work_by_lane<'a>(
+/// For each of a block's batches, the envelopes that were paid for there, given all that the block
+/// kept, in order. Of copies that are the same to the last byte, the first counts.
+pub fn envelopes_by_batch<'a>(
+    batches: &'a [Batch],
+    kept: impl Iterator<Item = &'a Envelope>,
+) -> impl Iterator<Item = (&'a Batch, Vec<&'a Envelope>)> {
+    let mut kept = kept.peekable();
+    batches.iter().map(move |batch| {
+        let paid = batch.envelopes.iter().filter_map(|it| kept.next_if(|next| next.bytes() == it));
+        (batch, paid.collect())
+    })
+}
+
+/// The paid work of each of `lanes` lanes. A batch's own overhead counts as paid if anything in the
+/// batch was.
+pub(crate) fn work_by_lane<'a>(
     lanes: usize,
-    batches: &[Batch],
+    batches: &'a [Batch],
     kept: impl Iterator<Item = &'a Envelope>,
 ) -> Vec<u64> {
-    let (mut kept, mut paid) = (kept.map(Envelope::bytes).peekable(), vec![0; lanes]);
-    for batch in batches {
-        // Of copies that are the same to the last byte, the first counts.
-        let kept_here = batch.envelopes.iter().filter_map(|bytes| kept.next_if_eq(&bytes));
-        let work: u64 = kept_here.map(BatchBody::envelope_work).sum();
+    let mut paid = vec![0; lanes];
+    for (batch, envelopes) in envelopes_by_batch(batches, kept) {
+        let work: u64 = envelopes.iter().map(|it| BatchBody::envelope_work(it.bytes())).sum();
         if work > 0 {
             paid[batch.lane.index()] += BatchBody::BASE_WORK + work;
         }

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tallyrun_ledger::Holder;
 use tallyrun_net::TokenBucket;
 use tallyrun_protocol::{
     BatchBody, Envelope, PublicKey,
@@ -18,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     admission::{
-        payers::{AdmittedToday, Payer},
+        payers::payer_of,
         tickets::{Load, Pending, Ticket},
     },
     api::{
@@ -56,7 +57,7 @@ pub enum Purpose {
 struct Submission {
     envelope: Envelope,
     purpose: Purpose,
-    payer: Payer,
+    payer: Holder,
     ticket: Arc<Ticket>,
     /// Charged for a forgery here, because its client need not stay for the verdict.
     address: Arc<Address>,
@@ -85,7 +86,7 @@ impl Ingress {
         self.shared.has_a_lane()?;
         self.shared.node_status.lock().accepting(&self.shared.config.admission)?;
         // Now too, which spares the signature checks of what would be refused anyway.
-        check_budget(&self.shared, envelope.payer(), purpose)?;
+        check_rescues(&self.shared, envelope.payer(), purpose)?;
         let (verdict, answer) = oneshot::channel();
         let full = || retry(Code::QueueFull, "too many submissions are being checked", 100);
         let entries = &envelope.content().entries;
@@ -97,7 +98,7 @@ impl Ingress {
     }
 
     /// The checks that cost nothing. The payer is also whose share of the lane the envelope uses.
-    pub fn inspect(&self, envelope: &Envelope) -> Result<Payer, Problem> {
+    pub fn inspect(&self, envelope: &Envelope) -> Result<Holder, Problem> {
         let (Shared { genesis, registry, .. }, committee) =
             (&*self.shared, self.shared.committee());
         let (content, now, horizon_ms) =
@@ -121,7 +122,7 @@ impl Ingress {
             let message = format!("the signer {stranger} is not a party or a governor");
             return Err(refuse(Code::UnknownSigner, message));
         }
-        Payer::of(envelope, &registry, now)
+        payer_of(envelope, &registry, now)
     }
 }
 
@@ -130,7 +131,6 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
     let limits = &shared.config.admission;
     let per_second = shared.config.api.limits.party_transactions_per_second;
     let mut rates = HashMap::<PublicKey, TokenBucket>::new();
-    let mut today = AdmittedToday::default();
     while waiting.recv_many(&mut group, MAX_GROUP).await > 0 {
         let envelopes = Vec::from_iter(group.iter().map(|submission| &submission.envelope));
         let (well_signed, time) = timed(|| ed25519::check_envelopes(&envelopes, rand::random()));
@@ -155,8 +155,8 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
             let rate =
                 rates.entry(party).or_insert_with(|| TokenBucket::new(per_second, BURST, now));
             let outcome = match well_signed {
-                true => (today.check(payer, work, clock::wall()))
-                    .and(check_budget(&shared, &party, purpose))
+                true => (shared.credits.lock().check(payer, work, purpose, now))
+                    .and(check_rescues(&shared, &party, purpose))
                     .and(rate.debt(now).map_or(Ok(()), |debt| Err(too_fast(per_second, debt))))
                     .and(node_status.check_lane_room(limits, admitted_work, held.work, work))
                     .and(node_status.check_execution_capacity(
@@ -179,7 +179,7 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
                     shared.rescues.lock().spend(party, work);
                 }
                 rate.charge(transactions, now);
-                today.charge(payer, work);
+                shared.credits.lock().spend(payer, work, now);
                 admitted_work += work;
                 admitted.push(envelope);
             }
@@ -195,7 +195,7 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
 }
 
 /// Refuses a rescue for a party that has had its share of them.
-fn check_budget(shared: &Shared, party: &PublicKey, purpose: Purpose) -> Result<(), Problem> {
+fn check_rescues(shared: &Shared, party: &PublicKey, purpose: Purpose) -> Result<(), Problem> {
     if purpose == Purpose::Rescue && !shared.rescues.lock().allows(party) {
         return Err(retry(Code::HoldEnded, "this standby has admitted its share of envelopes", 0));
     }

@@ -1,5 +1,6 @@
 //! The first stage of a trade: the validator takes the envelope, or refuses it with a reason.
 
+pub mod credits;
 pub mod holds;
 pub mod ingress;
 pub mod lag;

@@ -12,7 +12,9 @@ use tallyrun_protocol::{
 
 use crate::{
     Config,
-    admission::{holds::Holds, rescues::RescueBudget, rules::NodeStatus, tickets::Tickets},
+    admission::{
+        credits::Credits, holds::Holds, rescues::RescueBudget, rules::NodeStatus, tickets::Tickets,
+    },
     api::{latest::Latest, old_blocks::OldBlocks, problem::retry},
     execution::{certification::Certification, queue::ExecutionQueue},
     metrics::Metrics,
@@ -42,6 +44,7 @@ pub struct Shared {
     pub old_blocks: OldBlocks,
     pub tickets: Arc<Tickets>,
     pub holds: Arc<Holds>,
+    pub credits: Arc<Mutex<Credits>>,
     pub rescues: Arc<Mutex<RescueBudget>>,
     /// What each peer last said of its software.
     pub releases: Reader<BTreeMap<ValidatorId, Release>>,

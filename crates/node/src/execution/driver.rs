@@ -13,15 +13,16 @@ use parking_lot::Mutex;
 use tallyrun_executor::Executor;
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{
-    Batch, Block, BlockResults, CommittedBlock, Epochs, Genesis, Height, ValidatorId,
+    Batch, BatchBody, Block, BlockResults, CommittedBlock, Envelope, Epochs, Genesis, Height,
+    ValidatorId,
 };
-use tallyrun_state::{Executed, Seal, Snapshot, State};
+use tallyrun_state::{Executed, Seal, Snapshot, State, paid};
 use tallyrun_store::{self as store, Results};
 use tokio::sync::watch;
 
 use crate::{
     Config,
-    admission::{holds::Holds, rescues::RescueBudget, tickets::Tickets},
+    admission::{credits::Credits, holds::Holds, rescues::RescueBudget, tickets::Tickets},
     api::latest::Latest,
     execution::{
         audit::DIVERGED_STATE,
@@ -59,6 +60,7 @@ pub struct Handles {
     pub snapshot_store: Arc<SnapshotStore>,
     pub tickets: Arc<Tickets>,
     pub holds: Arc<Holds>,
+    pub credits: Arc<Mutex<Credits>>,
     pub rescues: Arc<Mutex<RescueBudget>>,
     pub latest: Writer<Latest>,
     pub metrics: Arc<Metrics>,
@@ -236,6 +238,8 @@ impl Execution {
         let transactions = executed.transactions;
         self.shared.ordering.tell(Input::ExecutionTime { work, kept, transactions, took });
         metrics.unpaid(&committed.batches, &executed.paid);
+        let paid_for = executed.kept.iter().map(|&position| &envelopes[position]);
+        self.credit_payers(&committed.batches, paid_for, &attempt.registry);
         self.shared.latest.lock().record(&executed, &envelopes);
         let Executed { checkpoint, results, notices, tree, .. } = executed;
         let results = BlockResults { envelopes: results, notices };
@@ -245,6 +249,7 @@ impl Execution {
         self.results.append(&checkpoint, &results)?;
         self.last = Arc::new(ExecutedBlock::new(checkpoint, results, tree));
         let validators = attempt.registry.epoch().validators().count();
+        self.shared.credits.lock().follow(&attempt.registry.epoch().parameters, validators);
         *registry.lock() = attempt.registry;
         certification.executed(self.last.clone());
         tickets.resolve(&self.last);
@@ -266,6 +271,24 @@ impl Execution {
             self.take_snapshot();
         }
         Ok(())
+    }
+
+    fn credit_payers<'a>(
+        &self,
+        batches: &'a [Batch],
+        kept: impl Iterator<Item = &'a Envelope>,
+        registry: &Registry,
+    ) {
+        let own =
+            paid::envelopes_by_batch(batches, kept).filter(|(it, _)| it.lane == self.shared.me);
+        let (own, now) = (Vec::from_iter(own.flat_map(|(_, paid)| paid)), Instant::now());
+        let mut credits = self.shared.credits.lock();
+        for envelope in own {
+            // A key that this block has replaced earns nothing.
+            if let Some(payer) = registry.holder(envelope.payer()) {
+                credits.earn(payer, BatchBody::envelope_work(envelope.bytes()), now);
+            }
+        }
     }
 
     /// Consensus reports only new certificates, so old blocks are checked against those they carry.
