@@ -40,6 +40,7 @@ A member can send one envelope to every validator at once, and a lying validator
 it sees. Every honest lane then carries bytes that nobody pays for. With the plain rule that would close all lanes,
 for far less than it takes to overload them. Since only f lanes can be liars', all lanes are given as much as leaves
 no more than f of them short. The clients of those move on, as they would from a validator that is down.
+A member cannot close even one lane with its own envelopes, because it has only [a part of each lane's credit](quotas.md#bytes-that-nobody-pays-for).
 
 What remains is that liars who keep one honest lane wasting bytes may each waste as many. They could have made all
 honest lanes waste them directly, so this adds half again to an attack that only the API's limits on each address bound.

@@ -33,7 +33,7 @@ QUOTAS = t.Quotas(
     bytes_per_day=512 * MIB,
 )
 
-# The manual's figures.
+# The manual's figures. Within one run, its trickle of unpaid bytes is about the first credits.
 ACCOUNT_BYTES, HOLDING_BYTES, INSTRUCTION_BYTES, ID_BYTES, DISK_PER_BYTE = 150, 200, 500, 64, 2
 HOLDINGS_IN_A_BLOCK, COPIES_PER_BYTE, FIRST_CREDITS = 1_200_000, 2, 32 * MIB
 

@@ -1,0 +1,98 @@
+# Quotas and governance
+
+**The problem.** Every validator keeps every account in memory and every envelope on disk, and there are
+no fees. In the first version one member opened 40 million accounts in 20 s, which took 3.4 GiB of every
+validator for good. Its failing trades wrote 2.5 TB a day, any issuer could make any account unreadable,
+and nobody could stop any of it.
+
+**The answer.** Each party has quotas that are rules of the ledger, and the governors can change them or
+suspend the party. At each validator a party also has its own part of the lane's credit, which bounds the
+bytes that it can have ordered without paying. [The ledger](../docs/ledger.md#quotas) has the rules, and
+[the manual](../docs/operating.md#what-one-party-can-cost) adds up what they allow.
+
+## Who pays
+
+A limit at the API would be simpler, but a member's own validator need not apply it. The hard part of a
+rule in the ledger is that nobody may be able to use up another's quota. Each obvious rule fails that.
+These were decided by argument, and only the last column was built.
+
+| Resource | The obvious rule | How it is abused | The rule |
+|---|---|---|---|
+| Holdings | Count them against the account's member | Anybody can send a member dust until it can buy nothing | Whoever opens a holding pays for it |
+| Bytes | Charge each copy that is ordered | A lying validator replays a member's envelopes | The first signer pays once for each id |
+| Bytes | Drop an envelope that is over the quota | A validator cannot know what the others have just taken, so it would take envelopes that get no result | An overdraft, within which the outcome is a certified `bytes_quota` |
+
+Whether a credit opens a holding depends on every earlier transaction on that balance, so checking each
+would make a block serial. The counts are brought up to date at the block's end instead, and a party can
+pass its quota by one block, once.
+
+## Bytes that nobody pays for
+
+Paying once for each id leaves copies free, and also envelopes that expire between admission and their
+block. Our first rule was that a validator admits no more than one quota a day from a party, paid for or
+not. That bounds the disk, but badly: with 100 validators it allows 100 quotas.
+
+It became worse than that when [lanes got limits](junk.md), since unpaid bytes use up the credit of the
+honest lane that carries them. We had thought that the two rules were independent. With four validators
+across continents, one member sent validator 1 envelopes of 240 kB that expired 25 ms later, while another
+member sent it 20 small envelopes a second. Each figure is over 12 s, on a busy machine.
+
+| | The other member's p99: before, and in two periods of the attack | Unpaid bytes | The lane |
+|---|---|---|---|
+| One quota a day at each validator (f44b7b4) | 0.95 s; 2.45 s, 1.31 s | 9.9 MB | had no room, also 12 s after the attack |
+| A part of the lane's credit for each party | 0.76 s; 0.79 s, 0.78 s | 6.5 MB | stayed open |
+
+Refusing short lifetimes would stop this attack and not the one with copies, which look like any good
+envelope. So a party's credit at a validator now works as the lane's does, at three quarters of its size:
+admitting a byte spends one, and a byte that was paid for in this lane earns three. A party can waste
+twice what it pays for, and a trickle, whatever the number of validators. This replaced the first rule.
+
+It has two costs. A party that is new to one of 100 validators can have 256 KiB on its way there, and three
+times as much with each round of results. And a lying validator that sees a member's envelopes first can
+spend the member's credit elsewhere with copies, which is why a little is kept back for a standby's rescues.
+A liar can also do that with the envelopes of many members, and so still close honest lanes.
+
+## One member at its worst
+
+`python tests/worst_party.py` has one member fill each quota in the costliest way that we know, with four
+validators. The quotas are the ceremony's defaults, except for 512 MiB of bytes. The figures add up.
+
+| After | Memory, MiB | Disk, MiB |
+|---|---|---|
+| a million accounts | 232 | 7 |
+| four million holdings, 21 to an account | 608 | 49 |
+| a million pending instructions | 902 | 119 |
+| 30,000 envelopes of one transaction | 885 | 127 |
+| the rest of its bytes, with a copy to every validator | 952 | 911 |
+| *What the manual allows* | *1,613* | *2,080* |
+
+Of that disk, 282 MiB were copies. Before parties had credits they were 1,317 MiB. An asset took 188 bytes,
+measured apart with 490,000 of them.
+
+## What it costs an honest network
+
+    tallyrun-lab exec --workload market --accounts 25000000 --threads 8 --transactions 1500000 --seed S --out out
+
+Both were built with LTO and Commonware's signatures, and run in turns on a quiet machine, with seeds 1 to 5.
+
+| | Millions of transactions a second, 8 threads | Execution alone on one thread, ns each |
+|---|---|---|
+| 14c52b3 | 3.54, 3.38, 3.54, 3.56, 3.25 | 300, 315, 302, 322, 328 |
+| 1068316 | 3.00, 3.28, 3.23, 3.33, 2.84 | 450, 371, 426, 339, 459 |
+
+So it is not free: the median is 9% slower. The later commit also keeps the log that undoes a tentative
+block, and we did not separate the two. A profile shows no single cause. At 40,000 transactions a second
+the difference is 0.2 ms for each block, and half a percent of a core.
+
+## Keys and motions
+
+A rotation with one wrong digit locked a member out for good, and after a rotation to the key of all zeros
+a stranger issued 10^15 dollars. A proof of possession stops the first. It does not stop the second,
+because anybody can make that proof for a key of small order, so those are refused as well.
+
+The governors cannot replace a lost key, since they could then take a party's assets. A party's own
+recovery key does that. It has bytes of its own, or a thief could prevent the recovery by spending the party's.
+
+The governors used to sign one envelope, within its lifetime of a minute. They now approve a motion on
+the ledger, each in its own time. An approval repeats the whole decision and not only the motion's number,
+so nobody signs on a validator's word for what a motion says.
