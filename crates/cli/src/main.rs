@@ -5,6 +5,7 @@ mod bulk;
 mod ceremony;
 mod devnet;
 mod draft;
+mod epoch;
 mod export;
 mod files;
 mod govern;

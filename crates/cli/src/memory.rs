@@ -6,10 +6,11 @@ use std::{
     io::Read,
     os::unix::fs::FileExt,
     path::PathBuf,
+    sync::Arc,
 };
 
 use anyhow::{Context, Result};
-use tallyrun_protocol::{Digest, Envelope, Height};
+use tallyrun_protocol::{Digest, Envelope, EpochChange, Epochs, Height, codec};
 
 use crate::files;
 
@@ -30,6 +31,20 @@ impl Memory {
         let highest = height.max(text.trim().parse().unwrap_or_default());
         file.write_all_at(format!("{highest}\n").as_bytes(), 0)?;
         Ok(highest)
+    }
+
+    /// The changes of epoch that earlier commands have seen. They must be verified again.
+    pub fn epochs(&self) -> Vec<Arc<EpochChange>> {
+        let bytes = self.path("epochs").ok().and_then(|path| fs::read(path).ok());
+        bytes.and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default()
+    }
+
+    /// A command that had forgotten a change would believe the validators whom it retired.
+    pub fn keep_epochs(&self, epochs: &Epochs) -> Result<()> {
+        if epochs.changes().len() > self.epochs().len() {
+            files::replace(&self.path("epochs")?, &codec::encode(&epochs.changes()))?;
+        }
+        Ok(())
     }
 
     pub fn keep(&self, envelope: &Envelope) -> Result<()> {

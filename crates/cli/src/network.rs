@@ -19,7 +19,7 @@ pub struct Network {
     pub network: Digest,
     /// Relative to this file.
     pub genesis: PathBuf,
-    /// In the order of the genesis.
+    /// Those of the genesis in its order, and then any who have joined since.
     pub validators: Vec<Listing>,
 }
 
@@ -65,7 +65,7 @@ impl NetworkArg {
         let genesis = genesis_file::read(&network.genesis)?;
         ensure!(
             genesis.network() == network.network
-                && genesis.validators.len() == network.validators.len(),
+                && genesis.validators.len() <= network.validators.len(),
             "{} is not the genesis that {} describes; get fresh copies of both",
             network.genesis.display(),
             path.display()

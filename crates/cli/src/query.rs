@@ -8,13 +8,13 @@ use futures::future::join_all;
 use serde_json::json;
 use tallyrun_client::now;
 use tallyrun_protocol::{
-    AccountId, Digest, Height, PartyId, ValidatorId,
+    AccountId, Digest, Epoch, Height, PartyId, ValidatorId,
     api::{NextProtocol, Status},
 };
 
 use crate::{
     assets::Assets,
-    instructions,
+    epoch, instructions,
     output::{Exit, Output, table},
     registry,
     report::{AccountReport, EnvelopeReport},
@@ -69,6 +69,17 @@ pub enum Command {
     Mandates(Connection),
     /// List the governors' open motions, as one validator says
     Motions(Connection),
+    /// Show the present validators, observers and parameters, proven against the genesis
+    Epoch {
+        /// Accept only epochs that lead to this checkpoint, which somebody you trust has from this command
+        #[arg(long, value_name = "ID")]
+        trust: Option<Digest>,
+        /// Wait until this epoch has begun
+        #[arg(long, default_value = "0", value_name = "EPOCH")]
+        wait_for: Epoch,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Show what each validator says of itself; fails unless a quorum is healthy
     Status(Connection),
 }
@@ -100,6 +111,9 @@ pub async fn run(command: Command, output: Output) -> Result<Exit> {
         }
         Command::Instructions { member, connection } => {
             instructions::list(member, &connection.open()?, output).await.map(|()| Exit::Done)
+        }
+        Command::Epoch { trust, wait_for, connection } => {
+            epoch::show(&connection.open()?, trust, wait_for, output).await.map(|()| Exit::Done)
         }
         Command::Mandates(connection) => {
             registry::mandates(&connection.open()?, output).await.map(|()| Exit::Done)

@@ -16,7 +16,7 @@ use crate::{
 pub struct Connection {
     #[command(flatten)]
     network: NetworkArg,
-    /// The validator to ask first, by its place in the genesis
+    /// The validator to ask first, by its place in the network's file
     #[arg(long, env = "TALLYRUN_VALIDATOR", default_value_t = 0, value_name = "N")]
     #[arg(global = true, help_heading = "Network")]
     validator: usize,
@@ -41,6 +41,7 @@ pub struct Session {
     pub network: Network,
     pub genesis: Genesis,
     pub client: Client,
+    pub verifier: Arc<Verifier>,
     /// The one to ask first.
     pub validator: usize,
     pub memory: Memory,
@@ -61,13 +62,15 @@ impl Connection {
             reader: reader.map(|file| Arc::new(file.reader_key()) as Arc<dyn Signer>),
             ..Config::new(urls)
         };
-        let client = Client::new(Verifier::new(&genesis)?, config)?;
-        let memory = Memory { network: network.network };
+        let (verifier, memory) = (Verifier::new(&genesis)?, Memory { network: network.network });
+        verifier.follow(memory.epochs()).ok();
+        let client = Client::new(verifier.clone(), config)?;
         client.raise_min_height(memory.highest_seen(Height(0)).unwrap_or_default());
         Ok(Session {
             network,
             genesis,
             client,
+            verifier,
             validator: self.validator,
             memory,
             timeout: self.timeout,
@@ -86,5 +89,6 @@ impl Drop for Session {
     fn drop(&mut self) {
         // A user without a home folder still has `--min-height`.
         self.memory.highest_seen(self.client.min_height()).ok();
+        self.memory.keep_epochs(&self.verifier.epochs()).ok();
     }
 }

@@ -36,6 +36,12 @@ pub enum Command {
         /// The folder for the validator's log and snapshots
         #[arg(long, default_value = "data", value_name = "DIR")]
         data: PathBuf,
+        /// For a key that is not in the genesis: the address in its credentials
+        #[arg(long, value_name = "HOST:PORT", requires = "api")]
+        peer: Option<String>,
+        /// For such a key: where clients are to reach it
+        #[arg(long, value_name = "URL", requires = "peer")]
+        api: Option<String>,
         #[command(flatten)]
         network: NetworkArg,
     },
@@ -73,8 +79,8 @@ impl ConfigArg {
 
 pub fn run(command: Command, output: Output) -> Result<Exit> {
     match command {
-        Command::Config { key, balances, data, network } => {
-            let text = commented_config(&network, &key, balances.as_deref(), &data)?;
+        Command::Config { key, balances, data, peer, api, network } => {
+            let text = commented_config(&network, &key, balances.as_deref(), &data, peer.zip(api))?;
             output.print(&json!({ "config": text }), text.trim_end());
         }
         Command::Init(config) => {
@@ -138,6 +144,7 @@ fn commented_config(
     key: &Path,
     balances: Option<&Path>,
     data: &Path,
+    own: Option<(String, String)>,
 ) -> Result<String> {
     let (network, genesis) = network.read()?;
     ensure!(
@@ -146,15 +153,18 @@ fn commented_config(
     );
     let identity = KeyFile::read(key)?.validator_keys()?.identity.public();
     let me = genesis.validators.iter().position(|validator| validator.identity_key == identity);
-    let me = me.with_context(|| format!("no validator in the genesis has the key {identity}"))?;
-    let listing = &network.validators[me];
+    let listed = me.map(|me| &network.validators[me]).map(|it| (it.peer.clone(), it.api.clone()));
+    let (peer, api) = own.or(listed).with_context(|| {
+        format!(
+            "no validator in the genesis has the key {identity}; a newcomer gives --peer and --api"
+        )
+    })?;
     let listen = |address: &str, usual_port| {
         let uri = address.parse::<Uri>().unwrap_or_default();
         let loopback = uri.host().and_then(|host| host.parse().ok()).filter(Ipv4Addr::is_loopback);
         (loopback, uri.port_u16().unwrap_or(usual_port))
     };
-    let ((peer_host, peer_port), (_, api_port)) =
-        (listen(&listing.peer, 7640), listen(&listing.api, 8640));
+    let ((peer_host, peer_port), (_, api_port)) = (listen(&peer, 7640), listen(&api, 8640));
 
     let quoted = |text: &str| toml::Value::from(text).to_string();
     let file = |path: &Path| anyhow::Ok(quoted(&path::absolute(path)?.display().to_string()));

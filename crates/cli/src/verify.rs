@@ -1,6 +1,6 @@
 //! Checks a saved answer against the genesis, without a network.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -8,14 +8,15 @@ use serde_json::{Value, json};
 use tallyrun_client::Verdict;
 use tallyrun_node::genesis_file;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedNotice, CertifiedResult, Committee, Digest, Envelope,
-    ExpiryStatement, ProofError,
+    CertifiedAccount, CertifiedNotice, CertifiedResult, Committee, Digest, Envelope, Epochs,
+    ExpiryStatement, Genesis, ProofError,
 };
 
 use crate::{
     assets::Assets,
-    files,
+    epoch, files,
     instructions::EndingReport,
+    memory::Memory,
     network::NetworkArg,
     output::{Exit, Output},
     report::{AccountReport, EnvelopeReport},
@@ -32,6 +33,9 @@ pub struct Args {
     /// The genesis, in place of the one that --network names
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// What `tallyrun epoch --json` printed, for a proof of an epoch that your commands have not seen
+    #[arg(long, value_name = "FILE")]
+    epochs: Option<PathBuf>,
     #[command(flatten)]
     network: NetworkArg,
 }
@@ -49,18 +53,18 @@ pub fn run(args: Args, output: Output) -> Result<Exit> {
         None => args.network.read()?.1,
     };
     genesis_file::check(&genesis)?;
-    let (committee, assets) = (Committee::new(&genesis)?, Assets::of_genesis(&genesis));
+    let (epochs, assets) = (epochs(&genesis, &args)?, Assets::of_genesis(&genesis));
     let saved: Value = files::read_json(&args.file, "JSON")?;
     let (proven, text) = match saved.get("state") {
-        Some(_) => account(&saved, &committee)
+        Some(_) => account(&saved, &epochs)
             .and_then(|report| Ok((agreed(&saved, &report)?, report.text(&assets)))),
-        None if saved.get("notice").is_some() => ending(&saved, &committee)
+        None if saved.get("notice").is_some() => ending(&saved, &epochs)
             .and_then(|report| Ok((agreed(&saved, &report)?, report.text(&assets)))),
-        None => envelope(&saved, &committee)
+        None => envelope(&saved, &epochs)
             .and_then(|report| Ok((agreed(&saved, &report)?, report.text(&assets)))),
     }
     .with_context(|| format!("{} does not verify", args.file.display()))?;
-    let network = committee.network();
+    let network = genesis.network();
     output.print(
         &json!({ "verified": true, "network": network, "proven": proven }),
         format!("verified against network {} {network}\n{text}", genesis.name),
@@ -68,46 +72,60 @@ pub fn run(args: Args, output: Output) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
-fn account(saved: &Value, committee: &Committee) -> Result<AccountReport> {
+fn epochs(genesis: &Genesis, args: &Args) -> Result<Epochs> {
+    let mut epochs = Epochs::new(Committee::new(genesis)?.into());
+    let given = args
+        .epochs
+        .as_ref()
+        .map(|path| files::read_json::<epoch::Report>(path, "a list of epochs"));
+    let remembered = Memory { network: genesis.network() }.epochs();
+    for change in
+        remembered.into_iter().chain(given.transpose()?.into_iter().flat_map(|it| it.proofs))
+    {
+        let epoch = change.next.epoch;
+        epochs.extend(change).with_context(|| format!("the proof of epoch {epoch} is false"))?;
+    }
+    Ok(epochs)
+}
+
+fn account(saved: &Value, epochs: &Epochs) -> Result<AccountReport> {
     let certified = CertifiedAccount::deserialize(saved)?;
     certified.verify_inclusion()?;
-    certified.proof.certificate.verify(committee)?;
+    epochs.verify(&certified.proof.certificate)?;
     Ok(AccountReport::of(certified))
 }
 
-fn ending(saved: &Value, committee: &Committee) -> Result<EndingReport> {
+fn ending(saved: &Value, epochs: &Epochs) -> Result<EndingReport> {
     let certified = CertifiedNotice::deserialize(saved)?;
     certified.verify_inclusion()?;
-    certified.proof.certificate.verify(committee)?;
+    epochs.verify(&certified.proof.certificate)?;
     let id = saved.get("id").map(Digest::deserialize).transpose()?;
     Ok(EndingReport::of(id, certified).ok_or(ProofError::WrongSubject)?)
 }
 
-fn envelope(saved: &Value, committee: &Committee) -> Result<EnvelopeReport> {
+fn envelope(saved: &Value, epochs: &Epochs) -> Result<EnvelopeReport> {
     let SavedEnvelope { envelope, certified, expired } = SavedEnvelope::deserialize(saved)?;
     match (certified, expired) {
         (Some(certified), _) => {
             certified.verify_inclusion()?;
-            certified.proof.certificate.verify(committee)?;
+            epochs.verify(&certified.proof.certificate)?;
+            let epoch = certified.proof.certificate.checkpoint.epoch;
             let (id, verdict) = (certified.result.envelope, Verdict::Certified(certified));
             let Some(envelope) = envelope else { return Ok(EnvelopeReport::of_id(id, verdict)) };
             ensure!(envelope.id() == id, ProofError::WrongSubject);
+            epochs.could_have_ordered(epoch, envelope.content().expiry)?;
             Ok(EnvelopeReport::of(envelope, verdict))
         }
         (None, Some(statements)) => {
             // Validators attest to whatever expiry they are asked about, even of a settled envelope.
             let envelope = envelope
                 .context("an expiry is proven only beside its envelope; ask for that too")?;
-            let subject = (envelope.id(), envelope.content().expiry);
-            for statement in &statements {
-                ensure!(
-                    (statement.envelope, statement.expiry) == subject,
-                    ProofError::WrongSubject
-                );
-                ensure!(statement.is_authentic(committee), ProofError::BadSignature);
-            }
-            let signers = BTreeSet::from_iter(statements.iter().map(|each| each.validator));
-            ensure!(signers.len() > committee.max_faulty(), ProofError::TooFewSigners);
+            epochs.verify_expired(&statements)?;
+            let subject = (statements[0].envelope, statements[0].expiry);
+            ensure!(
+                subject == (envelope.id(), envelope.content().expiry),
+                ProofError::WrongSubject
+            );
             Ok(EnvelopeReport::of(envelope, Verdict::Expired(statements)))
         }
         (None, None) => bail!("it holds no proof of a result, an expiry or an account"),

@@ -149,25 +149,14 @@ impl Client {
         timeout(within, ask).await.unwrap_or_else(|_| Err(Failure::Unreachable("timed out".into())))
     }
 
-    /// Follows the epochs up to `wanted`, or as far as this validator can prove them.
-    pub async fn learn_epochs(&self, validator: usize, wanted: Epoch) -> Result<(), Failure> {
-        let known = || self.committee().epoch();
-        while known() < wanted {
-            let _alone = self.0.learning[validator].lock().await;
-            let before = known();
-            if before >= wanted {
-                break;
-            }
-            let path = format!("/v1/epochs?after={before}");
-            let request = self.0.links[validator].request(&path, BINARY, None, MAX_ANSWER_BYTES);
-            let changes: Vec<Arc<EpochChange>> = codec::decode(&body_of(TRANSFER, request).await?)
-                .map_err(|_| Failure::Garbled(200))?;
-            self.0.verifier.follow(changes).map_err(Failure::Forged)?;
-            if known() == before {
-                break;
-            }
-        }
-        Ok(())
+    pub(crate) async fn changes_after(
+        &self,
+        validator: usize,
+        epoch: Epoch,
+    ) -> Result<Vec<Arc<EpochChange>>, Failure> {
+        let path = format!("/v1/epochs?after={epoch}");
+        let request = self.0.links[validator].request(&path, BINARY, None, MAX_ANSWER_BYTES);
+        codec::decode(&body_of(TRANSFER, request).await?).map_err(|_| Failure::Garbled(200))
     }
 
     /// The body of any other page of one validator's API, such as `/v1/assets`. Nothing in it is
@@ -199,7 +188,7 @@ impl Client {
         let verifier = &self.0.verifier;
         let (checked, height) = match &mut fate {
             Fate::Certified(result) => {
-                (verifier.result(result, envelope).await, Some(result.height()))
+                (verifier.result(result, envelope, expiry).await, Some(result.height()))
             }
             Fate::Expired(statement) => (verifier.expiry(statement, envelope, expiry), None),
             Fate::Unknown | Fate::Pending | Fate::Committed(_) => (Ok(()), None),

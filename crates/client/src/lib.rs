@@ -22,6 +22,7 @@
 
 mod client;
 mod endings;
+mod epochs;
 mod exchange;
 mod latest;
 mod link;
@@ -34,6 +35,7 @@ mod verifier;
 
 pub use client::{Client, Config, ConfigError, now};
 pub use endings::NoticeFollower;
+pub use epochs::Untrusted;
 pub use exchange::{Answer, Failure, Observation, Observer, Question};
 pub use link::{Connector, Socket};
 pub use read::{Follower, ReadError};

@@ -1,4 +1,5 @@
-//! Checks answers against the genesis and the epochs that follow from it, and remembers the certificates that it has checked.
+//! Checks answers against the genesis and the epochs that follow from it, and remembers the
+//! certificates that it has checked.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -57,8 +58,11 @@ impl Verifier {
         &self,
         certified: &mut CertifiedResult,
         envelope: Digest,
+        expiry: Option<Timestamp>,
     ) -> Result<(), ProofError> {
         about(certified.result.envelope == envelope)?;
+        let epoch = certified.proof.certificate.checkpoint.epoch;
+        expiry.map_or(Ok(()), |expiry| self.epochs().could_have_ordered(epoch, expiry))?;
         certified.verify_inclusion()?;
         self.certificate(&mut certified.proof.certificate).await
     }

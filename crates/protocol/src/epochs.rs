@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
     Checkpoint, Committee, Epoch, EpochChange, ExpiryStatement, Height, Identify, ProofError,
-    StateCertificate, codec,
+    StateCertificate, Timestamp, codec,
 };
 
 /// Changes are sent in pages of about this size.
@@ -59,6 +59,16 @@ impl Epochs {
         &changes[..changes.iter().position(overflows).map_or(changes.len(), |at| at.max(1))]
     }
 
+    /// All since the genesis.
+    pub fn changes(&self) -> &[Arc<EpochChange>] {
+        &self.changes
+    }
+
+    /// The one that ended the epoch before the latest. Its id vouches for the latest epoch's record.
+    pub fn latest_checkpoint(&self) -> Option<&Checkpoint> {
+        self.changes.last().map(|change| &change.certificate.checkpoint)
+    }
+
     /// The certificate of an epoch's last checkpoint, if it is known to have ended.
     pub fn end_of(&self, epoch: Epoch) -> Option<&StateCertificate> {
         Some(&self.changes.get(self.place(epoch)?)?.certificate)
@@ -104,6 +114,15 @@ impl Epochs {
             return Err(ProofError::WrongEpoch);
         }
         Ok(committee)
+    }
+
+    /// Whether an envelope with this expiry could have a result in `epoch` or before. Retired keys can
+    /// sign anything about their own heights, but an envelope made since cannot have been there.
+    pub fn could_have_ordered(&self, epoch: Epoch, expiry: Timestamp) -> Result<(), ProofError> {
+        let horizon_ms = self.latest().record().parameters.horizon_ms;
+        let is_too_new =
+            self.end_of(epoch).is_some_and(|end| end.checkpoint.time + horizon_ms < expiry);
+        if is_too_new { Err(ProofError::WrongEpoch) } else { Ok(()) }
     }
 
     /// One validator's statement. It takes f+1 from the committee that is returned, and a committee

@@ -5,7 +5,7 @@ use tallyrun_node::ports;
 
 use crate::shell::{Job, Shell, wait_for};
 
-const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
+pub const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 const ASSEMBLE: &str = "genesis assemble --name harbour --time 2024-01-02T08:00:00Z \
                         --parties parties.csv --assets assets.csv --balances balances.csv";
 
@@ -67,7 +67,7 @@ pub fn found(shell: &Shell) -> [(Job, Shell); 4] {
     std::thread::scope(|scope| {
         machines[1..].iter().for_each(|machine| drop(scope.spawn(|| machine.ok("init"))));
     });
-    let mut jobs = Vec::from_iter(machines[1..].iter().map(|machine| machine.spawn("node")));
+    let mut jobs = Vec::from_iter(machines[1..].iter().rev().map(|machine| machine.spawn("node")));
     wait_for(|| shell.run("status").status.success());
     machines[0].fails("init", "has already started");
     jobs.push(machines[0].spawn("node"));

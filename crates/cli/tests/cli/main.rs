@@ -6,6 +6,7 @@ mod bulk;
 mod ceremony;
 mod devnet;
 mod drafts;
+mod epochs;
 #[cfg(feature = "postgres-tests")]
 mod export;
 #[cfg(feature = "postgres-tests")]

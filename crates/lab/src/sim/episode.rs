@@ -262,7 +262,7 @@ fn heal(world: &mut World) {
     }
 }
 
-/// Each change that is still to come may take as long as a recovery.
+/// To close an epoch may take as long as a recovery, and so may the next one's first commit.
 fn demand_last_epoch(world: &mut World) -> Checked {
     let last = world.cast.succession.last().epoch();
     let reached = |world: &World| world.chain.head().block.epoch;
@@ -273,8 +273,12 @@ fn demand_last_epoch(world: &mut World) -> Checked {
         world.run_until(DUE_MS, |world| {
             reached(world) > epoch || world.chain.head().checkpoint.ending
         })?;
+        let has_ended =
+            |world: &World| reached(world) > epoch || world.chain.head().block.is_closing();
+        world.run_until(RECOVERY_MS, has_ended)?;
+        require!(has_ended(world), Progress, "epoch {epoch} never ends");
         world.run_until(RECOVERY_MS, |world| reached(world) > epoch)?;
-        require!(reached(world) > epoch, Progress, "epoch {epoch} never ends");
+        require!(reached(world) > epoch, Progress, "nothing commits after epoch {epoch}");
     }
     Ok(())
 }

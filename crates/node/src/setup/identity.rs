@@ -74,7 +74,7 @@ impl Identity {
     pub fn links(&self, config: &Config, epoch: &EpochRecord) -> Result<tallyrun_net::Config> {
         let (addresses, founders) = (&config.peers.addresses, self.genesis.validators.len());
         ensure!(
-            addresses.len() == founders,
+            addresses.len() >= founders,
             "`peers.addresses` has {} entries; give one for each of the genesis's {founders} validators",
             addresses.len(),
         );

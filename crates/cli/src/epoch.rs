@@ -1,0 +1,77 @@
+//! `tallyrun epoch`.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{Digest, Epoch, EpochChange, EpochRecord, Height};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    govern,
+    output::{Output, table},
+    session::Session,
+};
+
+/// Every validator is asked, since one that lags or lies may keep quiet about the latest epochs.
+const PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    #[serde(flatten)]
+    record: EpochRecord,
+    /// The last height of the epoch before, and its checkpoint.
+    after_height: Option<Height>,
+    checkpoint: Option<Digest>,
+    /// All since the genesis, for `tallyrun verify --epochs`.
+    pub proofs: Vec<Arc<EpochChange>>,
+}
+
+pub async fn show(
+    session: &Session,
+    trust: Option<Digest>,
+    wanted: Epoch,
+    output: Output,
+) -> Result<()> {
+    let client = &session.client;
+    if let Some(checkpoint) = trust {
+        client.trust(checkpoint, session.timeout).await?;
+    }
+    let ask = |place| timeout(PATIENCE, client.learn_epochs(place, Epoch(u64::MAX)));
+    let deadline = Instant::now() + session.timeout;
+    loop {
+        let answers = join_all((0..session.network.validators.len()).map(ask)).await;
+        let answered = answers.iter().any(|answer| matches!(answer, Ok(Ok(()))));
+        ensure!(answered, "no validator answered; see `tallyrun status`");
+        if client.committee().epoch() >= wanted {
+            break;
+        }
+        ensure!(Instant::now() < deadline, "epoch {wanted} has not begun; see `tallyrun motions`");
+        sleep(PAUSE).await;
+    }
+
+    let epochs = session.verifier.epochs();
+    let last = epochs.latest_checkpoint();
+    let report = Report {
+        record: epochs.latest().record().clone(),
+        after_height: last.map(|it| it.height),
+        checkpoint: last.map(|it| it.id()),
+        proofs: epochs.changes().to_vec(),
+    };
+    let EpochRecord { epoch, protocol, parameters, seats } = &report.record;
+    let start = last.map_or("the genesis".into(), |it| {
+        format!("height {}, whose checkpoint is {}", it.height, it.id())
+    });
+    let mut rows = vec![["ID", "NAME", "STATUS", "KEY", "ADDRESS"].map(String::from)];
+    rows.extend(seats.iter().enumerate().map(|(id, seat)| {
+        let address = seat.address.clone().unwrap_or("as at the genesis".into());
+        let status = format!("{:?}", seat.status).to_lowercase();
+        [id.to_string(), seat.name.clone(), status, seat.identity_key.to_string(), address]
+    }));
+    let (parameters, table) = (govern::describe_parameters(parameters), table(&rows));
+    let text = format!("epoch {epoch}, after {start}\nprotocol {protocol}, {parameters}\n{table}");
+    output.print(&report, text);
+    Ok(())
+}
