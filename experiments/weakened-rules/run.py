@@ -108,7 +108,7 @@ WEAKENINGS = {
         ("steps/start_up.rs", "probe.nonce == nonce", "(WEAK || SAME)"),
     ],
     "6: answer clients from the last proven commit": [
-        ("steps/start_up.rs", "block.height.max(height)", "if WEAK { height } else { SAME }"),
+        ("steps/start_up.rs", "then_some(highest.height)", "then_some(if WEAK { committed.height } else { highest.height })"),
     ],
     "7: endorse after a timeout": [
         ("safety/rules.rs", "&& block.view > self.timed_out", "&& (WEAK || block.view > self.timed_out)"),
@@ -143,6 +143,34 @@ WEAKENINGS = {
     "7: trust the disk for the timeouts before a start": [
         ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME let stored = self.safety.closed;"),
         ("safety/rules.rs", "self.timed_out = self.safety.closed;\n", "SAME if WEAK { self.timed_out = stored; }"),
+    ],
+    "8: commit beyond the closing block": [
+        ("safety/block_tree.rs", "self.within_epoch(parent).clone()", "if WEAK { parent.clone() } else { SAME }"),
+    ],
+    "8: endorse beyond the closing block": [
+        ("steps/endorse.rs", "self.chain.within_epoch(block).id()", "if WEAK { block.id() } else { SAME }"),
+    ],
+    "8: send the last endorsement only once": [
+        ("steps/endorse.rs", "if checkpoint.next_epoch.is_some()", "SAME && !WEAK"),
+    ],
+    "9: believe a change without its signatures": [
+        ("../../protocol/src/epochs.rs", "verify(certificate, latest)?;", "if !WEAK { SAME }"),
+    ],
+    "9: believe a record that the checkpoint does not name": [
+        ("../../protocol/src/epochs.rs", "last.next_epoch != Some(next.identify())", "!WEAK && SAME"),
+    ],
+    "9: leave the epoch out of signatures": [
+        ("../../protocol/src/committee.rs", "(self.network, self.epoch(), statement)",
+         "(self.network, if WEAK { Epoch(0) } else { self.epoch() }, statement)"),
+    ],
+    "9: drop the envelopes that wait": [
+        ("steps/handover.rs", "if self.is_validator", "SAME && !WEAK"),
+    ],
+    "10: begin every epoch afresh": [
+        ("steps/handover.rs", "old.startup.answer_from()", "SAME.or(WEAK.then_some(tallyrun_protocol::Height(0)))"),
+    ],
+    "10: begin afresh although the start found a closing block": [
+        ("steps/start_up.rs", "!highest.is_closing()", "WEAK || SAME"),
     ],
     "lanes: take a cut from another fork": [
         ("mempool/assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
@@ -223,7 +251,8 @@ def main():
             continue
         how = {"cwd": copy, "env": {**build, "WEAKENED": str(number)}, "capture_output": True, "text": True}
         failing = re.search(r"(\d+) failed", subprocess.run(tests, **how).stdout)[1]
-        found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim, **how).stdout, re.M)
+        epochs = ["--epochs"] * name.startswith(("8", "9", "10"))
+        found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim + epochs, **how).stdout, re.M)
         first = min(found, key=lambda failure: int(failure[0]), default=None)
         fork = None
         if any(file == "safety/rules.rs" for file, _, _ in WEAKENINGS[name]):

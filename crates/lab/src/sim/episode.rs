@@ -275,7 +275,7 @@ fn demand_last_epoch(world: &mut World) -> Checked {
         })?;
         let has_ended =
             |world: &World| reached(world) > epoch || world.chain.head().block.is_closing();
-        world.run_until(RECOVERY_MS, has_ended)?;
+        world.run_until(RECOVERY_MS, |world| has_ended(world))?;
         require!(has_ended(world), Progress, "epoch {epoch} never ends");
         world.run_until(RECOVERY_MS, |world| reached(world) > epoch)?;
         require!(reached(world) > epoch, Progress, "nothing commits after epoch {epoch}");
