@@ -225,6 +225,8 @@ fn order(
     let ordering = runtime.spawn(ordering);
     runtime.block_on(async {
         tokio::select! {
+            // When it fails, its helpers end and ask for a stop. That must not hide the failure.
+            biased;
             ended = ordering => ended?,
             () = stop.requested() => Ok(()),
         }
@@ -238,5 +240,24 @@ impl Drop for Closing {
     fn drop(&mut self) {
         self.0.close();
         self.1.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_of_ordering_is_reported_even_if_a_stop_has_followed_at_once() {
+        let runtime = runtime::Builder::new_current_thread().build().unwrap();
+        for _ in 0..64 {
+            let stop = Stop::default();
+            let helpers = stop.clone();
+            let failing = async move {
+                helpers.request();
+                bail!("it failed")
+            };
+            assert!(order(&stop, &runtime, failing).is_err());
+        }
     }
 }

@@ -40,7 +40,9 @@ pub fn obtain_next_build() -> Result<PathBuf> {
     let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
     let output = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()))
         .args(["build", "--quiet", "--locked", "--message-format=json-render-diagnostics"])
-        .args(["--profile", profile, "--features", "next-protocol", "--bin", "tallyrun-lab-next"])
+        // With both packages, it shares its dependencies with a build of both binaries.
+        .args(["--profile", profile, "-p", "tallyrun-lab", "-p", "tallyrun"])
+        .args(["--features", "tallyrun-lab/next-protocol", "--bin", "tallyrun-lab-next"])
         .current_dir(env!("CARGO_MANIFEST_DIR"))
         .stderr(Stdio::inherit())
         .output();
