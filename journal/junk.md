@@ -45,6 +45,14 @@ A member cannot close even one lane with its own envelopes, because it has only 
 What remains is that liars who keep one honest lane wasting bytes may each waste as many. They could have made all
 honest lanes waste them directly, so this adds half again to an attack that only the API's limits on each address bound.
 
+## What the first real run showed
+
+The limits held, and yet the members of the lying validators waited 12 s in the first three seconds of a run with 100
+validators. The first credit of all liars arrived as one block of several megabytes. Each validator forecast from the
+small blocks before it that this would take long to execute, declared itself strained, and for five seconds refused to
+be a standby. In fact the block had been executed before it even committed. Strain now begins only once some work has
+really waited.
+
 ## The constants
 
 - **Three bytes for each.** With two, a lane whose envelopes are copied half of the time would shrink, and a heavy

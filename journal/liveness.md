@@ -109,6 +109,20 @@ it that the leader has what it needs.
 
 ## What is left
 
-A liar that is slow, orders nothing honest, and never misses a turn cannot be told from an honest validator on a
-bad line. It can hold its view for about 5Δ, and four or five such leaders in a row add up to over 4 s. Any
-rotation has this limit. Only stable leaders or dispute control would remove it.
+A liar that is slow but never misses a turn cannot be told from an honest validator on a bad line. The lab's
+`last-moment-leader` knows the timers: it gives each voter its block just before that voter would give up, lets a few
+give up, and has the gang hold back the votes that are then needed. Each of its views takes about 5Δ. With 33 such
+liars the chain makes one block a second, and the p99 is 4,568 in a forecast and was 5,184 in a real run at 65c7190.
+That is within the bounds, and far over the 2.5 s that we wanted. We looked for a way out, and built none of these:
+
+| Option | Why not |
+|---|---|
+| Shorter timers | 5.5Δ is what an honest turn can be made to need. With less, liars bench honest leaders again. |
+| Order only acknowledged batches, so that no view needs time for fetching | The limit falls to 3Δ, which four liars in a row still make 4 s, and every healthy result comes about 170 ms later. |
+| Complaints that do not bind, so that a late block can still get every honest vote | It takes a quarter off this script. A liar gets that back by ordering a batch that must be fetched. |
+| Skip or space out the leaders that most blocks call slow | Slowness is an opinion, so it needs a majority over many blocks, which is the doubt that we deleted. Liars can make an honest turn just as slow, and one that behaves until several of the gang lead in a row beats it. It would answer this script, and not its author. |
+| Judge slowness by the blocks' own times | A run of liars can put all its delay between two blocks, of which one is honest. |
+
+Any rotation with a timeout has this limit: k liars in a row cost k timeouts. What would remove it is a protocol in which
+a slow leader does not hold up the others' data, or one that keeps a fast leader for long. The first is a new proof of
+safety, and the second hands the order to a few firms.

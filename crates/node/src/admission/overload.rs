@@ -9,6 +9,16 @@ const ONSET: u64 = 8;
 /// It outlasts the queue, because those who were refused come back with all that they have kept.
 const AFTERMATH: Duration = Duration::from_secs(5);
 
+/// The committed work that has not been executed.
+#[derive(Clone, Copy)]
+pub struct Queue {
+    pub work: u64,
+    /// How long it took to come in, by the blocks' times.
+    pub span_ms: u64,
+    /// How long the oldest of it has waited.
+    pub waited_ms: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OverloadDetector {
     work: f64,
@@ -31,9 +41,15 @@ impl OverloadDetector {
 
     /// Strain begins with a queue that takes longer to execute than the `span_ms` in which it came
     /// in. What a stalled chain commits at once may be much work, but it spans the stall.
-    pub fn judge(&mut self, lag_work: u64, span_ms: u64, max_lag_ms: u64, now: Instant) {
+    ///
+    /// How long the queue takes is a forecast from earlier blocks, and a block of junk, or one that was
+    /// executed ahead of its commit, is done far sooner. So some of it must really have `waited_ms`.
+    pub fn judge(&mut self, queue: Queue, max_lag_ms: u64, now: Instant) {
+        let Queue { work: lag_work, span_ms, waited_ms } = queue;
         let outlasts = |ms| self.at_pace(self.work, ms).is_some_and(|done| lag_work > done);
-        if outlasts(max_lag_ms / ONSET) && (outlasts(span_ms) || self.is_felt(now)) {
+        let onset_ms = max_lag_ms / ONSET;
+        let begins = outlasts(span_ms) && waited_ms >= onset_ms / 2;
+        if outlasts(onset_ms) && (begins || self.is_felt(now)) {
             self.felt = Some(now);
         }
     }
@@ -57,6 +73,17 @@ impl OverloadDetector {
 mod tests {
     use super::*;
 
+    fn queue(work: u64, span_ms: u64) -> Queue {
+        Queue { work, span_ms, waited_ms: 200 }
+    }
+
+    #[test]
+    fn a_large_block_that_is_done_at_once_is_no_strain() {
+        let (mut overload, now) = (measured(), Instant::now());
+        overload.judge(Queue { waited_ms: 20, ..queue(1_000_000, 200) }, 2_000, now);
+        assert_eq!(overload.capacity(2_000, now), None);
+    }
+
     /// A unit of work takes a millisecond.
     fn measured() -> OverloadDetector {
         let mut overload = OverloadDetector::default();
@@ -68,12 +95,12 @@ mod tests {
     fn strain_begins_when_work_comes_faster_than_it_is_done_and_outlasts_the_queue() {
         let (mut overload, now) = (measured(), Instant::now());
         overload.executed(0, 0.0, 0, Duration::from_secs(1));
-        overload.judge(250, 100, 2_000, now);
+        overload.judge(queue(250, 100), 2_000, now);
         assert_eq!(overload.capacity(2_000, now), None);
-        overload.judge(251, 250, 2_000, now);
+        overload.judge(queue(251, 250), 2_000, now);
         let later = now + AFTERMATH / 2;
-        overload.judge(251, 1_000, 2_000, later);
-        overload.judge(0, 0, 2_000, later);
+        overload.judge(queue(251, 1_000), 2_000, later);
+        overload.judge(queue(0, 0), 2_000, later);
         assert_eq!(overload.capacity(2_000, now + AFTERMATH), Some(80));
         assert_eq!(overload.capacity(2_000, later + AFTERMATH), None);
     }
@@ -83,7 +110,7 @@ mod tests {
         let (mut overload, now) = (measured(), Instant::now());
         for stall_ms in [1_000, 2_000, 10_000] {
             for percent_busy in [30, 60, 95] {
-                overload.judge(stall_ms * percent_busy / 100, stall_ms, 2_000, now);
+                overload.judge(queue(stall_ms * percent_busy / 100, stall_ms), 2_000, now);
             }
         }
         assert_eq!(overload.capacity(2_000, now), None);
@@ -98,7 +125,7 @@ mod tests {
             overload.executed(1_000, 0.0, 0, Duration::from_secs(1));
         }
         assert!(matches!(overload.capacity(2_000, now), Some(79..=80)));
-        overload.judge(1_000, 0, 2_000, now + AFTERMATH / 2);
+        overload.judge(queue(1_000, 0), 2_000, now + AFTERMATH / 2);
         assert_eq!(overload.capacity(2_000, now + AFTERMATH), None);
     }
 }

@@ -12,7 +12,10 @@ use tallyrun_protocol::{
 };
 
 use crate::{
-    admission::{overload::OverloadDetector, uplink::Uplink},
+    admission::{
+        overload::{OverloadDetector, Queue},
+        uplink::Uplink,
+    },
     api::problem::retry,
     execution::certification::Progress,
     setup::config,
@@ -81,7 +84,9 @@ impl NodeStatus {
         let share = if self.backlogged { 2 } else { 1 };
         self.backlogged = self.worst_lag() > limits.max_lag_work / share
             || self.lag_ms > limits.max_lag_ms / share;
-        self.overload.judge(self.lag_work, self.lag_span_ms, limits.max_lag_ms, Instant::now());
+        let queue =
+            Queue { work: self.lag_work, span_ms: self.lag_span_ms, waited_ms: self.lag_ms };
+        self.overload.judge(queue, limits.max_lag_ms, Instant::now());
     }
 
     /// Refuses whenever new work would only wait. Clients stay away for as long as they are told,
@@ -245,7 +250,7 @@ mod tests {
         node_status.overload.executed(200, 1.0, 200, Duration::from_secs(1));
         assert_eq!(bears(&node_status, 500, 500, 10), Ok(()));
 
-        node_status.lag_work = 100;
+        (node_status.lag_work, node_status.lag_ms) = (100, limits().max_lag_ms / 8);
         node_status.judge_backlog(&limits());
         assert_eq!(bears(&node_status, 40, 40, 10), Ok(()));
         assert_eq!(bears(&node_status, 50, 50, 10), Err(Code::RateLimited));
