@@ -1,27 +1,32 @@
 # When to refuse, and whom
 
-## The problem
+**The problem.** A validator must refuse explicitly when execution lags, when its lane is full and when there is no
+quorum. It must take work again at once afterwards, and a heavy member must not crowd out a small one that uses the same
+validator.
 
-A validator must refuse explicitly when execution lags, when its lane is full and when there is no
-quorum. It must take work again at once afterwards, and a heavy member must not crowd out a small one
-that uses the same validator.
+**The answer.** A validator refuses everybody while too much work has waited too long for execution, which is called a
+*backlog*. Before that, a party may have only a multiple of the lane's remaining room pending. And once work comes in
+faster than it can be executed, each validator keeps to its own part of what the network can do.
+[The architecture](../docs/architecture.md#admission) has the rules as they stand, with some that were added later for
+[unpaid bytes](quotas.md#bytes-that-nobody-pays-for) and for a full uplink.
 
 ## Two bounds on lag
 
-The first version counted only work, in bytes. That bounds memory, but a bound large enough for
-400,000 tx/s is eight seconds of work at 40,000 and a minute at 5,000. In an overloaded run
-([validator-threads.md](validator-threads.md), seed 0) execution fell 45 blocks behind with no
-submission refused for it.
+At first the lag was counted only as work, in bytes. That bounds memory. But a bound that is large enough for
+400,000 tx/s is eight seconds of work at 40,000 tx/s, and a minute at 5,000. In an overloaded run
+([seed 0 here](validator-threads.md#allocator-and-priorities)) execution fell 45 blocks behind, and no submission was refused for it.
 
-So a backlog also begins when a committed block has waited two seconds to be executed here. Both
-bounds end at half, so that a validator does not flap at the edge.
+So a backlog also begins when a committed block has waited two seconds to be executed by this validator. A backlog ends
+only when both measures are down to half, so that a validator does not flap at the edge.
 
-I considered two other clocks and rejected them without building them. The distance in *block time*
-between the committed and the certified block jumps after a partition, and so does the age of the
-oldest *uncertified* block. Either would refuse work in the very moment of healing, for a round trip.
-The wait for local execution has no such jump.
+I considered two other measures of time, and rejected them without building them. One was the difference between the times
+written in the last committed block and the last certified one. The other was the age of the oldest uncertified block. Both jump
+after a partition, so either would refuse work for a round trip in the very moment of healing. The wait for local execution
+has no such jump.
 
 ## Shares of the lane
+
+These options were reasoned about, and not run.
 
 | Option | Why not |
 |---|---|
@@ -31,47 +36,47 @@ The wait for local execution has no such jump.
 | **A share that is a multiple of the room left** | Chosen. |
 
 This is the dynamic threshold that Choudhury and Hahne gave for the shared buffers of switches. A party
-may have four times the remaining room pending. It needs one counter for each party with something
+may have four times the remaining room pending. That needs one counter for each party with something
 pending, and no knowledge of who else might send. The factor of four was not tuned; it lets a lone
-party use four fifths of the lane. The options above were reasoned about, not run.
+party use four fifths of the lane.
 
 ## No quorum
 
-The test is that nothing has committed for two seconds, not that too few links are up. Links can be up
-while views fail, and after a partition the first commit is the proof that work will drain. The price
+A validator says that there is no quorum when nothing has committed for two seconds. It does not count its links, because
+links can be up while views fail, and after a partition the first commit is the proof that work will drain. The price
 is that the first transaction after healing starts one commit later than it could have.
 
 ## Refusing sooner
 
-`backlog` then missed its bound on lag, with 6.7 MB against 6 (seed 717000444). When refusals ended,
-everything that members had kept back came in at once, and counted as lag only when it committed, 0.8 s
-later. Work now counts from the proposal that orders it. The same seed gave 5.1 MB, and two others 2.7
-and 3.4.
+The scenario `backlog` slows execution down, and demands that the lag stay under 6 MB. It then reached 6.7 MB (seed 717000444).
+When the refusals ended, everything that members had kept back came in at once, and it counted as lag only when it committed, 0.8 s
+later. So we counted work from the proposal that orders it. The same seed then gave 5.1 MB, and two other seeds 2.7 and 3.4 MB.
 
-A review showed that liars who keep blocks full could then hold everybody in `backlog`. So what counts
-is the work waiting in all lanes but the f fullest, which they cannot inflate: 3.2 MB on that seed.
+A review showed that liars who keep blocks full could then hold everybody in a backlog. So what counts now
+is the work that waits in all lanes but the f fullest, which the liars cannot inflate. That gave 3.2 MB on the same seed.
 
 ## When execution really cannot keep up
 
-`burst` never made anybody refuse, because the validators were simply fast enough. `overload` holds them
-to 20,000 tx/s and offers 40,000: first from all members, then three quarters of it from one. It failed
-at once, in three ways.
+The scenario `burst` never made anybody refuse, because the validators were simply fast enough. So `overload` holds them
+to 20,000 tx/s and offers 40,000. First that load comes from all members, and then three quarters of it from one, the *giant*.
+The validators failed it at once, in three ways.
 
 1. **Refusals came too late, and ended in a flood.** Lag shows a second after the work was taken. When a
    backlog ended, all that members had kept back came in within that second, and began the next.
-2. **A backlog refuses everybody,** and a party's share shrank only with the bound in bytes, which was
-   never near. A refused member also goes to the next validator, and gets a share there too.
+2. **A backlog refuses everybody,** also the small members. A party's share was meant to shrink first, but it shrank only near the
+   bound in bytes, which was never reached. A refused member also goes to the next validator, and gets a share there too.
 3. **Clients sent overdue envelopes again,** which kept the overload alive long after its cause. That
-   ended when they began to ask a witness what it has executed.
+   ended when they began to ask [another validator](client-failover.md#the-witness) how far the chain had got.
 
-Now a validator measures how fast it executes. Once 250 ms of work are waiting, and for 5 s after, its
-lane takes only one n-th of what can be executed in `max_lag_ms`, and a party half of what the others
-leave. That is a window, so it needs no news from anybody. It is off otherwise, because one n-th is
-little for a busy member of a large network.
+Now a validator measures how fast it executes. Once 250 ms of work are waiting, and for 5 s after, it is under *strain*. Each of the n
+lanes then takes only one n-th of what can be executed in `max_lag_ms`, and a party half of what the others
+leave of that. This limits what is outstanding, as TCP's window does, so it needs no news from any other validator. Without strain the
+limit is off, because one n-th is little for a busy member of a large network.
 
-`tallyrun-lab run scenarios/overload.toml --seed 1`, on eight cores of a crowded machine:
+The table shows `tallyrun-lab run scenarios/overload.toml --seed 1`, on eight cores of a crowded machine. Each row adds to the one above.
+Where over 1% is refused, the p99 is infinite.
 
-| | Certified, tx/s | Most lag, blocks | Small members' p99 beside the giant | p99 from 10 s after each phase |
+| Variant | Certified, tx/s | Most lag, blocks | Small members' p99 beside the giant, ms | p99 from 10 s after each of the two phases, ms |
 |---|---|---|---|---|
 | As it was | 8,429 | 61 | over 1% refused | over 1% refused |
 | A limit for each party alone | 8,805 | 29 | the same | the same |
@@ -79,23 +84,23 @@ little for a busy member of a large network.
 | And the client that asks a witness | 13,966 | 14 | the same | 1,296; 1,384 |
 | **Counted in transactions** | 14,389 | 8 | 2,336 | 1,296; 1,288 |
 
-Bytes were the wrong guess. The giant's large envelopes have a fraction of the bytes for each transaction,
-so it filled the executor while the small members filled the window. The lab's slowdown is by
-transactions too, which favours this choice; where signatures are the limit, it has not been tried.
+Counting that limit in bytes was the wrong guess. The giant's large envelopes have a fraction of the bytes for each transaction,
+so it filled the executor while the small members used up the limit. The lab slows execution by transactions too, which
+favours this choice. It has not been tried where signatures are the limit.
 
-When all overload together, the member that fared worst got 29% to 48% of its transactions through
-(seeds 1 and 2, and seed 3 with four validators), where a quarter is its ordinary rate.
+When all members overload the network together, the one that fared worst got 29% to 48% of its transactions through
+(seeds 1 and 2, and seed 3 with four validators). Its ordinary rate would be a quarter of them.
 
 ## A lump is not an overload
 
-A review found two faults in that rule, by reading. One failed view makes several blocks commit at once,
-which can be 250 ms of work on a healthy network, and a busy member was then refused for 5 s.
+A review found two faults in that rule, by reading. The first was that one failed view makes several blocks commit at once. That lump
+can be 250 ms of work on a healthy network, and a busy member was then refused for 5 s.
 
-The first cure was to wait: strain began only when a queue that was 750 ms old still grew. That is too
+Our first cure was to wait, so that strain began only when a queue that was 750 ms old still grew. That is too
 late. On `overload`, seed 1, the lag reached 13 blocks, and over 1% of what the small members sent beside
-the giant was refused. The blocks' times tell the two apart at once: a lump spans the stall that caused it.
+the giant was refused. The times in the blocks tell the two cases apart at once, because a lump spans the stall that caused it.
 So strain begins only with a queue that takes longer to execute than it took to come in. Once it has
-begun, any queue still prolongs it. The same seed then lagged by 9 blocks, with a p99 of 2,992 for them.
+begun, any queue prolongs it. The same seed then lagged by 9 blocks, and the small members had a p99 of 2,992 ms.
 
-And the pace counted the time spent on envelopes that the filter drops, so liars could lower it with junk.
-A block's time now counts only by the share of its bytes that was kept. Junk meets the two bounds on lag.
+The second fault was that the measured speed included the time spent on envelopes that execution drops, so liars could lower it with junk.
+A block's time now counts only by the share of its bytes that was kept. Junk still meets the two bounds on lag.

@@ -1,11 +1,13 @@
 # Filling in the history that a snapshot skipped
 
-A validator that takes a snapshot from its peers skips some blocks. In the first version it never got them,
-and so a network could lose its history without anybody choosing to prune. Now a background thread fetches
+**The problem.** A validator that takes a snapshot from its peers skips some blocks. In the first version it never got them,
+and so a network could lose its history without anybody choosing to prune.
+
+**The answer.** A background thread fetches
 what was skipped, from the top down, and checks it by its hashes without executing it.
 [Storage](../docs/storage.md#filling-in-skipped-history) describes how it works.
 
-## The problem
+## How we knew
 
 Let each validator be down once, for longer than it would replay. Each then has a gap, and the first version
 called everything before a gap pruned, though it was still on the disk. With no retention budget and no disk

@@ -1,22 +1,25 @@
 # The baseline, and what later work gained and lost
 
-The first commit that did the main job from start to finish is **761c62f, tag `baseline`**: real
-validator processes, signed load from a hundred members, certified results, and a check of the whole
-chain afterwards. Here it is compared with **1c8ebc2 before 70c6a33**, called *later* below. (70c6a33
-takes back a cap on the executor's pieces. The third section runs 1c8ebc2 itself.)
+**The problem.** About a hundred commits had followed the first one that did the whole job, and several of them were meant to make it
+faster. Nobody had checked whether they did, taken together.
 
-| Worst member's p99 in ms: median (range) | Baseline | Later | |
-|---|---|---|---|
-| 16 validators, 40,000 tx/s | 1,240 (1,240-1,248) | 1,232 (1,224-1,240) | No gain |
-| 100 validators, 10,000 tx/s | 1,552 (1,520-1,792) | 1,392 (1,360-1,448) | A tenth better |
-| 100 validators, 40,000 tx/s | 9,472 (2,320-infinite) | 16,512 (15,040-17,024) | **Both miss 2 s; later is slower, but always ends** |
+**The answer.** With 16 validators nothing was gained, and with 100 at a light load a tenth. At full load the later code was
+slower, because of priorities that we had given to the threads. Without them the p99 was 1,680 to 2,224 ms in six runs, so they were taken out.
 
-The loss in the last row goes away without the threads' priorities: 1,680 to 2,224 ms in six runs.
+Both commits belong to the first version. The *baseline* is **761c62f, tag `baseline`**: real validator processes, signed load from a
+hundred members, certified results, and a check of the whole chain afterwards. *Later* is **1c8ebc2 before 70c6a33**, where 70c6a33
+takes back a cap on the executor's pieces of work. (The third section runs 1c8ebc2 itself.) The table gives the worst member's p99.
+
+| Case | Baseline's median, ms | Its range, ms | Later's median, ms | Its range, ms | Verdict |
+|---|---|---|---|---|---|
+| 16 validators, 40,000 tx/s | 1,240 | 1,240-1,248 | 1,232 | 1,224-1,240 | No gain |
+| 100 validators, 10,000 tx/s | 1,552 | 1,520-1,792 | 1,392 | 1,360-1,448 | A tenth better |
+| 100 validators, 40,000 tx/s | 9,472 | 2,320-infinite | 16,512 | 15,040-17,024 | **Both miss 2 s; later is slower, but always ends** |
 
 ## Machine and commands
 
-Virtual machines with 32 AMD EPYC cores and 125 GiB, **without AVX-512 IFMA**, so Ed25519 runs its
-portable code. Each series had a fresh one that ran nothing else. Each commit was built in its own
+The machines were virtual, with 32 AMD EPYC cores and 125 GiB. They are **without AVX-512 IFMA**, so Ed25519 runs its
+portable code. Each series had a fresh machine that ran nothing else. Each commit was built in its own
 folder, and the two took turns, with no warm-up and a fresh seed for every run.
 
     cargo build --release -p tallyrun-lab
@@ -25,19 +28,18 @@ folder, and the two took turns, with no warm-up and a fresh seed for every run.
     $lab run scenarios/quayline-local.toml --rate 10000 --seconds 20 --out DIR
     $lab run scenarios/quayline-local.toml --seconds 20 --out DIR
 
-Both scenario files are the same in both commits: 1M accounts, and delays as between continents. The
+Both scenario files are the same in both commits, with 1M accounts and delays as between continents. The
 binaries' SHA-256 begin with `6d14e77189a3b787` (baseline) and `4ad71c706b1c792d` (later).
 
-The host has other tenants. *Held* is how many seconds our cores waited for the host's during a run;
-the host was **holding us back** in the runs where it is bold. Waits are in ms, p99 is the worst
-member's, and us/tx and MiB are the CPU and peak memory of the busiest validator. Unless it says
-otherwise, a run certified everything and had no violation.
+The host has other tenants. *Held* is how many seconds our cores waited for the host's during a run, and it is bold where
+the host was holding us back. The p99 is the worst member's, and CPU and peak memory are those of the busiest validator.
+Unless the text says otherwise, a run certified everything and broke no promise.
 
 ## Every run of the two commits
 
-The first two commands ran back to back, so each figure for *held* covers one run in each table.
+The first two commands ran back to back, so each figure for *held* covers one run in each of the first two tables.
 
-| 16 validators, 40,000 tx/s | Seed | p50 | p99 | us/tx | MiB | Held |
+| 16 validators, 40,000 tx/s | Seed | p50, ms | p99, ms | CPU, µs/tx | Memory, MiB | Held, s |
 |---|---|---|---|---|---|---|
 | baseline | 165879261 | 972 | 1,240 | 10.5 | 145 | 3.2 |
 | | 2147660247 | 976 | 1,240 | 10.8 | 147 | **33.8** |
@@ -46,7 +48,7 @@ The first two commands ran back to back, so each figure for *held* covers one ru
 | | 2311714934 | 964 | 1,240 | 11.3 | 221 | **7.1** |
 | | 1597946248 | 972 | 1,224 | 10.5 | 225 | 0.8 |
 
-| 100 validators, 10,000 tx/s | Seed | p50 | p99 | Blocks/s | us/tx | MiB | Held |
+| 100 validators, 10,000 tx/s | Seed | p50, ms | p99, ms | Blocks/s | CPU, µs/tx | Memory, MiB | Held, s |
 |---|---|---|---|---|---|---|---|
 | baseline | 2573818275 | 1,192 | 1,520 | 4.2 | 24.7 | 127 | 3.2 |
 | | 2048408669 | 1,256 | 1,792 | 4.1 | 24.4 | 128 | **33.8** |
@@ -55,10 +57,10 @@ The first two commands ran back to back, so each figure for *held* covers one ru
 | | 746629183 | 1,128 | 1,448 | 4.6 | 24.9 | 192 | **7.1** |
 | | 2359549460 | 1,096 | 1,360 | 4.8 | 24.2 | 193 | 0.8 |
 
-The host favoured the later commit, and the p99 follows *held* in both. Runs that were held about
+The host favoured the later commit, and in both commits the p99 rises with *held*. Runs that were held about
 alike still differ by 104 and 128 ms, so that is the fairer size of the gain.
 
-| 100 validators, 40,000 tx/s | Seed | p50 | p99 | Lag, blocks | us/tx | MiB | Held |
+| 100 validators, 40,000 tx/s | Seed | p50, ms | p99, ms | Lag, blocks | CPU, µs/tx | Memory, MiB | Held, s |
 |---|---|---|---|---|---|---|---|
 | baseline | 854842652 | infinite | infinite | 2 | 46.7 | 256 | **59.0** |
 | | 1505109891 | 1,448 | 2,320 | 3 | 7.2 | 142 | 0.6 |
@@ -68,22 +70,21 @@ alike still differ by 104 and 128 ms, so that is the fairer size of the gain.
 | | 2969392136 | 6,528 | 15,040 | 55 | 9.1 | 276 | 0.7 |
 
 The baseline's first run collapsed. Of 800,000 transactions, 110,901 were certified, 1,276 expired and
-687,823 were never answered, and the checker listed ten violations of P5, the most it keeps:
-accepted envelopes that
-came to no end within the run. An earlier series of three runs of the baseline, on the same kind of
-machine, collapsed like this every time. [lab.md](lab.md), [client-failover.md](client-failover.md) and
-[validator-threads.md](validator-threads.md) have the causes. The later commit refused 58 to 66% of the
+687,823 were never answered. The checker listed ten violations of [P5](../docs/promises.md#p5-too-much-work-is-refused-not-dropped), which is the most that it keeps:
+accepted envelopes that came to no end within the run. An earlier series of three runs of the baseline, on the same kind of
+machine, collapsed like this every time. The causes were in [the lab](lab.md), [the client](client-failover.md#overload) and
+[the validator's threads](validator-threads.md). The later commit refused 58 to 66% of the
 transactions at least once, and certified all in the end. None of its runs was held back as hard as
 that one, so this series alone does not show that the collapse is cured.
 
 ## Why the later commit loses at saturation
 
-Execution fell further behind throughout, so we suspected the priorities that put it and the signature
-checks behind ordering. Two more series compare a commit with itself, with them switched off:
+Execution fell further behind throughout those runs. So we suspected the threads' priorities, which put execution and the signature
+checks behind ordering. Two more series compare a commit with itself, with the priorities switched off in this way:
 
     sed -i 's/nice(self as i32)/nice(0 * self as i32)/' crates/node/src/priority.rs
 
-| 100 validators, 40,000 tx/s | Seed | p50 | p99 | Lag, blocks | us/tx | MiB | Held |
+| 100 validators, 40,000 tx/s | Seed | p50, ms | p99, ms | Lag, blocks | CPU, µs/tx | Memory, MiB | Held, s |
 |---|---|---|---|---|---|---|---|
 | 1c8ebc2 | 3143275547 | 5,952 | 11,712 | 51 | 8.8 | 266 | 1.4 |
 | | 7244526 | 5,440 | 12,352 | 50 | 8.6 | 275 | 0.4 |
@@ -98,9 +99,9 @@ checks behind ordering. Two more series compare a commit with itself, with them 
 | | 3204061944 | 1,328 | 1,736 | 2 | 6.9 | 208 | 0.8 |
 | | 69427057 | 1,360 | 2,224 | 6 | 7.0 | 212 | 0.9 |
 
-Each run of 39e22be came straight after one at 10,000 tx/s, and shares its figure for *held*:
+Each run of 39e22be came straight after one at 10,000 tx/s, and shares its figure for *held* with it:
 
-| 100 validators, 10,000 tx/s | Seed | p50 | p99 | us/tx | MiB |
+| 100 validators, 10,000 tx/s | Seed | p50, ms | p99, ms | CPU, µs/tx | Memory, MiB |
 |---|---|---|---|---|---|
 | 39e22be | 2926742489 | 1,112 | 1,384 | 24.6 | 199 |
 | | 1557575484 | 1,088 | 1,352 | 23.1 | 195 |
@@ -110,26 +111,26 @@ Each run of 39e22be came straight after one at 10,000 tx/s, and shares its figur
 | | 2383561917 | 1,120 | 1,448 | 23.1 | 186 |
 
 Without priorities, a full machine slows ordering to 4.0 blocks a second, and execution keeps up. With
-them, ordering goes on at 4.5 to 4.8. Our reading is that smaller blocks, and then the clients' second
+them, ordering goes on at 4.5 to 4.8. Our reading is that the smaller blocks, and then the clients' second
 copies, take the CPU that execution lacks; we did not test that apart.
 
 ## What changed, and what it costs
 
-About a hundred commits lie between the two, mostly for safety, tests and documents. These bear on the
+Most of the commits between the two were for safety, tests and documents. The following bear on the
 figures. Only the priorities were measured alone here.
 
 | Change | Gain | Cost |
 |---|---|---|
-| Priorities (6912358) | About 50 ms of p99 at 10,000 tx/s; the ranges overlap | At saturation, six times the p99, a fifth more CPU a transaction, and 20 to 70 MiB |
-| mimalloc (d46d1a9) | About 4% of the CPU at saturation, [measured earlier](validator-threads.md) | 45 MiB a validator, measured then |
-| A parent's travel counts towards the time between blocks (55b2145) | Meant to shorten the wait for a proposal | Each further block is more votes to check |
-| Clients release all waiters at once, and have a window (e8964f0, 425e698); validators keep old blocks' results (3a14b43) and refuse after 2 s of lag (6912358) | Overload ends in refusals and late answers, [not in a collapse](client-failover.md) | Waiting moves into the client; memory for the kept blocks |
-| Snapshots and retention (44b2307) | None here; they are for restarts | At most 0.001 core in runs so short |
+| Priorities for the threads (6912358) | About 50 ms of p99 at 10,000 tx/s, though the ranges overlap | At saturation, six times the p99, a fifth more CPU a transaction, and 20 to 70 MiB |
+| The allocator mimalloc (d46d1a9) | About 4% of the CPU at saturation, [measured earlier](validator-threads.md) | 45 MiB a validator, measured then |
+| The time that a block travels counts towards the least time before the next (55b2145) | It was meant to shorten the wait for a proposal | Each further block is more votes to check |
+| Clients wake all their waiting calls at once, and limit the envelopes in flight (e8964f0, 425e698); validators keep old blocks' results at hand (3a14b43), and refuse after 2 s of lag (6912358) | Overload ends in refusals and late answers, [not in a collapse](client-failover.md#overload) | Waiting moves into the client, and the kept blocks take memory |
+| Snapshots and retention (44b2307) | None here, since they are for restarts | At most 0.001 core in runs so short |
 | The lab runs validators five steps nicer than its members (9004d47) | The members send on time | **This changes the harness, not the product** |
 
-In all, below saturation, CPU for a transaction is unchanged, and peak memory is up by half: 66 MiB a
-validator at 100, and 79 MiB at 16. Of the gain at 10,000 tx/s, about 5 ms of the mean is in the
-members' gathering, which is probably the harness; about 60 ms is in proposal and commit.
+In all, below saturation, the CPU for a transaction is unchanged, and peak memory is up by half. That is 66 MiB more for each
+of 100 validators, and 79 MiB for each of 16. Of the gain in the mean wait at 10,000 tx/s, about 5 ms is in the time for which
+members gather transactions, which is probably the harness. About 60 ms is in the proposal and the commit.
 
 ## What this leaves open
 

@@ -1,41 +1,46 @@
 # Looking for slack on a processor without IFMA
 
-## The problem
+**The problem.** On 32 EPYC cores, 100 validators at 40,000 tx/s took 0.28 of a core each, and [passed or collapsed by
+luck](baseline.md). That processor lacks AVX-512 IFMA, the instructions that made checking signatures cheap elsewhere. The aim was 0.21 of a core.
 
-On 32 EPYC cores, 100 validators at 40,000 tx/s took 0.28 of a core each, and passed or collapsed by
-luck ([baseline.md](baseline.md)). The aim was 0.21. **We got to 0.25.** That passes with room on a
-quiet host, and still fails on one that holds our cores back. Much of how badly it failed
-turned out to be [the clients' doing](client-overload.md).
+**The answer.** We got to 0.25, with a faster check for signatures and by checking two blocks' signatures together. That passed with room on a
+quiet host, and still failed on one that held our cores back. Much of how badly it failed turned out to be [the clients' doing](client-overload.md).
+
+**Since then,** that check has become [the default on every processor](signatures.md#one-verifier-by-default). Checking two blocks together is gone,
+because a block is now [executed ahead of its commit](executing-ahead.md) and its signatures cannot wait.
+
+There are three loads, which the tables call full, light and near:
 
     lab="target/release/tallyrun-lab run scenarios/quayline-local.toml --seconds 20 --out DIR"
     $lab                                            # full
     $lab --rate 10000                               # light
     $lab --rate 10000 --delays continents-half      # near
 
-Each series had a fresh virtual machine, on which the variants took turns three times. p99 is the worst
-member's, in ms. *Held* is how many seconds our cores waited for the host's.
+Each series had a fresh virtual machine, on which the variants took turns three times. The p99 is the worst
+member's. *Held* is how many seconds our cores waited for the host's.
 
 ## AVX2 for the batched check
 
-[signatures.md](signatures.md) has the change. In the last two rounds `perf` ran beside both.
+[The page on signatures](signatures.md#a-second-batched-check-for-avx2) has the change, which is in the second row. The load is full, and in the last two rounds `perf` ran beside both.
 
-| Full | p99 | Cores for signatures | Held |
+| Commit | p99, ms | Signatures, cores | Held, s |
 |---|---|---|---|
 | 8bafd4d | 11,648; 10,496; 10,112 | 0.151; 0.148; 0.156 | 30; 6; 9 |
 | **eba13fe** | 1,752; 1,760; 1,672 | 0.097; 0.098; 0.098 | 4; 4; 3 |
 
-The first row is past saturation, where second copies add to the work. It was 0.13 when it kept up.
+The first row is past saturation, where the clients' second copies add to the work. That commit took 0.13 of a core for signatures when it kept up.
 
 ## Two blocks in one group
 
-A group costs over a millisecond before its first signature, for its hundred keys and for adding up the
-buckets. A block has two views until it commits and needs only one, so a group of under 2,048 envelopes
-now waits for the next block's. Each validator starts on a random foot.
+Signatures are checked in groups, and a group costs over a millisecond before its first signature, for its hundred keys and for the fixed part of the
+multiscalar multiplication. A block had two views until it committed, and its signatures needed only one. So we let a group of under 2,048 envelopes
+wait for the next block's. Each validator chose at random whether it began with an even or an odd block, so that they did not all compute at once.
+The tables call this *pairs*.
 
-*Stamps* is the [correction to the injected delays](links.md), with groups of up to 2,048 envelopes
+*Stamps* is a [correction to the lab's injected delays](links.md), together with groups of up to 2,048 envelopes
 instead of 1,024 and the spare buffer described below. No run was held for over 5.2 s.
 
-| | | p99 | Blocks/s | Cores for signatures |
+| Load | Variant | p99, ms | Blocks/s | Signatures, cores |
 |---|---|---|---|---|
 | Full | 1b71d88 | 1,944; 1,720; 1,632 | 3.6; 4.0; 4.05 | 0.096 |
 | | stamps | 1,712; 1,680; 1,696 | 4.0; 4.0; 4.05 | 0.096 |
@@ -48,23 +53,23 @@ instead of 1,024 and the spare buffer described below. No run was held for over 
 | | **and pairs** | 852; 840; 800 | 7.9; 8.0; 8.4 | 0.072 |
 
 Pairs won all nine times, and by more than 0.006 of a core explains. My guess is that half as many
-validators now compute at the moment when a view's votes are due; I did not test that apart. It would
-be no gain for validators on machines of their own. The faster chain spends on votes what signatures
+validators now computed at the moment when a view's votes were due; I did not test that apart. It would
+be no gain for validators on machines of their own. The faster chain spent on votes what signatures
 saved, so the total stayed at 0.25.
 
-The code as it landed, against 821ca46, met a host that was busy. **Under full load it missed 2 s in
-all three runs.** The waiting, in brackets, swamps the difference.
+When the code as it landed was compared with 821ca46, the host was busy. **Under full load it missed 2 s in
+all three runs.** The waiting for the host swamps the difference.
 
-| p99 (held) | 821ca46 | With stamps and pairs |
-|---|---|---|
-| Full | 24,832 (312); 4,128 (62); 1,560 (0) | 11,904 (63); 3,648 (34); 2,112 (19) |
-| Light | 1,640 (34); 1,576 (66); 1,344 (1) | 1,368 (7); 1,400 (12); 1,440 (47) |
-| Near | 2,064 (92); 1,016 (34); 924 (10) | 1,080 (40); 824 (0); 924 (41) |
-| `--validators 4 --delays none --seconds 8` | 104; 152; 123 | 118; 140; 136 |
-| `--validators 4 --rate 400000 --seconds 8` | 1,032; 1,032; 1,056 | 1,012; 1,008; 1,008 |
+| Load | p99 of 821ca46, ms | Its runs were held, s | p99 with stamps and pairs, ms | Those runs were held, s |
+|---|---|---|---|---|
+| Full | 24,832; 4,128; 1,560 | 312; 62; 0 | 11,904; 3,648; 2,112 | 63; 34; 19 |
+| Light | 1,640; 1,576; 1,344 | 34; 66; 1 | 1,368; 1,400; 1,440 | 7; 12; 47 |
+| Near | 2,064; 1,016; 924 | 92; 34; 10 | 1,080; 824; 924 | 40; 0; 41 |
+| `--validators 4 --delays none --seconds 8` | 104; 152; 123 | | 118; 140; 136 | |
+| `--validators 4 --rate 400000 --seconds 8` | 1,032; 1,032; 1,056 | | 1,012; 1,008; 1,008 | |
 
-I had feared the fourth row, where a commit follows the next proposal at once and leaves a pair no
-time. Its median moved by a millisecond at most.
+I had feared the fourth row, where a commit follows the next proposal at once and leaves no time to wait for a second block.
+Its median moved by a millisecond at most.
 
 ## What did not help
 
@@ -72,23 +77,23 @@ These ran for 15 s on a host that was busy too, less so with each round. The pat
 [experiments/cpu](../experiments/cpu).
 
 - **Short time slices** for the ordering and disk threads should bring their turn forward without
-  starving execution, as priorities did. Full: 3,552; 1,856; 1,704 without, and 4,896; 1,760; 1,664 with
-  300 us. Near, in blocks/s: 6.5; 7.5; 7.7 without, 6.5; 7.0; 7.7 with 300 us and 7.3; 7.1; 7.8 with
-  1,500 us. That does not pay for an `unsafe` system call.
+  starving execution, as priorities did. At full load the p99 was 3,552, 1,856 and 1,704 ms without them, and 4,896, 1,760 and 1,664 with slices of
+  300 µs. At the near load the chain made 6.5, 7.5 and 7.7 blocks a second without them, 6.5, 7.0 and 7.7 with 300 µs, and 7.3, 7.1 and 7.8 with
+  1,500 µs. That does not pay for an `unsafe` system call.
 - **A spare buffer for the log.** A profile on a Xeon gave 9% of the ordering thread to copying batches
-  into fresh pages. Using the buffer again left ordering at 0.089, against 0.087 in the series above.
+  into fresh pages. Using the buffer again left ordering at 0.089 of a core, against 0.087 in the series above.
   `MIMALLOC_PURGE_DELAY=-1` changed nothing either.
 - **Building for the processor** (`RUSTFLAGS=-Ctarget-cpu=x86-64-v3`, one codegen unit) does take
-  signatures from 0.098 to 0.091. The binary would not start on older processors, so it is no default.
+  signatures from 0.098 of a core to 0.091. The binary would not start on older processors, so it is no default.
 - I had suspected the clock that is read for each frame, and the status that is published on each
-  wake-up. The profile gave the first 1.5% of the ordering thread and the second less, so they stay.
+  wake-up. The profile gave the first 1.5% of the ordering thread and the second less, so they stayed.
 
 ## What is left
 
-| Cores, full | signatures | ordering | execute | api | disk |
+| Cores of a validator at full load | signatures | ordering | execute | api | disk |
 |---|---|---|---|---|---|
 | With pairs | 0.090 | 0.092 | 0.044 | 0.016 | 0.006 |
 
-Nearly half of the signatures' share is the square root that decompresses each `R`, which no library
-does with AVX2 or lets us replace by a hint. Ordering is a third kernel and a quarter BLS, and grows
-with the number of blocks. The rest is in pieces of under 0.005.
+Nearly half of the signatures' share is the square root that decompresses each signature's point `R`. No library
+computes that with AVX2, or lets us replace it by a hint. Ordering is a third kernel and a quarter BLS, and grows
+with the number of blocks. The rest is in pieces of under 0.005 of a core.

@@ -1,11 +1,13 @@
 # Crash points: killing a validator at each system call
 
-The first version survived 66 runs of random faults. Yet a kill aimed at one system call could stop it for
-good. The lab now watches a validator's system calls from outside, and kills it before each one that
+**The problem.** The first version survived 66 runs of random faults. Yet a kill aimed at one system call could stop it for
+good.
+
+**The answer.** The lab now watches a validator's system calls from outside, and kills it before each one that
 snapshots, state transfer, the filling of gaps and pruning make. It finds the first version's stalls, and
 today's code recovered from every kill. [The lab's manual](../docs/lab.md#crash-points) says how to run it.
 
-## The problem
+## Why random kills miss
 
 A snapshot is saved in a dozen calls, once a minute. A kill at a random time almost never falls between two
 of them. Even then the harm shows only if the network needs that very validator afterwards, because with

@@ -1,72 +1,88 @@
 # The executor: needs and changes, against textbook Block-STM
 
-## The problem
+**The problem.** A settlement takes about 250 ns in a serial loop that prefetches, and a whole block about 1.1 µs a
+transaction from its bytes to its roots. A parallel executor has to beat that loop, and never differ from it. It must also stay fast
+although one market account is in 30% of all trades and can run dry.
 
-A settlement takes about 250 ns in a serial loop that prefetches, and a whole block about 1.1 µs a
-transaction from bytes to roots. One market account is in 30% of trades and can run dry. The executor
-has to beat that loop, stay fast on that account, and never differ from serial execution.
+**The answer.** Transactions run optimistically, as in Block-STM, but a debit does not read the balance. It records a *need*
+("at least 500") and a *change* ("minus 500"), so that payments from one account do not conflict. Only transactions on a balance that
+could run short are then validated in order. On 32 threads this is 5.5 times as fast as the serial loop on the market's workload, where
+textbook Block-STM is slower than the loop. [Execution](../docs/execution.md#the-parallel-executor) describes how it works.
 
 ## The options
 
-**Textbook Block-STM** (built: [`experiments/block-stm`](../experiments/block-stm)). Versions are
-values, so every debit and credit reads, and each transaction is scheduled and validated on its own.
+**Textbook Block-STM** was built, in [`experiments/block-stm`](../experiments/block-stm). It keeps each transaction's
+writes as values, so every debit and credit has to read the balance, and each transaction is scheduled and validated on its own.
 
-**Speculate in chunks, commit each in order** (not built). Simple, but the committing thread does about
-what the serial loop does, which caps the whole pipeline below 5x by the figures above.
+**Speculating in chunks, and committing each chunk in order,** was not built. It is simple, but the committing thread does about
+what the serial loop does, which by the figures above caps the speed-up of the whole pipeline below 5x.
 
-**Needs and changes, validated only where in doubt** (built and chosen;
-[how it works](../docs/execution.md)). A debit records what it needs and how to fail without it, and
-tells the transaction nothing. Sums by shard show which counters could fall short in any order, and
-only transactions on those pass through the one ordered step.
+**Needs and changes** was built and chosen. A debit records what it needs and how to fail without it, and
+tells the transaction nothing. Adding up the debits of each balance shows which could fall short in some order, and
+only transactions on those pass through the one step that runs in order.
 
 ## The comparison
 
-25M accounts, blocks of 8,000, envelopes of ten, signatures not included. A 32-core AMD EPYC virtual
-machine, commit `12011e8`, with the commands in [the experiment's README](../experiments/block-stm).
+The ledger has 25M accounts, blocks have 8,000 transactions in envelopes of ten, and signatures are not included. The machine is a
+virtual one with 32 AMD EPYC cores, the commit is `12011e8`, and the commands are in [the experiment's README](../experiments/block-stm).
 Both executors get the same state, decoding and parallel hashing. Each point is one run. One thread of
 ours *is* the serial loop, so its scatter, 0.86x to 1.29x over all repeats, shows the noise.
 
 ![Speed-up against threads for each workload](executor-speedup.png)
 
-| 32 threads: speed-up (executions a transaction) | Ours | Block-STM | Ours, +100 µs | Block-STM, +100 µs |
-|---|---|---|---|---|
-| `uniform` | 5.9x (1.00) | 0.85x (1.00) | 14x | **19x** |
-| `market` | 5.5x (1.00) | 0.31x (1.38) | 21x | 2.6x |
-| `all-hot` | 4.2x (1.00) | 0.06x (2.98) | 15x | 0.82x |
-| `dry` | 2.8x (1.00) | 0.07x (2.80) | 23x | 0.87x |
-| `chain` | 3.6x (1.00) | 0.14x (2.11) | 26x | 0.89x |
-| `sweeps` | 1.9x (2.00) | 0.14x (3.10) | 0.92x | 0.91x |
-| `mixed` | 1.5x (1.04) | 0.43x (1.19) | 8.1x | 5.2x |
+In `uniform` the accounts are drawn evenly, and in `market` as in [the lab](../docs/lab.md#what-is-measured). In `all-hot` one account is in every
+trade, and in `dry` that account hovers at zero. In `chain` each payment spends the one before, `sweeps` is a chain of transactions that each
+read a balance, and `mixed` has every kind of transaction.
+
+The table is for 32 threads. "+100 µs" adds that much useless work to each transaction, to imitate a heavier ledger.
+
+| Workload | Our speed-up | Our executions of a transaction | Block-STM's speed-up | Its executions of a transaction | Our speed-up, +100 µs | Block-STM's, +100 µs |
+|---|---|---|---|---|---|---|
+| `uniform` | 5.9x | 1.00 | 0.85x | 1.00 | 14x | **19x** |
+| `market` | 5.5x | 1.00 | 0.31x | 1.38 | 21x | 2.6x |
+| `all-hot` | 4.2x | 1.00 | 0.06x | 2.98 | 15x | 0.82x |
+| `dry` | 2.8x | 1.00 | 0.07x | 2.80 | 23x | 0.87x |
+| `chain` | 3.6x | 1.00 | 0.14x | 2.11 | 26x | 0.89x |
+| `sweeps` | 1.9x | 2.00 | 0.14x | 3.10 | 0.92x | 0.91x |
+| `mixed` | 1.5x | 1.04 | 0.43x | 1.19 | 8.1x | 5.2x |
 
 Block-STM reaches its paper's 17-20x where the paper measured it, on heavy transactions that rarely
 conflict, and there it beat us in this run of a single block. On plain settlements it never reaches
 the serial loop, and a hot account takes away everything.
 
 Three things flatter us. The added work comes after a transaction's accesses, so a conflict wastes all
-of it. Production versions of Block-STM have deferred counters, which the paper's lacks. And on
+of it. Production versions of Block-STM have deferred counters, which serve the same end as our needs, and the paper's lacks them. And on
 `chain` and `sweeps` we net a block's changes and never rehash an account that ends where it began,
 which the serial loop does; that is why two threads can show more than 2x.
 
 ## Against the targets
 
-Three runs each, on the same machine and commit, of
+Each case ran three times, on the same machine and commit, with this command:
 
     tallyrun-lab exec --workload W --accounts 25000000 --threads T --out out
         [--block 50000 | --work-us 100 --transactions 32000]
 
-| | Target | `uniform` | `market` | `all-hot` |
+The serial loop took 1,160, 1,112 and 1,172 ns a transaction on `uniform`, and 1,129, 1,233 and 1,195 ns on `market`. Against that:
+
+| Speed-up | Target | `uniform` | `market` | `all-hot` |
 |---|---|---|---|---|
-| Serial, ns a transaction | | 1,160 / 1,112 / 1,172 | 1,129 / 1,233 / 1,195 | |
 | 8 threads | 3x | 4.12 / 4.38 / 3.92 | 4.14 / 5.14 / 4.52 | |
 | the execution step alone | | 2.22 / 2.33 / 2.27 | 2.79 / 3.54 / 3.11 | |
 | 32 threads, blocks of 50,000 | 6x | 7.20 / 6.83 / **5.77** | 7.00 / 6.05 / 6.54 | |
 | the execution step alone | | 5.26 / 4.70 / 3.66 | 5.41 / 4.40 / 4.85 | |
 | 32 threads, +100 µs | | 28.1 / 19.8 / 26.4 | 27.2 / 24.5 / 26.2 | 26.7 / 23.5 / 25.8 |
-| as a share of the work alone | 85%, 75%, 75% | 94 / **80** / 89 | 108 / 82 / 110 | 109 / 95 / 106 |
+
+With added work, the target is a share of the speed-up that 32 threads reach on that work alone.
+
+| Workload | Target, % | Share reached, % |
+|---|---|---|
+| `uniform` | 85 | 94 / **80** / 89 |
+| `market` | 75 | 108 / 82 / 110 |
+| `all-hot` | 75 | 109 / 95 / 106 |
 
 The share passes 100% because its denominator is a noisy sample of a tenth of a second. Every median
 meets its target, and the runs in bold do not. Six more runs of `uniform` with blocks of 50,000, on
-the two variants below, gave 5.11x to 7.27x with a median of 5.9x, so 6x is the edge of what this
+the last two variants in the table below, gave 5.11x to 7.27x with a median of 5.9x, so 6x is the edge of what this
 machine gives and not a safe margin.
 
 Without added work no workload at any thread count fell below 0.86x, and none below 1.19x on two
@@ -75,6 +91,9 @@ threads or more. The execution step alone does lose: 0.76x to 1.0x on two thread
 since all its speculation is wasted.
 
 ## What was tried on the way
+
+A block is executed in eight parallel steps. The state is divided into *shards*, each step's work into *pieces*, and *helpers* are the
+pool's threads beside the caller's.
 
 | Change | Effect |
 |---|---|
@@ -92,7 +111,7 @@ guess, a slow thread holding a large piece, was wrong too: 73 / 78 / 71% over fo
 is that the kernel wakes helpers that have slept onto too few cores. If so, a validator, whose helpers
 sleep between blocks, gains less than this benchmark, whose blocks follow each other at once.
 
-loom reported a deadlock in the new pool. Its model of `park` was blamed first, wrongly: the report
+The interleaving checker loom reported a deadlock in the new pool. We first blamed its model of `park`, wrongly: the report
 stayed with a hand-written one. It comes from loom not ordering a plain store against a concurrent
 swap, and it went when that store became a swap.
 
@@ -110,7 +129,7 @@ thread starts on the shards that it had before. The table gives millions of tran
 5M accounts, for seeds 1, 2 and 3, at commit `be7f6b1`. The machine was a 32-core Xeon on which about ten
 other threads were running, and the build had no link-time optimisation. The serial loop did 0.44 to 0.77.
 
-| Workload, block | Threads | Our pool | Iterator | Scope |
+| Workload, block size | Threads | Our pool, million tx/s | Iterator, million tx/s | Scope, million tx/s |
 |---|---|---|---|---|
 | `market`, 8,000 | 2 | **0.91; 1.11; 0.78** | 0.58; 0.70; 0.63 | 0.73; 0.81; 0.74 |
 | | 8 | **2.26; 2.82; 2.12** | 1.02; 1.04; 0.98 | 1.46; 1.46; 1.45 |

@@ -1,6 +1,8 @@
 # The Java SDK: the Rust client behind two native functions
 
-Back offices run on Java, and a Java program had no way to sign, fail over and verify. The SDK is now
+**The problem.** Back offices run on Java, and a Java program had no way to sign, fail over and verify.
+
+**The answer.** The SDK is
 a thin layer of Java over the Rust client. They talk in JSON through two JNI functions, so there is
 still one policy for failing over and one verifier, and Java adds only its types, its threads, and an
 outbox that makes a restart safe.

@@ -1,18 +1,22 @@
 # Acknowledged lane tips, or optimistic ones
 
-A leader can order every batch that it holds (**optimistic**), or only those that a quorum has marked as
-held (**acknowledged**). The first saves a message delay. But a liar can show a batch to the leader
-alone, and then every voter must fetch it in the middle of the view. Both are in the product, as the
-`tips` setting.
+**The problem.** A block names a *tip* in each lane, the last batch that it orders, and a validator can vote only once it holds those batches. A leader can
+order every batch that it holds itself (**optimistic**), or only those that a quorum has said that it holds (**acknowledged**). The first saves a message
+delay. But a liar can show a batch to the leader alone, and then every voter must fetch it in the middle of the view.
+
+**The answer.** Leaders are optimistic, which is 180 ms faster in a healthy network and more with a third dead. They fall back on acknowledgements when
+voters complain.
+
+**Since then,** the setting `tips`, which chose between the two, is gone. The fallback used to apply to all lanes at once, and now applies
+[only to the lane that was late](../docs/protocol.md#3-a-lane-can-hurt-only-itself); [liveness](liveness.md#what-was-deleted) says why.
 
 ## In the simulator
 
-`tallyrun-lab forecast --cases CASE --seed S [--acknowledged-tips]` at 6efd0c9: 100 validators, message
-delays only, ms at the worst honest validator, for seeds 0 / 1 / 2. "Late" is the second half of the
-16 s. Writes are packets a second from each validator. Without slashes, a figure is the median of the
-seeds.
+These are runs of `tallyrun-lab forecast --cases CASE --seed S [--acknowledged-tips]` at 6efd0c9, with 100 validators and message
+delays only. Waits are those at the worst honest validator. Slashes separate seeds 0, 1 and 2, and a single figure is their median. "Late" is the second half of the
+16 s. Writes are packets from each validator. A withholder shows its batches only to some validators, and a lane forker shows different batches to different ones.
 
-| Case | Tips | p50 | p99 | Late p99 | Writes |
+| Case | Tips | p50, ms | p99, ms | Late p99, ms | Writes/s |
 |---|---|---|---|---|---|
 | healthy | optimistic | 1,042 | 1,251 / 1,265 / 1,250 | | 1,755 |
 | | acknowledged | 1,226 | 1,434 / 1,432 / 1,429 | | 3,159 |
@@ -25,40 +29,40 @@ seeds.
 | 33 lane forkers | optimistic | 1,346 | 1,831 / 1,663 / 2,130 | 1,533 / 1,562 / 1,816 | 2,223 |
 | | acknowledged | 1,263 | 1,527 / 1,899 / 1,629 | 1,456 / 1,912 / 1,693 | 3,228 |
 
-## Why optimistic is the default
+## Why optimistic won
 
-On a healthy network acknowledging costs 180 ms and 80% more writes: a batch must reach everybody at
-once instead of riding with a vote, and marks go out every 40 ms. With a third dead it is worse, since a
-quorum is then every survivor: the late p99 is 390 to 660 ms higher, and over 2 s in one seed.
+On a healthy network, acknowledging costs 180 ms and 80% more writes. A batch must reach everybody at
+once instead of sharing a write with a vote, and acknowledgements go out every 40 ms. With a third dead it is worse, since a
+quorum is then every survivor. The late p99 is 390 to 660 ms higher, and over 2 s in one seed.
 
-Acknowledged tips win against withholders, who then have almost no effect. So optimistic leaders fall
-back on them when voters say that they had to fetch. In this table that took f+1 voters, and a few views
-were slow each time that the accusations lapsed. [Since then](withholding.md#a-fourth-mistake-f1-accusers)
-the fallback does as well as acknowledged tips.
+Acknowledged tips win against withholders, who then have almost no effect. So optimistic leaders fell
+back on them when voters said that they had had to fetch a batch. In this table that took f+1 voters, and a few views
+were slow each time that their complaints lapsed. After [a later repair](withholding.md#a-fourth-mistake-f1-accusers)
+the fallback did as well as acknowledged tips.
 
 ## On real machines
 
-`quayline-crash --seconds 50 --accounts 1000000` at 89888c4, 100 validators on 99 machines, one run each,
-with three such networks on the machines at once. In each, three or four machines could not read the chain
-back before our short `--linger` ended, so their members' answers went unchecked: take these as a guide.
+These are single runs of `quayline-crash --seconds 50 --accounts 1000000` at 89888c4, with 100 validators on 99 machines, and
+three such networks on the machines at once. In each, three or four machines could not read the chain
+back before our short `--linger` ended, so their members' answers went unchecked. Take the figures as a guide.
 
-| | Worst member's p99, healthy | From 10 s after 33 are killed | Ordering, cores |
+| Tips | Worst member's p99 while healthy, ms | From 10 s after 33 are killed, ms | Ordering, cores |
 |---|---|---|---|
-| as shipped | 1,376 | 2,480 | 0.076 |
+| optimistic | 1,376 | 2,480 | 0.076 |
 | acknowledged | 1,632 | 2,368 | 0.093 |
 
-Healthy, the simulator was right. After the kill, 14 s are too few to tell them apart: an optimistic
-network [is cautious for a while](withholding.md) too.
+For the healthy network the simulator was right. After the kill, 14 s are too few to tell the two apart, because an optimistic
+network [fell back on acknowledgements for a while](withholding.md) too.
 
 ## With a crash, three times each
 
-`crash-third --validators 100 --rate 10000` at f0e36fb, in turns on one 32-core EPYC, every answer checked.
+These are runs of `crash-third --validators 100 --rate 10000` at f0e36fb, in turns on one 32-core EPYC, with every answer checked.
 "Healthy" is the median of each second's p99 before the crash.
 
-| | Healthy | From 10 s after 33 are killed | The whole run | Ordering, cores |
+| Tips | Healthy, ms | p99 from 10 s after 33 are killed, ms | p99 of the whole run, ms | Ordering, cores |
 |---|---|---|---|---|
-| as shipped | 1,272; 1,256; 1,232 | 1,616; 1,648; 1,632 | 2,832; 3,408; 3,104 | 0.064 |
-| `--set 'consensus.tips="acknowledged"'` | 1,460; 1,564; 1,492 | 1,984; 1,976; 2,000 | 2,592; 2,656; 2,736 | 0.080 |
+| optimistic | 1,272; 1,256; 1,232 | 1,616; 1,648; 1,632 | 2,832; 3,408; 3,104 | 0.064 |
+| acknowledged (`--set 'consensus.tips="acknowledged"'`) | 1,460; 1,564; 1,492 | 1,984; 1,976; 2,000 | 2,592; 2,656; 2,736 | 0.080 |
 
-Acknowledged tips get through the crash itself sooner, since they never order a batch that was half sent,
-and are 240 to 350 ms slower at all other times.
+Acknowledged tips get through the crash itself sooner, since they never order a batch that was half sent.
+They are 240 to 350 ms slower at all other times.

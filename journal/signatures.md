@@ -1,26 +1,29 @@
 # Ed25519: which library, and what a bad signature costs
 
-Checking signatures is a validator's largest cost, and all validators must reach the same verdict on
-each. The default build checks them with `curve25519-dalek` on every processor. A library that is three
+**The problem.** Checking signatures is a validator's largest cost, and all validators must reach the same verdict on
+each.
+
+**The answer.** The default build checks them with `curve25519-dalek` on every processor. A library that is three
 times as fast with AVX-512 IFMA, but is an alpha release, is a feature that is off by default.
 [The last decision](#one-verifier-by-default) says why; the sections before it tell how we got there.
 
-## The problem
+## What a library must do
 
 Every validator checks every envelope's signatures: 8,000 a second at 40,000 tx/s, and 70,000 if each
 transaction has an envelope of its own. It is the largest use of CPU. The verdict decides what is
-executed, so it must not depend on how signatures were grouped, or on the processor. That means the
-ZIP-215 rules, and leaves out `ed25519-dalek`, whose batched and single checks disagree.
+executed, so it must not depend on how signatures were grouped, or on the processor. Checking a group at once, a
+*batched* check, is much cheaper for each signature. So we need the ZIP-215 rules, under which batched and single checks always agree. That
+leaves out `ed25519-dalek`, where they do not.
 
 ## The libraries
 
     experiments/run signatures/libraries
 
-Microseconds for each signature, on a shared Xeon with AVX-512 IFMA. Half of the signatures are one
+The table gives microseconds for each signature, by the size of the group, on a shared Xeon with AVX-512 IFMA. Half of the signatures are one
 venue's and the rest are 100 members'. Each figure is the best round of 0.4 s; a second run agreed
 within 7%.
 
-| | Sign | Single | 8 | 32 | 128 | 400 | 1,000 | 4,000 |
+| Library | Signing, µs | Checking singly, µs | In a group of 8, µs | Of 32, µs | Of 128, µs | Of 400, µs | Of 1,000, µs | Of 4,000, µs |
 |---|---|---|---|---|---|---|---|---|
 | `ed25519-zebra` 5.0 (AVX2) | 16.9 | 45.8 | 22.1 | 18.0 | 15.5 | 11.5 | 9.4 | 8.2 |
 | The same equation on `curve25519-dalek` 5.1, AVX2 | 16.7 | 45.6 | 21.1 | 17.3 | 16.1 | 11.8 | 9.9 | 8.4 |
@@ -33,7 +36,9 @@ multiplication is vectorised, and it needs a compiler flag. Commonware also deco
 eight signatures at once, and detects the processor at run time. At 400 signatures a group it saves
 0.06 of a core for each validator, which is six cores for a network of 100 on one machine.
 
-## What the choice costs
+## What the first choice cost
+
+I chose Commonware's library, for these prices.
 
 - **Without IFMA it is about 20% slower** than zebra on large groups, and 50% on small ones. Choosing
   a library by processor would win that back, but would put two independent implementations of a
@@ -48,44 +53,48 @@ eight signatures at once, and detects the processor at run time. At 400 signatur
 ## Bad signatures
 
 A batch check only says that something is wrong. Checking every signature singly after that would let
-one bad signature raise the cost of its whole group from 3 to 20 us each. Instead a failed group is
-searched in eight parts, recursively.
+one bad signature raise the cost of its whole group from 3 to 20 µs each. Instead a failed group is
+searched in eight parts, recursively. The table gives the cost of each signature.
 
     cargo run --release -p tallyrun-protocol --example signatures
 
-| Signatures | All good | One bad envelope | 1 in 10 bad | All bad |
+| Signatures in the group | All good, µs | One bad envelope, µs | 1 in 10 bad, µs | All bad, µs |
 |---|---|---|---|---|
 | 32 | 6.8 | 28.0 | 28.1 | 28.0 |
 | 400 | 4.2 | 12.8 | 34.1 | 47.5 |
 | 1,000 | 3.0 | 9.9 | 37.5 | 42.3 |
 | 4,000 | 2.3 | 7.4 | 35.6 | 50.5 |
 
-On an idle EPYC machine the "all good" column was 30.4, 16.0, 13.2 and 11.2, in line with the
+On an idle EPYC machine the "all good" column was 30.4, 16.0, 13.2 and 11.2 µs, in line with the
 portable code above. The processor makes a difference of four times in the validator's largest cost.
 
 A group that is mostly bad costs twice as much as single checks would. That is why the validator does
-not rely on the search alone: an honest validator checks envelopes at its door, so a lane that has
+not rely on the search alone: an honest validator checks each envelope when it admits it, so a lane that has
 carried a bad signature is checked apart from then on (`node/src/execution/sigverify.rs`). A liar spoils
-everybody's group once, and after that only its own.
+everybody's group once, and after that only its own. Today a batch with a forgery is also [dropped whole](junk.md).
 
-Sealing an envelope of ten transactions takes 9.4 us for each signer, so a load generator needs under
+Sealing an envelope of ten transactions takes 9.4 µs for each signer, so a load generator needs under
 a tenth of a core to sign 40,000 tx/s.
 
 ## A second batched check, for AVX2
 
 That choice did not hold: without IFMA a hundred validators no longer fitted one machine
-([cpu-slack.md](cpu-slack.md)). Where there is AVX2 and no IFMA, a batch is now checked by the same
+([cpu-slack.md](cpu-slack.md)). Where there was AVX2 and no IFMA, we then checked a group by the same
 equation on `curve25519-dalek`, in 20 lines. It was already built as a dependency, in a version that
-`ed25519-zebra` does not allow. Signing and single checks stay with the first library.
+`ed25519-zebra` does not allow. Signing and single checks stayed with the first library.
 
-The command above, on an idle EPYC machine, before and after:
+This is the command above on an idle EPYC machine, before and after that change:
 
-| Signatures | All good | One bad envelope | 1 in 10 bad | All bad |
-|---|---|---|---|---|
-| 32 | 30.5, **16.5** | 81, **68** | 81, **68** | 82, **68** |
-| 400 | 16.0, **11.9** | 55, **34** | 169, **75** | 139, **104** |
-| 1,000 | 13.2, **10.1** | 42, **30** | 113, **87** | 126, **97** |
-| 4,000 | 11.3, **8.8** | 35, **23** | 141, **80** | 191, **110** |
+| Signatures in the group | Check | All good, µs | One bad envelope, µs | 1 in 10 bad, µs | All bad, µs |
+|---|---|---|---|---|---|
+| 32 | before | 30.5 | 81 | 81 | 82 |
+| | **after** | **16.5** | **68** | **68** | **68** |
+| 400 | before | 16.0 | 55 | 169 | 139 |
+| | **after** | **11.9** | **34** | **75** | **104** |
+| 1,000 | before | 13.2 | 42 | 113 | 126 |
+| | **after** | **10.1** | **30** | **87** | **97** |
+| 4,000 | before | 11.3 | 35 | 141 | 191 |
+| | **after** | **8.8** | **23** | **80** | **110** |
 
 I had hoped for more from adding up each key's terms and from 128-bit coefficients, but the first library
 did both already. Using dalek everywhere would be simpler, and would triple the cost with IFMA. The price
@@ -100,10 +109,10 @@ cannot show that there is none. So the default build now has one implementation,
 both of ZIP-215's equations on `curve25519-dalek`, sharing the code that decodes a signature. Signing is
 `ed25519-dalek`'s. No byte of any signature changed.
 
-Microseconds for each signature, by the command above, at commit `ad93dc0` with the release profile, on a
-busy 32-core Xeon with IFMA. One run each:
+The table gives the cost of each signature, by the command above, at commit `ad93dc0` with the release profile, on a
+busy 32-core Xeon with IFMA. Each figure is one run.
 
-| Signatures | Default, all good | `commonware`, all good | Default, all bad | `commonware`, all bad |
+| Signatures in the group | Default, all good, µs | `commonware`, all good, µs | Default, all bad, µs | `commonware`, all bad, µs |
 |---|---|---|---|---|
 | 2 | 40.1 | 18.0 | 31.2 | 18.1 |
 | 32 | 15.0 | 8.2 | 76.9 | 38.5 |
@@ -117,7 +126,7 @@ without IFMA nothing changes.
 
 What else I considered, and left:
 
-- **`ed25519-zebra`** would spare us the 50 lines of equations, at the same speed. But it requires a
+- **`ed25519-zebra`** would spare µs the 50 lines of equations, at the same speed. But it requires a
   `curve25519-dalek` below 5.1, which is the release with a fix for wrong points and with machine-checked proofs of
   the portable arithmetic.
 - **Dalek's own IFMA back end** gains 15 to 20% (the first table). It is where those wrong points came from, a

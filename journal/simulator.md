@@ -1,28 +1,37 @@
 # The simulator, and what it changed in the protocol
 
+**The problem.** A fork needs a broken rule and then a rare order of events, so a test that waits for one may run for ever and find nothing. And a protocol
+that is safe can still take far too long to recover from a fault.
+
+**The answer.** [The simulator](../docs/testing.md#the-simulator) audits every honest signature against the rules, and does not only compare what validators commit. It found
+the first core safe but slow to heal, and we changed its leaders, timers and lanes.
+
+**Since then,** the rules for leaders, for timers and for late lanes that are described here have been [replaced](liveness.md). There is a seventh safety rule, and the simulator has
+gained [an adversary that searches](../docs/testing.md#the-adversary).
+
 ## Audit each signature, or wait for a fork
 
-The plain way to check safety is to compare what validators commit. We built that and an audit, which
-follows every honest signature and asks what could be certified if the liars signed everything.
-`experiments/weakened-rules/run.py` breaks the six rules in 20 ways. The audit catches all 20, each
-within 700 seeds. Without it (`--no-audit --seeds 0..2000`) 12 do visible harm and only 2 fork. So both
-stay: the audit finds a broken rule, and the comparison would find a rule that is wrong.
+The plain way to check safety is to compare what validators commit. We built that, and also an audit, which
+follows every honest signature and asks which certificates could be made if the liars signed everything.
+`experiments/weakened-rules/run.py` then broke the six rules in 20 ways. The audit caught all 20, each
+within 700 seeds. Without it (`--no-audit --seeds 0..2000`) 12 did visible harm, and only 2 forked. So both
+checks stay: the audit finds a rule that is broken, and the comparison would find a rule that is wrong.
 
-Twins were weaker than expected. With two of four validators doubled, 300 seeds gave no fork at all:
-the twins started side by side, were caught signing twice, and were shunned. Starting half the runs
+*Twins* are two copies of a validator with one key, which together lie without any code for lying. They were weaker than we expected. With two of four validators doubled, 300 seeds gave no fork at all,
+because the twins started side by side, were caught signing twice, and were ignored from then on. Starting half the runs
 with the twins on opposite sides of a partition gave 14 forks in 300.
 
-BLS is replaced by a multiplication modulo 2^128, which adds up the same way. With real BLS in one seed
-of 200 its arithmetic led the profile, so it is one in 1,000. A seed takes about 50 ms of
-one busy core over the mixed sizes; we had hoped for 30.
+BLS is replaced by a multiplication modulo 2^128, whose signatures add up in the same way. With real BLS in one seed
+of 200 its arithmetic led the profile, so it is used in one of 1,000. A seed takes about 50 ms of
+one busy core, over networks of all sizes; we had hoped for 30.
 
 ## The first core was safe, and slow to heal
 
-Of the first 4,000 seeds none broke a safety rule, and 23 missed the 5 s. At 100 validators it was
-worse. These are from `tallyrun-lab forecast`, seed 0, one run each: message delays only, in ms, at the
-worst honest validator, over 16 s. Liars number 33 and lie from the start.
+Of the first 4,000 seeds none broke a safety rule, but 23 took over 5 s to commit again after the faults had ended. At 100 validators it was
+worse. The table is from `tallyrun-lab forecast` with seed 0, one run of 16 s for each figure. It counts message delays only, at the
+worst honest validator. There are 33 [liars](../docs/testing.md#liars), who lie from the start. A gap is the time between two commits.
 
-| Case | p99 at 7b0c321 | p99 at adcde97 | Longest gap, before | After |
+| Case | p99 at 7b0c321, ms | p99 at adcde97, ms | Longest gap at 7b0c321, ms | Longest gap at adcde97, ms |
 |---|---|---|---|---|
 | healthy | 1,241 | 1,251 | 241 | 245 |
 | jitter tripled | 1,367 | 1,400 | 273 | 260 |
@@ -42,32 +51,36 @@ worst honest validator, over 16 s. Liars number 33 and lie from the start.
 | flooder | 2,299 | 1,397 | 756 | 366 |
 | mixed | 4,353 | 2,839 | 2,213 | 1,129 |
 
-A new schedule draws other leaders, so part of each difference is luck. Two rows got clearly worse. With
-33 killed, seeds 0, 1 and 2 gave gaps of 2,323, 1,461 and 2,292 ms, and a p99 of about 1,400 from 8 s
-later. Against lane forkers the p99 of the last 8 s fell from 2,642 to 2,056, but the start is slower.
+New rules draw other leaders, so part of each difference is luck. Two rows got clearly worse. With
+33 killed, seeds 0, 1 and 2 gave gaps of 2,323, 1,461 and 2,292 ms, and a p99 of about 1,400 ms from 8 s
+later. Against lane forkers the p99 of the last 8 s fell from 2,642 to 2,056 ms, but the start is slower.
 
-**Leaders.** Reputation cannot know a mute leader until it has failed once. Drawing freely, a third of
-the turns failed until all 33 were found, and a commit needs two good turns in a row. Now, while anybody
-is benched, three turns in four go to recent authors, so failures no longer come in runs. The price is
-that finding all 33 takes four times as long. We rejected two simpler forms on paper. If doubt can bar
-any recent author, liars who once hold most of those turns keep them, by doubting the honest ones out. If
-it can bar none, each dead one must fail a turn. So it can bar a third, and a test plays that attack.
+These were the changes between the two commits.
 
-**Timers.** They grew by half with every proposal that led to no commit, and a liar makes two of those in
-a view. They now count failed views, forgive three, and grow with the square, slowly at first. We
+**Leaders.** A *mute* leader votes but never proposes, so nobody can know it until it has failed once. When leaders were drawn freely, a third of
+the turns failed until all 33 were found, and a commit needed two good turns in a row. So while anybody
+was barred from leading, we gave three turns in four to the authors of recent blocks, and failures no longer came in runs. The price was
+that finding all 33 took four times as long. We rejected two simpler forms on paper. If the leaders' [doubt](ordering-core.md#reputation-is-in-the-block) could remove
+any recent author, liars who once held most of those turns would keep them, by doubting the honest ones. If
+it could remove none, each dead one would have to fail a turn. So it could remove a third, and a test played that attack.
+
+**Timers.** They grew by half with every proposal that led to no commit, and a liar can make two of those in
+a view. We made them count failed views instead, forgive three, and grow with the square, slowly at first. We
 considered measuring round trips with pings while a view drags, but a ping does not see a slow disk.
 
-**Lanes.** An author whose lane stood still sent all its unordered batches to everybody. That is up to 2
-MiB times 99 each second, and it also happens when blocks are empty because execution lags: the worst
+**Lanes.** An author whose lane stood still sent all its unordered batches to everybody again. That is up to 2
+MiB times 99 each second. It also happens when blocks are empty because execution lags, which is the worst
 time. Now a receiver asks for the gap that it sees, and the author repeats only its last batch.
 
-**Tips.** Going by marks only for the lanes that f+1 had accused let liars take turns at making voters
-fetch. At 31 validators (`--validators 31`), going by marks for all lanes as soon as f+1 accuse any took
-lane forkers from 2.6 to 4.9 blocks a second, and withholders from 1.9 to 3.2.
+**Late lanes.** Leaders waited for acknowledgements only in the lanes of which f+1 voters had complained. That let liars take turns at making voters
+fetch. At 31 validators (`--validators 31`) we then waited for them in all lanes as soon as f+1 complained of any. That took the chain
+from 2.6 to 4.9 blocks a second against lane forkers, and from 1.9 to 3.2 against withholders.
 
 ## Settings, on a healthy network of 100
 
-| Setting | p50 | p99 | Writes a second, each validator |
+The two settings are gone. [Endorsements](endorsements.md) and [lane tips](lane-tips.md) have the fuller comparisons.
+
+| Setting | p50, ms | p99, ms | Writes a second, each validator |
 |---|---|---|---|
 | default | 1,040 | 1,251 | 1,755 |
 | `--lazy-endorsements --seconds 6` | 1,069 | 1,308 | 1,352 |

@@ -1,44 +1,41 @@
 # Snapshots: when to take one, and when to take a peer's
 
-A snapshot is the whole state after one block. It lets a validator restart, or replace a lost disk, without
-executing the chain from its beginning. Validators take them in turns, keep only those that a quorum has
-certified, and store the certificate in the same file. Nothing depends on a snapshot until it is on the disk.
+**The problem.** With 25M accounts under 40,000 tx/s, a restarted validator must answer within 15 s, and one with an
+empty disk within 90 s. It cannot execute the chain from its beginning in that time, so it needs a *snapshot*, the whole state after one block.
+Writing snapshots must not show in the members' waits, and a third of the peers who offer one may lie.
 
-## The problem
-
-With 25M accounts under 40,000 tx/s, a restarted validator must answer within 15 s, and one with an
-empty disk within 90 s. Snapshots must not show in the latency, and a third of those who offer one
-may lie.
+**The answer.** Validators take snapshots in turns, keep only those that a quorum has certified, and store the certificate in the same file.
+Nothing depends on a snapshot until it is on the disk. [Storage](../docs/storage.md#snapshots) describes how it works.
 
 ## Decisions
 
 These were reasoned and then measured as a whole. The alternatives were not built.
 
-- **Cohorts, rather than all at once or each on its own.** If all write together, a whole quorum is
+- **Validators take them in groups, called cohorts,** and not all at once or each on its own. If all write together, a whole quorum is
   slowed together. If each picks its own height, no two hold the same bytes, and a download depends on
   one peer. Cohorts of four or more, at heights that follow from the chain, avoid both. Beginning at
   the same height everywhere and writing later was the other way, but a snapshot that waits keeps a
   copy of every account that changes meanwhile.
-- **By block time, not by work.** A bound on work would be the natural bound on replay, but at
+- **They are spaced by block time, not by work.** A bound on work would be the natural bound on *replay*, the executing of the blocks after a snapshot, but at
   400,000 tx/s it would write the whole state every few seconds. The price is that a restart at such
   rates replays up to ten times as much.
 - **Only certified snapshots are kept,** so a restart cannot build on a divergence.
-- **A random peer's offer, not the newest.** A liar can always have the newest.
+- **A validator takes a random peer's offer, not the newest.** A liar can always have the newest.
 - **The old state stays while the new one is fetched.** Dropping it would save memory, but after a
   failed download the validator would have to go back to an older height than it had answered from.
 
 ## Measured
 
-Four validators, 25M accounts, `continents` delays, 40,000 tx/s, two threads each for execution and
-for signatures. All shared one 32-core Xeon with other heavy work (load average above 100) and were
-not confined to four cores each. Files were in the page cache. One run each.
+There were four validators with 25M accounts, `continents` delays and 40,000 tx/s, each with two threads for execution and
+two for signatures. All shared one 32-core Xeon with other heavy work (load average above 100) and were
+not confined to four cores each. Files were in the page cache. A and B are one run each.
 
     A: tallyrun-lab run scenarios/rejoin.toml --set history.max_replay_mib=64 \
            --set execution.threads=2 --set execution.signature_threads=2
     B: the same for 230 s, with history.retention_mib=200 in place of max_replay_mib,
        restarts at 100, 125 and 150 s, and the empty disk at 185 s
 
-| | A | B |
+| What was measured | Run A | Run B |
 |---|---|---|
 | Writing a snapshot of 309 MB, rests included | 5.3-5.9 s | 7.5-16.8 s |
 | Loading one | | 1.2-2.6 s |

@@ -1,0 +1,99 @@
+# The journal
+
+The [documents](../README.md#read-on) say how Tallyrun works. The journal says why. Each page takes one decision, and gives the problem, the options with their
+numbers, what failed, and our wrong guesses. A page is not rewritten when the code moves on. It says at its top if what it describes is gone, and what took its place.
+The code of the options that lost is under [`experiments/`](../experiments).
+
+The *first version* ended at commit 14c52b3. It was safe, but lost packets and liars who had read its code could stall it, so many of its mechanisms have been replaced.
+
+## Ordering
+
+| Page | The decision |
+|---|---|
+| [The ordering core](ordering-core.md) | Count message delays first. The core is one plain function on one thread, and checkpoints are chained. |
+| [Votes](votes.md) | Votes go to everybody, because collecting them saves few writes and costs a delay. |
+| [Lane tips](lane-tips.md) | A leader orders every batch that it holds, without waiting for acknowledgements. |
+| [Endorsements](endorsements.md) | An endorsement is sent at once, and does not wait to share a write. |
+| [Ten blocks a second](block-rate.md) | A leader proposes shortly before its own vote. |
+| [Executing ahead](executing-ahead.md) | A block is executed before its commit, so that its endorsement is the second round of voting. |
+| [Liveness](liveness.md) | Four mechanisms with bounds replace eight heuristics. The first is that an honest leader's turn cannot be made to fail. |
+| [Junk in a lane](junk.md) | A lane may carry only as many bytes as its paid ones have earned. |
+
+## Members and admission
+
+| Page | The decision |
+|---|---|
+| [Admission](admission.md) | Refuse early and explicitly, and the heaviest party first. |
+| [Standbys](standbys.md) | A few validators hold each envelope, and admit it if the chain passes it by. |
+| [Quotas](quotas.md) | What a party can cost is bounded by rules of the ledger, which the governors can change. |
+| [Limits on the API](api-limits.md) | A client's address is charged for the time and memory that it uses, not for the number of its requests. |
+| [Bulk files](bulk-files.md) | Each envelope is written to a journal file before it is sent, so that a second run pays nothing twice. |
+| [The Python SDK](python-sdk.md) | It is plain Python on asyncio, and shares no code with the validator. |
+| [The Java SDK](java-sdk.md) | It is a thin layer over the Rust client. |
+| [The export](export.md) | One check in each database transaction makes the copy into PostgreSQL exactly once. |
+
+## Execution and storage
+
+| Page | The decision |
+|---|---|
+| [The executor](executor.md) | A debit records a need and a change and reads nothing, which beats textbook Block-STM on a hot account. |
+| [The state](state.md) | Accounts are fixed records that are hashed in SIMD batches, and a snapshot copies only what changes. |
+| [Signatures](signatures.md) | One Ed25519 library gives the verdict on every processor, although another is faster. |
+| [The log](log.md) | The log and its index are our own, because each library that we measured broke a budget. |
+| [Snapshots](snapshots.md) | Validators take them in turns, and nothing depends on one until it is on disk with its certificate. |
+| [Filling in history](backfill.md) | History that a snapshot skipped is fetched afterwards, and verified by its hashes. |
+| [Restarts](restarts.md) | Replay skips certified signatures, and a validator takes envelopes before it may answer. |
+
+## Links and threads
+
+| Page | The decision |
+|---|---|
+| [The links](links.md) | Live traffic goes as QUIC datagrams with parity, so that a lost packet costs no round trip. |
+| [Threads](validator-threads.md) | There are few threads, all with the same priority, and work crosses between them a block at a time. |
+
+## Testing and measuring
+
+| Page | The decision |
+|---|---|
+| [The simulator](simulator.md) | Audit every honest signature, because waiting for a fork finds little. |
+| [The lab](lab.md) | The load needs no state, and each machine checks its own members' answers against the chain. |
+| [Crash points](crash-points.md) | Kill a validator before each system call, because random kills miss the bad moments. |
+| [The first version's figures](first-version.md) | Every run of the first version, the bad ones too. |
+| [The baseline](baseline.md) | Comparing with the first working commit showed that thread priorities had made things worse. |
+
+## Decisions that have been replaced
+
+| Page | The decision | Replaced by |
+|---|---|---|
+| [The healthy p99](latency.md) | Only the choice of leaders shortens the wait, as long as execution follows the commit. | [Executing ahead](executing-ahead.md) |
+| [Who led](leaders.md) | The farthest fifth of the validators did not lead. | [Liveness](liveness.md) |
+| [Withholding](withholding.md) | One withheld batch made all lanes wait for acknowledgements. | [Liveness](liveness.md) |
+| [A bare quorum](bare-quorum.md) | With f silent, only their lanes waited. Lost packets were thought to be beyond repair. | [Liveness](liveness.md), [the links](links.md) |
+| [Flooding](flooding.md) | A peer that had just voted was sent no history. | [Liveness](liveness.md) |
+| [The client's failover](client-failover.md) | A client left its validator when a witness said that the chain had moved on. | [Standbys](standbys.md) |
+| [Clients in an overload](client-overload.md) | A client waited longer while results came slowly. | [Standbys](standbys.md) |
+| [Slack without IFMA](cpu-slack.md) | The signatures of two blocks were checked together. | [Executing ahead](executing-ahead.md) |
+
+## How to read a page
+
+[The glossary](../docs/glossary.md) defines the terms. Several figures in one cell, separated by semicolons or slashes, are separate runs of the same thing. Bold marks
+the row that was chosen, or a figure that missed its aim. A name such as `crash-third` is a file in [`scenarios/`](../scenarios), which `tallyrun-lab run` plays with real processes. A
+*forecast* is the same ordering code in simulated time, with processors that cost nothing. P1 to P8 are [the promises](../docs/promises.md).
+
+Two kinds of machine recur, both virtual and with 32 cores. The **Xeon** has AVX-512 IFMA, with which the first version checked signatures three times as fast, and it was often busy
+with other work. The **EPYC** lacks IFMA and ran nothing else, but its host had other tenants. *Held* is how many seconds its cores waited for the host during a run.
+
+## Words of the first version
+
+These name mechanisms that are gone, so the glossary does not have them.
+
+| Word | Meant | Today |
+|---|---|---|
+| doubt | A leader's opinion that a validator was failing. The chain kept a count of these. | A validator is *absent* or has *missed a turn*. |
+| barred | Kept by doubt from the extra turns that went to recent leaders. | There are no such turns. |
+| excused | Kept from leading because its votes came last. | Far validators lead like any others. |
+| shunned | Ignored for ten minutes for having sent something invalid. | A *suspect*, whose signatures are checked last and still count. |
+| marks | A voter's word on how far it held each lane. | *Acknowledgements*, for late lanes only. |
+| accusing | A voter's complaint that a batch had held up its vote. | It acknowledges that one lane. |
+| caution | Leaders waited for marks in all lanes after accusations. | Only the late lane waits. |
+| witness | A validator that a client asked whether the chain had moved on. | *Standbys* judge that themselves. |
