@@ -8,7 +8,7 @@
 //! - A validator is shown certificates just before it signs, since they change nothing until then.
 //! - A signature that can add to no new certificate only binds its signer, and is not asked for. Of the
 //!   TCs for a view, the one that names the lowest QC allows all that the others do.
-//! - One block in each view gets votes. Two could be certified only if an honest validator voted twice,
+//! - One block in each view gets votes. Two could have a QC only if an honest validator voted twice,
 //!   and that is reported by itself.
 //! - One block gets endorsements before its commit, since one commit is enough to be contradicted.
 //!   Endorsing a committed block commits nothing new.
@@ -134,7 +134,7 @@ impl Network {
             ask(Act::TimeOut(timeout));
         }
         for view in 1..=self.views {
-            // Whoever knows that the parent is certified has seen a QC at least as high.
+            // Whoever knows that the parent has a QC has seen one at least as high.
             let is_known = |parent: &Chain| {
                 parent.view() < view && row.qc.is_some_and(|qc| qc.view() >= parent.view())
             };

@@ -77,7 +77,7 @@ impl Qc {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CommittedBlock {
     pub block: Block,
-    /// Absent if this validator knows the block to be certified only by its descendants.
+    /// Absent if this validator knows only from its descendants that the block has a QC.
     pub qc: Option<Qc>,
     /// The batches between the parent's cut and this one, in the order of
     /// [`BlockBody::lane_order`] and within a lane by sequence.

@@ -5,7 +5,7 @@ use tallyrun_protocol::{Block, Height, StateCertificate, Tip, Urgency};
 
 use crate::stage::{NOTHING, OTHERS, Stage, altered, checkpoint, sibling};
 
-/// In view 10, with the block of view 9 certified and handed to execution if the setting says so.
+/// In view 10, with a QC for the block of view 9, which went to execution if the setting says so.
 fn stage(execute_on: ExecuteOn) -> Stage {
     let mut s = Stage::starting();
     s.config.execute_on = execute_on;

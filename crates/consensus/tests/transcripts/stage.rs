@@ -38,7 +38,7 @@ pub struct Stage {
     pub config: Config,
     pub core: Consensus,
     pub now: Now,
-    /// The highest block when the play begins. It is certified.
+    /// The highest block when the play begins. It has a QC.
     pub tip: Block,
     /// What the validator has done since the transcript was last read.
     pub actions: Vec<Action>,
@@ -53,7 +53,7 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// Just started, from a disk on which a block of view 7 is certified and committed.
+    /// Just started, from a disk on which a block of view 7 has a QC and is committed.
     pub fn starting() -> Self {
         Self::of(4).started()
     }

@@ -69,7 +69,7 @@ impl Split {
             if rogue.dice.random() {
                 (rival.cut, rival.work) = (parent.cut.clone(), parent.work);
             }
-            // A broken block is shown to all, so that it is certified if anybody is careless.
+            // A broken block is shown to all, so that it gets a QC if anybody is careless.
             if rogue.dice.random_ratio(1, 3) {
                 break_a_rule(rogue, &mut rival, &parent);
                 camp.clone_from(&rogue.honest);

@@ -35,7 +35,7 @@ impl Lie for Flooder {
         let mut burst = [self.junk_batch(rogue), junk_proposal(rogue)].to_vec();
         burst.extend(junk_signatures(rogue));
         burst.extend(greedy_requests(rogue));
-        // What is plainly invalid gets it shunned, which would spare the main victim the rest.
+        // What is plainly invalid makes it a suspect, so the main victim gets none of that.
         if other != targets[0] && rogue.dice.random_ratio(1, 16) {
             let oversized = oversized(rogue);
             rogue.tell(&[other], oversized);

@@ -51,7 +51,7 @@ impl Lie for TimeBomb {
                 honest.to.retain(|&to| to != victim);
                 self.true_block = Some(honest.clone());
             }
-            // Our vote means that the parent is certified, so the decoy is gone or about to be.
+            // Our vote means that the parent has a QC, so the decoy is gone or about to be.
             (Message::Vote(vote), Some((view, _))) if vote.view == view => {
                 if let Some(proposal) = self.true_block.take() {
                     REPEATS_MS.iter().for_each(|&ms| rogue.pass_after(ms, proposal.clone()));

@@ -24,7 +24,7 @@ enum Phase {
     Behaving,
     /// Only those about to lead get its batches.
     Leaders,
-    /// Only these do, and the gang's marks make up the numbers.
+    /// Only these do, and the gang's acknowledgements make up the numbers.
     Only(Vec<ValidatorId>),
     /// Everybody does, but too late for a vote.
     Late,

@@ -1,7 +1,7 @@
 //! Judges each signature of an honest validator as it leaves, from outside the core.
 //!
 //! A fork needs a broken rule and then a rare schedule. The audit does not wait for the schedule:
-//! it assumes that the liars have signed everything, and asks what could be certified then.
+//! it assumes that the liars have signed everything, and asks which certificates could form then.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 

@@ -16,7 +16,7 @@ pub enum Promise {
     Freshness,
     /// No peer can make a validator keep more and more.
     Bounds,
-    /// Nobody honest is accused or shunned.
+    /// Nobody honest is accused or suspected.
     Fairness,
     /// The core keeps its contract with the driver.
     Contract,

@@ -1,7 +1,7 @@
 //! Parses the envelopes of batches and checks their signatures, between arrival and commit.
 //!
 //! A large group of signatures costs a fraction as much for each as single checks do, so a proposal's
-//! batches are checked together, as soon as it is here. This is only a head start: execution screens
+//! batches are checked together, as soon as it is here. This is only a head start: execution checks
 //! whatever is not ready, with the same result. The verdicts are kept until the batches commit, so a
 //! block that replaces another costs no second check.
 //!
@@ -220,7 +220,7 @@ impl Table {
         }
     }
 
-    /// Whether it falls to the caller to screen the batch.
+    /// Whether it falls to the caller to check the batch.
     fn claim(&mut self, batch: &Batch) -> bool {
         match self.stage(batch) {
             None => true,

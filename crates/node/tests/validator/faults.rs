@@ -111,7 +111,7 @@ async fn a_restart_executes_only_what_the_certified_results_name() {
     let Content { network: id, expiry, entries, .. } =
         network.payment(1, 100_000).content().clone();
     let key = development::party_key(development::member_of(PAYER));
-    // It stands for one with a bad signature, which the door would not let in.
+    // It stands for one with a bad signature, which the ingress would not let in.
     let dropped = Envelope::sign(id, expiry, 0, entries, &[&key]).unwrap();
     network.submit(0, "none", dropped.bytes()).await.unwrap();
     let height = network.settle(0, &network.payment(25, 100_000)).await.height();

@@ -136,7 +136,7 @@ async fn a_validator_that_has_pruned_an_envelope_does_not_apply_it_again() {
     network.stop(3);
     network.start_the_rest().await;
 
-    // Its door no longer knows the envelope, so the copy is ordered, ahead of the next payment.
+    // Its ingress no longer knows the envelope, so the copy is ordered, ahead of the next payment.
     eventually(async || {
         network.settle(3, &network.payment(u64::MAX, 100_000)).await;
         network.submit(3, "none", envelope.bytes()).await.ok().filter(|it| *it == Fate::Pending)
