@@ -104,3 +104,5 @@ begun, any queue prolongs it. The same seed then lagged by 9 blocks, and the sma
 
 The second fault was that the measured speed included the time spent on envelopes that execution drops, so liars could lower it with junk.
 A block's time now counts only by the share of its bytes that was kept. Junk still meets the two bounds on lag.
+
+A third fault showed much later: [one large block of junk](junk.md#what-the-first-real-run-showed) could begin a strain although it was executed at once.
