@@ -160,7 +160,7 @@ impl Export<'_> {
             let transactions = run.iter().map(|kept| kept.rows().count() as u64).sum();
             on_event(Event::Reached { height, transactions });
         }
-        shards.advance(height, &Arc::from([])).await
+        shards.fold(height).await
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{
     database::{bigint, copy},
 };
 
-const FORMAT: i32 = 3;
+const FORMAT: i32 = 4;
 /// Keeps two exporters from both finding the database empty.
 const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('tallyrun export'))";
 /// Built after the load, which is several times faster than during it.
@@ -83,8 +83,10 @@ async fn open(sql: &Transaction<'_>, export: &Export<'_>, state: &State) -> Resu
     let begin = "INSERT INTO progress VALUES (true, $1, $2, $3, $4, $4)";
     let member = export.member.map(|member| bigint(member.0));
     sql.execute(begin, &[&FORMAT, &network, &member, &bigint(height.0)]).await?;
-    copy(sql, "shards", 0..SHARDS, |out, shard| writeln!(out, "{shard}\t{height}\t{height}"))
-        .await?;
+    copy(sql, "shards", 0..SHARDS, |out, shard| {
+        writeln!(out, "write\t{shard}\t{height}\nfold\t{shard}\t{height}")
+    })
+    .await?;
     for (column, quota) in quota_columns(export.genesis.quotas) {
         sql.batch_execute(&format!("ALTER TABLE parties ALTER {column} SET DEFAULT {quota}"))
             .await?;

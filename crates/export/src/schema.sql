@@ -55,17 +55,19 @@ CREATE TABLE accounts (
 
 -- The exporter's own tables follow.
 --
--- The work is divided into shards, each on a connection of its own. A shard writes its share of
--- the envelopes up to `written`, which may be past `progress.height`. It adds the postings of its
--- share of the accounts to their balances up to `folded`, which may be short of it.
+-- The work is divided into shards, each on a connection of its own. One of the task 'write' has
+-- written its share of the envelopes up to its height, which may be past `progress.height`. One of
+-- the task 'fold' has added the postings of its share of the accounts to `folded` up to its height,
+-- which may be short of that.
 CREATE TABLE shards (
-    shard   integer PRIMARY KEY,
-    written bigint  NOT NULL,
-    folded  bigint  NOT NULL
+    task   text    NOT NULL,
+    shard  integer NOT NULL,
+    height bigint  NOT NULL,
+    PRIMARY KEY (task, shard)
 );
 
 CREATE FUNCTION shard_of(account bigint) RETURNS bigint
-    LANGUAGE sql IMMUTABLE AS $$ SELECT account / 1024 % 8 $$;
+    LANGUAGE sql IMMUTABLE AS $$ SELECT account % 8 $$;
 
 -- The spare room lets a row be updated within its page, without touching the index.
 CREATE TABLE folded (

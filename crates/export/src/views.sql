@@ -55,17 +55,14 @@ CREATE VIEW settlements AS
 -- redeems.
 CREATE VIEW both_sides AS
     SELECT height, index, time, kind, trade, from_reference AS reference,
-           from_account AS account, to_account AS counterparty, asset, -quantity AS amount
-    FROM settlements WHERE from_account IS NOT NULL AND quantity > 0
+           from_account AS account, to_account AS counterparty, leg.asset, leg.amount
+    FROM settlements, LATERAL (VALUES (asset, -quantity), (0, cash)) AS leg (asset, amount)
+    WHERE from_account IS NOT NULL AND leg.amount <> 0
 UNION ALL
-    SELECT height, index, time, kind, trade, to_reference, to_account, from_account, asset, quantity
-    FROM settlements WHERE to_account IS NOT NULL AND quantity > 0
-UNION ALL
-    SELECT height, index, time, kind, trade, to_reference, to_account, from_account, 0::bigint, -cash
-    FROM settlements WHERE cash > 0
-UNION ALL
-    SELECT height, index, time, kind, trade, from_reference, from_account, to_account, 0::bigint, cash
-    FROM settlements WHERE cash > 0;
+    SELECT height, index, time, kind, trade, to_reference,
+           to_account, from_account, leg.asset, leg.amount
+    FROM settlements, LATERAL (VALUES (asset, quantity), (0, -cash)) AS leg (asset, amount)
+    WHERE to_account IS NOT NULL AND leg.amount <> 0;
 
 -- The same for the accounts whose balances are kept. One member's export narrows this to its own.
 CREATE VIEW postings AS SELECT * FROM both_sides;
@@ -76,8 +73,8 @@ CREATE VIEW balance_parts AS
     SELECT account, asset, opening, amount FROM folded
 UNION ALL
     SELECT account, asset, 0::numeric(20), amount
-    FROM postings JOIN shards ON shard = shard_of(account) AND height > shards.folded
-    WHERE height > (SELECT min(shards.folded) FROM shards);
+    FROM postings JOIN shards ON shard = shard_of(account) AND postings.height > shards.height
+    WHERE task = 'fold' AND postings.height > (SELECT min(height) FROM shards WHERE task = 'fold');
 
 CREATE VIEW balances AS
     SELECT account, asset, sum(opening) AS opening, sum(amount) AS amount

@@ -1,16 +1,17 @@
 //! The bulk of the work, on several connections at once.
 //!
-//! One server process cannot index 40,000 transactions a second and update their balances. So each
-//! shard writes a share of the envelopes, and *folds* the postings of a share of the accounts into
-//! their stored balances. A shard records in the same database transaction how far it has got with
-//! each, and goes on from there, so it repeats nothing that an interrupted run had finished.
+//! One server process cannot index 40,000 transactions a second, nor update their balances. So both
+//! tasks are divided into shards. A shard of one writes a share of the envelopes. A shard of the
+//! other *folds* the postings of a share of the accounts into their stored balances. Each records in
+//! the same database transaction how far it has got, and goes on from there, so it repeats nothing
+//! that an interrupted run had finished.
 
 use std::{fmt::Write, sync::Arc};
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use tallyrun_protocol::Height;
 use tokio::task::spawn_blocking;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, Transaction};
 
 use super::Kept;
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
     database::{bigint, copy_text},
 };
 
-/// The function `shard_of` in `schema.sql` has this number too.
+/// Of each task. The function `shard_of` in `schema.sql` has this number too.
 pub const SHARDS: u32 = 8;
 
 /// In the order of the index, each page is visited once.
@@ -32,46 +33,77 @@ const FOLD: &str = "
         RETURNING amount)
     SELECT count(*) > 0 FROM changed WHERE amount < 0";
 
-/// A connection for each shard.
-pub struct Shards(Vec<Client>);
+/// A connection for each shard of each task.
+pub struct Shards {
+    writers: Vec<Client>,
+    folders: Vec<Client>,
+}
 
 impl Shards {
     pub async fn connect(database: &Database) -> Result<Self, Error> {
-        Ok(Self(try_join_all((0..SHARDS).map(|_| database.connect())).await?))
+        let some = || try_join_all((0..SHARDS).map(|_| database.connect()));
+        Ok(Self { writers: some().await?, folders: some().await? })
     }
 
-    /// Folds all up to `height`, which readers can see, and writes `run`, which follows it.
+    /// Writes `run`, which follows `height`, and meanwhile folds all up to there.
     pub async fn advance(&mut self, height: Height, run: &Arc<[Kept]>) -> Result<(), Error> {
-        let shards = self.0.iter_mut().zip(0..);
-        try_join_all(shards.map(|(client, shard)| advance(client, shard, height, run.clone())))
-            .await
-            .map(drop)
+        let reached = height + run.len() as u64;
+        let writers = self.writers.iter_mut().zip(0..);
+        let writing = writers.map(|(client, shard)| write(client, shard, reached, run.clone()));
+        try_join(try_join_all(writing), fold_all(&mut self.folders, height)).await.map(drop)
+    }
+
+    /// Folds all up to `height`, which readers can see.
+    pub async fn fold(&mut self, height: Height) -> Result<(), Error> {
+        fold_all(&mut self.folders, height).await
     }
 }
 
-async fn advance(
+async fn fold_all(folders: &mut [Client], to: Height) -> Result<(), Error> {
+    let fold = async |(connection, shard): (&mut Client, u32)| {
+        let Some((sql, from)) = claim(connection, "fold", shard, to).await? else { return Ok(()) };
+        let (shard, from, to) = (shard.cast_signed(), bigint(from.0), bigint(to.0));
+        if sql.query_one(FOLD, &[&shard, &from, &to]).await?.try_get(0)? {
+            return Err(Error::Overdrawn);
+        }
+        Ok(sql.commit().await?)
+    };
+    try_join_all(folders.iter_mut().zip(0..).map(fold)).await.map(drop)
+}
+
+async fn write(
     connection: &mut Client,
     shard: u32,
-    height: Height,
+    to: Height,
     run: Arc<[Kept]>,
 ) -> Result<(), Error> {
-    let (id, visible) = (shard.cast_signed(), bigint(height.0));
-    let reached = visible + bigint(run.len() as u64);
-    let sql = connection.transaction().await?;
-    let lock = "SELECT written, folded FROM shards WHERE shard = $1 FOR UPDATE";
-    let row = sql.query_one(lock, &[&id]).await?;
-    let (written, folded): (i64, i64) = (row.try_get(0)?, row.try_get(1)?);
-
-    let text = spawn_blocking(move || share(&run, shard, Height(written.cast_unsigned())));
-    if folded < visible && sql.query_one(FOLD, &[&id, &folded, &visible]).await?.try_get(0)? {
-        return Err(Error::Overdrawn);
-    }
+    let Some((sql, from)) = claim(connection, "write", shard, to).await? else { return Ok(()) };
+    let text = spawn_blocking(move || share(&run, shard, from));
     let (envelopes, transactions) = text.await.expect("writing text does not panic");
     copy_text(&sql, "written_envelopes", envelopes).await?;
     copy_text(&sql, "written_transactions", transactions).await?;
-    let update = "UPDATE shards SET written = $2, folded = $3 WHERE shard = $1";
-    sql.execute(update, &[&id, &written.max(reached), &folded.max(visible)]).await?;
     Ok(sql.commit().await?)
+}
+
+/// Begins the database transaction that brings a shard to the height `to`, and says where the shard
+/// is, unless it is there already. The lock waits for any other exporter's, and sees what that did.
+async fn claim<'a>(
+    connection: &'a mut Client,
+    task: &str,
+    shard: u32,
+    to: Height,
+) -> Result<Option<(Transaction<'a>, Height)>, Error> {
+    let (sql, shard) = (connection.transaction().await?, shard.cast_signed());
+    let lock = "SELECT height FROM shards WHERE (task, shard) = ($1, $2) FOR UPDATE";
+    let from =
+        Height(sql.query_one(lock, &[&task, &shard]).await?.try_get::<_, i64>(0)?.cast_unsigned());
+    if from >= to {
+        sql.rollback().await?;
+        return Ok(None);
+    }
+    let update = "UPDATE shards SET height = $3 WHERE (task, shard) = ($1, $2)";
+    sql.execute(update, &[&task, &shard, &bigint(to.0)]).await?;
+    Ok(Some((sql, from)))
 }
 
 /// The shard's rows of envelopes and of transactions, from the blocks after `written`.
