@@ -9,13 +9,14 @@
 mod batch;
 mod cells;
 mod database;
+mod epochs;
 mod opening;
 mod part;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
 use tallyrun_client::{Client, ReadError};
-use tallyrun_protocol::{CertifiedBlock, Genesis, Height, PartyId};
+use tallyrun_protocol::{CertifiedBlock, Epoch, Genesis, Height, PartyId};
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
@@ -73,6 +74,8 @@ pub enum Error {
     OtherNetwork,
     #[error("the database holds {}; ask for the same, or use an empty database", describe(*.0))]
     OtherPart(Option<PartyId>),
+    #[error("the database's proof of epoch {0} is false, or contradicts what is known here")]
+    OtherEpoch(Epoch),
     #[error("party {0} is not a member at the height where the export begins")]
     NoMember(PartyId),
     #[error("the database is in format {0}, which this version does not know; export anew")]
@@ -132,6 +135,8 @@ impl Export<'_> {
     ) -> Result<(), Error> {
         let mut height = opening::resume(connection, self, on_event).await?;
         on_event(Event::Reached { height, transactions: 0 });
+        let verifier = self.client.verifier();
+        let mut epoch = epochs::recall(connection, verifier).await?;
         let mut shards = Shards::connect(&self.database).await?;
         let mut part = match self.member {
             Some(member) => Some(Part::load(connection, member).await?),
@@ -155,6 +160,7 @@ impl Export<'_> {
                 None => Kept { block, part: None },
             };
             let run = Arc::from_iter(run.into_iter().map(select));
+            epochs::remember(connection, verifier, &mut epoch).await?;
             batch::write(connection, &mut shards, height, run.clone()).await?;
             height = height + run.len() as u64;
             let transactions = run.iter().map(|kept| kept.rows().count() as u64).sum();

@@ -13,6 +13,13 @@ CREATE TABLE progress (
     height         bigint  NOT NULL
 );
 
+-- Each change of the committee that the exporter has verified, which may be past `progress.height`.
+CREATE TABLE epochs (
+    epoch        bigint PRIMARY KEY,
+    first_height bigint NOT NULL,
+    proof        bytea  NOT NULL
+);
+
 -- The quotas' defaults are set from the genesis.
 CREATE TABLE parties (
     id                bigint      PRIMARY KEY,

@@ -43,6 +43,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 pub enum Operation {
     Sign { entries: Vec<Entry>, signers: Vec<JavaSigner> },
     Prove { signer: JavaSigner, usage: KeyUse },
+    Trust { checkpoint: Digest },
     Submit { envelope: Hex },
     Lookup { envelope: Hex },
     LookupId { id: Digest },
@@ -86,6 +87,10 @@ impl Operation {
                     return Err(tallyrun_client::SignError::BadSignature(key).into());
                 }
                 json!(proven)
+            }
+            Self::Trust { checkpoint } => {
+                let trusted = client.trust(checkpoint, within).await;
+                json!(trusted.map_err(|error| Error::Deadline(error.to_string()))?)
             }
             Self::Submit { envelope } => {
                 let envelope = envelope.envelope()?;

@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyrun_client::{Client, Config, Failure, Observation, Observer, Signer, Verifier};
-use tallyrun_protocol::{Envelope, Genesis, Height, PartyId, SecretKey, Signature, development};
+use tallyrun_protocol::{Envelope, Genesis, Height, PartyId, SecretKey, Signature, codec, development};
 use tokio::sync::Mutex;
 
 use crate::{
@@ -42,6 +42,8 @@ pub enum Request {
     MinHeight {
         client: Id,
     },
+    /// The changes of the committee that the client has verified, for [`Settings`] to take back.
+    Epochs { client: Id },
     FollowBlocks {
         id: Id,
         client: Id,
@@ -99,6 +101,7 @@ pub struct Settings {
     authorities: Option<PathBuf>,
     reader: Option<JavaSigner>,
     min_height: Height,
+    epochs: Option<Hex>,
     /// The listener that hears of each false answer.
     forgeries: Id,
 }
@@ -117,6 +120,10 @@ impl Request {
             Self::OpenClient { id, settings } => objects::keep(id, settings.client()?),
             Self::MinHeight { client } => {
                 return Ok(json!(objects::get::<Client>(client)?.min_height()));
+            }
+            Self::Epochs { client } => {
+                let epochs = objects::get::<Client>(client)?.verifier().epochs();
+                return Ok(json!(hex::encode(codec::encode(&epochs.changes()))));
             }
             Self::FollowBlocks { id, client, from } => {
                 objects::keep(id, Mutex::new(objects::get::<Client>(client)?.follow(from, 0)));
@@ -163,6 +170,10 @@ impl Settings {
             ..defaults
         };
         let verifier = Verifier::new(&parse(&self.genesis)?).map_err(Error::invalid)?;
+        if let Some(Hex(saved)) = self.epochs {
+            let changes: Vec<_> = codec::decode(&saved).map_err(Error::invalid)?;
+            verifier.follow(changes).map_err(Error::invalid)?;
+        }
         let client = Client::new(verifier, config).map_err(Error::invalid)?;
         client.raise_min_height(self.min_height);
         Ok(client)

@@ -6,6 +6,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,7 +54,7 @@ public final class Client implements AutoCloseable {
               reader == null ? null : reader.lend(),
               "min_height",
               builder.minHeight,
-              "forgeries",
+              "epochs", builder.epochs, "forgeries",
               id);
       Bridge.request("open_client", "id", id, "settings", settings);
     } catch (RuntimeException failure) {
@@ -172,6 +173,27 @@ public final class Client implements AutoCloseable {
     return Bridge.request("min_height", "client", id).asLong();
   }
 
+  /**
+   * The changes of the committee that this client has verified, which it fetches by itself when an
+   * answer needs them. Save them, and give them to {@link Builder#epochs} at the next start: a client
+   * that has forgotten a change would believe the validators whom it retired.
+   */
+  public byte[] epochs() {
+    return HexFormat.of().parseHex(Bridge.request("epochs", "client", id).asText());
+  }
+
+  /**
+   * Follows the changes of the committee as far as this checkpoint, and along no other way. Whoever
+   * has the keys of a quorum of long ago can invent all changes since, so a new client of an old
+   * network should call this before anything else.
+   *
+   * @param checkpoint in hexadecimal, as {@code tallyrun epoch} prints it for somebody you trust
+   * @return fails with a {@link DeadlineException} if no validator shows a way there
+   */
+  public CompletableFuture<Void> trust(String checkpoint) {
+    return ask("trust", timeout, nothing -> null, "checkpoint", checkpoint);
+  }
+
   /** Hangs up. Calls in progress fail with an {@link IllegalStateException}. */
   @Override
   public void close() {
@@ -213,6 +235,7 @@ public final class Client implements AutoCloseable {
     private Path authorities;
     private Signer reader;
     private long minHeight;
+    private String epochs;
     private Consumer<Forgery> onForgery =
         forgery -> System.getLogger("org.tallyrun").log(Level.WARNING, "rejected " + forgery);
 
@@ -265,6 +288,12 @@ public final class Client implements AutoCloseable {
     /** An admitted key, for validators that answer reads from parties only. */
     public Builder reader(Signer signer) {
       this.reader = signer;
+      return this;
+    }
+
+    /** Carries {@link Client#epochs} over from an earlier run. They are verified again. */
+    public Builder epochs(byte[] saved) {
+      this.epochs = HexFormat.of().formatHex(saved);
       return this;
     }
 

@@ -1,0 +1,34 @@
+//! Keeps the changes of the committee in the database.
+//!
+//! An exporter that began again from the genesis's committee would believe the validators that have
+//! been retired since, and they could hand it a false next block.
+
+use std::sync::Arc;
+
+use tallyrun_client::Verifier;
+use tallyrun_protocol::{Epoch, codec};
+use tokio_postgres::Client;
+
+use crate::{Error, database::bigint};
+
+/// Has the verifier follow the stored changes, and returns the last stored epoch.
+pub async fn recall(sql: &Client, verifier: &Verifier) -> Result<Epoch, Error> {
+    let mut last = Epoch(0);
+    for row in sql.query("SELECT epoch, proof FROM epochs ORDER BY epoch", &[]).await? {
+        last = Epoch(row.try_get::<_, i64>(0)?.cast_unsigned());
+        let change = codec::decode(row.try_get(1)?).map_err(|_| Error::OtherEpoch(last))?;
+        verifier.follow([Arc::new(change)]).map_err(|_| Error::OtherEpoch(last))?;
+    }
+    Ok(last)
+}
+
+/// Stores the changes after `stored`. Call it before writing blocks that the verifier has passed.
+pub async fn remember(sql: &Client, verifier: &Verifier, stored: &mut Epoch) -> Result<(), Error> {
+    for change in verifier.epochs().changes_after(*stored) {
+        let (epoch, height) = (change.next.epoch, change.certificate.checkpoint.height + 1);
+        let insert = "INSERT INTO epochs VALUES ($1, $2, $3) ON CONFLICT DO NOTHING";
+        sql.execute(insert, &[&bigint(epoch.0), &bigint(height.0), &codec::encode(change)]).await?;
+        *stored = epoch;
+    }
+    Ok(())
+}
