@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use cryptoki::{
@@ -32,6 +33,9 @@ pub struct Location {
     token: String,
     key: String,
     pin: String,
+    /// A token locks itself after a few wrong PINs, so one that it has refused is not tried again.
+    #[serde(skip)]
+    pin_was_refused: AtomicBool,
 }
 
 pub struct TokenKey {
@@ -71,6 +75,9 @@ impl TokenKey {
 impl Location {
     /// A session, with the private key in it.
     fn log_in(&self) -> Result<(Session, ObjectHandle), Error> {
+        if self.pin_was_refused.load(Relaxed) {
+            return Err(Error::Signer("the token has refused the PIN; open the signer again".into()));
+        }
         let module = load(&self.module)?;
         let is_ours =
             |&slot: &_| module.get_token_info(slot).is_ok_and(|it| it.label() == self.token);
@@ -79,6 +86,8 @@ impl Location {
             slot.ok_or_else(|| Error::Signer(format!("there is no token `{}`", self.token)))?;
         let session = module.open_ro_session(slot)?;
         let login = session.login(UserType::User, Some(&AuthPin::new(self.pin.as_str().into())));
+        let is_refused = matches!(login, Err(Pkcs11Error::Pkcs11(RvError::PinIncorrect, _)));
+        self.pin_was_refused.store(is_refused, Relaxed);
         unless_already(RvError::UserAlreadyLoggedIn, login)?;
         let private = self.find(&session, ObjectClass::PRIVATE_KEY)?;
         Ok((session, private))

@@ -74,6 +74,9 @@ fn each_instruction_shows_what_became_of_it_and_each_side_its_own_reference() {
          102|THEIRS|-5.00\n102|THEIRS|10\n102|B-FIRST|10\n102|E-AGAIN|10"
     );
     assert!(query(BALANCES) == ledger(&shell, 1_100).0);
+    for example in include_str!("../../../../docs/export.md").split("```sql").skip(1) {
+        query(example.split_once("```").unwrap().0);
+    }
 }
 
 #[test]
@@ -92,6 +95,27 @@ fn a_signature_counts_for_the_party_that_had_the_key() {
          WHERE reference IS NOT NULL ORDER BY height, position"
     );
     assert_eq!(postgres.query(&signers).unwrap(), "BEFORE|1|f\nBEFORE|100|f\nAFTER|1|t");
+}
+
+#[test]
+fn an_export_crosses_a_change_of_epoch_and_a_restarted_one_begins_from_it() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("");
+    let query = |sql| postgres.query(sql).unwrap();
+    let exporter = shell.spawn(&format!("export --postgres {}", postgres.url()));
+    shell.ok("govern change-validators --remove 3");
+    wait_for(|| shell.json("transfer 1 USD --from 100 --to 101")["certified"]["proof"]["certificate"]["checkpoint"]["epoch"] == 1);
+    let crossed = "SELECT count(*) > 0 FROM transactions, epochs WHERE height >= first_height";
+    wait_for(|| postgres.query(crossed).as_deref() == Ok("t"));
+    exporter.stop(Signal::KILL);
+
+    shell.ok("transfer 1 USD --from 100 --to 101");
+    export_all(&shell, &postgres, "");
+    assert!(query(BALANCES) == ledger(&shell, 1_100).0);
+    // Only an exporter that verifies the stored proof can notice this.
+    query("UPDATE epochs SET proof = set_byte(proof, 10, get_byte(proof, 10) # 1)");
+    fs::remove_dir_all(shell.path("state")).unwrap();
+    shell.fails(&format!("export --postgres {} --until 1", postgres.url()), "proof of epoch 1");
 }
 
 /// Leaves a stopped network of one validator, which takes a snapshot every second.

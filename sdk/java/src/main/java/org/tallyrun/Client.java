@@ -54,7 +54,9 @@ public final class Client implements AutoCloseable {
               reader == null ? null : reader.lend(),
               "min_height",
               builder.minHeight,
-              "epochs", builder.epochs, "forgeries",
+              "epochs",
+              builder.epochs,
+              "forgeries",
               id);
       Bridge.request("open_client", "id", id, "settings", settings);
     } catch (RuntimeException failure) {
@@ -175,8 +177,8 @@ public final class Client implements AutoCloseable {
 
   /**
    * The changes of the committee that this client has verified, which it fetches by itself when an
-   * answer needs them. Save them, and give them to {@link Builder#epochs} at the next start: a client
-   * that has forgotten a change would believe the validators whom it retired.
+   * answer needs them. Save them, and give them to {@link Builder#epochs} at the next start: a
+   * client that has forgotten a change would believe the validators whom it retired.
    */
   public byte[] epochs() {
     return HexFormat.of().parseHex(Bridge.request("epochs", "client", id).asText());

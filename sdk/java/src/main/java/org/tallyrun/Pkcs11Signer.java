@@ -8,7 +8,7 @@ import java.util.HexFormat;
  * the mechanism {@code CKM_EDDSA}.
  *
  * <p>It signs on one session, one message at a time. After a failure it logs in again at the next
- * signature, and keeps the PIN in memory for that.
+ * signature, and keeps the PIN in memory for that. It never repeats a PIN that was refused.
  */
 public final class Pkcs11Signer implements Signer, AutoCloseable {
   private final long id;

@@ -1,7 +1,9 @@
 package org.tallyrun;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.tallyrun.Fixtures.failure;
 import static org.tallyrun.Fixtures.key;
 import static org.tallyrun.Fixtures.paidOutOf;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +90,33 @@ class FaultsTest {
         }
       }
     }
+  }
+
+  @Test
+  void aChangeOfTheCommitteeIsFollowedAndCarriedOverARestart() throws Exception {
+    byte[] saved;
+    try (Client client = devnet.client().build()) {
+      byte[] none = client.epochs();
+      Object[] removal = {"govern", "change-validators", "--remove", 3, "--network", devnet.folder};
+      assertEquals(0, devnet.start("tallyrun", removal).waitFor());
+      while (Arrays.equals(none, client.epochs())) {
+        send(client, payment(100, 1), key(0));
+      }
+      saved = client.epochs();
+    }
+    try (Client restarted = devnet.client().epochs(saved).build()) {
+      assertArrayEquals(saved, restarted.epochs());
+    }
+    Process asking = devnet.start("tallyrun", "epoch", "--json", "--network", devnet.folder);
+    String checkpoint =
+        Json.parse(asking.getInputStream().readAllBytes(), 0).get("checkpoint").asText();
+    try (Client newcomer = devnet.client().build()) {
+      newcomer.trust(checkpoint).join();
+      assertArrayEquals(saved, newcomer.epochs());
+      failure(DeadlineException.class, newcomer.trust("0".repeat(64)));
+    }
+    saved[10] ^= 1;
+    assertThrows(IllegalArgumentException.class, devnet.client().epochs(saved)::build);
   }
 
   @Test
