@@ -64,7 +64,7 @@ check() {
 timed() {
     sql -c "$2" | while read -r key; do
         sql -c '\timing on' -c "${3//KEY/$key}" | awk '/^Time:/ { print $2, NR - 1 }'
-    done | sort -n | awk -v name="$1" '{ ms[NR] = $1; rows += $2 } END {
+    done | sort -n | awk -v name="$1" '{ ms[NR] = $1; rows += $2 } END { if (NR)
         printf "%s: %d times, %.1f rows, median %.1f ms, worst %.1f ms\n", name, NR, rows / NR, ms[int((NR + 1) / 2)], ms[NR] }'
 }
 

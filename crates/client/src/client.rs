@@ -150,6 +150,10 @@ impl Client {
         Ok(Envelope::new(content, signatures)?)
     }
 
+    pub fn verifier(&self) -> &Arc<Verifier> {
+        &self.0.verifier
+    }
+
     /// That of the latest epoch which this client has had reason to learn of.
     pub fn committee(&self) -> Arc<Committee> {
         self.0.verifier.committee()

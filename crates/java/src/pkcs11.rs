@@ -76,7 +76,9 @@ impl Location {
     /// A session, with the private key in it.
     fn log_in(&self) -> Result<(Session, ObjectHandle), Error> {
         if self.pin_was_refused.load(Relaxed) {
-            return Err(Error::Signer("the token has refused the PIN; open the signer again".into()));
+            return Err(Error::Signer(
+                "the token has refused the PIN; open the signer again".into(),
+            ));
         }
         let module = load(&self.module)?;
         let is_ours =

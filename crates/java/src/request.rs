@@ -5,7 +5,9 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyrun_client::{Client, Config, Failure, Observation, Observer, Signer, Verifier};
-use tallyrun_protocol::{Envelope, Genesis, Height, PartyId, SecretKey, Signature, codec, development};
+use tallyrun_protocol::{
+    Envelope, Genesis, Height, PartyId, SecretKey, Signature, codec, development,
+};
 use tokio::sync::Mutex;
 
 use crate::{
@@ -43,7 +45,9 @@ pub enum Request {
         client: Id,
     },
     /// The changes of the committee that the client has verified, for [`Settings`] to take back.
-    Epochs { client: Id },
+    Epochs {
+        client: Id,
+    },
     FollowBlocks {
         id: Id,
         client: Id,

@@ -104,7 +104,11 @@ fn an_export_crosses_a_change_of_epoch_and_a_restarted_one_begins_from_it() {
     let query = |sql| postgres.query(sql).unwrap();
     let exporter = shell.spawn(&format!("export --postgres {}", postgres.url()));
     shell.ok("govern change-validators --remove 3");
-    wait_for(|| shell.json("transfer 1 USD --from 100 --to 101")["certified"]["proof"]["certificate"]["checkpoint"]["epoch"] == 1);
+    wait_for(|| {
+        shell.json("transfer 1 USD --from 100 --to 101")["certified"]["proof"]["certificate"]["checkpoint"]
+            ["epoch"]
+            == 1
+    });
     let crossed = "SELECT count(*) > 0 FROM transactions, epochs WHERE height >= first_height";
     wait_for(|| postgres.query(crossed).as_deref() == Ok("t"));
     exporter.stop(Signal::KILL);

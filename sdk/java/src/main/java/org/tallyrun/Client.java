@@ -34,30 +34,8 @@ public final class Client implements AutoCloseable {
     Consumer<Forgery> onForgery = builder.onForgery;
     Bridge.listen(id, event -> onForgery.accept(Json.read(event, Forgery.class)));
     try {
-      JsonNode settings =
-          Json.object(
-              "genesis",
-              builder.network.genesis(),
-              "urls",
-              builder.network.validators(),
-              "home",
-              builder.home,
-              "lifetime_ms",
-              builder.lifetime == null ? null : builder.lifetime.toMillis(),
-              "patience_ms",
-              builder.patience == null ? null : builder.patience.toMillis(),
-              "max_age_ms",
-              builder.maxAge == null ? null : builder.maxAge.toMillis(),
-              "authorities",
-              Objects.toString(builder.authorities, null),
-              "reader",
-              reader == null ? null : reader.lend(),
-              "min_height",
-              builder.minHeight,
-              "epochs",
-              builder.epochs,
-              "forgeries",
-              id);
+      ObjectNode settings = builder.settings.deepCopy().put("forgeries", id);
+      settings.set("reader", reader == null ? null : reader.lend());
       Bridge.request("open_client", "id", id, "settings", settings);
     } catch (RuntimeException failure) {
       close();
@@ -228,26 +206,22 @@ public final class Client implements AutoCloseable {
 
   /** A client's settings. None has to be given. */
   public static final class Builder {
-    private final Network network;
-    private int home;
+    /** Those that go to Rust. */
+    private final ObjectNode settings;
+
     private Duration timeout = Duration.ofSeconds(30);
-    private Duration lifetime;
-    private Duration patience;
-    private Duration maxAge;
-    private Path authorities;
     private Signer reader;
-    private long minHeight;
-    private String epochs;
     private Consumer<Forgery> onForgery =
         forgery -> System.getLogger("org.tallyrun").log(Level.WARNING, "rejected " + forgery);
 
     private Builder(Network network) {
-      this.network = network;
+      settings = Json.object("genesis", network.genesis(), "urls", network.validators());
+      home(0).minHeight(0);
     }
 
     /** The validator to use whenever it works, by its place among {@link Network#validators}. */
     public Builder home(int validator) {
-      this.home = validator;
+      settings.put("home", validator);
       return this;
     }
 
@@ -259,7 +233,7 @@ public final class Client implements AutoCloseable {
 
     /** How long after signing an envelope expires, if the network allows. By default a minute. */
     public Builder lifetime(Duration lifetime) {
-      this.lifetime = lifetime;
+      settings.put("lifetime_ms", lifetime.toMillis());
       return this;
     }
 
@@ -268,7 +242,7 @@ public final class Client implements AutoCloseable {
      * hear of an overload than wait it out. By default for as long as the call may last.
      */
     public Builder patience(Duration patience) {
-      this.patience = patience;
+      settings.put("patience_ms", patience.toMillis());
       return this;
     }
 
@@ -277,13 +251,13 @@ public final class Client implements AutoCloseable {
      * a balance was once true. By default a minute.
      */
     public Builder maxAge(Duration maxAge) {
-      this.maxAge = maxAge;
+      settings.put("max_age_ms", maxAge.toMillis());
       return this;
     }
 
     /** A PEM file of the authorities to trust for {@code https}, in place of the system's. */
     public Builder authorities(Path pem) {
-      this.authorities = pem;
+      settings.put("authorities", pem.toString());
       return this;
     }
 
@@ -295,13 +269,13 @@ public final class Client implements AutoCloseable {
 
     /** Carries {@link Client#epochs} over from an earlier run. They are verified again. */
     public Builder epochs(byte[] saved) {
-      this.epochs = HexFormat.of().formatHex(saved);
+      settings.put("epochs", HexFormat.of().formatHex(saved));
       return this;
     }
 
     /** Carries {@link Client#minHeight} over from an earlier run, so that reads never go back. */
     public Builder minHeight(long height) {
-      this.minHeight = height;
+      settings.put("min_height", height);
       return this;
     }
 
