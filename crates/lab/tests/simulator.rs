@@ -22,6 +22,14 @@ fn a_validator_that_keeps_crashing_during_a_long_catch_up_gets_there() {
 }
 
 #[test]
+fn changes_of_epoch_among_the_faults_break_no_promise() {
+    for seed in 0..40 {
+        let options = Options { epochs: true, ..Options::default() };
+        run(seed, options).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
 fn faults_on_a_long_chain_break_no_promise() {
     let options = Options { validators: Some(4), early_absence: true, ..Options::default() };
     for seed in 0..10 {

@@ -102,6 +102,15 @@ fn old_proofs_stay_valid_but_a_retired_committee_certifies_no_later_height() {
 }
 
 #[test]
+fn a_retired_committee_cannot_claim_a_later_envelope_for_its_own_heights() {
+    let History { epochs, genesis, .. } = History::new(4, 1);
+    let last_expiry = checkpoint(0, BLOCKS).time + genesis.parameters.horizon_ms;
+    assert_eq!(epochs.could_have_ordered(Epoch(0), last_expiry), Ok(()));
+    assert_eq!(epochs.could_have_ordered(Epoch(0), last_expiry + 1), Err(ProofError::WrongEpoch));
+    assert_eq!(epochs.could_have_ordered(Epoch(1), last_expiry + 1), Ok(()));
+}
+
+#[test]
 fn a_retired_validator_cannot_say_that_a_later_envelope_has_expired() {
     let history = History::new(4, 1);
     let end = checkpoint(0, BLOCKS).time;

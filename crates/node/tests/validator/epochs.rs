@@ -1,0 +1,93 @@
+//! Disks, history and expiries across changes of epoch.
+
+use std::fs;
+
+use tallyrun_client::Verdict;
+use tallyrun_node::{KeyFile, audit, config::History};
+use tallyrun_protocol::{
+    CertifiedBlock, Credentials, Epoch, Height, Transaction, ValidatorId, development,
+};
+
+use crate::{
+    gaps::start_by_snapshot,
+    network::{Network, OPENING_CASH, PATIENCE, eventually},
+    snapshots::{cash, frequent, pruned_past, running, snapshot_above},
+};
+
+/// Returns a height of the new epoch.
+async fn replace_keys(network: &mut Network, seat: usize) -> Height {
+    let (validator, next) = (ValidatorId(seat as u16), ValidatorId(100 + seat as u16));
+    let file = KeyFile::development_validator(next);
+    file.write(&network.config(seat).key.with_added_extension("next")).unwrap();
+    let (id, keys) = (network.layout.genesis.network(), file.validator_keys().unwrap());
+    let credentials = Credentials::new(id, Some(validator), &keys, None).into();
+    let change = Transaction::ReplaceCredentials { validator, credentials };
+    let envelope = network.sign([change], &development::validator_keys(validator).identity);
+    let old = network.settle(0, &envelope).await.proof.certificate.checkpoint.epoch;
+    network.until(0, |status| status.epoch > old).await;
+    network.settle(0, &network.payment(1, 100_000)).await.height()
+}
+
+#[tokio::test]
+async fn an_old_disk_and_an_empty_one_come_back_when_no_key_of_the_genesis_is_left() {
+    let mut network = running(History { retention_mib: Some(0), ..frequent() }).await;
+    replace_keys(&mut network, 3).await;
+    network.stop(3);
+    replace_keys(&mut network, 2).await;
+    replace_keys(&mut network, 1).await;
+    let height = replace_keys(&mut network, 0).await;
+    for peer in 0..3 {
+        pruned_past(&network, peer, height).await;
+    }
+    // The proofs must outlast both pruning and a restart.
+    (0..3).for_each(|peer| network.stop(peer));
+    network.start_the_rest().await;
+    assert_eq!(cash(&network, 3).await, OPENING_CASH - 4);
+
+    network.stop(3);
+    fs::remove_dir_all(&network.config(3).data).unwrap();
+    network.start_the_rest().await;
+    network.stop(0);
+    let result = network.settle(3, &network.payment(1, 100_000)).await;
+    assert_eq!(result.proof.certificate.checkpoint.epoch, Epoch(4));
+}
+
+#[tokio::test]
+async fn skipped_history_is_filled_in_and_audited_across_epochs() {
+    let mut network = running(frequent()).await;
+    replace_keys(&mut network, 1).await;
+    let height = replace_keys(&mut network, 2).await;
+    network.stop(3);
+    fs::remove_dir_all(&network.config(3).data).unwrap();
+    for peer in 0..3 {
+        snapshot_above(&mut network, peer, height).await;
+    }
+    start_by_snapshot(&mut network, 3, height).await;
+    eventually(async || network.get::<Vec<CertifiedBlock>>(3, "/v1/blocks").await.ok()).await;
+
+    let mut follower = network.client(3).follow(Height(1), 0);
+    let mut transactions = 0;
+    while transactions < 4 {
+        transactions += follower.next(PATIENCE).await.unwrap().envelopes.len();
+    }
+    network.stop(3);
+    let audit = audit(network.config(3), |_| {}).unwrap();
+    assert_eq!((audit.fault, audit.transactions), (None, 4));
+}
+
+#[tokio::test]
+async fn an_envelope_whose_window_spans_two_epochs_is_applied_once_or_proven_expired() {
+    let mut network = Network::running(4).await;
+    let (sent, unsent) = (network.payment(25, 100_000), network.payment(7, 6_000));
+    let first = network.settle(1, &sent).await;
+    replace_keys(&mut network, 1).await;
+    assert_eq!(network.settle(2, &sent).await.result, first.result);
+    assert_eq!(cash(&network, 2).await, OPENING_CASH - 26);
+
+    let urls = network.layout.validators.iter().map(|validator| validator.api_url());
+    let verifier = tallyrun_client::Verifier::new(&network.layout.genesis).unwrap();
+    let client =
+        tallyrun_client::Client::new(verifier, tallyrun_client::Config::new(urls)).unwrap();
+    let Verdict::Expired(statements) = client.lookup(&unsent, PATIENCE).await else { panic!() };
+    assert!(statements.iter().all(|statement| statement.epoch == client.committee().epoch()));
+}
