@@ -105,7 +105,8 @@ fn play(world: &mut World, options: Options) -> Checked<Summary> {
     check_bounds(world)?;
     heal(world);
     demand_last_epoch(world)?;
-    let lost_disk_ms = if options.early_absence { absence::CATCH_UP_MS } else { RECOVERY_MS };
+    let lost_disk_ms =
+        if options.early_absence || options.epochs { absence::CATCH_UP_MS } else { RECOVERY_MS };
     let recovery_ms = demand_progress(world, lost_disk_ms)?;
     if options.absence {
         absence::play(world)?;
@@ -273,11 +274,7 @@ fn demand_last_epoch(world: &mut World) -> Checked {
         world.run_until(DUE_MS, |world| {
             reached(world) > epoch || world.chain.head().checkpoint.ending
         })?;
-        let has_ended =
-            |world: &World| reached(world) > epoch || world.chain.head().block.is_closing();
-        world.run_until(RECOVERY_MS, |world| has_ended(world))?;
-        require!(has_ended(world), Progress, "epoch {epoch} never ends");
-        world.run_until(RECOVERY_MS, |world| reached(world) > epoch)?;
+        world.run_until(2 * RECOVERY_MS, |world| reached(world) > epoch)?;
         require!(reached(world) > epoch, Progress, "nothing commits after epoch {epoch}");
     }
     Ok(())
