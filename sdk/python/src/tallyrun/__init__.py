@@ -5,6 +5,7 @@ from .batcher import Batched, Batcher
 from .blocking import BlockingClient
 from .client import Client
 from .envelope import Content, Entry, Envelope
+from .epochs import EpochChange, EpochRecord, Seat, SeatStatus
 from .errors import (
     DeadlineError,
     ForgeryError,
@@ -12,6 +13,7 @@ from .errors import (
     Problem,
     RefusedError,
     TallyrunError,
+    UnknownEpochError,
 )
 from .genesis import Genesis
 from .keys import SecretKey, Signer
@@ -98,6 +100,8 @@ __all__ = [
     "Ending",
     "Entry",
     "Envelope",
+    "EpochChange",
+    "EpochRecord",
     "Executed",
     "Expel",
     "Expired",
@@ -136,6 +140,8 @@ __all__ = [
     "RevokeMandate",
     "Role",
     "RotateKey",
+    "Seat",
+    "SeatStatus",
     "SecretKey",
     "SetParameters",
     "SetQuotas",
@@ -151,6 +157,7 @@ __all__ = [
     "Transfer",
     "Unfreeze",
     "Unknown",
+    "UnknownEpochError",
     "Verdict",
     "Verifier",
     "Withdraw",

@@ -10,12 +10,16 @@ SIGNATURE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 POSSESSION = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 
 
-def possessed_key(compressed: bytes, possession: bytes) -> G2Point:
-    """Without the proof of possession, one key could be chosen to cancel the others in a sum."""
+def parse_key(compressed: bytes) -> G2Point:
     try:
-        key = G2Point.from_compressed_bytes(compressed)
+        return G2Point.from_compressed_bytes(compressed)
     except ValueError as error:
         raise MalformedError("a voting key is not a point of G2") from error
+
+
+def possessed_key(compressed: bytes, possession: bytes) -> G2Point:
+    """Without the proof of possession, one key could be chosen to cancel the others in a sum."""
+    key = parse_key(compressed)
     if not verifies([key], compressed, possession, POSSESSION):
         raise MalformedError("a voting key's proof of possession does not verify")
     return key

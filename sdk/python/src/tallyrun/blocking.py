@@ -49,6 +49,9 @@ class BlockingClient:
     def min_height(self) -> int:
         return self._client.min_height
 
+    def trust(self, checkpoint: bytes, *, timeout: float = DEFAULT_TIMEOUT) -> None:
+        self._run(self._client.trust(checkpoint, timeout=timeout))
+
     def sign(self, entries: Iterable[Entry | Transaction], keys: Sequence[Signer]) -> Envelope:
         return self._client.sign(entries, keys)
 

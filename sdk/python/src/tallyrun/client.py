@@ -1,13 +1,23 @@
 """One party's view of a network."""
 
 import asyncio
+import contextlib
 import json
 import os
 import random
 import secrets
 import ssl
 import time
-from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import (
+    AsyncGenerator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Iterable,
+    Mapping,
+    Sequence,
+)
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -21,7 +31,15 @@ from ._link import Link, clock_ms
 from ._roster import Roster
 from .accounts import CertifiedAccount
 from .envelope import Entry, Envelope
-from .errors import DeadlineError, MalformedError, Problem, RefusedError
+from .epochs import EpochChange
+from .errors import (
+    DeadlineError,
+    ForgeryError,
+    MalformedError,
+    Problem,
+    RefusedError,
+    UnknownEpochError,
+)
 from .genesis import Genesis
 from .keys import Signer, read_pass
 from .notices import PendingInstruction
@@ -77,6 +95,7 @@ class Client:
         if not self._links:
             raise ValueError("give at least one validator's URL")
         self._roster = Roster(0, (_UNMEASURED_MS + _spread() for _ in self._links))
+        self._learning = [asyncio.Lock() for _ in self._links]
         self._submissions = 0
         self._background: set[asyncio.Task[Any]] = set()
         self.genesis = genesis
@@ -148,7 +167,9 @@ class Client:
 
         terms = Terms(len(bytes(envelope)), self.verifier.max_faulty, on_clock(expiry))
         delivery = Delivery(self._roster, terms, clock_ms())
-        courier = Courier(delivery, ask, lambda answer: self._fate(answer, envelope.id, expiry))
+        courier = Courier(
+            delivery, ask, lambda it: self._fate(it, envelope.id, expiry), self._learn
+        )
         ways: list[asyncio.Task[Verdict]]
         ways = [asyncio.create_task(courier.run()), asyncio.create_task(inquire_once_expired())]
         verdict = None
@@ -184,17 +205,18 @@ class Client:
         id_ = envelope.id if isinstance(envelope, Envelope) else envelope
         expiry = known.content.expiry if known else None
         query = {} if expiry is None else {"expiry": expiry}
-        statements: dict[int, ExpiryStatement] = {}
+        statements: dict[int, dict[int, ExpiryStatement]] = defaultdict(dict)
 
         async def ask(validator: int) -> Verdict | None:
             answer = await self._request(validator, f"/v1/envelopes/{id_.hex()}", query)
-            fate = await self._fate(answer, id_, expiry)
+            fate = await self._in_any_epoch(validator, lambda: self._fate(answer, id_, expiry))
             if isinstance(fate, Certified):
                 return fate
-            if isinstance(fate, ExpiryStatement):
-                statements[fate.validator] = fate
-            proven = len(statements) > self.verifier.max_faulty
-            return Expired(tuple(statements.values())) if proven else None
+            if not isinstance(fate, ExpiryStatement):
+                return None
+            statements[fate.epoch][fate.validator] = fate
+            alike = tuple(statements[fate.epoch].values())
+            return Expired(alike) if self.verifier.are_enough(alike) else None
 
         try:
             return await self._read(ask, timeout)
@@ -215,7 +237,7 @@ class Client:
             answer = await self._request(
                 validator, f"/v1/accounts/{account}", {"min_height": min_height}
             )
-            read = await _examine(check, answer)
+            read = await self._verify(validator, check, answer)
             self._saw(read.height)
             if (age := (_now_ms() - read.proof.checkpoint.time) / 1e3) > self._max_age:
                 # It is no lie: that validator may be cut off, or the chain may have stalled.
@@ -243,7 +265,7 @@ class Client:
 
         async def ask(validator: int) -> CertifiedNotice | None:
             answer = await self._request(validator, f"/v1/endings/{id_.hex()}", {})
-            certified = await _examine(check, answer)
+            certified = await self._verify(validator, check, answer)
             self._saw(certified.height if certified else 0)
             return certified
 
@@ -267,7 +289,7 @@ class Client:
         async def ask(validator: int) -> tuple[CertifiedNotice, ...] | None:
             path = f"/v1/members/{member}/notices"
             answer = await self._request(validator, path, {"from": first})
-            return await _examine(check, answer) or None
+            return await self._verify(validator, check, answer) or None
 
         behind = False
         while True:
@@ -340,11 +362,55 @@ class Client:
 
         return await self._read(ask, timeout)
 
+    async def trust(self, checkpoint: bytes, *, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Follows the epochs as far as the checkpoint that ended one, and along no other way.
+
+        Call it before anything else, with the id that ``tallyrun epoch`` shows to someone you
+        trust. Raises ``ForgeryError`` if no such way is found.
+        """
+
+        def leads_there(verifier: Verifier) -> bool:
+            return any(it.certificate.checkpoint.id == checkpoint for it in verifier.changes)
+
+        async def ask(validator: int) -> tuple[EpochChange, ...] | None:
+            trial = await asyncio.to_thread(Verifier, self.genesis)
+            await self._follow_epochs(validator, trial)
+            return trial.changes if leads_there(trial) else None
+
+        if not leads_there(self.verifier):
+            with contextlib.suppress(DeadlineError, RefusedError):
+                self.verifier.follow(await self._read(ask, timeout))
+        if not leads_there(self.verifier):
+            raise ForgeryError("no chain of epochs that leads to that checkpoint was found")
+
+    async def _verify(self, validator: int, check: Callable[[bytes], T], answer: bytes) -> T:
+        return await self._in_any_epoch(validator, lambda: _examine(check, answer))
+
+    async def _in_any_epoch(self, validator: int, check: Callable[[], Awaitable[T]]) -> T:
+        try:
+            return await check()
+        except UnknownEpochError:
+            await self._learn(validator)
+            return await check()
+
+    async def _learn(self, validator: int) -> None:
+        async with self._learning[validator]:
+            await self._follow_epochs(validator, self.verifier)
+
+    async def _follow_epochs(self, validator: int, verifier: Verifier) -> None:
+        known = None
+        while known != verifier.record.epoch:
+            known = verifier.record.epoch
+            answer = await self._request(validator, "/v1/epochs", {"after": known})
+            await _examine(
+                lambda it: verifier.follow(decode_as(tuple[EpochChange, ...], it)), answer
+            )
+
     async def _fate(self, answer: bytes, envelope: bytes, expiry: int | None) -> Fate:
         def check(answer: bytes) -> Fate:
             fate: Fate = decode_as(Fate, answer)
             if isinstance(fate, Certified):
-                self.verifier.result(fate, envelope)
+                self.verifier.result(fate, envelope, expiry)
             elif isinstance(fate, ExpiryStatement):
                 self.verifier.expiry(fate, envelope, expiry)
             return fate
@@ -375,7 +441,7 @@ class Client:
             answer = await self._request(
                 validator, "/v1/blocks", {"height": height, "index": index}
             )
-            page = await _examine(check, answer)
+            page = await self._verify(validator, check, answer)
             self._saw(page[-1].height if page else 0)
             return page or None
 

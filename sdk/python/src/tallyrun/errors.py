@@ -25,6 +25,10 @@ class ForgeryError(TallyrunError):
     """An answer does not prove what it claims."""
 
 
+class UnknownEpochError(ForgeryError):
+    """A proof is from an epoch that the verifier has not yet followed the changes to."""
+
+
 class UnreachableError(TallyrunError):
     """A validator gave no answer."""
 

@@ -1,7 +1,9 @@
-"""Checks answers against the genesis. It needs no network."""
+"""Checks answers against the genesis and the epochs that follow from it. It needs no network."""
 
 import functools
-from collections.abc import Sequence
+import threading
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
 from itertools import pairwise
 
 from . import _bls, keys
@@ -9,7 +11,8 @@ from ._codec import U64, encode
 from ._hashing import digest, tree_root
 from .accounts import CertifiedAccount
 from .envelope import id_of
-from .errors import ForgeryError
+from .epochs import EpochChange, EpochRecord
+from .errors import ForgeryError, UnknownEpochError
 from .genesis import Genesis
 from .proofs import (
     Certified,
@@ -24,7 +27,7 @@ from .proofs import (
 _CHECKPOINT, _EXPIRED = b"\0", b"\1"
 _REMEMBERED_CERTIFICATES = 1024
 _OTHER_SUBJECT = "the answer is about something other than what was asked"
-_OTHER_EPOCH = "it is from an epoch whose validators are not known here"
+_RETIRED = "its signers were not in office at that point"
 _OTHER_ROOT = "the proof does not lead to the certified root"
 
 
@@ -33,16 +36,47 @@ class Verifier:
 
     def __init__(self, genesis: Genesis) -> None:
         self.genesis = genesis
-        self.max_faulty = (len(genesis.validators) - 1) // 3
-        self._voting_keys = [
-            _bls.possessed_key(validator.voting_key, validator.possession)
-            for validator in genesis.validators
-        ]
+        self._voting_keys = {
+            it.voting_key: _bls.possessed_key(it.voting_key, it.possession)
+            for it in genesis.validators
+        }
+        self._first = EpochRecord.first(genesis)
+        self._following = threading.Lock()
+        self.changes: tuple[EpochChange, ...] = ()
+        """Save them, and ``follow`` them at the next start. A verifier that has forgotten a change
+        would believe the validators whom it retired."""
         # One certificate serves every answer at its height.
-        self._check_certificate = functools.lru_cache(_REMEMBERED_CERTIFICATES)(self.certificate)
+        self._check_signature = functools.lru_cache(_REMEMBERED_CERTIFICATES)(self._signature)
 
-    def result(self, certified: Certified, envelope: bytes) -> None:
+    @property
+    def record(self) -> EpochRecord:
+        """That of the latest epoch which is known here."""
+        return self.changes[-1].next if self.changes else self._first
+
+    @property
+    def max_faulty(self) -> int:
+        return self.record.max_faulty
+
+    def follow(self, changes: Iterable[EpochChange]) -> None:
+        """Verifies changes of epoch, in order. None can replace a change that is known already."""
+        with self._following:
+            for change in changes:
+                last, record = change.certificate.checkpoint, change.next
+                if last.epoch < self.record.epoch:
+                    continue
+                is_named = (last.next_epoch, last.epoch + 1) == (record.id, record.epoch)
+                _require(is_named, _OTHER_SUBJECT)
+                self.certificate(change.certificate)
+                # The ledger has checked their proofs of possession.
+                new = {it.voting_key for it in record.validators.values()} - {*self._voting_keys}
+                self._voting_keys.update({key: _bls.parse_key(key) for key in new})
+                self.changes += (change,)
+
+    def result(self, certified: Certified, envelope: bytes, expiry: int | None = None) -> None:
+        """With the ``expiry``, retired validators cannot claim an envelope that was made since."""
         _require(certified.result.envelope == envelope, _OTHER_SUBJECT)
+        if expiry is not None and (end := self._end(certified.proof.certificate.checkpoint.epoch)):
+            _require(expiry <= end.time + self.genesis.parameters.horizon_ms, _RETIRED)
         root = self._checkpoint(certified.proof).results_root
         _require(certified.path.root(certified.result.leaf) == root, _OTHER_ROOT)
 
@@ -77,24 +111,53 @@ class Verifier:
             height, index = height + 1, 0
 
     def expiry(self, statement: ExpiryStatement, envelope: bytes, expiry: int | None) -> None:
-        """One validator's statement. It takes ``max_faulty + 1`` different ones."""
-        _require(statement.epoch == self.genesis.epoch, _OTHER_EPOCH)
+        """One validator's statement. See ``are_enough`` for how many it takes."""
         _require((statement.envelope, statement.expiry) == (envelope, expiry), _OTHER_SUBJECT)
-        _require(statement.validator < len(self._voting_keys), "there is no such validator")
-        key = self.genesis.validators[statement.validator].identity_key
-        signed = self._statement(_EXPIRED + envelope + encode(expiry, U64))
+        validators, end = self._record(statement.epoch).validators, self._end(statement.epoch)
+        _require(end is None or statement.expiry < end.time, _RETIRED)
+        _require(statement.validator in validators, "there is no such validator")
+        key = validators[statement.validator].identity_key
+        signed = self._statement(statement.epoch, _EXPIRED + envelope + encode(expiry, U64))
         _require(keys.verifies(key, signed, statement.signature), "the signature does not verify")
 
+    def are_enough(self, statements: Collection[ExpiryStatement]) -> bool:
+        """Whether these, each already verified, are by f+1 different validators of one epoch."""
+        signers = Counter(epoch for epoch, _ in {(it.epoch, it.validator) for it in statements})
+        return any(count > self._record(epoch).max_faulty for epoch, count in signers.items())
+
     def certificate(self, certificate: StateCertificate) -> None:
-        _require(certificate.checkpoint.epoch == self.genesis.epoch, _OTHER_EPOCH)
-        size, bits = len(self._voting_keys), int.from_bytes(certificate.signers, "little")
-        known = len(certificate.signers) <= (size + 7) // 8 and not bits >> size
-        _require(known, "there is no such validator")
-        _require(bits.bit_count() >= size - self.max_faulty, "too few validators signed")
-        signers = (key for validator, key in enumerate(self._voting_keys) if bits >> validator & 1)
-        signed = self._statement(_CHECKPOINT + certificate.checkpoint.id)
-        authentic = _bls.verifies(signers, signed, certificate.signature, _bls.SIGNATURE)
+        """Validators can certify only the heights of their own epoch."""
+        epoch, height = certificate.checkpoint.epoch, certificate.checkpoint.height
+        self._record(epoch)
+        before, end = self._end(epoch - 1), self._end(epoch)
+        _require(before is None or before.height < height, _RETIRED)
+        _require(end is None or height <= end.height, _RETIRED)
+        self._check_signature(certificate)
+
+    def _signature(self, certificate: StateCertificate) -> None:
+        record = self._record(certificate.checkpoint.epoch)
+        bits = int.from_bytes(certificate.signers, "little")
+        signers = [it.voting_key for id_, it in record.validators.items() if bits >> id_ & 1]
+        fits = len(certificate.signers) <= (len(record.seats) + 7) // 8
+        _require(fits and len(signers) == bits.bit_count(), "there is no such validator")
+        quorum = len(record.validators) - record.max_faulty
+        _require(len(signers) >= quorum, "too few validators signed")
+        signed = self._statement(record.epoch, _CHECKPOINT + certificate.checkpoint.id)
+        points = (self._voting_keys[key] for key in signers)
+        authentic = _bls.verifies(points, signed, certificate.signature, _bls.SIGNATURE)
         _require(authentic, "the signature does not verify")
+
+    def _record(self, epoch: int) -> EpochRecord:
+        place = epoch - self._first.epoch
+        if not 0 <= place <= len(self.changes):
+            raise UnknownEpochError("it is from an epoch whose validators are not known here yet")
+        return self.changes[place - 1].next if place else self._first
+
+    def _end(self, epoch: int) -> Checkpoint | None:
+        """The epoch's last checkpoint, if it is known to have ended."""
+        place = epoch - self._first.epoch
+        has_ended = 0 <= place < len(self.changes)
+        return self.changes[place].certificate.checkpoint if has_ended else None
 
     def _notice(self, certified: CertifiedNotice) -> None:
         root = self._checkpoint(certified.proof).results_root
@@ -104,12 +167,11 @@ class Verifier:
         chain = pairwise([*proof.links, proof.certificate.checkpoint])
         linked = all(later.previous == earlier.id for earlier, later in chain)
         _require(linked, "the checkpoints do not lead to the certified one")
-        self._check_certificate(proof.certificate)
+        self.certificate(proof.certificate)
         return proof.checkpoint
 
-    def _statement(self, statement: bytes) -> bytes:
-        genesis = self.genesis
-        return digest("statement", genesis.network + encode(genesis.epoch, U64) + statement)
+    def _statement(self, epoch: int, statement: bytes) -> bytes:
+        return digest("statement", self.genesis.network + encode(epoch, U64) + statement)
 
 
 def _require(condition: bool, otherwise: str) -> None:

@@ -1,0 +1,75 @@
+"""The Python SDK follows changes of validators from the genesis alone."""
+
+import time
+from dataclasses import replace
+
+import pytest
+
+import tallyrun as t
+from devnet import eventually
+from tallyrun._hashing import digest
+
+GOVERNOR = t.SecretKey(digest("development-governor", b""))
+PAYMENT, PAYER = t.Transfer(50, 60, t.CASH, 1), t.SecretKey.development(50)
+
+pytestmark = pytest.mark.anyio
+
+
+async def change(network, client: t.Client, reconfiguration) -> None:
+    epoch = network.get(0, "/v1/status")["epoch"]
+    decision = t.Propose(t.Reconfigure(reconfiguration))
+    assert (await client.submit(client.sign([decision], [GOVERNOR]))).outcomes == ("settled",)
+    eventually(lambda: network.get(0, "/v1/status")["epoch"] > epoch)
+
+
+async def test_results_reads_blocks_and_expiries_are_proven_after_changes(network):
+    async with t.Client(network.genesis, network.urls) as client:
+        first = client.sign([PAYMENT], [PAYER])
+        old = await client.submit(first)
+        await change(network, client, t.ChangeValidators((), (3,)))
+        await change(network, client, t.ChangeValidators((3,), (1,)))
+        envelope = client.sign([PAYMENT], [PAYER])
+        new = await client.submit(envelope)
+        assert new.proof.certificate.checkpoint.epoch == 2
+        assert list(client.verifier.record.validators) == [0, 2, 3]
+        changes = client.verifier.changes
+
+    async with t.Client(network.genesis, network.urls) as reader:
+        assert (await reader.account(50)).proof.certificate.checkpoint.epoch == 2
+    async with t.Client(network.genesis, network.urls) as follower:
+        async for executed in follower.follow():
+            if executed.height == new.height:
+                break
+    async with t.Client(network.genesis, network.urls, lifetime=0.1) as late:
+        unsent = late.sign([PAYMENT], [PAYER])
+        assert [it.epoch for it in (await late.lookup(unsent)).statements] == [2]
+    async with t.Client(network.genesis, network.urls) as careful:
+        with pytest.raises(t.ForgeryError):
+            await careful.trust(bytes(32), timeout=5)
+        assert careful.verifier.changes == ()
+        await careful.trust(changes[-1].certificate.checkpoint.id)
+        assert careful.verifier.record == changes[-1].next
+
+    offline = t.Verifier(network.genesis)
+    with pytest.raises(t.UnknownEpochError):
+        offline.result(new, envelope.id)
+    swapped = replace(changes[0], next=replace(changes[0].next, protocol=2))
+    last = replace(changes[0].certificate.checkpoint, next_epoch=swapped.next.id)
+    unsigned = replace(swapped, certificate=replace(swapped.certificate, checkpoint=last))
+    for forged in swapped, unsigned, changes[1]:
+        with pytest.raises(t.ForgeryError):
+            offline.follow([forged])
+    offline.follow(t.EpochChange.parse(bytes(it)) for it in changes)
+    offline.result(new, envelope.id)
+    offline.result(old, first.id, first.content.expiry)
+
+    # What the first validators could sign now would fail before its signature is looked at.
+    end = changes[0].certificate
+    later = replace(end, checkpoint=replace(end.checkpoint, height=end.checkpoint.height + 1))
+    far_ahead = time.time_ns() // 1_000_000 + network.genesis.parameters.horizon_ms
+    with pytest.raises(t.ForgeryError, match="not in office"):
+        offline.certificate(later)
+    with pytest.raises(t.ForgeryError, match="not in office"):
+        offline.result(old, first.id, far_ahead)
+    with pytest.raises(t.ForgeryError, match="not in office"):
+        offline.expiry(t.ExpiryStatement(0, 0, first.id, far_ahead, bytes(64)), first.id, far_ahead)
