@@ -47,12 +47,14 @@ def test_the_readmes_trades_settle_and_reach_the_console_and_postgresql(clone, p
             second_terminal = ["pg_virtualenv", "bash", "-euc", script]
             output = subprocess.run(second_terminal, check=True, **pipes).stdout
             print(output)
-            assert "settled: 10 S101 from account 100 to account 101" in output
-            assert re.search(r"^Certified\(.*\[settled\]\)\n15$", output, re.MULTILINE)
+            assert "1000 S101, of which 10 S101 held" in output
+            assert 'settled: trade "T-1": member 1 receives 10 S101 into account 101' in output
+            ended = r"\[pending\]\)\nCertified\(.*\[settled\]\)\nSettled\(.*=101\)\n15$"
+            assert re.search(ended, output, re.MULTILINE)
             assert re.search(r"S101 +\| +10 \| +10\n(.*\n)?.*S101 +\| +5 \| +15\n", output)
 
             page.goto(re.search(r"http://[\d.:]+\d", ready).group())
-            for trade in ["10 S101 for 523.00 USD", "5 S101 for 261.50 USD"]:
+            for trade in ["receive 10 S101 for 523.00 USD", "receive 5 S101 for 261.50 USD"]:
                 expect(page.locator("#latest")).to_contain_text(trade)
         finally:
             os.killpg(devnet.pid, signal.SIGINT)

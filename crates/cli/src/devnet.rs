@@ -205,9 +205,17 @@ fn next_steps(args: &Args, plan: &Plan, network: &Network) -> String {
         lines.push(format!("  export TALLYRUN_NETWORK={}", args.dir.display()));
     }
     let from = AccountId(100.min(plan.accounts - 2));
-    let (to, security) = (from.0 + 1, development::security_of(from));
+    let (to, security) = (AccountId(from.0 + 1), development::security_of(from));
+    let instruct = |side, own, other| {
+        let counterparty = development::member_of(other);
+        format!(
+            "  {program} instruct {side} 10 S{security} --cash 523.00 --account {own} \
+             --counterparty {counterparty} --trade DEMO-1"
+        )
+    };
     lines.extend([
-        format!("  {program} trade 10 S{security} --from {from} --to {to} --cash 523.00"),
+        instruct("deliver", from, to),
+        instruct("receive", to, from),
         format!("  {program} transfer 12.50 USD --from {to} --to {from}"),
         format!("  {program} account {to}"),
         format!("  {program} status"),
