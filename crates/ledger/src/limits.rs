@@ -19,7 +19,7 @@ pub const VALIDATOR_BYTES_PER_DAY: u64 = 64 << 10;
 /// A block removes this many instructions that are past their validity, and one more for each
 /// instruction or cancellation in it. So removal outruns any rate of arrival, and yet a block's work
 /// stays in proportion to its size, however many expire at once.
-pub const REMOVALS_PER_BLOCK: usize = 4_096;
+pub const REMOVALS_PER_BLOCK: usize = 16_384;
 
 /// From the opening of a draft until the epoch may end. A validator that is to leave takes no more
 /// envelopes meanwhile, so that those which it has taken are ordered while it still has a lane.

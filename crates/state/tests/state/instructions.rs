@@ -306,7 +306,7 @@ fn of_many_that_expire_at_once_a_block_releases_its_share_and_none_matches_meanw
     chain.execute(&envelopes);
     let first = chain.wait(100_000);
     assert_eq!(ends(&first).len(), REMOVALS_PER_BLOCK);
-    assert!(first.notices.iter().map(|it| it.number).eq(0..32));
+    assert!(first.notices.iter().map(|it| it.number).eq(0..REMOVALS_PER_BLOCK as u64 / 128));
 
     let last = Instruction { member: PartyId(0), ..sell(count - 1) };
     let steps = [answer(count - 1), cancel(last)];

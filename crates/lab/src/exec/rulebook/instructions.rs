@@ -76,7 +76,7 @@ impl Rulebook {
         let mut overdue = Vec::from_iter(overdue.copied());
         overdue.sort_by_key(|it| (it.instruction.valid_until, it.arrival));
         self.instructions.touched.clear();
-        for kept in overdue.into_iter().take(4_096 + earning.count()) {
+        for kept in overdue.into_iter().take(16_384 + earning.count()) {
             if kept.pending {
                 self.end(kept, End::Expired);
             }

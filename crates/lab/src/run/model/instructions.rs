@@ -68,7 +68,7 @@ impl Model {
     pub fn begin_block(&mut self, now: Timestamp, steps: usize) {
         let book = &mut self.instructions;
         book.now = now;
-        for _ in 0..4_096 + steps {
+        for _ in 0..16_384 + steps {
             let Some(first) = book.queue.first_entry().filter(|it| it.key().0 < now) else { break };
             if let Some((instruction, true)) = book.kept.remove(&first.remove()) {
                 book.end(instruction, End::Expired);
