@@ -42,7 +42,7 @@ pub fn obtain_next_build() -> Result<PathBuf> {
         .args(["build", "--quiet", "--locked", "--message-format=json-render-diagnostics"])
         // With both packages, it shares its dependencies with a build of both binaries.
         .args(["--profile", profile, "-p", "tallyrun-lab", "-p", "tallyrun"])
-        .args(["--features", "tallyrun-lab/next-protocol", "--bin", "tallyrun-lab-next"])
+        .args(["--features", "tallyrun-lab/next-protocol", "--example", "tallyrun-lab-next"])
         .current_dir(env!("CARGO_MANIFEST_DIR"))
         .stderr(Stdio::inherit())
         .output();
