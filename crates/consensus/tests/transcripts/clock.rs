@@ -41,6 +41,19 @@ fn a_jump_is_believed_if_the_chain_makes_it_too() {
     assert!(follows_its_clock(&mut s));
 }
 
+/// When slow clocks are put right, those who disbelieve that could keep the others' blocks from a QC.
+#[test]
+fn a_jump_is_believed_once_more_than_f_vote_for_a_block_that_makes_it_too() {
+    let mut s = Stage::new();
+    s.now.wall = s.now.wall + HOUR_MS;
+    let b10 = altered(&s.block(&s.tip, 10), |block| block.time = s.now.wall);
+    s.propose(&b10);
+    s.hear(1, s.vote(1, &b10));
+    assert_eq!(s.transcript(), NOTHING);
+    s.hear(2, s.vote(2, &b10));
+    assert!(s.transcript().contains(&"vote 10".into()));
+}
+
 #[test]
 fn a_block_that_takes_the_least_step_from_its_parent_never_waits_for_the_clock() {
     for (step_ms, expected) in [(1, &["vote 11"][..]), (2, &NOTHING)] {
