@@ -2,7 +2,7 @@
 //!
 //! Only a batch whose id is already known is taken, so it does not matter who sends it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyrun_protocol::{Batch, BatchBody, Block, Tip, ValidatorId};
 
@@ -15,6 +15,10 @@ pub struct Assembly {
     frontier: Vec<Tip>,
     /// For each lane, what has been found, the latest first.
     found: Vec<Vec<Batch>>,
+    /// The messages of the leader's answer can overtake each other. What comes before it can be checked
+    /// waits here, up to the block's own work.
+    early: BTreeMap<Tip, Batch>,
+    early_room: u64,
     /// The lanes for which somebody other than the author had to supply a batch.
     pub second_hand: BTreeSet<ValidatorId>,
     /// The lanes of which a batch came after `late_ms`, from whomever.
@@ -32,6 +36,8 @@ impl Assembly {
         let mut assembly = Self {
             frontier: block.cut.clone(),
             found: vec![Vec::new(); block.cut.len()],
+            early: BTreeMap::new(),
+            early_room: block.work.saturating_sub(parent.work),
             second_hand: BTreeSet::new(),
             late: BTreeSet::new(),
             late_ms: u64::MAX,
@@ -49,8 +55,11 @@ impl Assembly {
 
     /// Takes whatever of this lane we hold already.
     fn fill(&mut self, lane: ValidatorId, lanes: &Lanes) {
-        while let Some(batch) = self.wanted(lane).and_then(|tip| lanes.get(lane, tip)) {
-            self.take(batch);
+        while let Some(tip) = self.wanted(lane)
+            && let Some(batch) = lanes.get(lane, tip).cloned().or_else(|| self.early.remove(&tip))
+            && batch.lane == lane
+        {
+            self.take(&batch);
         }
     }
 
@@ -62,6 +71,13 @@ impl Assembly {
             self.late.extend((now_ms > self.late_ms).then_some(batch.lane));
             self.take(batch);
             self.fill(batch.lane, lanes);
+        } else if from == self.block.author
+            && self.wanted(batch.lane).is_some_and(|next| batch.tip().sequence < next.sequence)
+            && batch.tip().sequence > self.parent.cut[batch.lane.index()].sequence
+            && batch.work() <= self.early_room
+            && self.early.insert(batch.tip(), batch.clone()).is_none()
+        {
+            self.early_room -= batch.work();
         }
         wanted
     }

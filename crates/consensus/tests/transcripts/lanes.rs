@@ -40,6 +40,20 @@ fn a_gap_in_a_lane_is_fetched_from_its_author_and_a_near_peer_before_any_block_n
 }
 
 #[test]
+fn the_messages_of_a_leaders_answer_may_come_in_any_order() {
+    let mut s = Stage::new();
+    let leader = s.block(&s.tip, 10).author.0;
+    let lane = if leader == 1 { 2 } else { 1 };
+    let first = s.batch(lane, Tip::START, "first");
+    let last = s.batch(lane, first.tip(), "last");
+    s.propose(&s.block_ordering(&s.tip, 10, &[first.clone(), last.clone()]));
+    s.wait(DELAY_MS / 2);
+    s.hear(leader, Message::Batches(vec![first]));
+    s.hear(leader, Message::Batches(vec![last]));
+    assert_eq!(s.transcript(), ["vote 10"]);
+}
+
+#[test]
 fn a_lane_that_stands_still_sends_its_last_batch_again_and_no_more() {
     let mut s = Stage::new();
     for envelope in ["first", "second", "third"] {
