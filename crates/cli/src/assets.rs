@@ -143,6 +143,21 @@ impl Unit {
     }
 }
 
+#[derive(clap::Args)]
+pub struct Amount {
+    /// With decimals if the asset is given by symbol; in the smallest units if by id
+    amount: String,
+    /// A symbol, or an id such as id:7
+    pub asset: String,
+}
+
+impl Amount {
+    pub fn resolve(&self, assets: &Assets) -> Result<(AssetId, u64)> {
+        let unit = assets.unit(&self.asset)?;
+        Ok((unit.asset, unit.amount(&self.amount)?))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tallyrun_protocol::{Timestamp, development};

@@ -14,11 +14,9 @@ use tallyrun_protocol::{
 };
 
 use crate::{
-    assets::Assets,
-    output::{Exit, Output},
-    report::witnesses,
+    assets::{Amount, Assets},
+    output::{Exit, Output, witnesses},
     session::Session,
-    transact::Amount,
 };
 
 /// The end of the year 9999, after which RFC 3339 has no dates.

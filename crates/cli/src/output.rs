@@ -3,6 +3,7 @@
 use std::{fmt::Display, io::Write};
 
 use serde::Serialize;
+use tallyrun_protocol::CheckpointProof;
 
 /// Clap takes 2 for bad usage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,4 +54,8 @@ pub fn table<const N: usize>(rows: &[[String; N]]) -> String {
         String::from_iter(cells).trim_end().to_owned()
     });
     Vec::from_iter(lines).join("\n")
+}
+
+pub fn witnesses(proof: &CheckpointProof) -> String {
+    format!("certified by {} validators", proof.certificate.quorum.signers.count())
 }

@@ -3,11 +3,15 @@
 use serde::Serialize;
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
-    Account, AccountId, AssetId, CertifiedAccount, CertifiedResult, CheckpointProof, Digest,
-    Envelope, Height, Holding, Outcome, Timestamp, Transaction,
+    Account, AccountId, AssetId, CertifiedAccount, CertifiedResult, Digest, Envelope, Height,
+    Holding, Outcome, Timestamp, Transaction,
 };
 
-use crate::{assets::Assets, govern, instructions, output::Exit};
+use crate::{
+    assets::Assets,
+    govern, instructions,
+    output::{Exit, witnesses},
+};
 
 #[derive(Serialize)]
 pub struct EnvelopeReport {
@@ -150,10 +154,6 @@ impl AccountReport {
         }
         lines.join("\n")
     }
-}
-
-pub fn witnesses(proof: &CheckpointProof) -> String {
-    format!("certified by {} validators", proof.certificate.quorum.signers.count())
 }
 
 pub fn describe(transaction: &Transaction, assets: &Assets) -> String {

@@ -11,7 +11,7 @@ use tallyrun_protocol::{
 };
 
 use crate::{
-    assets::Assets,
+    assets::{Amount, Assets},
     draft::Draft,
     govern, instructions,
     output::{Exit, Output},
@@ -202,14 +202,6 @@ pub enum Upkeep {
 }
 
 #[derive(clap::Args)]
-pub struct Amount {
-    /// With decimals if the asset is given by symbol; in the smallest units if by id
-    amount: String,
-    /// A symbol, or an id such as id:7
-    pub asset: String,
-}
-
-#[derive(clap::Args)]
 pub struct Route {
     /// The account that delivers
     #[arg(long, value_name = "ACCOUNT")]
@@ -369,12 +361,5 @@ impl Upkeep {
                 Transaction::RevokeMandate { member, venue }
             }
         })
-    }
-}
-
-impl Amount {
-    pub fn resolve(&self, assets: &Assets) -> Result<(AssetId, u64)> {
-        let unit = assets.unit(&self.asset)?;
-        Ok((unit.asset, unit.amount(&self.amount)?))
     }
 }

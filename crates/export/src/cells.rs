@@ -11,6 +11,8 @@ use std::{
 use serde_json::Value;
 use tallyrun_protocol::Timestamp;
 
+use tallyrun_protocol::{Quotas, Role};
+
 pub struct Nullable<T>(pub Option<T>);
 
 impl<T: Display> Display for Nullable<T> {
@@ -57,6 +59,26 @@ impl Display for Json<'_> {
         // With backslashes spelled as numbers, each one that is left begins an escape.
         let text = self.0.to_string().replace(r"\\", r"\u005c").replace(r"\u0000", r"\ufffd");
         Text(&text).fmt(f)
+    }
+}
+
+/// In the order of the table `parties`.
+pub(crate) fn quota_columns(quotas: Quotas) -> [(&'static str, u64); 5] {
+    let Quotas { accounts, holdings, assets, bytes_per_day, instructions } = quotas;
+    [
+        ("max_accounts", accounts),
+        ("max_holdings", holdings),
+        ("max_assets", assets),
+        ("max_bytes_per_day", bytes_per_day),
+        ("max_instructions", instructions),
+    ]
+}
+
+pub(crate) fn role_name(role: Role) -> &'static str {
+    match role {
+        Role::Member => "member",
+        Role::Venue => "venue",
+        Role::Issuer => "issuer",
     }
 }
 

@@ -2,16 +2,14 @@
 
 use std::fmt::Write;
 
-use tallyrun_protocol::{
-    AccountId, Asset, Height, Holding, PartyId, Quotas, Role, api::PartyStatus,
-};
+use tallyrun_protocol::{AccountId, Asset, Height, Holding, PartyId, Role, api::PartyStatus};
 use tallyrun_state::State;
 use tokio_postgres::{Client, Transaction};
 
 use crate::{
     Error, Event, Export, READ_TIMEOUT, Start,
     batch::{SHARDS, instructions::insert_open},
-    cells::Nullable,
+    cells::{Nullable, quota_columns, role_name},
     database::{bigint, copy},
 };
 
@@ -136,24 +134,4 @@ async fn write_registry(sql: &Transaction<'_>, state: &State) -> Result<(), Erro
         writeln!(out, "{id}\t{symbol}\t{decimals}\t{issuer}")
     })
     .await
-}
-
-/// In the order of the table `parties`.
-pub(crate) fn quota_columns(quotas: Quotas) -> [(&'static str, u64); 5] {
-    let Quotas { accounts, holdings, assets, bytes_per_day, instructions } = quotas;
-    [
-        ("max_accounts", accounts),
-        ("max_holdings", holdings),
-        ("max_assets", assets),
-        ("max_bytes_per_day", bytes_per_day),
-        ("max_instructions", instructions),
-    ]
-}
-
-pub(crate) fn role_name(role: Role) -> &'static str {
-    match role {
-        Role::Member => "member",
-        Role::Venue => "venue",
-        Role::Issuer => "issuer",
-    }
 }

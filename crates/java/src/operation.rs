@@ -22,8 +22,8 @@ use tokio::{
 use crate::{
     error::Error,
     events,
+    hex_text::Hex,
     objects::{self, Id},
-    request::Hex,
     signer::JavaSigner,
     views,
 };

@@ -5,14 +5,13 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyrun_client::{Client, Config, Failure, Observation, Observer, Signer, Verifier};
-use tallyrun_protocol::{
-    Envelope, Genesis, Height, PartyId, SecretKey, Signature, codec, development,
-};
+use tallyrun_protocol::{Genesis, Height, PartyId, SecretKey, Signature, codec, development};
 use tokio::sync::Mutex;
 
 use crate::{
     error::Error,
     events,
+    hex_text::Hex,
     objects::{self, Id},
     operation::Operation,
     pkcs11::{Location, TokenKey},
@@ -82,15 +81,6 @@ pub enum Request {
     Release {
         id: Id,
     },
-}
-
-#[derive(Deserialize)]
-pub struct Hex(#[serde(with = "hex")] Vec<u8>);
-
-impl Hex {
-    pub fn envelope(self) -> Result<Envelope, Error> {
-        Envelope::parse(self.0.into()).map_err(Error::invalid)
-    }
 }
 
 #[derive(Deserialize)]

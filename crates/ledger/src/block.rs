@@ -9,7 +9,8 @@ use tallyrun_protocol::{Digest, EnvelopeResult, Height, Notice, Outcome, Timesta
 use crate::changes::Done;
 use crate::holdings::{self, is_delivery};
 use crate::matching::{Matching, Request, Step};
-use crate::payment::{Failure, Group, is_payment};
+use crate::movement::Failure;
+use crate::payment::{Group, is_payment};
 use crate::swept::Swept;
 use crate::{Bill, Books, kept, mandate, upkeep};
 

@@ -3,8 +3,8 @@
 use tallyrun_protocol::{AccountId, Asset, AssetId, Motion, MotionId, Outcome, PartyId};
 
 use crate::mandate::Grant;
+use crate::movement::require;
 use crate::party::PartyRecord;
-use crate::payment::require;
 use crate::succession::Succession;
 use crate::{Books, Registry};
 

@@ -4,9 +4,9 @@ use tallyrun_protocol::{Decision, Motion, MotionId, Outcome, PublicKey, Timestam
 
 use crate::bytes::Meter;
 use crate::changes::{Changes, Done, next_id};
+use crate::movement::require;
 use crate::party::PartyRecord;
-use crate::payment::require;
-use crate::{Holder, MAX_IDS, Registry, succession};
+use crate::{Holder, MAX_IDS, Registry, reconfiguration};
 
 /// Opens a motion, or with `motion` adds to an open one. At the threshold, carries it out.
 pub(crate) fn approve(
@@ -70,7 +70,7 @@ fn check(registry: &Registry, decision: &Decision, now: Timestamp) -> Result<(),
     match *decision {
         Decision::AdmitParty { key, .. } => require(!registry.knows(&key.key), Outcome::KeyInUse),
         Decision::Reconfigure { ref change } => {
-            succession::reconfigured(registry, change, now).map(drop)
+            reconfiguration::reconfigured(registry, change, now).map(drop)
         }
         Decision::SetQuotas { party, .. }
         | Decision::Suspend { party }
@@ -94,7 +94,7 @@ fn carry_out(
             return Ok(Done::created(id));
         }
         Decision::Reconfigure { ref change } => {
-            let (succession, done) = succession::reconfigured(registry, change, now)?;
+            let (succession, done) = reconfiguration::reconfigured(registry, change, now)?;
             changes.set_succession(registry, succession);
             return Ok(done);
         }

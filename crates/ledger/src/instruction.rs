@@ -8,7 +8,7 @@ use tallyrun_executor::View;
 use tallyrun_protocol::{AssetId, Instruction, Outcome, PublicKey, Role, Side};
 
 use crate::matching::{Matching, Move, Request, Source, Step};
-use crate::payment::{Failure, debit, deliver, require};
+use crate::movement::{Failure, debit, deliver, require};
 use crate::{Balance, Books};
 
 /// Moves the balances. The instructions themselves are recorded when the whole block has run.
@@ -81,14 +81,6 @@ fn pending(
     books.standing(instruction.account).ok_or(Outcome::UnknownAccount)?;
     require(books.registry().has_asset(instruction.asset), Outcome::UnknownAsset)?;
     Ok(instruction)
-}
-
-/// The first term in which two instructions for one trade differ.
-pub(crate) fn compare(first: &Instruction, second: &Instruction) -> Result<(), Outcome> {
-    require(first.side != second.side, Outcome::MismatchSide)?;
-    require(first.asset == second.asset, Outcome::MismatchAsset)?;
-    require(first.quantity == second.quantity, Outcome::MismatchQuantity)?;
-    require(first.cash == second.cash, Outcome::MismatchCash)
 }
 
 fn settle<B: Books>(

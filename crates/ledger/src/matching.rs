@@ -12,8 +12,8 @@
 use tallyrun_executor::{Team, View};
 use tallyrun_protocol::{Cancellation, Instruction, Outcome, Timestamp, Transaction};
 
-use crate::payment::{Failure, require};
-use crate::{Balance, Books, Slot, TradeKey, instruction};
+use crate::movement::{Failure, require};
+use crate::{Balance, Books, Slot, TradeKey};
 
 /// The fewest steps that are worth handing to a thread.
 const LEAST_PIECE: usize = 256;
@@ -196,7 +196,7 @@ impl<'a> Matching<'a> {
                 // One that is past its validity is still kept only if many expired at once.
                 let can_match = first.member != own.member && self.now <= first.valid_until;
                 require(can_match, Outcome::DuplicateInstruction)?;
-                instruction::compare(first, own).map(|()| Move::Match(source, own))
+                compare(first, own).map(|()| Move::Match(source, own))
             }
             (Request::Instruct(_), Stage::Used) => Err(Outcome::DuplicateInstruction),
             (Request::Cancel(own), Stage::Pending(source))
@@ -232,4 +232,12 @@ fn stage_among_kept(books: &impl Books, key: &TradeKey) -> Stage {
         Some(slot) if books.kept(slot).is_pending => Stage::Pending(Source::Kept(slot)),
         Some(_) => Stage::Used,
     }
+}
+
+/// The first term in which two instructions for one trade differ.
+fn compare(first: &Instruction, second: &Instruction) -> Result<(), Outcome> {
+    require(first.side != second.side, Outcome::MismatchSide)?;
+    require(first.asset == second.asset, Outcome::MismatchAsset)?;
+    require(first.quantity == second.quantity, Outcome::MismatchQuantity)?;
+    require(first.cash == second.cash, Outcome::MismatchCash)
 }

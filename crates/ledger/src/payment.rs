@@ -4,11 +4,12 @@ use std::sync::OnceLock;
 
 use tallyrun_executor::View;
 use tallyrun_protocol::{
-    AccountId, AssetId, Content, Envelope, Outcome, PartyId, PublicKey, Transaction, record::HELD,
+    AccountId, AssetId, Content, Envelope, Outcome, PartyId, PublicKey, Transaction,
 };
 
 use crate::mandate::Leg;
 use crate::matching::Matching;
+use crate::movement::{Failure, debit, deliver, require};
 use crate::swept::Swept;
 use crate::{Balance, Books, Registry, Standing, instruction};
 
@@ -35,14 +36,6 @@ impl<'a> Group<'a> {
         let entries = &self.content.entries[self.start.into()..self.end.into()];
         (self.start..).zip(entries.iter().map(|entry| &entry.transaction))
     }
-}
-
-/// The first transaction of a group that could not settle, and why.
-#[derive(Clone, Copy)]
-pub(crate) struct Failure {
-    /// In the envelope.
-    pub position: u16,
-    pub outcome: Outcome,
 }
 
 pub(crate) fn is_payment(transaction: &Transaction) -> bool {
@@ -138,38 +131,6 @@ fn pay<B: Books, V: View<B, Failure>>(
     Ok(())
 }
 
-#[inline]
-pub(crate) fn debit<B: Books>(
-    view: &mut impl View<B, Failure>,
-    balance: Balance,
-    amount: u64,
-    position: u16,
-) {
-    let outcome = if u64::from(balance.asset() & !HELD) == AssetId::CASH.0 {
-        Outcome::InsufficientCash
-    } else {
-        Outcome::InsufficientSecurities
-    };
-    view.debit(balance, amount, Failure { position, outcome });
-}
-
-/// Credits an account, unless that would open a holding for which `payer` has no room.
-#[inline]
-pub(crate) fn deliver<B: Books>(
-    view: &mut impl View<B, Failure>,
-    payer: PartyId,
-    to: AccountId,
-    asset: AssetId,
-    amount: u64,
-) -> Result<(), Outcome> {
-    let balance = Balance::new(to, asset);
-    if view.store().registry().record(payer).holdings_full && asset != AssetId::CASH && amount > 0 {
-        require(view.read(balance) > 0, Outcome::HoldingsQuota)?;
-    }
-    view.credit(balance, amount);
-    Ok(())
-}
-
 /// Returns the member that sends.
 #[inline]
 fn check_transfer(
@@ -214,9 +175,4 @@ fn find(
     let sides = books.standing(from).zip(books.standing(to)).ok_or(Outcome::UnknownAccount)?;
     require(books.registry().has_asset(asset), Outcome::UnknownAsset)?;
     Ok(sides)
-}
-
-#[inline]
-pub(crate) fn require(condition: bool, otherwise: Outcome) -> Result<(), Outcome> {
-    if condition { Ok(()) } else { Err(otherwise) }
 }

@@ -13,8 +13,8 @@ use crate::MAX_ASSETS;
 use crate::assets::Assets;
 use crate::bytes::{self, Meter};
 use crate::mandate::Grant;
+use crate::movement::require;
 use crate::party::{Holder, PartyRecord};
-use crate::payment::require;
 use crate::succession::Succession;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -5,8 +5,9 @@ use tallyrun_protocol::{Asset, Outcome, PartyId, PublicKey, Role, Timestamp, Tra
 
 use crate::changes::{Changes, Done, next_id};
 use crate::mandate::Grant;
-use crate::payment::{Failure, Group, require};
-use crate::{Books, MAX_ASSETS, MAX_IDS, Registry, governance, succession};
+use crate::movement::{Failure, require};
+use crate::payment::Group;
+use crate::{Books, MAX_ASSETS, MAX_IDS, Registry, governance, reconfiguration};
 
 /// Runs a group that has upkeep in it, and returns what each of its transactions came to.
 pub(crate) fn run<B: Books>(
@@ -135,11 +136,11 @@ fn apply(
         }
         Transaction::ReplaceCredentials { validator, ref credentials } => {
             let (registry, new) = (books.registry_mut(), (validator, &**credentials));
-            succession::replace_credentials(registry, changes, new, signers, now)?;
+            reconfiguration::replace_credentials(registry, changes, new, signers, now)?;
         }
         Transaction::DeclareProtocol { validator, protocol } => {
             let registry = books.registry_mut();
-            succession::declare_protocol(registry, changes, (validator, protocol), signers)?;
+            reconfiguration::declare_protocol(registry, changes, (validator, protocol), signers)?;
         }
         Transaction::Withdraw { motion } => {
             return governance::withdraw(books.registry_mut(), changes, motion, signers);

@@ -12,8 +12,8 @@ use tallyrun_protocol::{Decision, Transaction};
 use super::row::Row;
 use crate::{
     Error,
+    cells::{quota_columns, role_name},
     database::{bigint, copy},
-    opening::{quota_columns, role_name},
 };
 
 #[derive(Default)]

@@ -9,17 +9,15 @@ use std::{
 use rand::RngExt;
 use tallyrun_consensus::{Bls, Config, Keyring, SignatureScheme};
 use tallyrun_protocol::{
-    Committee, Epoch, Genesis, Parameters, Timestamp, ValidatorId, ValidatorKeys, development,
+    Committee, Epoch, Genesis, Parameters, ValidatorId, ValidatorKeys, development,
 };
 
 use super::{
     Dice, ToyNotary,
     succession::{self, Succession},
+    time::START,
 };
 use crate::liars::Kind;
-
-/// The wall clock when a run begins.
-pub const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -131,7 +129,7 @@ impl fmt::Display for Cast {
 fn founders(validators: u16) -> Founders {
     static MADE: Mutex<BTreeMap<u16, Founders>> = Mutex::new(BTreeMap::new());
     let make = || {
-        let genesis = development::genesis(validators, 0, EPOCH);
+        let genesis = development::genesis(validators, 0, START);
         let keys = (0..validators).map(ValidatorId).map(development::validator_keys).collect();
         (Genesis { parties: vec![], mandates: vec![], assets: vec![], ..genesis }, keys)
     };

@@ -253,7 +253,7 @@ fn print_chain(world: &World) {
     for link in &world.chain.links {
         let (block, at) = (&link.block, link.at);
         let role = world.machines[block.author.index()].part.role;
-        let made = block.time.since(super::cast::EPOCH);
+        let made = block.time.since(super::time::START);
         println!(
             "{at:>6} commit of view {} made at {made} by {} {role:?}",
             block.view, block.author

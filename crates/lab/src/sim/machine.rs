@@ -8,10 +8,11 @@ use tallyrun_protocol::{Epoch, Epochs, Height, Timestamp, ValidatorId};
 
 use super::{
     Dice,
-    cast::{Cast, EPOCH, Part, Role},
+    cast::{Cast, Part, Role},
     chain::{Chain, Life},
     disk::{Disk, Image},
     executor::Tentative,
+    time::START,
 };
 use crate::liars::{Liar, Means};
 
@@ -97,7 +98,7 @@ impl Machine {
     pub fn clock(&mut self, ms: u64) -> Now {
         let (until, ahead_ms) = self.leap;
         let ahead_ms = if ms < until { ahead_ms } else { 0 };
-        let wall = Timestamp((EPOCH + ms + ahead_ms).0.saturating_add_signed(self.skew_ms));
+        let wall = Timestamp((START + ms + ahead_ms).0.saturating_add_signed(self.skew_ms));
         self.most_ahead_ms = self.most_ahead_ms.max(ahead_ms as i64 + self.skew_ms);
         Now { ms, wall }
     }

@@ -18,6 +18,7 @@ mod network;
 mod scheme;
 pub mod search;
 mod succession;
+mod time;
 mod timeline;
 mod violation;
 mod witness;

@@ -8,7 +8,7 @@ use tallyrun_protocol::{
     Timestamp, ValidatorId, ValidatorKeys,
 };
 
-use super::{Dice, cast::EPOCH};
+use super::{Dice, time::START};
 
 /// How many machines beyond the founders may get a seat.
 pub const NEWCOMERS: u16 = 3;
@@ -64,7 +64,7 @@ impl Succession {
             let next = Arc::new(committee.followed_by(next).expect("the keys are valid"));
             terms.push(Term {
                 committee: std::mem::replace(&mut committee, next),
-                due: EPOCH + due_ms,
+                due: START + due_ms,
             });
         }
         terms.push(Term { committee, due: Timestamp(u64::MAX) });

@@ -17,7 +17,7 @@ use tallyrun_protocol::{
     lane_limits::{EARNED_PER_BYTE, REFILL_MS, first_credit, most_credit},
 };
 
-use crate::{admission::ingress::Purpose, api::problem::retry};
+use crate::{admission::purpose::Purpose, api::problem::retry};
 
 /// In sixteenths of a lane's credit. All that a party can spend, also with its recovery key, stays
 /// below the whole.

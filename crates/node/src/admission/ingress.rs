@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     admission::{
         payers::payer_of,
+        purpose::Purpose,
         tickets::{Load, Pending, Ticket},
     },
     api::{
@@ -43,15 +44,6 @@ const BURST: Duration = Duration::from_secs(1);
 pub struct Ingress {
     shared: Arc<Shared>,
     queue: mpsc::Sender<Submission>,
-}
-
-/// Why this validator is to order an envelope.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
-    /// The client asked it to.
-    Submission,
-    /// It held the envelope as a standby, and the chain has left it out.
-    Rescue,
 }
 
 struct Submission {

@@ -6,6 +6,7 @@ pub mod ingress;
 pub mod lag;
 pub mod overload;
 pub mod payers;
+pub mod purpose;
 pub mod rescues;
 pub mod rules;
 pub mod tickets;

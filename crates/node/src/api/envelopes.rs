@@ -17,10 +17,7 @@ use super::{
     reply::{Format, Reply},
 };
 use crate::{
-    admission::{
-        ingress::{Ingress, Purpose},
-        tickets::Ticket,
-    },
+    admission::{ingress::Ingress, purpose::Purpose, tickets::Ticket},
     api::{
         address::Address,
         history::{self, Search},

@@ -11,7 +11,7 @@ use tallyrun_protocol::{Entry, Envelope, NEWEST_PROTOCOL, Timestamp, Transaction
 use tokio::time::sleep;
 
 use crate::{
-    admission::ingress::{Ingress, Purpose},
+    admission::{ingress::Ingress, purpose::Purpose},
     api::{address::Address, shared::Shared},
     runtime::clock,
 };

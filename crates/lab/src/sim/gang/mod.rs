@@ -20,10 +20,7 @@ use rand::{RngExt, SeedableRng};
 use tallyrun_consensus::{Message, Status};
 use tallyrun_protocol::{Block, Committee, ValidatorId, View, codec};
 
-use super::{
-    Dice,
-    cast::{Cast, EPOCH},
-};
+use super::{Dice, cast::Cast, time::START};
 use edit::Setting;
 pub use forger::view_of;
 use forger::{Keys, Memory};
@@ -230,7 +227,7 @@ impl Gang {
             sender: from,
             honest: &self.honest,
             view,
-            wall_ms: (EPOCH + now_ms).0,
+            wall_ms: (START + now_ms).0,
             blocks: &self.blocks,
             earlier: &self.latest[kind],
         };

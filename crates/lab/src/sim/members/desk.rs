@@ -216,7 +216,7 @@ impl Desk {
     }
 
     fn wall(&self, now_ms: u64) -> tallyrun_protocol::Timestamp {
-        cast::EPOCH + now_ms.saturating_add_signed(self.skew_ms)
+        crate::sim::time::START + now_ms.saturating_add_signed(self.skew_ms)
     }
 }
 

@@ -16,8 +16,8 @@ use self::desk::{Answer, Desk, Request};
 pub use self::waits::Waits;
 use super::{
     Dice,
-    cast::EPOCH,
     chain::Life,
+    time::START,
     violation::{Checked, require},
     world::World,
 };
@@ -216,7 +216,7 @@ impl Members {
         let Some(delivery) = &mut envelope.delivery else { return Ok(()) };
         match answer {
             Answer::Certified(height) => {
-                let ordered = world.chain.link(height).block.time.since(EPOCH);
+                let ordered = world.chain.link(height).block.time.since(START);
                 delivery.certified(roster, ordered, world.now);
                 envelope.finish(roster, End::Certified(world.now));
                 Ok(())

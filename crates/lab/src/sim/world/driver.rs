@@ -10,11 +10,11 @@ use tallyrun_protocol::{Block, Digest, Epoch, Timestamp, ValidatorId, codec};
 use super::{Due, World};
 use crate::sim::{
     audit::Signer,
-    cast::EPOCH,
     chain::Life,
     gang::Delivery,
     machine::Process,
     narrate,
+    time::START,
     violation::{Checked, require},
 };
 
@@ -317,7 +317,7 @@ impl World {
             require!(decoded.as_ref() == Ok(message), Contract, "{id} sends what does not decode");
         }
         let latest_wall =
-            Timestamp((EPOCH + self.now).0.saturating_add_signed(machine.most_ahead_ms));
+            Timestamp((START + self.now).0.saturating_add_signed(machine.most_ahead_ms));
         let latest_time = latest_wall + self.cast.genesis.parameters.max_skew_ms;
         let signer = Signer { id, epoch, disk: &machine.disk.synced, latest_time };
         self.audit.iter_mut().try_for_each(|audit| audit.sent(signer, message))

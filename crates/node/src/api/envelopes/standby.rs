@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Inquiry;
 use crate::{
-    admission::ingress::{Ingress, Purpose},
+    admission::{ingress::Ingress, purpose::Purpose},
     api::{history::Search, problem::retry},
     execution::certification::Place,
     runtime::clock,

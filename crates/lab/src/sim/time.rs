@@ -1,0 +1,6 @@
+//! Where simulated time begins.
+
+use tallyrun_protocol::Timestamp;
+
+/// The wall clock when a run begins.
+pub const START: Timestamp = Timestamp(1_800_000_000_000);
