@@ -21,7 +21,7 @@ use crate::{Error, database::bigint};
 /// `run` follows on from `height`, where the database should be.
 pub async fn write(
     connection: &mut Client,
-    shards: &mut Shards,
+    writers: &mut Shards,
     height: Height,
     run: Arc<[Kept]>,
 ) -> Result<(), Error> {
@@ -41,6 +41,6 @@ pub async fn write(
         upkeep.write(&sql).await?;
         instructions.write(&sql).await
     };
-    try_join(shards.advance(height, &run), small_tables).await?;
+    try_join(writers.write(reached, &run), small_tables).await?;
     Ok(sql.commit().await?)
 }

@@ -15,6 +15,7 @@ mod part;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
+use futures::future::try_join;
 use tallyrun_client::{Client, ReadError};
 use tallyrun_protocol::{CertifiedBlock, Epoch, Genesis, Height, PartyId};
 use tokio::{sync::mpsc, time::sleep};
@@ -25,10 +26,12 @@ use crate::{
 };
 pub use database::Database;
 
-/// A longer run shares more of its balance updates, and holds more in memory.
+/// A longer run has fewer round trips for each transaction, and holds more in memory.
 const BATCH_TRANSACTIONS: usize = 200_000;
 const BATCH_BLOCKS: usize = 10_000;
 const BLOCKS_AHEAD: usize = 256;
+/// How many runs may wait to be folded. A reader of balances adds up whatever is not.
+const RUNS_UNFOLDED: usize = 8;
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 
@@ -133,11 +136,27 @@ impl Export<'_> {
         connection: &mut tokio_postgres::Client,
         on_event: &mut impl FnMut(Event),
     ) -> Result<(), Error> {
-        let mut height = opening::resume(connection, self, on_event).await?;
+        let height = opening::resume(connection, self, on_event).await?;
         on_event(Event::Reached { height, transactions: 0 });
+        let mut folders = Shards::connect(&self.database).await?;
+        let (visible, unfolded) = mpsc::channel(RUNS_UNFOLDED);
+        let writing = self.write_from(height, connection, visible, on_event);
+        try_join(writing, folders.keep_folding(unfolded)).await.map(drop)
+    }
+
+    /// Writes the blocks after `height`, and sends each height that readers can see to `visible`.
+    async fn write_from(
+        &self,
+        mut height: Height,
+        connection: &mut tokio_postgres::Client,
+        visible: mpsc::Sender<Height>,
+        on_event: &mut impl FnMut(Event),
+    ) -> Result<(), Error> {
+        // Sending fails only after folding has, and that error ends this future too.
+        visible.send(height).await.ok();
         let verifier = self.client.verifier();
         let mut epoch = epochs::recall(connection, verifier).await?;
-        let mut shards = Shards::connect(&self.database).await?;
+        let mut writers = Shards::connect(&self.database).await?;
         let mut part = match self.member {
             Some(member) => Some(Part::load(connection, member).await?),
             None => None,
@@ -161,12 +180,13 @@ impl Export<'_> {
             };
             let run = Arc::from_iter(run.into_iter().map(select));
             epochs::remember(connection, verifier, &mut epoch).await?;
-            batch::write(connection, &mut shards, height, run.clone()).await?;
+            batch::write(connection, &mut writers, height, run.clone()).await?;
             height = height + run.len() as u64;
             let transactions = run.iter().map(|kept| kept.rows().count() as u64).sum();
             on_event(Event::Reached { height, transactions });
+            visible.send(height).await.ok();
         }
-        shards.fold(height).await
+        Ok(())
     }
 }
 

@@ -8,9 +8,9 @@
 
 use std::{fmt::Write, sync::Arc};
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use tallyrun_protocol::Height;
-use tokio::task::spawn_blocking;
+use tokio::{sync::mpsc::Receiver, task::spawn_blocking};
 use tokio_postgres::{Client, Transaction};
 
 use super::Kept;
@@ -33,42 +33,42 @@ const FOLD: &str = "
         RETURNING amount)
     SELECT count(*) > 0 FROM changed WHERE amount < 0";
 
-/// A connection for each shard of each task.
-pub struct Shards {
-    writers: Vec<Client>,
-    folders: Vec<Client>,
-}
+/// A connection for each shard of one task.
+pub struct Shards(Vec<Client>);
 
 impl Shards {
     pub async fn connect(database: &Database) -> Result<Self, Error> {
-        let some = || try_join_all((0..SHARDS).map(|_| database.connect()));
-        Ok(Self { writers: some().await?, folders: some().await? })
+        Ok(Self(try_join_all((0..SHARDS).map(|_| database.connect())).await?))
     }
 
-    /// Writes `run`, which follows `height`, and meanwhile folds all up to there.
-    pub async fn advance(&mut self, height: Height, run: &Arc<[Kept]>) -> Result<(), Error> {
-        let reached = height + run.len() as u64;
-        let writers = self.writers.iter_mut().zip(0..);
-        let writing = writers.map(|(client, shard)| write(client, shard, reached, run.clone()));
-        try_join(try_join_all(writing), fold_all(&mut self.folders, height)).await.map(drop)
+    /// Writes `run`, whose last block is at `reached`.
+    pub async fn write(&mut self, reached: Height, run: &Arc<[Kept]>) -> Result<(), Error> {
+        let shards = self.0.iter_mut().zip(0..);
+        let writing = shards.map(|(client, shard)| write(client, shard, reached, run.clone()));
+        try_join_all(writing).await.map(drop)
     }
 
-    /// Folds all up to `height`, which readers can see.
-    pub async fn fold(&mut self, height: Height) -> Result<(), Error> {
-        fold_all(&mut self.folders, height).await
+    /// Folds up to each height that readers can see, until no more come. All that have come
+    /// meanwhile are one step, so the further folding is behind, the fewer times it visits each page.
+    pub async fn keep_folding(&mut self, mut visible: Receiver<Height>) -> Result<(), Error> {
+        while let Some(mut height) = visible.recv().await {
+            while let Ok(later) = visible.try_recv() {
+                height = later;
+            }
+            let shards = self.0.iter_mut().zip(0..);
+            try_join_all(shards.map(|(client, shard)| fold(client, shard, height))).await?;
+        }
+        Ok(())
     }
 }
 
-async fn fold_all(folders: &mut [Client], to: Height) -> Result<(), Error> {
-    let fold = async |(connection, shard): (&mut Client, u32)| {
-        let Some((sql, from)) = claim(connection, "fold", shard, to).await? else { return Ok(()) };
-        let (shard, from, to) = (shard.cast_signed(), bigint(from.0), bigint(to.0));
-        if sql.query_one(FOLD, &[&shard, &from, &to]).await?.try_get(0)? {
-            return Err(Error::Overdrawn);
-        }
-        Ok(sql.commit().await?)
-    };
-    try_join_all(folders.iter_mut().zip(0..).map(fold)).await.map(drop)
+async fn fold(connection: &mut Client, shard: u32, to: Height) -> Result<(), Error> {
+    let Some((sql, from)) = claim(connection, "fold", shard, to).await? else { return Ok(()) };
+    let (shard, from, to) = (shard.cast_signed(), bigint(from.0), bigint(to.0));
+    if sql.query_one(FOLD, &[&shard, &from, &to]).await?.try_get(0)? {
+        return Err(Error::Overdrawn);
+    }
+    Ok(sql.commit().await?)
 }
 
 async fn write(
