@@ -41,7 +41,11 @@ impl Assets {
             serde_json::from_slice::<Vec<Asset>>(&body.ok()?).ok()
         };
         let committee = session.client.committee();
-        let answers = FuturesUnordered::from_iter((0..committee.size()).map(ask));
+        let listed = committee
+            .validators()
+            .map(|id| id.index())
+            .filter(|&place| place < session.network.validators.len());
+        let answers = FuturesUnordered::from_iter(listed.map(ask));
         let mut answers = answers.filter_map(std::future::ready);
         let (mut lists, mut assets) = (Vec::new(), session.genesis.assets.clone());
         while let Some(list) = answers.next().await {

@@ -19,7 +19,7 @@ pub struct Network {
     pub network: Digest,
     /// Relative to this file.
     pub genesis: PathBuf,
-    /// Those of the genesis in its order, and then any who have joined since.
+    /// In the order of their seats. The last to have joined may be missing.
     pub validators: Vec<Listing>,
 }
 

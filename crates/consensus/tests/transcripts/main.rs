@@ -1,6 +1,7 @@
 //! One validator on a stage, with the test playing the others. Signatures are real.
 
 mod clock;
+mod closing;
 mod election;
 mod endorsing;
 mod history;
