@@ -164,7 +164,7 @@ WEAKENINGS = {
          "(self.network, if WEAK { Epoch(0) } else { self.epoch() }, statement)"),
     ],
     "9: drop the envelopes that wait": [
-        ("steps/handover.rs", "if self.is_validator", "SAME && !WEAK"),
+        ("steps/handover.rs", "self.is_validator || will_vote", "!WEAK && (SAME)"),
     ],
     "10: begin every epoch afresh": [
         ("steps/handover.rs", "old.startup.answer_from()", "SAME.or(WEAK.then_some(tallyrun_protocol::Height(0)))"),
@@ -195,6 +195,8 @@ WEAKENINGS = {
 }
 
 
+# The simulator has not been seen to reach these, so a transcript must catch them.
+RARE = ["10: begin afresh although the start found a closing block"]
 # The rules of one who has never timed out, for the weakenings that overlook a timeout.
 UNTIMED = "impl Rules { fn untimed(&self) -> Self { Self { timed_out: View(0), ..self.clone() } } }"
 # A liar and a restart, and then a lost disk in place of the liar.
@@ -253,6 +255,10 @@ def main():
         failing = re.search(r"(\d+) failed", subprocess.run(tests, **how).stdout)[1]
         epochs = ["--epochs"] * name.startswith(("8", "9", "10"))
         found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim + epochs, **how).stdout, re.M)
+        # A seed that fails anyway has caught nothing.
+        unweakened = {**how, "env": {**build, "WEAKENED": "0"}}
+        passes = lambda seed: not subprocess.run([*sim[:3], seed, *sim[4:], *epochs], **unweakened).returncode
+        found = [failure for failure in found if passes(failure[0])]
         first = min(found, key=lambda failure: int(failure[0]), default=None)
         fork = None
         if any(file == "safety/rules.rs" for file, _, _ in WEAKENINGS[name]):
@@ -260,7 +266,7 @@ def main():
             outputs = ((bound, subprocess.run([*model, *bound.split()], **how).stdout) for bound in MODELS)
             forks = ((bound, re.search(r"steps: (.*) \(", output)) for bound, output in outputs)
             fork = next((f"`{bound}` breaks: {broken[1]}" for bound, broken in forks if broken), "no fork")
-        missed += first is None or name.startswith("7") and fork == "no fork"
+        missed += first is None and not (name in RARE and int(failing)) or name.startswith("7") and fork == "no fork"
         simulator = "seed %s: %s" % first if first else "missed"
         print(f"| {name} | {failing} | {simulator} | {fork or ''} |", flush=True)
     return missed > 0

@@ -218,7 +218,8 @@ impl Replica {
         }
         let root = self.setup.root_after(root);
         let epoch = root.epoch;
-        self.core.hand_over(self.setup.for_block(height), root);
+        let will_vote = self.epochs().latest().is_validator(self.setup.me);
+        self.core.hand_over(self.setup.for_block(height), root, will_vote);
         if let [change] = self.setup.epochs.changes_after(Epoch(epoch.0 - 1)) {
             self.core.let_leader_in(Message::Epochs(vec![change.clone()]));
         }

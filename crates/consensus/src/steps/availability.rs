@@ -128,7 +128,9 @@ impl Consensus {
         let (has_qc, signers) =
             (node.qc_certified().is_some(), node.qc().map(|it| &it.quorum.signers));
         let has_voted = |id, peer: &Peer| {
-            signers.map_or(has_qc || peer.voted.1 == block.id(), |signers| signers.contains(id))
+            // An observer may be catching up itself.
+            let may_have = has_qc && self.committee.is_validator(id);
+            signers.map_or(may_have || peer.voted.1 == block.id(), |signers| signers.contains(id))
                 || has_qc && peer.epoch > block.epoch
         };
         // The nearest may all be liars, so each request goes to twice as many as the last, until one

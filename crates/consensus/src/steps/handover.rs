@@ -44,8 +44,9 @@ impl Consensus {
     }
 
     /// Becomes the core of a later epoch, which goes on from `root`. Nothing that bears on a vote is
-    /// kept. Our waiting envelopes are, and what we have learnt about the peers and the clock.
-    pub(crate) fn hand_over(&mut self, setup: Setup, root: Block) {
+    /// kept. What we have learnt about the peers and the clock is, and so are our waiting envelopes,
+    /// unless we only observe and know of no later epoch in which we `will_vote` again.
+    pub(crate) fn hand_over(&mut self, setup: Setup, root: Block, will_vote: bool) {
         let recovered = Recovered {
             safety: self.startup.may_answer_probes().then(Safety::default),
             root: Some(root),
@@ -58,7 +59,7 @@ impl Consensus {
             self.startup = Startup::afresh(answer_from);
             self.rules.begin_afresh();
         }
-        if self.is_validator {
+        if self.is_validator || will_vote {
             old.author.into_envelopes().for_each(|envelope| self.author.submit(envelope));
         }
         self.outbox.follow(&old.outbox);

@@ -2,8 +2,10 @@
 //! too soon for that.
 
 use rand::{RngExt, seq::IndexedRandom};
+use tallyrun_protocol::SeatStatus;
 
 use super::{
+    episode::honest_with,
     faults::up_to_one_of,
     violation::{Checked, require},
     world::World,
@@ -14,7 +16,9 @@ const LONGEST_ABSENCE_MS: u64 = 120_000;
 pub const CATCH_UP_MS: u64 = 20_000;
 
 pub fn play(world: &mut World) -> Checked {
-    let honest = Vec::from_iter(world.honest().map(|machine| machine.life.machine));
+    let honest = Vec::from_iter(
+        honest_with(world, SeatStatus::Observing).map(|machine| machine.life.machine),
+    );
     let Some(&absent) = honest.choose(&mut world.dice) else { return Ok(()) };
     let (before_ms, missed) = (world.dice.random_range(0..3_000), world.dice.random_range(50..600));
     world.run_for(before_ms)?;

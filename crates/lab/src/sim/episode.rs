@@ -281,7 +281,7 @@ fn demand_last_epoch(world: &mut World) -> Checked {
 }
 
 /// The honest machines that have this status, or a better one, in the last epoch.
-fn honest_with(world: &World, status: SeatStatus) -> impl Iterator<Item = &Machine> {
+pub fn honest_with(world: &World, status: SeatStatus) -> impl Iterator<Item = &Machine> {
     let seats = &world.cast.succession.last().record().seats;
     let has_it = move |seat: &Seat| seat.status == status || seat.status == SeatStatus::Voting;
     world.honest().filter(move |it| seats.get(it.part.id.index()).is_some_and(has_it))
