@@ -44,11 +44,12 @@ The *first version* ended at commit 14c52b3. It was safe, but lost packets and l
 | [Filling in history](backfill.md) | History that a snapshot skipped is fetched afterwards, and verified by its hashes. |
 | [Restarts](restarts.md) | Replay skips certified signatures, and a validator takes envelopes before it may answer. |
 
-## Links and threads
+## Links, threads and upgrades
 
 | Page | The decision |
 |---|---|
 | [The links](links.md) | Live traffic goes as QUIC datagrams with parity, so that a lost packet costs no round trip. |
+| [Upgrades](upgrades.md) | Validators declare on the ledger what they support, and a cargo feature supplies the release to rehearse with. |
 | [Threads](validator-threads.md) | There are few threads, all with the same priority, and work crosses between them a block at a time. |
 
 ## Testing and measuring
