@@ -43,6 +43,10 @@ const DELIVERY_REPORTS: usize = 5;
 /// since. A link of 100 kB/s is back where it was in 2.2 s. The square keeps it gentle near the rate
 /// that was too much, and the root lets slow links gain on fast ones until they share evenly.
 const RECOVERY: f64 = 0.2;
+/// A machine on the way that pauses for a moment looks like a full path, and a link that was nearly
+/// idle then would take many seconds to recover. So the first slowdown in this long is taken back as
+/// soon as the path is clear. If the path really is full, a second follows, and that one stays.
+const ISOLATED: Duration = Duration::from_secs(10);
 
 pub(super) struct Rate {
     bytes_per_second: f64,
@@ -55,6 +59,8 @@ pub(super) struct Rate {
     deliveries: VecDeque<(Duration, u32)>,
     /// Packets sent before this say nothing about the present rate.
     slowed: Option<Instant>,
+    /// The rate before the last slowdown, if that is to be taken back.
+    former: Option<f64>,
     /// How long the path has been free of congestion since then.
     calm: Duration,
     /// The queue in the last report, if it was long.
@@ -78,6 +84,7 @@ impl Rate {
             pacer: TokenBucket::new(nanoseconds, BURST, now),
             deliveries: VecDeque::new(),
             slowed: None,
+            former: None,
             calm: Duration::ZERO,
             long_queue: None,
             queue_floor: None,
@@ -129,9 +136,14 @@ impl Rate {
             (Slowdown::Loss, LEAST_RATE)
         } else if feedback.marked > 0 {
             (Slowdown::Marks, LEAST_RATE)
-        } else if let Some(floor) = queue_floor.filter(|_| self.bytes_per_second > fair) {
+        } else if let Some(floor) = queue_floor
+            .filter(|_| self.delivered().min(self.bytes_per_second) > fair.max(LEAST_RATE))
+        {
             (Slowdown::Queue, floor.max(fair))
         } else {
+            if self.long_queue.is_none() && feedback.lost == 0 {
+                self.bytes_per_second = self.former.take().unwrap_or(self.bytes_per_second);
+            }
             // Never far beyond what was seen to get through, except back to the first rate.
             let free = self.first.max(2.0 * self.delivered());
             if !self.lost_heavily || feedback.lost == 0 {
@@ -142,6 +154,8 @@ impl Rate {
         self.calm = Duration::ZERO;
         let slower = (SLOWDOWN * self.delivered().min(self.bytes_per_second)).max(floor);
         (slower < self.bytes_per_second).then(|| {
+            let isolated = self.slowed.is_none_or(|last| now >= last + ISOLATED);
+            self.former = isolated.then_some(self.bytes_per_second);
             (self.bytes_per_second, self.slowed) = (slower, Some(now));
             (self.sample, self.long_queue) = ((0, 0), None);
             reason

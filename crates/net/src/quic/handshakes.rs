@@ -159,6 +159,11 @@ impl Handshakes {
         };
         let (peer, key) = match self.greeter.read(incoming.orig_dst_cid()).and_then(seated) {
             Ok(seat) => seat,
+            // A late packet of a handshake that we have dropped looks like this too.
+            Err(Refusal::Stranger) => {
+                endpoint.ignore(incoming);
+                return false;
+            }
             Err(reason) => {
                 self.warn(from, &reason, now);
                 let transmit = endpoint.refuse(incoming, &mut reply);

@@ -77,3 +77,16 @@ fn the_rate_comes_back_within_seconds_of_the_line() {
     world.work(8 * SECOND, 11_000);
     assert!((1..10).all(|id| world.link(SENDER, ValidatorId(id)).bytes_per_second > 300_000));
 }
+
+#[test]
+fn a_pause_on_the_way_costs_the_rate_only_for_a_moment() {
+    let mut world = World::connected(10, Conditions::default());
+    world.work(2 * SECOND, 10_000);
+    for queue in [40, 80, 120, 0] {
+        world.conditions.foreign_queue = queue * MS;
+        world.work(100 * MS, 10_000);
+    }
+    world.work(SECOND, 10_000);
+    let link = world.link(SENDER, PEER);
+    assert!(link.slowdowns[Slowdown::Queue as usize] == 1 && link.bytes_per_second > 10_000_000);
+}
