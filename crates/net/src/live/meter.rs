@@ -6,6 +6,7 @@
 //! difference from its own. The clocks need not agree: the queue is how far that difference lies
 //! above the least that it has recently been.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::datagram::Measures;
@@ -43,6 +44,8 @@ pub(super) struct Meter {
     heard: Option<(u32, Instant)>,
     /// The last report that we read, and its stamp.
     theirs: Option<(Measures, u32)>,
+    /// The stamps that the peer has yet to echo, each with how many packets we had sent before it.
+    unechoed: VecDeque<(u32, u32)>,
     /// The most that were ever missing. A packet that was only overtaken lowers the count again.
     most_missing: u32,
     /// The least transit in this period and the one before.
@@ -76,6 +79,7 @@ impl Meter {
             unreported: 0,
             heard: None,
             theirs: None,
+            unechoed: VecDeque::new(),
             most_missing: 0,
             base: [0; 2],
             base_since: now,
@@ -107,7 +111,11 @@ impl Meter {
         self.unreported
     }
 
-    pub fn count_sent(&mut self) {
+    pub fn count_sent(&mut self, now: Instant) {
+        let stamp = self.stamp(now);
+        if self.unechoed.back().is_none_or(|(last, _)| *last != stamp) {
+            self.unechoed.push_back((stamp, self.ours.sent));
+        }
         self.ours.sent = self.ours.sent.wrapping_add(1);
         self.unreported += 1;
     }
@@ -147,14 +155,15 @@ impl Meter {
         self.answered = self.answered.max(sent);
         let round_trip = age.saturating_sub(Duration::from_micros(report.held.into()));
 
+        let missing = self.missing(report);
         let (last, last_stamp) =
             self.theirs.replace((report.clone(), stamp)).unwrap_or_else(|| {
                 (self.round_trip, self.base) = (round_trip, [report.transit; 2]);
-                self.most_missing = report.missing;
+                self.most_missing = missing;
                 (report.clone(), stamp)
             });
         self.round_trip = (7 * self.round_trip + round_trip) / 8;
-        let lost = ahead(report.missing, self.most_missing).max(0) as u32;
+        let lost = ahead(missing, self.most_missing).max(0) as u32;
         self.most_missing = self.most_missing.wrapping_add(lost);
         self.local |= round_trip < LOCAL_ROUND_TRIP;
         self.lossy |= lost > 0;
@@ -167,6 +176,16 @@ impl Meter {
             lost,
             queueing: self.queueing(report.transit, arrived),
         })
+    }
+
+    /// The peer counts what is missing only when a report of ours arrives, and a full queue may drop
+    /// every one of those. But all that we sent before the stamp that it echoes should have arrived.
+    fn missing(&mut self, report: &Measures) -> u32 {
+        while self.unechoed.pop_front_if(|(stamp, _)| ahead(*stamp, report.echo) < 0).is_some() {}
+        let echoed = self.unechoed.front().filter(|(stamp, _)| *stamp == report.echo);
+        let by_echo =
+            echoed.map(|(_, before)| before.wrapping_add(1).wrapping_sub(report.received));
+        by_echo.filter(|&count| ahead(count, report.missing) > 0).unwrap_or(report.missing)
     }
 
     fn queueing(&mut self, transit: u32, now: Instant) -> Duration {

@@ -59,7 +59,7 @@ impl Channel {
 
     /// Counts a packet of the connection that we sent, whatever it carried.
     pub fn count_sent(&mut self, bytes: usize, now: Instant) {
-        self.meter.count_sent();
+        self.meter.count_sent(now);
         self.rate.charge(bytes, now);
     }
 

@@ -82,11 +82,11 @@ fn the_rate_comes_back_within_seconds_of_the_line() {
 fn a_pause_on_the_way_costs_the_rate_only_for_a_moment() {
     let mut world = World::connected(10, Conditions::default());
     world.work(2 * SECOND, 10_000);
-    for queue in [40, 80, 120, 0] {
+    for queue in [40, 60, 80, 100, 120, 0] {
         world.conditions.foreign_queue = queue * MS;
         world.work(100 * MS, 10_000);
     }
     world.work(SECOND, 10_000);
     let link = world.link(SENDER, PEER);
-    assert!(link.slowdowns[Slowdown::Queue as usize] == 1 && link.bytes_per_second > 10_000_000);
+    assert_eq!((link.slowdowns[Slowdown::Queue as usize], link.bytes_per_second), (1, 12_500_000));
 }
