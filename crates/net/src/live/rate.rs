@@ -132,6 +132,7 @@ impl Rate {
         }
         let (heavy_loss, queue_floor) = (self.judge_loss(feedback), self.judge_queue(feedback));
         let fair = self.fair_queue_bytes / feedback.queueing.max(LONG_QUEUE).as_secs_f64();
+        let is_isolated = self.slowed.is_none_or(|last| now >= last + ISOLATED);
         let (reason, floor) = if heavy_loss {
             (Slowdown::Loss, LEAST_RATE)
         } else if feedback.marked > 0 {
@@ -144,8 +145,12 @@ impl Rate {
             if self.long_queue.is_none() && feedback.lost == 0 {
                 self.bytes_per_second = self.former.take().unwrap_or(self.bytes_per_second);
             }
-            // Never far beyond what was seen to get through, except back to the first rate.
-            let free = self.first.max(2.0 * self.delivered());
+            // Never far beyond what was seen to get through, except back to the first rate once the
+            // path has long been clear. A rate that grew unused would overflow it in one burst.
+            let free = match is_isolated {
+                true => self.first.max(2.0 * self.delivered()),
+                false => fair.max(1.5 * self.delivered()),
+            };
             if !self.lost_heavily || feedback.lost == 0 {
                 self.speed_up(feedback.span, if self.long_queue.is_some() { fair } else { free });
             }
@@ -154,8 +159,7 @@ impl Rate {
         self.calm = Duration::ZERO;
         let slower = (SLOWDOWN * self.delivered().min(self.bytes_per_second)).max(floor);
         (slower < self.bytes_per_second).then(|| {
-            let isolated = self.slowed.is_none_or(|last| now >= last + ISOLATED);
-            self.former = isolated.then_some(self.bytes_per_second);
+            self.former = is_isolated.then_some(self.bytes_per_second);
             (self.bytes_per_second, self.slowed) = (slower, Some(now));
             (self.sample, self.long_queue) = ((0, 0), None);
             reason
