@@ -49,6 +49,7 @@ The *first version* ended at commit 14c52b3. It was safe, but lost packets and l
 | Page | The decision |
 |---|---|
 | [The links](links.md) | Live traffic goes as QUIC datagrams with parity, so that a lost packet costs no round trip. |
+| [The links' CPU](links-cpu.md) | All sockets are read together on a tick, and batches ride with votes. |
 | [Upgrades](upgrades.md) | Validators declare on the ledger what they support, and a cargo feature supplies the release to rehearse with. |
 | [Threads](validator-threads.md) | There are few threads, all with the same priority, and work crosses between them a block at a time. |
 

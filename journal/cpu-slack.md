@@ -37,7 +37,7 @@ multiscalar multiplication. A block had two views until it committed, and its si
 wait for the next block's. Each validator chose at random whether it began with an even or an odd block, so that they did not all compute at once.
 The tables call this *pairs*.
 
-*Stamps* is a [correction to the lab's injected delays](links.md), together with groups of up to 2,048 envelopes
+*Stamps* is a [correction to the lab's injected delays](links-cpu.md), together with groups of up to 2,048 envelopes
 instead of 1,024 and the spare buffer described below. No run was held for over 5.2 s.
 
 | Load | Variant | p99, ms | Blocks/s | Signatures, cores |

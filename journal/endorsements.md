@@ -28,7 +28,7 @@ Just after the kill, the p99 depends on which dead leaders are drawn, and it dif
 
 ## Why at once won
 
-Riding saves 23% of the writes, which at about [20 µs each](links.md) is 0.008 of a core. It costs 30 ms
+Riding saves 23% of the writes, which at about [20 µs each](links-cpu.md) is 0.008 of a core. It costs 30 ms
 of p99 in a healthy network, and 90 ms with a third dead, when the certificate needs the last survivor's
 signature. The wait is what we are measured by, so riding became only a setting for validators short of CPU.
 

@@ -1,84 +1,144 @@
-# Links: one task, its own poller, and a tick
+# Links that tolerate lost packets
 
-## The problem
+On a network that loses one packet in a thousand, TCP links made the worst member wait 1.9 s when all was well,
+and 12.5 s once a third of the validators had died. The answer is to send live traffic as QUIC datagrams, with
+parity and at a rate. A loss then costs 10 ms and no bandwidth. With 100 validators and that loss, the same two
+waits are now about 1.1 s and 1.6 s. One case is not solved: [all uplinks being too small at once](#a-full-uplink).
 
-To run 100 validators on one 32-core machine, the links of each may use about 0.05 of a core, for
-some 3,000 frames a second in each direction. A trial program had spent 16-38 us on each message over
-TCP and rustls, which alone is more than that. The bytes are not the cost. The writes and the
-wake-ups are.
+[The links' page](../docs/links.md) describes the design, and [an older entry](links-cpu.md) how their CPU was
+kept low. Every wait below is the worst member's p99 in milliseconds under the `market` workload, from one run
+unless it says otherwise.
 
-## How it is measured
+## The problem, and the wrong guess behind it
 
-    cargo run --release -p tallyrun-net --example mesh -- --seconds 5 [options]
+We chose TCP with CUBIC from measurements on a network that lost nothing. There CUBIC's round trips were
+shorter than BBR's, and QUIC cost twice the CPU. Then we ran 14c52b3 on 100 machines with packets of 1,500 bytes:
 
-starts 100 processes with `continents` delays. Each broadcasts 11 urgent frames of 200 B and 20 lazy
-ones of 1,000 B a second, and so receives 3,070. The figures are means over the processes, as the
-median (and range) of six runs on an otherwise idle 32-core EPYC virtual machine, at e231ec1.
-"Added" is what a vote took beyond the injected delay; 10 ms of it is the jitter's median.
-
-| | Cores | us a frame | Writes/s | Wake-ups/s | Added, p50 / p99 ms |
-|---|---|---|---|---|---|
-| Wake for each arrival (`--read-interval-ms 0`) | 0.098 (0.088-0.116) | 32 | 1,300 | 1,160 | 12.9 / 22.7 |
-| No lazy frames (`--lazy-ms 0`) | 0.084 (0.080-0.095) | 27 | 3,040 | 330 | 14.5 / 25.2 |
-| **As shipped: a 2 ms tick, lazy frames** | **0.048 (0.046-0.055)** | **16** | **1,270** | **345** | **14.6 / 24.9** |
-
-## Decisions
-
-**Read on a tick.** One task owns every socket, in a poller that the runtime does not watch, and
-looks at it every few milliseconds. That halves the CPU and adds 1.7 ms to a hop of 50-200 ms. On a
-busier Xeon, ticks of 0, 1, 3 and 6 ms took 0.081, 0.041, 0.035 and 0.036 cores and added 12.8, 13.4,
-15.3 and 18.2 ms (one run each), so little is left to gain past 2 ms. Networks of under 48 validators
-have few messages and may be on a LAN, so they wake for each arrival. Both ways remain, as a setting.
-
-**Let batches ride with votes.** That removes 58% of the writes. The price is up to 80 ms for a batch
-when no vote comes along; `lazy_ms` sets it.
-
-**Inject delays at the receiver.** A sender that held frames back could merge 50 ms of them into one
-write for free, and a development network would look cheaper than a real one. Held at the receiver,
-they are written exactly as in production. Reading on a tick only ever makes them later.
-
-**Count a delay from the kernel's stamp.** At first it counted from the read. A frame then waited for two
-ticks, one to be read and one to be let go, where a real network has one. Now `SO_TIMESTAMP` says when
-it came, and it is still never early. **This corrects the imitation, and makes no real network
-faster.** With half delays it gave [0.2 to 0.4 more blocks a second](cpu-slack.md). The table above is
-from before.
-
-**One connection a pair, with fragments.** A connection for each urgency would keep a lost bulk packet
-from holding up a vote, but it would triple the handshakes and heartbeats, and a batch could not share
-a vote's write. This was reasoned, not built. QUIC was not tried again, as the trial program found it
-twice as dear for each message.
-
-## The handshake that melted
-
-The redial loop was designed against a storm: TCP attempts overlap, but only one gets a handshake,
-and a handshake that times out doubles the next one's time. It was not enough. On a machine that had
-about 7 cores to spare, 300 processes did not finish their 44,850 handshakes in 60 s.
-
-I guessed at the kernel's search for free ports, or at accepting one connection for each turn of the
-event loop. A profile showed two thirds of the time in P-384: it is first in the list of rustls's
-`ring` provider, where I had assumed X25519. With X25519 alone, on the same busy machine, the 300 were
-linked in 4.9 s.
-
-## Healing
-
-    unshare --net --map-root-user crates/net/examples/partition.sh 20 target/release/examples/mesh
-
-drops every packet for 20 s, so that all links are lost and come back at once. The time is from the
-end of the partition until the last pair hears each other again. It includes 0.8 s for the injected
-round trips of the farthest handshake.
-
-These ran on a 32-core Xeon that other work kept at a load of 15 to 200, so they are pessimistic.
-
-| Validators | Partition | Frames/s each | Healed after, each run |
+| | No loss | 0.1% lost | 0.1% lost, BBR |
 |---|---|---|---|
-| 100 | 20 s | 3,070 | 1.2 s (still with P-384), 1.8 s |
-| 100 | 2 s | 3,070 | 2.4 s (still with P-384), 2.1 s |
-| 300 (`--votes 2 --batches 1`) | 5 s | 900 | 3.0 s |
-| 300 (`--batches 5`) | 8 s | 4,790 | 10.4 s, 11.4 s |
+| Healthy | 1,320 to 1,352 | 1,880; 1,912 | 1,936 |
+| From 10 s after 33 are killed | 1,720 | 12,480 | 4,128 |
+| One member sends 70% | 1,800 | 8,448 | |
+| 200,000 tx/s | | 6,496 | |
 
-The last row asks for more CPU than there was: its traffic alone takes 23 cores. It heals, but slowly,
-and 1-4% of the links are lost a second time.
+There are two causes. TCP halves its window at each loss, which holds a far link to a few hundred kilobytes a
+second. And it repairs a loss by sending again, which holds up that link's votes for a round trip. BBR cures
+the first and not the second.
 
-At 100 validators the short partition is the worst case: the links are only given up after 3 s of silence, and until
-then they wait for TCP's next retransmission. A shorter limit would heal sooner, but a validator that
-is starved of CPU for a moment would lose all its links, and then have handshakes to do as well.
+## The fault on one machine
+
+Before the links changed, [the emulator](../docs/lab.md#the-emulator-of-packets) had to show the same fault. It
+does, with the TCP links of 6e8db80:
+
+| | Separate machines, 14c52b3 | The emulator, 6e8db80 |
+|---|---|---|
+| 10 validators, 40,000 tx/s, no loss | 4,352, all from the first 8 s | 5,728; each second is under 2,000 from the ninth on |
+| The same with 0.1% lost | a collapse, with a p50 of 27 s (three lied) | 21,632, and still rising after 20 s |
+| A third killed, 0.1% lost: the longest gap between commits | 5,759 (100 validators) | 3,750 (16 validators) |
+
+## Datagrams against several TCP connections
+
+The cheaper design keeps TCP, opens eight connections for each link, and sends every write on two of them
+([`experiments/stripes`](../experiments/stripes)). A model had it equal to datagrams, so we built both. All three
+columns have the protocol of 9cf7fe2, and none was built with LTO.
+
+| `tallyrun-lab run` | One connection | Eight, two copies | Datagrams |
+|---|---|---|---|
+| `regional --validators 40 --loss 0` | | | 1,144 |
+| `regional --validators 40 --loss 0.1` | 1,488 | 1,064 | 1,056 |
+| `regional --validators 40 --loss 1` | | 1,472 | 1,072 |
+| `regional --validators 10 --loss 0.1` | 30,208 | 1,672 | 1,368 |
+| `regional --validators 10 --loss 1` | | a collapse, with a p50 of 10,048 | 1,248 |
+| `crash-third --rate 10000 --loss 0.1`, from 10 s after | 1,928 | 1,568 | 1,424 |
+| Cores of the ordering thread, 40 validators, 0.1% | 0.114 | 0.151 | 0.172 |
+| Packets of all programs in that run, in millions | 2.1 | 3.8 | 2.4 |
+
+The runs of 40 validators lasted 15 s, on a 32-core Xeon on which other work kept about six cores busy. The
+others lasted 20 or 32 s, each on an 8-core EPYC that was nearly full. On the Xeon, the datagrams' run of 10
+validators gave 1,040 while it was fairly quiet, and 1,840 while it was overloaded.
+
+The model was right where links carry little and lose little. Elsewhere eight windows only move the collapse
+further away, so we chose datagrams. They cost half as much CPU again as one connection.
+
+## On separate machines
+
+These machines were in five sites with the `continents` delays, and lost 0.1% of packets of 1,500 bytes. They
+were joined by tunnels that use their cores. The builds had LTO and the `commonware` feature, there were 25M
+accounts, and each run lasted 12 to 44 s from a cold start.
+
+| | 10 validators on 10 machines of 4 cores | 100 validators on 20 machines of 8 cores, fffd94e |
+|---|---|---|
+| 40,000 tx/s | 1,064 | 1,128 |
+| One member sends 70% | 1,080 | 1,136 |
+| From 10 s after a third are killed | 1,608 | 2,000; 1,576 |
+| The worst second of that crash (p99 of all) | 2,368 | 2,704; 2,112 |
+| A third lie, of all kinds | | 2,864 |
+| 200,000 tx/s | 1,032 | |
+| 400,000 tx/s | | 1,256 |
+| 700,000 tx/s | | a collapse: 30,592 |
+| 1,000,000 tx/s | 1,424 | |
+
+On the right, five validators shared a machine, and so had no delay between them. At 700,000 tx/s each machine
+had to send about 700 Mbit/s, which is more than such a tunnel is said to carry. The
+collapse was that of [a full uplink](#a-full-uplink).
+
+One of 100 validators sends 3,700 packets and 3.6 MB a second at 40,000 tx/s, and 9,100 packets and 10.9 MB at
+400,000. Its ordering thread takes 0.15 and 0.22 cores. At the lower rate it repaired 1.3 losses a second by
+parity, and had to ask again once in four minutes.
+
+## What the rate controller got wrong
+
+**A threshold of 8% for heavy loss.** At 2%, a path that loses 5% at random is taken for full, and its link
+slows until frames go stale. Raising the threshold cures that, but in the simulation of a shallow queue 44% of
+the packets then overflowed. We kept 2%. Such a path is broken, and the protocol works around one slow link.
+
+**Counting losses by reports.** The receiver learnt what was missing from the sender's reports. A report rides
+at the end of a burst, which is exactly what a full queue drops, so the fuller the path was, the cleaner it
+looked. The sender now works the count out from the stamp that the receiver echoes. In the simulation that took
+the overflow from 38% to 7%.
+
+**Believing every queue.** On real machines some host pauses for a tenth of a second now and then, above all
+when validators start or are killed. A link that was nearly idle then slowed to four fifths of what it had
+delivered, which was 16 kB/s, and took many seconds to return. The first slowdown in ten seconds is now taken
+back as soon as the path is clear.
+
+**Never growing while a queue stands.** A TCP flow keeps a queue up for ever, so a link that had once slowed
+stayed slow. A validator's links may now always keep 48 kB in a queue.
+
+## A full uplink
+
+In `narrow-one-uplink`, one of ten validators has its line cut to 8 Mbit/s, which is under half of what it
+sends, and a TCP flow shares it. The validator refuses, its members go elsewhere, and every transaction is
+certified. In seven runs the flow got 0.31 to 0.52 of its fair share, and the worst member's p99 was 2,352 to
+3,184. While an unused rate could still grow, the flow got 0.19 to 0.83 in nine runs, because each new burst
+overflowed the queue.
+
+In `narrow-uplink` all ten lines are cut at once, and the members' own connections share them. **That scenario
+misses its expectations at full size.** At first nothing committed for 31 s, and the flow got 0.01 of its share.
+The members were the cause: each refused envelope was sent again to every validator after every pause, with
+three copies for standbys. A client now gives a swamped validator one envelope at a time, and a validator whose
+uplink was lately full is no standby. Since then submissions are refused explicitly and the flow gets 0.16 to
+0.30, but the longest gap between commits is still 20 s, and some envelopes expire. If the members have lines of
+their own, the gap is 6 to 13 s and the flow gets 0.22 to 0.36.
+
+What remains is in ordering. The batches taken in the second before the links notice are missing at most voters.
+Each voter asks the author, the leader and up to f+1 others, for whole ranges. Those answers took three to four
+times the missing bytes, and views failed with `missing_batches` until they had drained. A validator now gives no
+answer on a link that is a quarter of a second behind. Four further ideas gained nothing that we could tell from
+noise, and are not in the code:
+
+| Idea (members on lines of their own) | Longest gap, ms | Without it |
+|---|---|---|
+| Acknowledge a lane in which there is a known gap | 9,970 | 12,704 |
+| Admit only 40 ms of backlog under strain, not 200 | 6,257 | 6,632 |
+| Keep batches for 10 s on a slow link, not 1.5 | 10,141 | 6,257 |
+| On a link that has slowed, answer only for our own lane | 12,847 | 11,904 |
+
+The next thing to try is for the asker to name single batches, and to ask one peer at a time while its links
+are slow.
+
+## No parity on a local path
+
+Protection nearly doubles the packets of small writes. On loopback, where 100 validators must share 32 cores,
+it buys nothing. So a path with a round trip under 3 ms gets none until it has lost a packet. This makes a
+development network cheaper than a real one. `--loss 0` gives the true cost.

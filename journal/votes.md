@@ -51,7 +51,7 @@ half of the run. Writes are packets from each validator. A figure without slashe
 Collecting saves 28% of the writes, and not the order of magnitude that counting votes suggests. Every
 validator still sends its batches and endorsements to every other, and batches that shared a write with a vote
 now need writes of their own. Letting [endorsements share writes](endorsements.md) (`--lazy-endorsements`) takes it only from 1,255 to 1,075 writes a second (100
-validators, seed 0). At about [20 µs a write](links.md), the saving at 300 validators is 0.03 of a core.
+validators, seed 0). At about [20 µs a write](links-cpu.md), the saving at 300 validators is 0.03 of a core.
 
 For that it adds 340 ms to the healthy p99 at 300, and with a third dead it stays above 2 s. It could
 win only where validators are so short of CPU that the simulator's premise fails.
