@@ -20,9 +20,9 @@ use tallyrun_consensus::{
     Setup, SignatureScheme,
 };
 use tallyrun_fuzz::{Edit, edited};
-use tallyrun_protocol::{Epoch, 
-    Batch, BatchBody, Block, Checkpoint, CommittedBlock, Committee, Genesis, Height, Qc, SecretKey,
-    Statement, ValidatorId, View, codec, development,
+use tallyrun_protocol::{
+    Batch, BatchBody, Block, Checkpoint, CommittedBlock, Committee, Epoch, Genesis, Height, Qc,
+    SecretKey, Statement, ValidatorId, View, codec, development,
 };
 
 use scheme::ToyNotary;
@@ -87,7 +87,10 @@ fuzz_target!(|lies: Vec<Lie>| {
                     Action::Append(Record::Evidence(proof)) => assert_eq!(proof.culprit(), LIAR),
                     Action::Send { to, message, .. } => {
                         to.into_iter().for_each(|to| {
-                            send(to, Event::Message { from, epoch: Epoch(0), message: message.clone() })
+                            send(
+                                to,
+                                Event::Message { from, epoch: Epoch(0), message: message.clone() },
+                            )
                         });
                         overheard.push(message);
                     }
@@ -166,7 +169,16 @@ impl Chain {
             None => self.0.push(commit),
         }
         let (results_root, state_root, previous) = (block, block, block);
-        Checkpoint { height, block, time, work, results_root, state_root, previous, ..Checkpoint::default() }
+        Checkpoint {
+            height,
+            block,
+            time,
+            work,
+            results_root,
+            state_root,
+            previous,
+            ..Checkpoint::default()
+        }
     }
 }
 

@@ -11,9 +11,10 @@ use std::{
 use libfuzzer_sys::fuzz_target;
 use tallyrun_consensus::{Record, Safety};
 use tallyrun_fuzz::{Edit, edited};
-use tallyrun_protocol::{Epoch, 
+use tallyrun_protocol::{
     Batch, BatchBody, Block, BlockBody, BlockResults, Checkpoint, CommittedBlock, Committee,
-    Digest, EnvelopeResult, Outcome, Signature, Timestamp, ValidatorId, validity::genesis_block,
+    Digest, EnvelopeResult, Epoch, Outcome, Signature, Timestamp, ValidatorId,
+    validity::genesis_block,
 };
 use tallyrun_store::{Config, Lookup, Store};
 
@@ -38,7 +39,8 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let (mut store, _) = Store::open(folder.path(), CONFIG).unwrap();
     for nth in 0..12 {
         let (lane, parent, signature) = (ValidatorId(0), block.cut[0], Signature([0; 64]));
-        let batch = Batch::new(BatchBody { epoch: Epoch(0),
+        let batch = Batch::new(BatchBody {
+            epoch: Epoch(0),
             lane,
             parent,
             envelopes: vec![vec![nth; 200].into()],
@@ -67,10 +69,17 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
             work: 0,
             results_root: id,
             state_root: id,
-            previous: parent, ..Checkpoint::default() };
+            previous: parent,
+            ..Checkpoint::default()
+        };
         let outcomes = vec![Outcome::Settled];
-        let envelopes =
-            vec![EnvelopeResult { envelope: id, first_index: 0, outcomes, created: vec![], swept: vec![] }];
+        let envelopes = vec![EnvelopeResult {
+            envelope: id,
+            first_index: 0,
+            outcomes,
+            created: vec![],
+            swept: vec![],
+        }];
         let results = BlockResults { envelopes, notices: Vec::new() };
         store.results().append(&checkpoint, &results).unwrap();
         store.disk().sync().and_then(|()| store.results().sync()).unwrap();

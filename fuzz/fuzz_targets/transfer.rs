@@ -11,9 +11,9 @@ use tallyrun_node::{
     PeerMessage,
     snapshot_message::{PIECE_BYTES, Piece, PieceId, Reply, Request},
 };
-use tallyrun_protocol::{Epochs, 
-    Aggregate, Checkpoint, CheckpointProof, Committee, Height, StateCertificate, bls, development,
-    validity::genesis_block,
+use tallyrun_protocol::{
+    Aggregate, Checkpoint, CheckpointProof, Committee, Epochs, Height, StateCertificate, bls,
+    development, validity::genesis_block,
 };
 use tallyrun_state::{Seal, SnapshotFile, State};
 use tempfile::NamedTempFile;
@@ -29,7 +29,7 @@ struct Truth {
 
 static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let genesis = tallyrun_fuzz::genesis(4);
-    let epochs = Epochs::new(&genesis).unwrap();
+    let epochs = Epochs::new(tallyrun_protocol::Committee::new(&genesis).unwrap().into());
     let committee = epochs.latest().clone();
     let mut state = State::genesis(&genesis, None).unwrap();
     let chunks = state.snapshot().unwrap().into_chunks().collect();
