@@ -19,10 +19,11 @@ use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use tokio::net::TcpSocket;
 
-/// Below the ports that most systems hand to outgoing connections.
-const PORTS: Range<u16> = 10_000..32_000;
+/// Below the ports that most systems hand to outgoing connections, and above 10080, the highest at
+/// which browsers refuse to open a console.
+const PORTS: Range<u16> = 10_096..32_000;
 const BLOCK: usize = 16;
-const FIRST_LOCK: u16 = 8_500;
+const FIRST_LOCK: u16 = 8_506;
 
 static CLAIMS: Mutex<Vec<Claim>> = Mutex::new(Vec::new());
 
