@@ -1,10 +1,12 @@
 # The journal
 
-The [documents](../README.md#read-on) say how Tallyrun works. The journal says why. Each page takes one decision, and gives the problem, the options with their
-numbers, what failed, and our wrong guesses. A page is not rewritten when the code moves on. It says at its top if what it describes is gone, and what took its place.
-The code of the options that lost is under [`experiments/`](../experiments).
+The [documents](../README.md#read-on) say how Tallyrun works. The journal says why. Each page takes one decision, and
+gives the problem, the options with their numbers, what failed, and our wrong guesses. A page is not rewritten when the
+code moves on. It says at its top if what it describes is gone, and what took its place. The code of the options that
+lost is under [`experiments/`](../experiments).
 
-The *first version* ended at commit 14c52b3. It was safe, but lost packets and liars who had read its code could stall it, so many of its mechanisms have been replaced.
+The *first version* ended at commit 14c52b3. It was safe, but lost packets and liars who had read its code could stall
+it, so many of its mechanisms have been replaced.
 
 ## Ordering
 
@@ -78,12 +80,15 @@ The *first version* ended at commit 14c52b3. It was safe, but lost packets and l
 
 ## How to read a page
 
-[The glossary](../docs/glossary.md) defines the terms. Several figures in one cell, separated by semicolons or slashes, are separate runs of the same thing. Bold marks
-the row that was chosen, or a figure that missed its aim. A name such as `crash-third` is a file in [`scenarios/`](../scenarios), which `tallyrun-lab run` plays with real processes. A
-*forecast* is the same ordering code in simulated time, with processors that cost nothing. P1 to P8 are [the promises](../docs/promises.md).
+[The glossary](../docs/glossary.md) defines the terms. Several figures in one cell, separated by semicolons or slashes,
+are separate runs of the same thing. Bold marks the row that was chosen, or a figure that missed its aim. A name such as
+`crash-third` is a file in [`scenarios/`](../scenarios), which `tallyrun-lab run` plays with real processes. A
+*forecast* is the same ordering code in simulated time, with processors that cost nothing. P1 to P9 are [the
+promises](../docs/promises.md).
 
-Two kinds of machine recur, both virtual and with 32 cores. The **Xeon** has AVX-512 IFMA, with which the first version checked signatures three times as fast, and it was often busy
-with other work. The **EPYC** lacks IFMA and ran nothing else, but its host had other tenants. *Held* is how many seconds its cores waited for the host during a run.
+Two kinds of machine recur, both virtual and with 32 cores. The **Xeon** has AVX-512 IFMA, with which the first version
+checked signatures three times as fast, and it was often busy with other work. The **EPYC** lacks IFMA and ran nothing
+else, but its host had other tenants. *Held* is how many seconds its cores waited for the host during a run.
 
 ## Words of the first version
 

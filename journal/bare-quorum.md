@@ -1,14 +1,16 @@
 # When exactly a quorum is left
 
-**The problem.** With 33 of 100 validators killed, each on a machine of its own, the worst member's p99 from 10 s later was 2,144,
-1,880 and then 3,264 ms in three runs. The limit is 2,000. Most seconds were under 1,700 ms, and a few bad ones decided each run.
+**The problem.** With 33 of 100 validators killed, each on a machine of its own, the worst member's p99 from 10 s later
+was 2,144, 1,880 and then 3,264 ms in three runs. The limit is 2,000. Most seconds were under 1,700 ms, and a few bad
+ones decided each run.
 
-**The answer.** There were three causes. A lost packet held up a vote that the quorum needed. Any wait for a batch made leaders
-*cautious*, which meant that they ordered in every lane only what the voters had acknowledged. And leaders ordered batches that the
-dead had half sent. We mended the last two, and got 1,752 ms.
+**The answer.** There were three causes. A lost packet held up a vote that the quorum needed. Any wait for a batch made
+leaders *cautious*, which meant that they ordered in every lane only what the voters had acknowledged. And leaders
+ordered batches that the dead had half sent. We mended the last two, and got 1,752 ms.
 
-**Since then,** caution is gone, and [each lane is judged by itself](liveness.md#what-was-deleted). A silent author's lane still waits for
-acknowledgements, as decided here. TCP is gone too, and [the links](../docs/links.md) now repair a lost packet without a round trip.
+**Since then,** caution is gone, and [each lane is judged by itself](liveness.md#what-was-deleted). A silent author's
+lane still waits for acknowledgements, as decided here. TCP is gone too, and [the links](../docs/links.md) now repair a
+lost packet without a round trip.
 
 ## What happened in the worst run
 
@@ -23,26 +25,27 @@ We checked this on ten machines with 20 validators, six of them killed, by dropp
 for 0.2 s. That gave the same pattern, and a p99 of about 2,000 ms for two seconds. Losing 30% for one second gave
 3,100 to 3,900 ms. We did not record lost packets in the original run, so the match is our evidence, and not a proof.
 
-Our second wrong guess was TCP's congestion window, which counts packets, and ours are many and small. But on the longest links it stood at
-20 to 40 packets with 5 to 17 in flight, and nothing was ever waiting to be sent.
+Our second wrong guess was TCP's congestion window, which counts packets, and ours are many and small. But on the
+longest links it stood at 20 to 40 packets with 5 to 17 in flight, and nothing was ever waiting to be sent.
 
-We concluded that this part could not be mended: a QC needs every one of the 67, so whatever delays one of them delays all. But it
-was only the second stall of those seconds, and [we misread the first](#what-started-it).
+We concluded that this part could not be mended: a QC needs every one of the 67, so whatever delays one of them delays
+all. But it was only the second stall of those seconds, and [we misread the first](#what-started-it).
 
 ## What made it worse
 
-A voter that had to wait for a batch *accused* its author. Unless a quorum of voters accused nobody, leaders [grew cautious](withholding.md).
-With 67 alive, one accuser was enough, and caution was at its dearest, because a batch was ordered only once the last of the
-67 had acknowledged it. That added some 400 ms, for a time that doubled with each incident. The other two runs also had
-spells of several seconds that were slower by just that much.
+A voter that had to wait for a batch *accused* its author. Unless a quorum of voters accused nobody, leaders [grew
+cautious](withholding.md). With 67 alive, one accuser was enough, and caution was at its dearest, because a batch was
+ordered only once the last of the 67 had acknowledged it. That added some 400 ms, for a time that doubled with each
+incident. The other two runs also had spells of several seconds that were slower by just that much.
 
-And it bought nothing. Caution guards against liars who withhold batches, but when f validators are silent, all that may be faulty
-are accounted for. So we let an accusation touch only the silent authors' lanes in that case. A withholder that stopped voting was among
-them, and one that voted again brought back caution for all.
+And it bought nothing. Caution guards against liars who withhold batches, but when f validators are silent, all that may
+be faulty are accounted for. So we let an accusation touch only the silent authors' lanes in that case. A withholder
+that stopped voting was among them, and one that voted again brought back caution for all.
 
 The table shows `tallyrun-lab host scenarios/quayline-crash.toml --accounts 1000000 --rate 8000 --seconds 70 --set
-consensus.batch_period_ms=50`, with 30 validators on ten machines of 2 cores, and **one packet in a thousand lost**.
-The old commit and the new took turns, twice each. The new code also [proposes earlier](block-rate.md), but not once nine are dead.
+consensus.batch_period_ms=50`, with 30 validators on ten machines of 2 cores, and **one packet in a thousand lost**. The
+old commit and the new took turns, twice each. The new code also [proposes earlier](block-rate.md), but not once nine
+are dead.
 
 | Commit | Worst member's p99 before the crash, ms | From 10 s after it, ms |
 |---|---|---|
@@ -51,24 +54,26 @@ The old commit and the new took turns, twice each. The new code also [proposes e
 
 ## What started it
 
-With that change, one run at full size gave 1,840 ms and the next 2,024. The second had a single gap of 685 ms between two
-commits, 12.5 s after the crash, and no timeout. The worst run had begun with a gap of 705 ms, 12.1 s after its crash. Lost
-packets would not come at the same moment twice.
+With that change, one run at full size gave 1,840 ms and the next 2,024. The second had a single gap of 685 ms between
+two commits, 12.5 s after the crash, and no timeout. The worst run had begun with a gap of 705 ms, 12.1 s after its
+crash. Lost packets would not come at the same moment twice.
 
-Both gaps are as long as a round of votes, plus the 100 ms that a voter waited before it asked for a batch, plus a long round trip. So everybody
-was fetching a batch. An author sends a batch to the coming leaders at once and to the others later, so one that is killed leaves its last batch with a few. The
-caution just after the crash kept these batches out of blocks. Once it had lapsed, the next of those few to lead ordered them.
-That is our reading of the times; we did not trace the batch.
+Both gaps are as long as a round of votes, plus the 100 ms that a voter waited before it asked for a batch, plus a long
+round trip. So everybody was fetching a batch. An author sends a batch to the coming leaders at once and to the others
+later, so one that is killed leaves its last batch with a few. The caution just after the crash kept these batches out
+of blocks. Once it had lapsed, the next of those few to lead ordered them. That is our reading of the times; we did not
+trace the batch.
 
-So a silent author's lane is now always ordered only as far as it is acknowledged, which also made the rule shorter. Two runs on the machines that
-gave 1,840 ms then gave **1,752 and 1,752**, with no gap over 400 ms later than 7 s after the crash. The runs before had such
-a spell more often than not, so two runs are good evidence and no proof.
+So a silent author's lane is now always ordered only as far as it is acknowledged, which also made the rule shorter. Two
+runs on the machines that gave 1,840 ms then gave **1,752 and 1,752**, with no gap over 400 ms later than 7 s after the
+crash. The runs before had such a spell more often than not, so two runs are good evidence and no proof.
 
 ## What was left open then
 
-- **A lossy network was slower than it need be.** In those runs even the healthy network rose from 1,250 to about 1,450 ms
-  within ten seconds, which was the price of caution. A voter cannot tell a lost packet from a withheld batch. A leader could,
-  since a withholder hurts many voters in the same block, but an accusation did not say which block it was about.
+- **A lossy network was slower than it need be.** In those runs even the healthy network rose from 1,250 to about
+  1,450 ms within ten seconds, which was the price of caution. A voter cannot tell a lost packet from a withheld batch.
+  A leader could, since a withholder hurts many voters in the same block, but an accusation did not say which block it
+  was about.
 - With a few less than f dead, a few accusers still brought caution for all.
-- A voter that saw f silent sent its acknowledgements only once a view. Liars who sent their votes to the leaders alone could thus keep these
-  cautious, on acknowledgements that were up to a view older. We did not build that liar.
+- A voter that saw f silent sent its acknowledgements only once a view. Liars who sent their votes to the leaders alone
+  could thus keep these cautious, on acknowledgements that were up to a view older. We did not build that liar.

@@ -1,14 +1,16 @@
 # The baseline, and what later work gained and lost
 
-**The problem.** About a hundred commits had followed the first one that did the whole job, and several of them were meant to make it
-faster. Nobody had checked whether they did, taken together.
+**The problem.** About a hundred commits had followed the first one that did the whole job, and several of them were
+meant to make it faster. Nobody had checked whether they did, taken together.
 
-**The answer.** With 16 validators nothing was gained, and with 100 at a light load a tenth. At full load the later code was
-slower, because of priorities that we had given to the threads. Without them the p99 was 1,680 to 2,224 ms in six runs, so they were taken out.
+**The answer.** With 16 validators nothing was gained, and with 100 at a light load a tenth. At full load the later code
+was slower, because of priorities that we had given to the threads. Without them the p99 was 1,680 to 2,224 ms in six
+runs, so they were taken out.
 
-Both commits belong to the first version. The *baseline* is **761c62f, tag `baseline`**: real validator processes, signed load from a
-hundred members, certified results, and a check of the whole chain afterwards. *Later* is **1c8ebc2 before 70c6a33**, where 70c6a33
-takes back a cap on the executor's pieces of work. (The third section runs 1c8ebc2 itself.) The table gives the worst member's p99.
+Both commits belong to the first version. The *baseline* is **761c62f, tag `baseline`**: real validator processes,
+signed load from a hundred members, certified results, and a check of the whole chain afterwards. *Later* is **1c8ebc2
+before 70c6a33**, where 70c6a33 takes back a cap on the executor's pieces of work. (The third section runs 1c8ebc2
+itself.) The table gives the worst member's p99.
 
 | Case | Baseline's median, ms | Its range, ms | Later's median, ms | Its range, ms | Verdict |
 |---|---|---|---|---|---|
@@ -69,18 +71,19 @@ alike still differ by 104 and 128 ms, so that is the fairer size of the gain.
 | | 2427594924 | 7,200 | 17,024 | 61 | 8.7 | 269 | 3.6 |
 | | 2969392136 | 6,528 | 15,040 | 55 | 9.1 | 276 | 0.7 |
 
-The baseline's first run collapsed. Of 800,000 transactions, 110,901 were certified, 1,276 expired and
-687,823 were never answered. The checker listed ten violations of [P5](../docs/promises.md#p5-too-much-work-is-refused-not-dropped), which is the most that it keeps:
-accepted envelopes that came to no end within the run. An earlier series of three runs of the baseline, on the same kind of
-machine, collapsed like this every time. The causes were in [the lab](lab.md), [the client](client-failover.md#overload) and
-[the validator's threads](validator-threads.md). The later commit refused 58 to 66% of the
-transactions at least once, and certified all in the end. None of its runs was held back as hard as
-that one, so this series alone does not show that the collapse is cured.
+The baseline's first run collapsed. Of 800,000 transactions, 110,901 were certified, 1,276 expired and 687,823 were
+never answered. The checker listed ten violations of [P5](../docs/promises.md#p5-too-much-work-is-refused-not-dropped),
+which is the most that it keeps: accepted envelopes that came to no end within the run. An earlier series of three runs
+of the baseline, on the same kind of machine, collapsed like this every time. The causes were in [the lab](lab.md), [the
+client](client-failover.md#overload) and [the validator's threads](validator-threads.md). The later commit refused 58 to
+66% of the transactions at least once, and certified all in the end. None of its runs was held back as hard as that one,
+so this series alone does not show that the collapse is cured.
 
 ## Why the later commit loses at saturation
 
-Execution fell further behind throughout those runs. So we suspected the threads' priorities, which put execution and the signature
-checks behind ordering. Two more series compare a commit with itself, with the priorities switched off in this way:
+Execution fell further behind throughout those runs. So we suspected the threads' priorities, which put execution and
+the signature checks behind ordering. Two more series compare a commit with itself, with the priorities switched off in
+this way:
 
     sed -i 's/nice(self as i32)/nice(0 * self as i32)/' crates/node/src/priority.rs
 
@@ -128,9 +131,10 @@ figures. Only the priorities were measured alone here.
 | Snapshots and retention (44b2307) | None here, since they are for restarts | At most 0.001 core in runs so short |
 | The lab runs validators five steps nicer than its members (9004d47) | The members send on time | **This changes the harness, not the product** |
 
-In all, below saturation, the CPU for a transaction is unchanged, and peak memory is up by half. That is 66 MiB more for each
-of 100 validators, and 79 MiB for each of 16. Of the gain in the mean wait at 10,000 tx/s, about 5 ms is in the time for which
-members gather transactions, which is probably the harness. About 60 ms is in the proposal and the commit.
+In all, below saturation, the CPU for a transaction is unchanged, and peak memory is up by half. That is 66 MiB more for
+each of 100 validators, and 79 MiB for each of 16. Of the gain in the mean wait at 10,000 tx/s, about 5 ms is in the
+time for which members gather transactions, which is probably the harness. About 60 ms is in the proposal and the
+commit.
 
 ## What this leaves open
 

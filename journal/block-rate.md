@@ -1,11 +1,13 @@
 # Ten blocks a second
 
-**The problem.** With half the usual delays, 100 validators on one machine made 9.2 to 9.9 blocks a second, and the aim was 10.
-The simulator, in which processors cost nothing, made 10.9. So a round of votes took some 14 ms more than its messages.
+**The problem.** With half the usual delays, 100 validators on one machine made 9.2 to 9.9 blocks a second, and the aim
+was 10. The simulator, in which processors cost nothing, made 10.9. So a round of votes took some 14 ms more than its
+messages.
 
-**The answer.** No single step was slow; the time went on waiting for a core. Two changes brought the rate to about 10. A leader
-proposes shortly before it has voted itself, and an endorsement shares a write with a vote that is about to leave. Both are still in
-the product. The figures are the first version's, in which the farthest validators [did not lead](leaders.md).
+**The answer.** No single step was slow; the time went on waiting for a core. Two changes brought the rate to about 10.
+A leader proposes shortly before it has voted itself, and an endorsement shares a write with a vote that is about to
+leave. Both are still in the product. The figures are the first version's, in which the farthest validators [did not
+lead](leaders.md).
 
     tallyrun-lab run scenarios/quayline-local.toml --rate 10000 --delays continents-half --seconds 15 --out DIR
 
@@ -15,8 +17,9 @@ should be compared.
 
 ## Where a round goes
 
-A profile shows no peak: a quarter is BLS signatures, over a third is the kernel, and the rest is in small pieces. So we timed each step from
-the vote that completes a quorum until our own next vote is written to the sockets. The table has 7,760 such spans, with `AHEAD=50`.
+A profile shows no peak: a quarter is BLS signatures, over a third is the kernel, and the rest is in small pieces. So we
+timed each step from the vote that completes a quorum until our own next vote is written to the sockets. The table has
+7,760 such spans, with `AHEAD=50`.
 
 | Step | Median, ms | Mean, ms |
 |---|---|---|
@@ -36,10 +39,10 @@ two of five it wrote something else to all its peers first.
 
 ## Proposing before the own vote
 
-Until now a leader proposed when it had voted for the parent, which it does once the 67 votes for the block before have come. We had
-[tried going sooner, and dropped it](latency.md#what-we-tried), because it made more blocks and no shorter wait. That was
-while the farthest region still led, and its blocks made the longest waits. Without those leaders it does both.
-The table shows `forecast --seconds 30`, with the p99 for seeds 0, 1 and 2.
+Until now a leader proposed when it had voted for the parent, which it does once the 67 votes for the block before have
+come. We had [tried going sooner, and dropped it](latency.md#what-we-tried), because it made more blocks and no shorter
+wait. That was while the farthest region still led, and its blocks made the longest waits. Without those leaders it does
+both. The table shows `forecast --seconds 30`, with the p99 for seeds 0, 1 and 2.
 
 | Propose after this many of 100 votes | p99 at full delays, ms | Blocks/s at full delays | p99 at half delays, ms | Blocks/s at half delays |
 |---|---|---|---|---|
@@ -53,13 +56,15 @@ If the leader goes too early, its block only waits at the voters while newer bat
 in two more cases. With 33 dead, everybody waits for the same last vote, so no leader is late, and going at 51
 cost 40 ms (1,408 to 1,454 ms against 1,393). With seven validators, going at four of five votes cost 42 ms.
 
-So the measure is the number of spare votes, which is how far the active validators exceed a quorum. A leader goes ahead when the votes that it
-lacks are fewer than three quarters of those. That is from 44 votes of 100, and never with a bare quorum or with seven validators. Going by the
-chain's record of whose votes came late (`LATE=1`) also left the bare quorum alone, but lost the gain, with 1,181 to 1,195 ms.
+So the measure is the number of spare votes, which is how far the active validators exceed a quorum. A leader goes ahead
+when the votes that it lacks are fewer than three quarters of those. That is from 44 votes of 100, and never with a bare
+quorum or with seven validators. Going by the chain's record of whose votes came late (`LATE=1`) also left the bare
+quorum alone, but lost the gain, with 1,181 to 1,195 ms.
 
-The price is that [the rule for starting](../docs/protocol.md#the-rules), rule 6, must cover one more view, so a validator that restarts may miss one more turn. Against 33
-liars who withhold batches, it lost 0.3 more views at their first strike, with the same p99 (1,456 ms against 1,453, means of
-32 seeds). That went away if voters who had complained of withholding did not count as spare. But then the longest gap between commits against liars who fork their lanes
+The price is that [the rule for starting](../docs/protocol.md#the-rules), rule 6, must cover one more view, so a
+validator that restarts may miss one more turn. Against 33 liars who withhold batches, it lost 0.3 more views at their
+first strike, with the same p99 (1,456 ms against 1,453, means of 32 seeds). That went away if voters who had complained
+of withholding did not count as spare. But then the longest gap between commits against liars who fork their lanes
 stayed at 400 ms, and not 329.
 
 ## The rest
@@ -92,9 +97,10 @@ We kept `RIDE`, which is one condition and saves writes exactly when cores are s
 and we left it: a disk that stalls would then stall the links too, and a validator with cores of its own has
 nothing to gain from it.
 
-Our wrong guess was that earlier proposals leave room for batches to wait longer for a shared write. Letting them wait half a round instead of a third (`FLUSH=2`) saves 0.005 of a core at the
-same block rate. But together with `RIDE` it took the p99 against liars who fork their lanes from 1,459-1,884 ms to 1,601-1,972
-(six seeds), because the endorsement's write had been carrying batches too.
+Our wrong guess was that earlier proposals leave room for batches to wait longer for a shared write. Letting them wait
+half a round instead of a third (`FLUSH=2`) saves 0.005 of a core at the same block rate. But together with `RIDE` it
+took the p99 against liars who fork their lanes from 1,459-1,884 ms to 1,601-1,972 (six seeds), because the
+endorsement's write had been carrying batches too.
 
-[The runs of a minute](first-version.md#on-one-machine) lie on both sides of 10. The disk is not what is left:
-with the data in memory (`--out` on tmpfs) three runs gave 10.3, 10.3 and 10.0 blocks a second, against 10.1, 10.0 and 10.2.
+[The runs of a minute](first-version.md#on-one-machine) lie on both sides of 10. The disk is not what is left: with the
+data in memory (`--out` on tmpfs) three runs gave 10.3, 10.3 and 10.0 blocks a second, against 10.1, 10.0 and 10.2.

@@ -1,15 +1,15 @@
 # When the first client gave up on a validator
 
-**The problem.** The number that counts is the worst member's p99, so a member whose validator is dead, paused or censoring has to
-move within a second or two. But a second copy of an envelope costs every validator as much as the
-first, and to each client an overloaded or stalled network looks just like a failed validator. A
-client that moves quickly therefore multiplies the load exactly when there is no room for it.
+**The problem.** The number that counts is the worst member's p99, so a member whose validator is dead, paused or
+censoring has to move within a second or two. But a second copy of an envelope costs every validator as much as the
+first, and to each client an overloaded or stalled network looks just like a failed validator. A client that moves
+quickly therefore multiplies the load exactly when there is no room for it.
 
-**The answer.** The first client moved only when another validator, a *witness*, said that the chain had gone on without the envelope, and it
-rationed its copies. That kept a liar's members under 4 s, and could not get them to 2 s.
+**The answer.** The first client moved only when another validator, a *witness*, said that the chain had gone on without
+the envelope, and it rationed its copies. That kept a liar's members under 4 s, and could not get them to 2 s.
 
-**Since then,** this policy is gone. [Standbys](standbys.md) replaced it in f7268ed. On this page a "standby" is only a near validator to which the
-client moved after the fact, and a member's *home* is the validator next to it.
+**Since then,** this policy is gone. [Standbys](standbys.md) replaced it in f7268ed. On this page a "standby" is only a
+near validator to which the client moved after the fact, and a member's *home* is the validator next to it.
 
 ## What it did
 
@@ -21,11 +21,12 @@ client moved after the fact, and a member's *home* is the validator next to it.
   yes was enough. A false yes cost copies, and never a wrong answer.
 - One such verdict moved every envelope that waited on that validator to those six, whose connections were
   open by then. Later envelopes went to the nearest validator that was not under suspicion.
-- A home under suspicion got one envelope as a **trial** every 2 s. If it had only been silent, another validator got the envelope
-  at the same time, and one answer cleared it. If it had been overdue, the copy left 500 ms later. The home then needed
-  four envelopes in a row in blocks that were too early to be the copy's doing, and eight the next time.
-- A validator that held envelopes for 300 ms beyond the round trip, and then reset the connection or refused, was overdue
-  too when it did so for the third time with under 10 s between. A review had found that such a one counted as merely silent for ever.
+- A home under suspicion got one envelope as a **trial** every 2 s. If it had only been silent, another validator got
+  the envelope at the same time, and one answer cleared it. If it had been overdue, the copy left 500 ms later. The home
+  then needed four envelopes in a row in blocks that were too early to be the copy's doing, and eight the next time.
+- A validator that held envelopes for 300 ms beyond the round trip, and then reset the connection or refused, was
+  overdue too when it did so for the third time with under 10 s between. A review had found that such a one counted as
+  merely silent for ever.
 - A **window** bounded the envelopes on their way. Trouble halved it, down to 512, and a success added one.
   Copies beyond the first came out of a **stock** of 512, to which eight successes added one.
 - While results came slowly [the client waited longer](client-overload.md), and a verdict moved only its own envelope.
@@ -44,9 +45,9 @@ could win the race and be chosen. A verified read cleared a validator of suspici
 that also goes to a standby at once proves nothing. Only the block's time tells who did the work, which is why the home
 got a head start.
 
-The table shows `tallyrun-lab run scenarios/liars.toml --liars KIND --validators 22 --rate 3000 --seconds 40`, on a 32-core machine
-with other work on it (load average 30 to 100). The first two rows have the same validators and seed 1. Consensus was improving
-meanwhile, and the third row has later validators.
+The table shows `tallyrun-lab run scenarios/liars.toml --liars KIND --validators 22 --rate 3000 --seconds 40`, on a
+32-core machine with other work on it (load average 30 to 100). The first two rows have the same validators and seed 1.
+Consensus was improving meanwhile, and the third row has later validators.
 
 | Client | Worst member's p99 with `withholder`, ms | With `lane-forker`, ms | With `bad-signer`, ms | Extra submissions |
 |---|---|---|---|---|
@@ -63,34 +64,34 @@ With 100 validators, at the scenario's own rate and length, one run of seed 1 ga
 | median of the others | 1,717 | 1,715 | 1,768 |
 
 From 10 s after `crash-third` had killed 33 of 100, the p99 was 1,680 ms. A healthy `quayline-local` of 25 s sent 0.0%
-of extra copies, as did `burst`, and `backlog` met every expectation. Three runs at 100 validators with a load average of 94
-to 144, of a build one small change earlier, were far worse for everybody. They gave 4,960 ms against withholders, 3,008
-after the crash, and 21,760 for `quayline-local`, whose members then submitted each envelope 2.3 times.
+of extra copies, as did `burst`, and `backlog` met every expectation. Three runs at 100 validators with a load average
+of 94 to 144, of a build one small change earlier, were far worse for everybody. They gave 4,960 ms against withholders,
+3,008 after the crash, and 21,760 for `quayline-local`, whose members then submitted each envelope 2.3 times.
 
 These things went wrong on the way.
 
-- **A liar could again make the client wait longer.** The usual lag was an average that rose by a little with each envelope. So it rose a lot with
-  fifty that had waited at a liar, and the next liar was given longer. We then counted such an envelope from its move,
-  and let the usual lag grow by 100 ms a second at most.
+- **A liar could again make the client wait longer.** The usual lag was an average that rose by a little with each
+  envelope. So it rose a lot with fifty that had waited at a liar, and the next liar was given longer. We then counted
+  such an envelope from its move, and let the usual lag grow by 100 ms a second at most.
 - **Liars who fork their lanes passed four trials**, since their lanes work for seconds on end, and so drew members back
-  from a good standby. That gave 4,384 ms at 100 validators over 40 s. A standby that had been overdue then had to wait two minutes
-  for a trial.
+  from a good standby. That gave 4,384 ms at 100 validators over 40 s. A standby that had been overdue then had to wait
+  two minutes for a trial.
 - **Five copies are a storm when the chain itself is erratic.** With a stock of 1,024, a run in which
   honest lanes waited up to 11 s had 225% of extra submissions. We halved the stock, and gave it
   out more thinly as it ran low. Validators also began to check identical copies in one group only once.
-- **A stock that thins out fails the third move.** Two later runs against 33 bad signers gave 6,048 and
-  6,432 ms. We explained that by counting, not by tracing. A move takes some 70 envelopes, one member in nine has two liars
-  nearest, and its third move had only one extra copy left for each envelope. So in most runs some member waited twice for one envelope.
-  We then refunded copies that were ordered promptly, which an overloaded network never does, and thinned the
+- **A stock that thins out fails the third move.** Two later runs against 33 bad signers gave 6,048 and 6,432 ms. We
+  explained that by counting, not by tracing. A move takes some 70 envelopes, one member in nine has two liars nearest,
+  and its third move had only one extra copy left for each envelope. So in most runs some member waited twice for one
+  envelope. We then refunded copies that were ordered promptly, which an overloaded network never does, and thinned the
   stock only when half was gone. The next run gave 3,824 ms.
 
 We took six standbys because, with 32 liars among the other 99, five are all liars for one member in 350. That is in one
 run in ten. Six are all liars for one member in 1,200.
 
-We did not build sending copies elsewhere until a new standby has a record. While others have the envelope too, it can earn
-none, and judging each envelope by its block's time would condemn honest standbys whenever a view times
-out. So a member whose nearest standby lied as well paid a second time. Nor did the client keep
-connections warm, since a near one opens in 100 ms, while the client waits for the witnesses anyway.
+We did not build sending copies elsewhere until a new standby has a record. While others have the envelope too, it can
+earn none, and judging each envelope by its block's time would condemn honest standbys whenever a view times out. So a
+member whose nearest standby lied as well paid a second time. Nor did the client keep connections warm, since a near one
+opens in 100 ms, while the client waits for the witnesses anyway.
 
 ## The witness
 
@@ -109,8 +110,8 @@ validators' own members, who are right to move.
 
 ## Overload
 
-The earliest client passed its tests and the fault scenarios, and then collapsed at 70,000 single-transfer
-envelopes a second. The test is `crowd.sh 8 70000 6`, which sends 420,000 envelopes with a deadline of 40 s. Each row is one run, on
+The earliest client passed its tests and the fault scenarios, and then collapsed at 70,000 single-transfer envelopes a
+second. The test is `crowd.sh 8 70000 6`, which sends 420,000 envelopes with a deadline of 40 s. Each row is one run, on
 the same machine at a load average over 100.
 
 | Client | Envelopes certified | All calls ended after | Peak memory |
@@ -138,14 +139,14 @@ These ran three times each on a quiet 32-core EPYC, with the clients on four thr
 | `8 40000 5` | 64,540-67,446 | 103-114 us | 531-534 MiB | 2-4% | 2.57; 3.23; 3.04 |
 | `8 70000 5` | 193,527-210,959 | 120-128 us | 1.1-1.2 GiB | 3-4% | 12.00; 11.56; 12.68 |
 
-At that cost both rates are more than four threads can do, so these waits include the client's own
-queue. An envelope took two requests, for the receipt and for the result, and about a quarter of the
-CPU went to the system's allocator. For comparison, a member that gathers transactions for 25 ms sends 40 envelopes a second.
+At that cost both rates are more than four threads can do, so these waits include the client's own queue. An envelope
+took two requests, for the receipt and for the result, and about a quarter of the CPU went to the system's allocator.
+For comparison, a member that gathers transactions for 25 ms sends 40 envelopes a second.
 
-Later, beside other work, the client with six witnesses took 115 and 123 µs for an envelope at `8 40000 5`, where the earliest took 110
-and 127. At `8 70000 5` it took 180 µs against 140, with every late envelope listening to five witnesses.
-When only the oldest 128 did, it took 152 and 161 µs, with a p99 of 15 and 18 s against 14. With the
-pause above, the two clients sent 2,175 to 3,943 and 2,120 to 3,512 extra copies.
+Later, beside other work, the client with six witnesses took 115 and 123 µs for an envelope at `8 40000 5`, where the
+earliest took 110 and 127. At `8 70000 5` it took 180 µs against 140, with every late envelope listening to five
+witnesses. When only the oldest 128 did, it took 152 and 161 µs, with a p99 of 15 and 18 s against 14. With the pause
+above, the two clients sent 2,175 to 3,943 and 2,120 to 3,512 extra copies.
 
 ## What was left open then
 

@@ -1,13 +1,16 @@
 # Clients that make a slow network slower
 
-**The problem.** On a machine that was just too small, `quayline-local` did not get a little slower. Its p99 jumped to between 4 and 20 s.
+**The problem.** On a machine that was just too small, `quayline-local` did not get a little slower. Its p99 jumped to
+between 4 and 20 s.
 
-**The answer.** The clients took slow validators for liars, and sent copies of their envelopes to others, which slowed everybody further. We made a
-client wait longer while results came slowly, and move its envelopes one at a time. That removed most of the copies.
+**The answer.** The clients took slow validators for liars, and sent copies of their envelopes to others, which slowed
+everybody further. We made a client wait longer while results came slowly, and move its envelopes one at a time. That
+removed most of the copies.
 
-**Since then,** this policy is gone, with [the client that it belonged to](client-failover.md). [Standbys](standbys.md) replaced it, and their budget
-guards against the same storm. On this page a *verdict* is the old client's decision that its validator, its *home*, had sat on an envelope. It
-reached that when one of six other validators, the *witnesses*, had executed a later block.
+**Since then,** this policy is gone, with [the client that it belonged to](client-failover.md). [Standbys](standbys.md)
+replaced it, and their budget guards against the same storm. On this page a *verdict* is the old client's decision that
+its validator, its *home*, had sat on an envelope. It reached that when one of six other validators, the *witnesses*,
+had executed a later block.
 
 ## How we knew
 
@@ -15,10 +18,10 @@ We had put the jump down to [the cost of signatures](cpu-slack.md) on the EPYC. 
 
     taskset -c 0-15 tallyrun-lab run scenarios/quayline-local.toml --seconds 20 --out DIR
 
-The members sent late there, so our first guess was that the lab was starved of CPU. Giving it more (`NICE=15`) made them
-punctual and the p99 worse: 11,840 and 8,256 ms, against 2,416 and 4,640. The lab's CPU doubled. Starvation had been
-hiding a storm of copies, and real members, who have machines of their own, would have had all of it. In one run they sent 112,247
-extra copies of some 74,000 envelopes.
+The members sent late there, so our first guess was that the lab was starved of CPU. Giving it more (`NICE=15`) made
+them punctual and the p99 worse: 11,840 and 8,256 ms, against 2,416 and 4,640. The lab's CPU doubled. Starvation had
+been hiding a storm of copies, and real members, who have machines of their own, would have had all of it. In one run
+they sent 112,247 extra copies of some 74,000 envelopes.
 
 We logged each verdict with the envelope's later fate. Nearly all of the first ones were wrong. The home had got the
 envelope ordered in good time, and was only executing that block later than the quickest of the six witnesses. One such
@@ -34,13 +37,14 @@ A member sees two times. The *lag* lasts until its envelope's block is made, and
 | Short of CPU, no storm | 310 to 360 | 1,070 to 1,240 |
 | In a storm | 470 to 840 | 1,800 to 3,100 |
 
-The client had learned only the lag, which says more about liars than about load. So we let it learn the finish too, and called what a
-usual finish has beyond 900 ms the client's *strain*.
+The client had learned only the lag, which says more about liars than about load. So we let it learn the finish too, and
+called what a usual finish has beyond 900 ms the client's *strain*.
 
 ## What we tried
 
-Names in capitals are variables of [`experiments/client/overload.patch`](../experiments/client/overload.patch), which applies to
-d443bab and prints a line for each copy. The machine's speed drifts, and only the rows of one group took turns.
+Names in capitals are variables of [`experiments/client/overload.patch`](../experiments/client/overload.patch), which
+applies to d443bab and prints a line for each copy. The machine's speed drifts, and only the rows of one group took
+turns.
 
 | Group | Variant | Worst member's p99 in each run, ms | Extra copies in each run |
 |---|---|---|---|
@@ -56,14 +60,15 @@ d443bab and prints a line for each copy. The machine's speed drifts, and only th
 
 Waiting longer is not enough by itself, however fast the finish is learned, because some validator is always later still.
 
-Sending no spare copies under strain does best, and was the product for one commit (af0ccb7). But the finish depends on the home's word. A liar
-could hold results back for a few seconds, and then censor a member who would send a single copy, to another liar one time in
-three. Moving envelopes one by one gave a liar less. No envelope waited past its own deadline, and the cap on that was unchanged.
+Sending no spare copies under strain does best, and was the product for one commit (af0ccb7). But the finish depends on
+the home's word. A liar could hold results back for a few seconds, and then censor a member who would send a single
+copy, to another liar one time in three. Moving envelopes one by one gave a liar less. No envelope waited past its own
+deadline, and the cap on that was unchanged.
 
 ## On the EPYC
 
-Two commits at a time ran `quayline-local` in turns, for its full minute. d443bab has the old client. *Held* is how many seconds the host
-kept our cores waiting in each run.
+Two commits at a time ran `quayline-local` in turns, for its full minute. d443bab has the old client. *Held* is how many
+seconds the host kept our cores waiting in each run.
 
 | Commit | Worst member's p99 in each run, ms | Held in each run, s |
 |---|---|---|
@@ -81,13 +86,13 @@ The views that were lost in the last row were those of leaders who were silent o
 
 ## What it cost
 
-- A liar could teach its members the longest wait about three times as fast as before. It could also make them move one by one,
-  so that more of their envelopes waited that long. None of the lab's liars tried.
+- A liar could teach its members the longest wait about three times as fast as before. It could also make them move one
+  by one, so that more of their envelopes waited that long. None of the lab's liars tried.
 - Only 128 envelopes listened to witnesses at once. Under overload, a member with many hundreds a second at a censor might
   find that some waited for a timer instead, which was four times as long.
 - A clock that ran ahead, or a network with delays much longer than `continents`, looked like strain.
-- Against the lab's liars we found no cost. Single runs of two kinds had come out 900 ms worse, so we ran those in turns with
-  a59f78f (`liars --validators 100`, seeds 1 to 3).
+- Against the lab's liars we found no cost. Single runs of two kinds had come out 900 ms worse, so we ran those in turns
+  with a59f78f (`liars --validators 100`, seeds 1 to 3).
 
 | Liars | p99 before, ms | p99 after, ms |
 |---|---|---|

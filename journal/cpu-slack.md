@@ -1,13 +1,16 @@
 # Looking for slack on a processor without IFMA
 
 **The problem.** On 32 EPYC cores, 100 validators at 40,000 tx/s took 0.28 of a core each, and [passed or collapsed by
-luck](baseline.md). That processor lacks AVX-512 IFMA, the instructions that made checking signatures cheap elsewhere. The aim was 0.21 of a core.
+luck](baseline.md). That processor lacks AVX-512 IFMA, the instructions that made checking signatures cheap elsewhere.
+The aim was 0.21 of a core.
 
-**The answer.** We got to 0.25, with a faster check for signatures and by checking two blocks' signatures together. That passed with room on a
-quiet host, and still failed on one that held our cores back. Much of how badly it failed turned out to be [the clients' doing](client-overload.md).
+**The answer.** We got to 0.25, with a faster check for signatures and by checking two blocks' signatures together. That
+passed with room on a quiet host, and still failed on one that held our cores back. Much of how badly it failed turned
+out to be [the clients' doing](client-overload.md).
 
-**Since then,** that check has become [the default on every processor](signatures.md#one-verifier-by-default). Checking two blocks together is gone,
-because a block is now [executed ahead of its commit](executing-ahead.md) and its signatures cannot wait.
+**Since then,** that check has become [the default on every processor](signatures.md#one-verifier-by-default). Checking
+two blocks together is gone, because a block is now [executed ahead of its commit](executing-ahead.md) and its
+signatures cannot wait.
 
 There are three loads, which the tables call full, light and near:
 
@@ -21,21 +24,23 @@ member's. *Held* is how many seconds our cores waited for the host's.
 
 ## AVX2 for the batched check
 
-[The page on signatures](signatures.md#a-second-batched-check-for-avx2) has the change, which is in the second row. The load is full, and in the last two rounds `perf` ran beside both.
+[The page on signatures](signatures.md#a-second-batched-check-for-avx2) has the change, which is in the second row. The
+load is full, and in the last two rounds `perf` ran beside both.
 
 | Commit | p99, ms | Signatures, cores | Held, s |
 |---|---|---|---|
 | 8bafd4d | 11,648; 10,496; 10,112 | 0.151; 0.148; 0.156 | 30; 6; 9 |
 | **eba13fe** | 1,752; 1,760; 1,672 | 0.097; 0.098; 0.098 | 4; 4; 3 |
 
-The first row is past saturation, where the clients' second copies add to the work. That commit took 0.13 of a core for signatures when it kept up.
+The first row is past saturation, where the clients' second copies add to the work. That commit took 0.13 of a core for
+signatures when it kept up.
 
 ## Two blocks in one group
 
-Signatures are checked in groups, and a group costs over a millisecond before its first signature, for its hundred keys and for the fixed part of the
-multiscalar multiplication. A block had two views until it committed, and its signatures needed only one. So we let a group of under 2,048 envelopes
-wait for the next block's. Each validator chose at random whether it began with an even or an odd block, so that they did not all compute at once.
-The tables call this *pairs*.
+Signatures are checked in groups, and a group costs over a millisecond before its first signature, for its hundred keys
+and for the fixed part of the multiscalar multiplication. A block had two views until it committed, and its signatures
+needed only one. So we let a group of under 2,048 envelopes wait for the next block's. Each validator chose at random
+whether it began with an even or an odd block, so that they did not all compute at once. The tables call this *pairs*.
 
 *Stamps* is a [correction to the lab's injected delays](links-cpu.md), together with groups of up to 2,048 envelopes
 instead of 1,024 and the spare buffer described below. No run was held for over 5.2 s.
@@ -68,18 +73,18 @@ all three runs.** The waiting for the host swamps the difference.
 | `--validators 4 --delays none --seconds 8` | 104; 152; 123 | | 118; 140; 136 | |
 | `--validators 4 --rate 400000 --seconds 8` | 1,032; 1,032; 1,056 | | 1,012; 1,008; 1,008 | |
 
-I had feared the fourth row, where a commit follows the next proposal at once and leaves no time to wait for a second block.
-Its median moved by a millisecond at most.
+I had feared the fourth row, where a commit follows the next proposal at once and leaves no time to wait for a second
+block. Its median moved by a millisecond at most.
 
 ## What did not help
 
 These ran for 15 s on a host that was busy too, less so with each round. The patches are in
 [experiments/cpu](../experiments/cpu).
 
-- **Short time slices** for the ordering and disk threads should bring their turn forward without
-  starving execution, as priorities did. At full load the p99 was 3,552, 1,856 and 1,704 ms without them, and 4,896, 1,760 and 1,664 with slices of
-  300 µs. At the near load the chain made 6.5, 7.5 and 7.7 blocks a second without them, 6.5, 7.0 and 7.7 with 300 µs, and 7.3, 7.1 and 7.8 with
-  1,500 µs. That does not pay for an `unsafe` system call.
+- **Short time slices** for the ordering and disk threads should bring their turn forward without starving execution, as
+  priorities did. At full load the p99 was 3,552, 1,856 and 1,704 ms without them, and 4,896, 1,760 and 1,664 with
+  slices of 300 µs. At the near load the chain made 6.5, 7.5 and 7.7 blocks a second without them, 6.5, 7.0 and 7.7 with
+  300 µs, and 7.3, 7.1 and 7.8 with 1,500 µs. That does not pay for an `unsafe` system call.
 - **A spare buffer for the log.** A profile on a Xeon gave 9% of the ordering thread to copying batches
   into fresh pages. Using the buffer again left ordering at 0.089 of a core, against 0.087 in the series above.
   `MIMALLOC_PURGE_DELAY=-1` changed nothing either.

@@ -1,19 +1,20 @@
 # Endorsements at once, or with the next vote
 
-**The problem.** After executing a block, each validator sends its *endorsement*, a signature on the outcome, to all the others. That is a
-second broadcast in every view, beside the vote, and each write to a peer costs CPU. An endorsement could instead wait for the next write to
-each peer, which this page calls *riding*.
+**The problem.** After executing a block, each validator sends its *endorsement*, a signature on the outcome, to all the
+others. That is a second broadcast in every view, beside the vote, and each write to a peer costs CPU. An endorsement
+could instead wait for the next write to each peer, which this page calls *riding*.
 
 **The answer.** Endorsements go at once. Riding saved under 0.01 of a core, and made results 30 to 90 ms later.
 
-**Since then,** the setting `lazy_endorsements`, which let them ride for at most `lazy_ms` (80 ms), is gone. The endorsement has become
-[the second round of voting](executing-ahead.md), and it waits only for a vote that is [about to leave](block-rate.md#the-rest).
+**Since then,** the setting `lazy_endorsements`, which let them ride for at most `lazy_ms` (80 ms), is gone. The
+endorsement has become [the second round of voting](executing-ahead.md), and it waits only for a vote that is [about to
+leave](block-rate.md#the-rest).
 
 ## In the simulator
 
-These are runs of `tallyrun-lab forecast --cases CASE --seed S [--lazy-endorsements]` at 6efd0c9, with 100 validators and message
-delays only. Waits are those at the worst honest validator. Slashes separate seeds 0, 1 and 2, and a single figure is their median. "Late" is the second half of the
-16 s. Writes are packets from each validator.
+These are runs of `tallyrun-lab forecast --cases CASE --seed S [--lazy-endorsements]` at 6efd0c9, with 100 validators
+and message delays only. Waits are those at the worst honest validator. Slashes separate seeds 0, 1 and 2, and a single
+figure is their median. "Late" is the second half of the 16 s. Writes are packets from each validator.
 
 | Case | Endorsements | p50, ms | p99, ms | Late p99, ms | Writes/s |
 |---|---|---|---|---|---|
@@ -24,7 +25,8 @@ delays only. Waits are those at the worst honest validator. Slashes separate see
 | 33 killed | at once | 1,253 | 2,863 / 2,060 / 2,949 | 1,403 / 1,391 / 1,394 | 1,092 |
 | | riding | 1,330 | 2,140 / 2,697 / 2,698 | 1,478 / 1,482 / 1,485 | 871 |
 
-Just after the kill, the p99 depends on which dead leaders are drawn, and it differs between the seeds as much as between the two ways.
+Just after the kill, the p99 depends on which dead leaders are drawn, and it differs between the seeds as much as
+between the two ways.
 
 ## Why at once won
 
@@ -38,9 +40,9 @@ that vote. With real blocks that take longer it would miss the vote, and wait fo
 
 ## On real machines
 
-These are single runs of `quayline-crash --seconds 50 --accounts 1000000` at 89888c4, with 100 validators on 99 machines, and
-three such networks on the machines at once. In each, three or four machines could not read the chain
-back before our short `--linger` ended, so their members' answers went unchecked. Take the figures as a guide.
+These are single runs of `quayline-crash --seconds 50 --accounts 1000000` at 89888c4, with 100 validators on 99
+machines, and three such networks on the machines at once. In each, three or four machines could not read the chain back
+before our short `--linger` ended, so their members' answers went unchecked. Take the figures as a guide.
 
 | Endorsements | Worst member's p99 while healthy, ms | From 10 s after 33 are killed, ms | Ordering, cores |
 |---|---|---|---|
@@ -51,8 +53,8 @@ Riding cost 80 ms, which is more than in the simulator, as we expected. After th
 
 ## With a crash, three times each
 
-These are runs of `crash-third --validators 100 --rate 10000` at f0e36fb, in turns on one 32-core EPYC, with every answer checked.
-"Healthy" is the median of each second's p99 before the crash.
+These are runs of `crash-third --validators 100 --rate 10000` at f0e36fb, in turns on one 32-core EPYC, with every
+answer checked. "Healthy" is the median of each second's p99 before the crash.
 
 | Endorsements | Healthy, ms | p99 from 10 s after 33 are killed, ms | p99 of the whole run, ms | Ordering, cores |
 |---|---|---|---|---|

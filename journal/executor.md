@@ -1,21 +1,23 @@
 # The executor: needs and changes, against textbook Block-STM
 
 **The problem.** A settlement takes about 250 ns in a serial loop that prefetches, and a whole block about 1.1 µs a
-transaction from its bytes to its roots. A parallel executor has to beat that loop, and never differ from it. It must also stay fast
-although one market account is in 30% of all trades and can run dry.
+transaction from its bytes to its roots. A parallel executor has to beat that loop, and never differ from it. It must
+also stay fast although one market account is in 30% of all trades and can run dry.
 
-**The answer.** Transactions run optimistically, as in Block-STM, but a debit does not read the balance. It records a *need*
-("at least 500") and a *change* ("minus 500"), so that payments from one account do not conflict. Only transactions on a balance that
-could run short are then validated in order. On 32 threads this is 5.5 times as fast as the serial loop on the market's workload, where
-textbook Block-STM is slower than the loop. [Execution](../docs/execution.md#the-parallel-executor) describes how it works.
+**The answer.** Transactions run optimistically, as in Block-STM, but a debit does not read the balance. It records a
+*need* ("at least 500") and a *change* ("minus 500"), so that payments from one account do not conflict. Only
+transactions on a balance that could run short are then validated in order. On 32 threads this is 5.5 times as fast as
+the serial loop on the market's workload, where textbook Block-STM is slower than the loop.
+[Execution](../docs/execution.md#the-parallel-executor) describes how it works.
 
 ## The options
 
 **Textbook Block-STM** was built, in [`experiments/block-stm`](../experiments/block-stm). It keeps each transaction's
-writes as values, so every debit and credit has to read the balance, and each transaction is scheduled and validated on its own.
+writes as values, so every debit and credit has to read the balance, and each transaction is scheduled and validated on
+its own.
 
-**Speculating in chunks, and committing each chunk in order,** was not built. It is simple, but the committing thread does about
-what the serial loop does, which by the figures above caps the speed-up of the whole pipeline below 5x.
+**Speculating in chunks, and committing each chunk in order,** was not built. It is simple, but the committing thread
+does about what the serial loop does, which by the figures above caps the speed-up of the whole pipeline below 5x.
 
 **Needs and changes** was built and chosen. A debit records what it needs and how to fail without it, and
 tells the transaction nothing. Adding up the debits of each balance shows which could fall short in some order, and
@@ -23,16 +25,16 @@ only transactions on those pass through the one step that runs in order.
 
 ## The comparison
 
-The ledger has 25M accounts, blocks have 8,000 transactions in envelopes of ten, and signatures are not included. The machine is a
-virtual one with 32 AMD EPYC cores, the commit is `12011e8`, and the commands are in [the experiment's README](../experiments/block-stm).
-Both executors get the same state, decoding and parallel hashing. Each point is one run. One thread of
-ours *is* the serial loop, so its scatter, 0.86x to 1.29x over all repeats, shows the noise.
+The ledger has 25M accounts, blocks have 8,000 transactions in envelopes of ten, and signatures are not included. The
+machine is a virtual one with 32 AMD EPYC cores, the commit is `12011e8`, and the commands are in [the experiment's
+README](../experiments/block-stm). Both executors get the same state, decoding and parallel hashing. Each point is one
+run. One thread of ours *is* the serial loop, so its scatter, 0.86x to 1.29x over all repeats, shows the noise.
 
 ![Speed-up against threads for each workload](executor-speedup.png)
 
-In `uniform` the accounts are drawn evenly, and in `market` as in [the lab](../docs/lab.md#what-is-measured). In `all-hot` one account is in every
-trade, and in `dry` that account hovers at zero. In `chain` each payment spends the one before, `sweeps` is a chain of transactions that each
-read a balance, and `mixed` has every kind of transaction.
+In `uniform` the accounts are drawn evenly, and in `market` as in [the lab](../docs/lab.md#what-is-measured). In
+`all-hot` one account is in every trade, and in `dry` that account hovers at zero. In `chain` each payment spends the
+one before, `sweeps` is a chain of transactions that each read a balance, and `mixed` has every kind of transaction.
 
 The table is for 32 threads. "+100 µs" adds that much useless work to each transaction, to imitate a heavier ledger.
 
@@ -50,10 +52,10 @@ Block-STM reaches its paper's 17-20x where the paper measured it, on heavy trans
 conflict, and there it beat us in this run of a single block. On plain settlements it never reaches
 the serial loop, and a hot account takes away everything.
 
-Three things flatter us. The added work comes after a transaction's accesses, so a conflict wastes all
-of it. Production versions of Block-STM have deferred counters, which serve the same end as our needs, and the paper's lacks them. And on
-`chain` and `sweeps` we net a block's changes and never rehash an account that ends where it began,
-which the serial loop does; that is why two threads can show more than 2x.
+Three things flatter us. The added work comes after a transaction's accesses, so a conflict wastes all of it. Production
+versions of Block-STM have deferred counters, which serve the same end as our needs, and the paper's lacks them. And on
+`chain` and `sweeps` we net a block's changes and never rehash an account that ends where it began, which the serial
+loop does; that is why two threads can show more than 2x.
 
 ## Against the targets
 
@@ -62,7 +64,8 @@ Each case ran three times, on the same machine and commit, with this command:
     tallyrun-lab exec --workload W --accounts 25000000 --threads T --out out
         [--block 50000 | --work-us 100 --transactions 32000]
 
-The serial loop took 1,160, 1,112 and 1,172 ns a transaction on `uniform`, and 1,129, 1,233 and 1,195 ns on `market`. Against that:
+The serial loop took 1,160, 1,112 and 1,172 ns a transaction on `uniform`, and 1,129, 1,233 and 1,195 ns on `market`.
+Against that:
 
 | Speed-up | Target | `uniform` | `market` | `all-hot` |
 |---|---|---|---|---|
@@ -92,8 +95,8 @@ since all its speculation is wasted.
 
 ## What was tried on the way
 
-A block is executed in eight parallel steps. The state is divided into *shards*, each step's work into *pieces*, and *helpers* are the
-pool's threads beside the caller's.
+A block is executed in eight parallel steps. The state is divided into *shards*, each step's work into *pieces*, and
+*helpers* are the pool's threads beside the caller's.
 
 | Change | Effect |
 |---|---|
@@ -111,9 +114,9 @@ guess, a slow thread holding a large piece, was wrong too: 73 / 78 / 71% over fo
 is that the kernel wakes helpers that have slept onto too few cores. If so, a validator, whose helpers
 sleep between blocks, gains less than this benchmark, whose blocks follow each other at once.
 
-The interleaving checker loom reported a deadlock in the new pool. We first blamed its model of `park`, wrongly: the report
-stayed with a hand-written one. It comes from loom not ordering a plain store against a concurrent
-swap, and it went when that store became a swap.
+The interleaving checker loom reported a deadlock in the new pool. We first blamed its model of `park`, wrongly: the
+report stayed with a hand-written one. It comes from loom not ordering a plain store against a concurrent swap, and it
+went when that store became a swap.
 
 ## The pool against rayon
 

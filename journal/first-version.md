@@ -12,10 +12,10 @@ Unless a table says otherwise, a figure is the worst member's p99 in ms from one
 
 ## On separate machines
 
-These are runs of `tallyrun-lab host scenarios/NAME.toml` with 25M accounts, on 100 virtual machines of 4 cores in five sites.
-The runs before f0e36fb had 99 machines, one of them with two validators. For the runs after it we could get only 25 or 50
-machines of 4 or 8 cores, and validators on one machine have no delay between them. The changes after a59f78f, to the start and to the
-client, ran on one machine only.
+These are runs of `tallyrun-lab host scenarios/NAME.toml` with 25M accounts, on 100 virtual machines of 4 cores in five
+sites. The runs before f0e36fb had 99 machines, one of them with two validators. For the runs after it we could get only
+25 or 50 machines of 4 or 8 cores, and validators on one machine have no delay between them. The changes after a59f78f,
+to the start and to the client, ran on one machine only.
 
 | Scenario | Aim, ms | At 6f09362 and 89888c4, ms | At f0e36fb, ms | At c03a9ef, ms | Validators on a machine at c03a9ef |
 |---|---|---|---|---|---|
@@ -30,20 +30,21 @@ client, ran on one machine only.
 | `quayline-300`: 300 validators, 2 minutes | 2,000 | 1,440 | 1,752 | **2,480** | 4 to 8 |
 | the same, from 10 s after 99 are killed | 2,000 | **2,720** | **2,240** | **2,368** | 4 to 8 |
 
-At a59f78f, with four validators to a machine, two runs of `quayline-crash` both gave 1,752 ms. At f0e36fb the 300 validators
-were three to a machine. In the ten-minute runs, execution lagged by at most 1 block at f0e36fb and 2 at c03a9ef, and a validator
-took 2,380 and 2,332 MiB where the aim was 4,096.
+At a59f78f, with four validators to a machine, two runs of `quayline-crash` both gave 1,752 ms. At f0e36fb the 300
+validators were three to a machine. In the ten-minute runs, execution lagged by at most 1 block at f0e36fb and 2 at
+c03a9ef, and a validator took 2,380 and 2,332 MiB where the aim was 4,096.
 
 Every transaction of these runs was certified. 500,000 tx/s is the highest rate that we saw stay under 2 s.
 
-- **After the crash** exactly a quorum is alive, so whatever delays one validator delays all. The misses had
-  [three causes](bare-quorum.md): leaders that waited for acknowledgements, the last batches of the dead, and lost packets. Commit
-  a59f78f mended the first two, and did not run with a machine for each validator, nor with 300.
+- **After the crash** exactly a quorum is alive, so whatever delays one validator delays all. The misses had [three
+  causes](bare-quorum.md): leaders that waited for acknowledgements, the last batches of the dead, and lost packets.
+  Commit a59f78f mended the first two, and did not run with a machine for each validator, nor with 300.
 - **300 validators missed the aim after the crash,** and on the most crowded machines before it too. There each had one
   core, which it shared with the network's tunnel. We have not shown that the crowding explains all of it.
-- **With an envelope for each transaction, and at 500,000 tx/s,** the runs of f0e36fb had their worst waits in the first two seconds.
-- **Lost packets cost more than they should.** With one in a thousand lost, 30 validators had 1,560 and 1,688 ms, and with a
-  third dead 2,496 and 2,560 ms. That is why [the links](links.md) were later replaced.
+- **With an envelope for each transaction, and at 500,000 tx/s,** the runs of f0e36fb had their worst waits in the first
+  two seconds.
+- **Lost packets cost more than they should.** With one in a thousand lost, 30 validators had 1,560 and 1,688 ms, and
+  with a third dead 2,496 and 2,560 ms. That is why [the links](links.md) were later replaced.
 
 Some earlier runs were worse still. A short `quayline-crash` beside two other networks gave 2,480 ms, and a run in which a
 machine started late gave 10,176 ms. On machines of 2 cores, `quayline` gave 1,384 ms, 1,608 with an envelope for each
@@ -63,15 +64,15 @@ These are runs of `tallyrun-lab run scenarios/NAME.toml --out DIR` on the Xeon, 
 | `burst`: 160,000 tx/s, then one member with 70% | 2,000 | 1,168 | 1,152 | Nothing had to be refused. |
 | `overload`: more than can be executed, judged from 10 s later | 2,000 | 1,248 | 1,248 | Refusals were explicit, and meanwhile the small members' p99 was 2,400 ms. |
 
-At half delays the aim was 10 blocks a second. The runs of c03a9ef made 9.88, 9.80 and 10.05, and those of d223a53 made 10.13,
-10.35, **9.83**, 10.17, 10.22 and 10.08. The difference is the machine's drift, and no change in the code. The protocol alone made 11.3,
-and the rest was [mostly waiting for a core](block-rate.md). Checking votes and certificates took two BLS pairings of 2.1 ms for each
-block there, or 4.2% of a core.
+At half delays the aim was 10 blocks a second. The runs of c03a9ef made 9.88, 9.80 and 10.05, and those of d223a53 made
+10.13, 10.35, **9.83**, 10.17, 10.22 and 10.08. The difference is the machine's drift, and no change in the code. The
+protocol alone made 11.3, and the rest was [mostly waiting for a core](block-rate.md). Checking votes and certificates
+took two BLS pairings of 2.1 ms for each block there, or 4.2% of a core.
 
 ## Against the baseline
 
-The [baseline](baseline.md) is the first commit that did the whole job. It and af0ccb7 took turns on the EPYC, for 20 s each.
-*Held* is how many seconds the host kept our cores waiting during the three runs of a row.
+The [baseline](baseline.md) is the first commit that did the whole job. It and af0ccb7 took turns on the EPYC, for 20 s
+each. *Held* is how many seconds the host kept our cores waiting during the three runs of a row.
 
 | Commit | `regional`, ms | `quayline-local --rate 10000`, ms | `quayline-local`, ms | Held, s |
 |---|---|---|---|---|
@@ -82,8 +83,9 @@ The [baseline](baseline.md) is the first commit that did the whole job. It and a
 | | 1,192 | 1,280 | 1,864 | 5 |
 | | 1,168 | 1,296 | 1,760 | 1 |
 
-The baseline's run that never ended left accepted envelopes without an answer, which breaks [P5](../docs/promises.md#p5-too-much-work-is-refused-not-dropped).
-An earlier round compared two other commits. *Held* is given only where it was over 5 s.
+The baseline's run that never ended left accepted envelopes without an answer, which breaks
+[P5](../docs/promises.md#p5-too-much-work-is-refused-not-dropped). An earlier round compared two other commits. *Held*
+is given only where it was over 5 s.
 
 | Commit | Case | p99 of three runs, ms | Held in the second run, s | Held in the third, s | Blocks a second |
 |---|---|---|---|---|---|
@@ -96,7 +98,7 @@ An earlier round compared two other commits. *Held* is given only where it was o
 
 [Earlier proposals](block-rate.md) cost some 20 ms of the median at half delays there.
 
-**Without IFMA, `quayline-local` needed the whole machine.** A validator took 0.25 of a core there, and
-[we found no more to save](cpu-slack.md). For its full minute d223a53 met 2 s in five of eleven runs, with 1,800 to 1,992 ms,
-and had up to 4,480 ms in the others. It met it in all four that the host held for under 2.5 s. Before the clients
-[stopped making it worse](client-overload.md), one run of ten met it, and the worst had 18,816 ms.
+**Without IFMA, `quayline-local` needed the whole machine.** A validator took 0.25 of a core there, and [we found no
+more to save](cpu-slack.md). For its full minute d223a53 met 2 s in five of eleven runs, with 1,800 to 1,992 ms, and had
+up to 4,480 ms in the others. It met it in all four that the host held for under 2.5 s. Before the clients [stopped
+making it worse](client-overload.md), one run of ten met it, and the worst had 18,816 ms.

@@ -1,16 +1,17 @@
 # Why flooders slowed the chain
 
-**The problem.** With 33 `flooder`s among 100 validators on 50 machines, the chain made 2.2 blocks a second, and the worst member's p99
-was 5,024 ms. Ten times a second each flooder sent a burst to one common victim and to
-one other honest validator. It held a junk batch of 48 KB, a junk proposal, signatures for the far future, and
-requests for all blocks and all batches since the genesis.
+**The problem.** With 33 `flooder`s among 100 validators on 50 machines, the chain made 2.2 blocks a second, and the
+worst member's p99 was 5,024 ms. Ten times a second each flooder sent a burst to one common victim and to one other
+honest validator. It held a junk batch of 48 KB, a junk proposal, signatures for the far future, and requests for all
+blocks and all batches since the genesis.
 
-**The answer.** The harm came from answering those requests. We stopped sending a peer the history that its own votes showed it to hold, which
-brought the chain back to over 4 blocks a second.
+**The answer.** The harm came from answering those requests. We stopped sending a peer the history that its own votes
+showed it to hold, which brought the chain back to over 4 blocks a second.
 
-**Since then,** that rule is gone, in 81242f7. It answered this one script, and [the last section](#what-was-left) shows that a liar only had to stop
-voting. All queries now share one budget, with a queue for each peer ([liveness](liveness.md#what-was-deleted)). The budget is a setting, and validators
-that share a machine share it too. *Shunning*, which dropped everything from a peer that had sent something invalid, is gone as well.
+**Since then,** that rule is gone, in 81242f7. It answered this one script, and [the last section](#what-was-left) shows
+that a liar only had to stop voting. All queries now share one budget, with a queue for each peer
+([liveness](liveness.md#what-was-deleted)). The budget is a setting, and validators that share a machine share it too.
+*Shunning*, which dropped everything from a peer that had sent something invalid, is gone as well.
 
 The figures below are from one machine of 32 cores that other work kept between half and fully busy, so
 they are noisy. Each is one run of
@@ -32,10 +33,10 @@ And the flooders, whose votes the others counted on, were busy decoding them.
 **A smaller budget** would slow those who really catch up, most of all when a third return together. We
 did not build it.
 
-**Send nobody what it has shown that it holds.** A validator voted only when it had the block's ancestors
-and their batches. So we trimmed a voter's request for blocks to what was not committed when it voted,
-and ignored its requests for committed batches. A validator that is catching up does not vote. The only question
-was how long to believe a vote, since its sender may lose its disk. A validator that starts sends a *probe*, to ask how far the chain has got.
+**Send nobody what it has shown that it holds.** A validator voted only when it had the block's ancestors and their
+batches. So we trimmed a voter's request for blocks to what was not committed when it voted, and ignored its requests
+for committed batches. A validator that is catching up does not vote. The only question was how long to believe a vote,
+since its sender may lose its disk. A validator that starts sends a *probe*, to ask how far the chain has got.
 
 | A vote is believed | Length of the run, s | Queries, cores | Blocks/s | Worst member's p99, ms |
 |---|---|---|---|---|
@@ -51,21 +52,21 @@ comes straight back with an empty disk. Believing its probe cures that, but a fl
 row closes a gap that showed as bursts of dropped queries. We put those down to the common victim: it shunned the whole
 gang, so it often lacked their blocks, and votes for such blocks did not count.
 
-The 4,960 ms is a miss, and all of it comes from that run's last ten seconds, in which the queries took no more than before.
-A compiler and another network were running then, and the machine was 11% idle. We think that was the reason, but did not
-prove it. The 3,376 ms is from a machine that was 1% idle.
+The 4,960 ms is a miss, and all of it comes from that run's last ten seconds, in which the queries took no more than
+before. A compiler and another network were running then, and the machine was 11% idle. We think that was the reason,
+but did not prove it. The 3,376 ms is from a machine that was 1% idle.
 
-Catching up stayed as fast as it was. In `empty-disk`, with old and new side by side, the five wiped validators answered again
-after 2,464-3,639 ms and 2,748-3,574 ms, and with the chosen rule after 2,337-3,638 ms. In `rejoin --accounts
+Catching up stayed as fast as it was. In `empty-disk`, with old and new side by side, the five wiped validators answered
+again after 2,464-3,639 ms and 2,748-3,574 ms, and with the chosen rule after 2,337-3,638 ms. In `rejoin --accounts
 5000000 --seconds 90` the empty one answered after 4,778 ms before, and after 5,106 ms with the first rule.
 
 ## Found on the way
 
-These came from reading the code. They got tests, but no run shows what they gained. Each peer then had a share of the ordering thread's
-time, and the frames of one that was far over it were dropped.
+These came from reading the code. They got tests, but no run shows what they gained. Each peer then had a share of the
+ordering thread's time, and the frames of one that was far over it were dropped.
 
-- The sender of the vote that completed a quorum was charged for checking the sum, and for the search if a signature was bad. When the thread is
-  busy a peer's share is under 1% of it, so 4 ms got an honest peer's frames dropped. We made a
+- The sender of the vote that completed a quorum was charged for checking the sum, and for the search if a signature was
+  bad. When the thread is busy a peer's share is under 1% of it, so 4 ms got an honest peer's frames dropped. We made a
   signature cost its sender no more than filing it does.
 - A peer over its share was still read and decrypted, at no charge. We made bytes count, and paused its link,
   so that an honest peer lost nothing unless it was far over.

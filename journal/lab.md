@@ -1,37 +1,40 @@
 # The lab: load, and checking from outside
 
-**The problem.** [The lab](../docs/lab.md) must keep a hundred validators busy for ten minutes with trades that really settle, check every answer
-although the records are spread over a hundred machines, and cut links between processes on one machine.
+**The problem.** [The lab](../docs/lab.md) must keep a hundred validators busy for ten minutes with trades that really
+settle, check every answer although the records are spread over a hundred machines, and cut links between processes on
+one machine.
 
-**The answer.** Each account keeps restocking from the market account, so the load needs no state. Each machine checks its own members' record against
-the chain, and one hash from each ties them together. Each validator dials its peers at a loopback address of its own, so that a firewall can tell them apart.
-The last section has what the first runs found, among it one wrong answer.
+**The answer.** Each account keeps restocking from the market account, so the load needs no state. Each machine checks
+its own members' record against the chain, and one hash from each ties them together. Each validator dials its peers at
+a loopback address of its own, so that a firewall can tell them apart. The last section has what the first runs found,
+among it one wrong answer.
 
 ## A workload that does not run dry
 
 An ordinary account opens with 1,000 units of one security. Accounts trade as unevenly as a Zipf law says, so the busiest
 would sell all that in the first seconds. And a benchmark of failing trades writes nothing. There were three ways out.
 
-- *Track positions in the generator, and unwind them.* This was not built. The sale back must commit after
-  the purchase, which another member sent, perhaps from another machine. A load that sends on schedule, without waiting for results, cannot know when that is.
+- *Track positions in the generator, and unwind them.* This was not built. The sale back must commit after the purchase,
+  which another member sent, perhaps from another machine. A load that sends on schedule, without waiting for results,
+  cannot know when that is.
 - *Trade only among accounts with the same security.* This was not built either. Their ids are a thousand apart, so they
   all belong to one member.
 - *Restock.* We chose this. An account buys its own security from the market account in lots of up to 32,
   and sells in lots of up to 4. Both happen in proportion to how busy it is, so its stock drifts up
   in any case, and the generator needs no state. What runs out in the end is cash.
 
-We ran 240 million transactions, which is ten minutes at 400,000 a second, on the checker's model of the ledger, with 1M accounts and seed 3.
-Of those, 100.0% settled in each of the first six minutes, and 99.8% in the tenth. They had touched
-11.5M balances after the first minute and 69.8M after the tenth, because most buyers did not hold
-that security before. That growth is the price of this choice, and it falls on the validators' memory.
-The run was the test `the_market_workload_does_not_run_dry`, once, with those numbers.
+We ran 240 million transactions, which is ten minutes at 400,000 a second, on the checker's model of the ledger, with 1M
+accounts and seed 3. Of those, 100.0% settled in each of the first six minutes, and 99.8% in the tenth. They had touched
+11.5M balances after the first minute and 69.8M after the tenth, because most buyers did not hold that security before.
+That growth is the price of this choice, and it falls on the validators' memory. The run was the test
+`the_market_workload_does_not_run_dry`, once, with those numbers.
 
 ## Tying a hundred machines to one replay
 
-One machine replays the whole chain on the model, but the members' records of a ten-minute run are far too large to bring there. We could send a
-digest of each member's outcomes instead. That fails as soon as one envelope's fate is unknown to its member, because
-the two sides then no longer sum the same set. So every machine reads the chain itself and checks its own
-record exactly. All that remains is to show that they read the same chain, and as checkpoints are
+One machine replays the whole chain on the model, but the members' records of a ten-minute run are far too large to
+bring there. We could send a digest of each member's outcomes instead. That fails as soon as one envelope's fate is
+unknown to its member, because the two sides then no longer sum the same set. So every machine reads the chain itself
+and checks its own record exactly. All that remains is to show that they read the same chain, and as checkpoints are
 hash-chained, that takes one id from each. A run on one machine is the same code with one host.
 
 ## Dropping packets by sender, on loopback
@@ -48,21 +51,19 @@ dialler and the port names the listener, in both directions, and two stateless r
    commit from all of them, and the rule for starting waited only for what could be
    proven. A client that remembers its height was safe, but a new one was not. Validators now wait for
    the height of the highest QC, which a crash cannot lose.
-2. **A collapse in the client that never ended.** On a machine short of CPU (load 100 to 190 on 32
-   cores), `jitter` at 5,000 tx/s fell to about 50 results a second and stayed there, while the chain
-   made 4.5 blocks a second without a timeout. All answers at a new height queued on one fair mutex
-   for their certificate, and each hand-over cost a trip through the run queue. Our first guess was
-   a storm of resends alone, which was real too, and which we then bounded. Freezing the lab for 3 s did
-   not reproduce the collapse. `burst --seconds 50 --accounts 100000` did, run once with both clients side by side on that machine.
-   The old client had not finished after 70 s, and one that releases all waiters at once
-   certified all 2,480,000 transactions.
-3. **A wrong expectation.** The scenario `backlog` first demanded that every validator's lag stay under 6 MB throughout, and measured
-   15 MB. That was in the phase in which a third of the validators are slow. The other two thirds certify without
-   them, and must, or a third of liars could stop the network. So the bound now applies where all are
-   slow, and a slow third must only refuse and keep its memory bounded. The scenario's window for the p99 also ran
-   right up to the next slowdown, and so judged transactions which that caught on their way. They took 2,080 ms in
-   the last second, and under 1,330 in the nineteen before. The slowdown now begins 2 s after the
-   same window ends.
+2. **A collapse in the client that never ended.** On a machine short of CPU (load 100 to 190 on 32 cores), `jitter` at
+   5,000 tx/s fell to about 50 results a second and stayed there, while the chain made 4.5 blocks a second without a
+   timeout. All answers at a new height queued on one fair mutex for their certificate, and each hand-over cost a trip
+   through the run queue. Our first guess was a storm of resends alone, which was real too, and which we then bounded.
+   Freezing the lab for 3 s did not reproduce the collapse. `burst --seconds 50 --accounts 100000` did, run once with
+   both clients side by side on that machine. The old client had not finished after 70 s, and one that releases all
+   waiters at once certified all 2,480,000 transactions.
+3. **A wrong expectation.** The scenario `backlog` first demanded that every validator's lag stay under 6 MB throughout,
+   and measured 15 MB. That was in the phase in which a third of the validators are slow. The other two thirds certify
+   without them, and must, or a third of liars could stop the network. So the bound now applies where all are slow, and
+   a slow third must only refuse and keep its memory bounded. The scenario's window for the p99 also ran right up to the
+   next slowdown, and so judged transactions which that caught on their way. They took 2,080 ms in the last second, and
+   under 1,330 in the nineteen before. The slowdown now begins 2 s after the same window ends.
 4. **The lab measured itself.** With 100 validators at 5,000 tx/s on a crowded machine, the lab got
    0.25 of a core, sent its envelopes 12.9 s late on average, and ended with 57% unanswered. Real
    members do not queue for a core behind 100 validators, so the validators now run five steps nicer than the

@@ -1,20 +1,23 @@
 # Acknowledged lane tips, or optimistic ones
 
-**The problem.** A block names a *tip* in each lane, the last batch that it orders, and a validator can vote only once it holds those batches. A leader can
-order every batch that it holds itself (**optimistic**), or only those that a quorum has said that it holds (**acknowledged**). The first saves a message
-delay. But a liar can show a batch to the leader alone, and then every voter must fetch it in the middle of the view.
+**The problem.** A block names a *tip* in each lane, the last batch that it orders, and a validator can vote only once
+it holds those batches. A leader can order every batch that it holds itself (**optimistic**), or only those that a
+quorum has said that it holds (**acknowledged**). The first saves a message delay. But a liar can show a batch to the
+leader alone, and then every voter must fetch it in the middle of the view.
 
-**The answer.** Leaders are optimistic, which is 180 ms faster in a healthy network and more with a third dead. They fall back on acknowledgements when
-voters complain.
+**The answer.** Leaders are optimistic, which is 180 ms faster in a healthy network and more with a third dead. They
+fall back on acknowledgements when voters complain.
 
-**Since then,** the setting `tips`, which chose between the two, is gone. The fallback used to apply to all lanes at once, and now applies
-[only to the lane that was late](../docs/protocol.md#3-a-lane-can-hurt-only-itself); [liveness](liveness.md#what-was-deleted) says why.
+**Since then,** the setting `tips`, which chose between the two, is gone. The fallback used to apply to all lanes at
+once, and now applies [only to the lane that was late](../docs/protocol.md#3-a-lane-can-hurt-only-itself);
+[liveness](liveness.md#what-was-deleted) says why.
 
 ## In the simulator
 
-These are runs of `tallyrun-lab forecast --cases CASE --seed S [--acknowledged-tips]` at 6efd0c9, with 100 validators and message
-delays only. Waits are those at the worst honest validator. Slashes separate seeds 0, 1 and 2, and a single figure is their median. "Late" is the second half of the
-16 s. Writes are packets from each validator. A withholder shows its batches only to some validators, and a lane forker shows different batches to different ones.
+These are runs of `tallyrun-lab forecast --cases CASE --seed S [--acknowledged-tips]` at 6efd0c9, with 100 validators
+and message delays only. Waits are those at the worst honest validator. Slashes separate seeds 0, 1 and 2, and a single
+figure is their median. "Late" is the second half of the 16 s. Writes are packets from each validator. A withholder
+shows its batches only to some validators, and a lane forker shows different batches to different ones.
 
 | Case | Tips | p50, ms | p99, ms | Late p99, ms | Writes/s |
 |---|---|---|---|---|---|
@@ -31,9 +34,9 @@ delays only. Waits are those at the worst honest validator. Slashes separate see
 
 ## Why optimistic won
 
-On a healthy network, acknowledging costs 180 ms and 80% more writes. A batch must reach everybody at
-once instead of sharing a write with a vote, and acknowledgements go out every 40 ms. With a third dead it is worse, since a
-quorum is then every survivor. The late p99 is 390 to 660 ms higher, and over 2 s in one seed.
+On a healthy network, acknowledging costs 180 ms and 80% more writes. A batch must reach everybody at once instead of
+sharing a write with a vote, and acknowledgements go out every 40 ms. With a third dead it is worse, since a quorum is
+then every survivor. The late p99 is 390 to 660 ms higher, and over 2 s in one seed.
 
 Acknowledged tips win against withholders, who then have almost no effect. So optimistic leaders fell
 back on them when voters said that they had had to fetch a batch. In this table that took f+1 voters, and a few views
@@ -42,22 +45,22 @@ the fallback did as well as acknowledged tips.
 
 ## On real machines
 
-These are single runs of `quayline-crash --seconds 50 --accounts 1000000` at 89888c4, with 100 validators on 99 machines, and
-three such networks on the machines at once. In each, three or four machines could not read the chain
-back before our short `--linger` ended, so their members' answers went unchecked. Take the figures as a guide.
+These are single runs of `quayline-crash --seconds 50 --accounts 1000000` at 89888c4, with 100 validators on 99
+machines, and three such networks on the machines at once. In each, three or four machines could not read the chain back
+before our short `--linger` ended, so their members' answers went unchecked. Take the figures as a guide.
 
 | Tips | Worst member's p99 while healthy, ms | From 10 s after 33 are killed, ms | Ordering, cores |
 |---|---|---|---|
 | optimistic | 1,376 | 2,480 | 0.076 |
 | acknowledged | 1,632 | 2,368 | 0.093 |
 
-For the healthy network the simulator was right. After the kill, 14 s are too few to tell the two apart, because an optimistic
-network [fell back on acknowledgements for a while](withholding.md) too.
+For the healthy network the simulator was right. After the kill, 14 s are too few to tell the two apart, because an
+optimistic network [fell back on acknowledgements for a while](withholding.md) too.
 
 ## With a crash, three times each
 
-These are runs of `crash-third --validators 100 --rate 10000` at f0e36fb, in turns on one 32-core EPYC, with every answer checked.
-"Healthy" is the median of each second's p99 before the crash.
+These are runs of `crash-third --validators 100 --rate 10000` at f0e36fb, in turns on one 32-core EPYC, with every
+answer checked. "Healthy" is the median of each second's p99 before the crash.
 
 | Tips | Healthy, ms | p99 from 10 s after 33 are killed, ms | p99 of the whole run, ms | Ordering, cores |
 |---|---|---|---|---|

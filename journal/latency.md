@@ -1,14 +1,16 @@
 # Where the healthy p99 comes from, and what shortens it
 
-**The problem.** With 100 validators and the `continents` delays, the worst validator's p99 was about 1,255 ms in message delays
-alone. We looked for a small change that would cut it, while leaving the safety rules as they were and executing blocks only after their commit.
+**The problem.** With 100 validators and the `continents` delays, the worst validator's p99 was about 1,255 ms in
+message delays alone. We looked for a small change that would cut it, while leaving the safety rules as they were and
+executing blocks only after their commit.
 
-**The answer.** The slowest envelopes are those that just miss a far leader's block, and no timing of batches or proposals helped them much. At first we found
-nothing. [A second look](#a-second-look) took 60 ms off, by keeping the farthest validators from leading and by sending batches sooner on a fast network.
-[Earlier proposals](block-rate.md) took off some more.
+**The answer.** The slowest envelopes are those that just miss a far leader's block, and no timing of batches or
+proposals helped them much. At first we found nothing. [A second look](#a-second-look) took 60 ms off, by keeping the
+farthest validators from leading and by sending batches sooner on a fast network. [Earlier proposals](block-rate.md)
+took off some more.
 
-**Since then,** the farthest validators [lead again](liveness.md#what-was-deleted). The large gain came from giving up the premise:
-blocks are now [executed ahead of their commit](executing-ahead.md).
+**Since then,** the farthest validators [lead again](liveness.md#what-was-deleted). The large gain came from giving up
+the premise: blocks are now [executed ahead of their commit](executing-ahead.md).
 
 All figures are from `tallyrun-lab forecast --cases healthy --seed S`, and slashes separate seeds 0, 1 and 2. They
 were taken at 4f496e7 and 6efd0c9, whose healthy figures are identical. Names in capitals are variables
@@ -16,7 +18,8 @@ of the patch in [`experiments/latency`](../experiments/latency).
 
 ## The tail
 
-The profile has five regions. This table pools three runs of 30 s by the region of the validator that took the envelope (`DUMP`).
+The profile has five regions. This table pools three runs of 30 s by the region of the validator that took the envelope
+(`DUMP`).
 
 | Region | Delay to a quorum, ms | p50, ms | p99, ms |
 |---|---|---|---|
@@ -35,8 +38,9 @@ goes out to the voters. Three rounds followed, two of votes and one of endorseme
 
 ## What we tried
 
-A validator seals a batch every `batch_period_ms`, and sends it at once to the current leader and the next three. For the other validators the batch is
-*lazy*: it waits up to `lazy_ms` to share a write with a vote. Writes are packets from each validator, and a figure without slashes is the median of the seeds.
+A validator seals a batch every `batch_period_ms`, and sends it at once to the current leader and the next three. For
+the other validators the batch is *lazy*: it waits up to `lazy_ms` to share a write with a vote. Writes are packets from
+each validator, and a figure without slashes is the median of the seeds.
 
 | Variant | p50, ms | p99, ms | Blocks/s | Writes/s |
 |---|---|---|---|---|
@@ -63,23 +67,24 @@ of batches could gain, even one aimed at each leader's turn. It also doubles the
 handles, whose cost the simulator does not count. Validators with CPU to spare can set
 `batch_period_ms`.
 
-**Who gets a batch at once.** The third leader ahead is worth 75 ms. Sending to everybody at once gains
-nothing more. *Marks* are the acknowledgements by which voters told leaders how far they held each lane. Sending them only while a voter complained of a withheld batch
-saves under 2% of the writes. It would also have needed a new signal, because a leader that had heard complaints wanted marks from everybody.
+**Who gets a batch at once.** The third leader ahead is worth 75 ms. Sending to everybody at once gains nothing more.
+*Marks* are the acknowledgements by which voters told leaders how far they held each lane. Sending them only while a
+voter complained of a withheld batch saves under 2% of the writes. It would also have needed a new signal, because a
+leader that had heard complaints wanted marks from everybody.
 
 **Fewer writes.** `lazy_ms = 120` saves 13% of the writes for 10 ms of p50. At 20 µs a write that is
 0.005 of a core, which was too little to move the default.
 
-**When to propose.** This was our wrong guess. Far leaders hold up their views, and we expected to gain 100 ms
-by letting them propose as soon as they have the parent. Blocks did come faster, and the p99 stayed.
-An earlier block is also missed by more batches, and in the case that makes the tail, the parent itself
-arrives too late to gain anything. The rule for starting (rule 6) would have had to cover one more view, too. Proposing later
-helps only central leaders, whose blocks are not in the tail.
+**When to propose.** This was our wrong guess. Far leaders hold up their views, and we expected to gain 100 ms by
+letting them propose as soon as they have the parent. Blocks did come faster, and the p99 stayed. An earlier block is
+also missed by more batches, and in the case that makes the tail, the parent itself arrives too late to gain anything.
+The rule for starting (rule 6) would have had to cover one more view, too. Proposing later helps only central leaders,
+whose blocks are not in the tail.
 
 **Who leads** is the one thing that moves the p99. These rows are upper bounds, since the choice of leaders is simply
-told the regions. Leaving out a fifth of the validators gains under 40 ms. To gain 95 ms it must leave out
-40 validators, which is more than the third that may be skipped. And 33 liars in the central regions would then have 55% of the
-turns, just by being fast. We would not pay that.
+told the regions. Leaving out a fifth of the validators gains under 40 ms. To gain 95 ms it must leave out 40
+validators, which is more than the third that may be skipped. And 33 liars in the central regions would then have 55% of
+the turns, just by being fast. We would not pay that.
 
 ## A second look
 
@@ -96,13 +101,15 @@ which tries a design in a tenth of a second. Its figures are some 50 ms below th
 | Without the farthest 33 | 1,132 | 6.0 | Liars could lead half the views |
 | Commit at once on all 100 votes | 1,071 | 5.5 | See below |
 
-The last row gains most, but gains nothing as soon as one validator of a hundred is down, which is the usual
-state of such a network. It would also change the safety rules: a timeout would have to carry the last vote, and rule 2 would have to allow parents without a QC.
-Executing before the commit would hide the round of endorsements, but at that time only committed blocks were executed.
+The last row gains most, but gains nothing as soon as one validator of a hundred is down, which is the usual state of
+such a network. It would also change the safety rules: a timeout would have to carry the last vote, and rule 2 would
+have to allow parents without a QC. Executing before the commit would hide the round of endorsements, but at that time
+only committed blocks were executed.
 
-**Lazy batches held up votes.** At half delays the simulator made 10.2 blocks a second, and 11.0 with
-`--lazy-ms 0`. A batch that waits for its author's vote makes every voter wait for that vote, so a round
-lasts as long as the slowest author takes, and not the quorum. The 80 ms had been chosen at full delays. The table is for seed 0, without the farthest fifth as leaders.
+**Lazy batches held up votes.** At half delays the simulator made 10.2 blocks a second, and 11.0 with `--lazy-ms 0`. A
+batch that waits for its author's vote makes every voter wait for that vote, so a round lasts as long as the slowest
+author takes, and not the quorum. The 80 ms had been chosen at full delays. The table is for seed 0, without the
+farthest fifth as leaders.
 
 | A batch waits for a vote at most, ms | p99 at half delays, ms | Blocks/s at half delays | Writes/s at half delays | p99 at full delays, ms | Writes/s at full delays |
 |---|---|---|---|---|---|
@@ -129,15 +136,16 @@ a whole region verifies, executes and writes at the same instant. For the same r
 CPU pays on that machine at 40,000 tx/s and full delays. There the three rows gave 1,304, 1,312 and 1,328 ms, and
 `batch_period_ms = 25` gave 1,336, although it saves 18 ms in the lane. So the period stays at 50 ms.
 
-The log also showed two plain wastes. A leader checked the signatures of a hundred lanes' last batches while everybody waited,
-and it now does that in the view before. And in about half the runs a leader that was still starting got
-blamed for missing its turn. By [the rules of that time](simulator.md#the-first-core-was-safe-and-slow-to-heal), three turns in four then went to the authors of the first blocks, far ones included.
+The log also showed two plain wastes. A leader checked the signatures of a hundred lanes' last batches while everybody
+waited, and it now does that in the view before. And in about half the runs a leader that was still starting got blamed
+for missing its turn. By [the rules of that time](simulator.md#the-first-core-was-safe-and-slow-to-heal), three turns in
+four then went to the authors of the first blocks, far ones included.
 
 ## Lane forkers
 
-At 4f496e7, 33 liars who show different batches to different validators gave a p99 of 3,771 / 2,717 / 2,918 ms (`--cases lane-forker`). A voter kept its
-complaints lane by lane, and each lapsed within seconds. [One memory for all lanes](withholding.md#three-mistakes) (ea5399e) brought
-that to 1,831 / 1,663 / 2,130 ms.
+At 4f496e7, 33 liars who show different batches to different validators gave a p99 of 3,771 / 2,717 / 2,918 ms (`--cases
+lane-forker`). A voter kept its complaints lane by lane, and each lapsed within seconds. [One memory for all
+lanes](withholding.md#three-mistakes) (ea5399e) brought that to 1,831 / 1,663 / 2,130 ms.
 
 A voter that holds a rival of the batch that a block names need not wait for the fetch before it
 complains. On top of that commit this gave 1,636 / 1,609 / 1,658 ms (`FORK=1`). We left it out of the product. The

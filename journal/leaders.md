@@ -1,17 +1,21 @@
 # Who led in the first version
 
-**The problem.** [The first choice of leaders](ordering-core.md#reputation-is-in-the-block) kept out the dead and those who never propose, and
-treated everybody else alike. Two misses sent us back to it. The chain made 9.0 blocks a second at half delays, where we
-wanted 10, and one run of `crash-third` had a gap of 3.5 s between commits.
+**The problem.** [The first choice of leaders](ordering-core.md#reputation-is-in-the-block) kept out the dead and those
+who never propose, and treated everybody else alike. Two misses sent us back to it. The chain made 9.0 blocks a second
+at half delays, where we wanted 10, and one run of `crash-third` had a gap of 3.5 s between commits.
 
-**The answer.** The fifth of the validators whose votes came last were *excused* from leading, and the author of a block that followed a failed view led twice in a row.
+**The answer.** The fifth of the validators whose votes came last were *excused* from leading, and the author of a block
+that followed a failed view led twice in a row.
 
-**Since then,** all of this is gone. Liars who had read the code got 74% of the blocks under it. [Liveness](liveness.md) tells how, and
-[the protocol](../docs/protocol.md#2-leaders-follow-from-committed-facts) has the rotation that replaced it.
+**Since then,** all of this is gone. Liars who had read the code got 74% of the blocks under it. [Liveness](liveness.md)
+tells how, and [the protocol](../docs/protocol.md#2-leaders-follow-from-committed-facts) has the rotation that replaced
+it.
 
-In that design each block's author wrote down whom it *doubted*, that is, whom it thought to be failing, and the chain kept a count for each validator that drifted up and down with these
-opinions. At a count of 5 a validator was *benched*, and got no ordinary turns; at most a third could be. While anybody was benched, three turns in four went to the authors of recent
-blocks, and doubt could *bar* a third of those authors from such turns too. The figures are from `tallyrun-lab forecast` with 100 validators, on the way to dd89b67.
+In that design each block's author wrote down whom it *doubted*, that is, whom it thought to be failing, and the chain
+kept a count for each validator that drifted up and down with these opinions. At a count of 5 a validator was *benched*,
+and got no ordinary turns; at most a third could be. While anybody was benched, three turns in four went to the authors
+of recent blocks, and doubt could *bar* a third of those authors from such turns too. The figures are from `tallyrun-lab
+forecast` with 100 validators, on the way to dd89b67.
 
 ## Excusing the far
 
@@ -35,16 +39,17 @@ drifted as doubt did. Nothing in it knew of regions, and it found a slow disk ju
 | everybody leads | 1,251; 1,265 | 5.1 | 9.9 |
 | a fifth excused | 1,206; 1,195 | 5.6; 5.7 | 10.2; 10.5 |
 
-Excusing a third would gain 30 ms more (`experiments/latency/model.py`). But liars can always be punctual,
-so every validator that is excused may be an honest one. At a fifth the liars have 41% of the turns, and at a
-third 49%, which leaves no honest majority of blocks to bench them. For the same reason lateness did not simply count as doubt, since
-as many as a third could be benched.
+Excusing a third would gain 30 ms more (`experiments/latency/model.py`). But liars can always be punctual, so every
+validator that is excused may be an honest one. At a fifth the liars have 41% of the turns, and at a third 49%, which
+leaves no honest majority of blocks to bench them. For the same reason lateness did not simply count as doubt, since as
+many as a third could be benched.
 
 ## Liars could keep half the turns
 
-We expected that 41% to be the worst case. But a test in which liars are never late, and doubt the honest
-recent authors, gave them 52% of 20,000 views. With 41% of the turns the liars bench a few honest validators by chance. Most turns then go to recent authors, of whom they bar the honest,
-and so they pass 50%. From there on they can bench whom they like.
+We expected that 41% to be the worst case. But a test in which liars are never late, and doubt the honest recent
+authors, gave them 52% of 20,000 views. With 41% of the turns the liars bench a few honest validators by chance. Most
+turns then go to recent authors, of whom they bar the honest, and so they pass 50%. From there on they can bench whom
+they like.
 
 Our first repair was to excuse nobody while anybody is benched. It gave 52% again, which showed that the
 trap was older than the excuses: once in it, a network never came out. Excuses only made it easy to reach.

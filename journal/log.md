@@ -5,9 +5,10 @@
 on that and write 3 MB/s, snapshots included. History is kept whole by default, so neither memory
 nor the time to restart may grow with it.
 
-**The answer.** The plan was to take a library, and we ran that traffic through the candidates first. Each either wrote too much, grew with the
-history, or took the whole budget of CPU. So the log is our own: files that are only appended to, called *segments*, and for the index, sorted files of ids,
-called *runs*. [Storage](../docs/storage.md#the-log) describes both.
+**The answer.** The plan was to take a library, and we ran that traffic through the candidates first. Each either wrote
+too much, grew with the history, or took the whole budget of CPU. So the log is our own: files that are only appended
+to, called *segments*, and for the index, sorted files of ids, called *runs*. [Storage](../docs/storage.md#the-log)
+describes both.
 
 ## Measured
 
@@ -32,8 +33,8 @@ bytes are given per second of history. Reopening follows an exit without a clean
 | sorted runs of id prefixes | 100 | 0.0008 | 0.06 | 0.11 | 9 | 9 | not built |
 | | 3,000 | 0.0012 | 0.19 | 0.11 | 560 | 214 | not built |
 
-The sorted runs in that table are a sketch, which merges in memory and in line, which explains its peak and its longest wait. The
-real index merges as a stream, on a thread of its own. It also keeps 8 bytes of an id where the libraries were
+The sorted runs in that table are a sketch that merges in memory and in line, which explains its peak and its longest
+wait. The real index merges as a stream, on a thread of its own. It also keeps 8 bytes of an id where the libraries were
 given 32, which flatters it by a factor of 2.5 in bytes.
 
 ## Why the libraries lost
@@ -46,8 +47,9 @@ given 32, which flatters it by a factor of 2.5 in bytes.
 - **fjall as the index alone** would have worked, but over 50 minutes of history it took the whole
   CPU budget and was still rising. **redb** rewrites a page for nearly every random key.
 
-The price of our own is a crate of 2,500 lines that must be right about crashes. That is easier than it is for a library, because no record is
-ever overwritten and the index can be rebuilt from the log. The tests cut and damage the log at every byte.
+The price of our own is a crate of 2,500 lines that must be right about crashes. That is easier than it is for a
+library, because no record is ever overwritten and the index can be rebuilt from the log. The tests cut and damage the
+log at every byte.
 
 The last table is of the finished store, with the chain, the results and the index together (`whole-store`, in the same
 script). The cost of making the traffic is subtracted, and ranges are over two runs.

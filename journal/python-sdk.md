@@ -3,15 +3,15 @@
 **The problem.** A broker's client has to check a BLS certificate for every block, install without a
 compiler, and end every call on time whatever a lying validator sends.
 
-**The answer.** The SDK is plain Python on asyncio, with a BLS library that comes as a wheel. It shares no code with the validator, so it is also a check on
-the wire formats. [The guide](../docs/python.md) shows how to use it.
+**The answer.** The SDK is plain Python on asyncio, with a BLS library that comes as a wheel. It shares no code with the
+validator, so it is also a check on the wire formats. [The guide](../docs/python.md) shows how to use it.
 
 ## The choices
 
-**BLS.** Our signatures are in the curve's group G1 and our keys in G2, which is the less common way round. So the SDK needs the curve's
-operations, and not a finished scheme. `py-arkworks-bls12381` has wheels and types, hashes to G1 with
-our domain, and reads uncompressed points. It also shares no code with the validator's `blst`, so the
-test vectors compare two implementations. It was fast enough, and no other library was timed.
+**BLS.** Our signatures are in the curve's group G1 and our keys in G2, which is the less common way round. So the SDK
+needs the curve's operations, and not a finished scheme. `py-arkworks-bls12381` has wheels and types, hashes to G1 with
+our domain, and reads uncompressed points. It also shares no code with the validator's `blst`, so the test vectors
+compare two implementations. It was fast enough, and no other library was timed.
 
 **asyncio at the core.** A blocking HTTP library times each read and not the whole call, so a server
 that trickles a byte at a time can hold it for ever. Asking a second validator while the first is
@@ -27,8 +27,9 @@ reads like its line in [the wire formats](../docs/wire.md).
 
 ## Measured
 
-Each figure was taken three times with Python 3.11, against `tallyrun devnet`, on a 32-core Xeon that was busy with other work (load
-about 120). `Verifier.certificate` took 2.5, 3.3 and 3.1 ms on the test vectors' certificate of three signers.
+Each figure was taken three times with Python 3.11, against `tallyrun devnet`, on a 32-core Xeon that was busy with
+other work (load about 120). `Verifier.certificate` took 2.5, 3.3 and 3.1 ms on the test vectors' certificate of three
+signers.
 
 | Task | Transfers a second |
 |---|---|

@@ -37,10 +37,10 @@ honest lane that carries them. We had thought that the two rules were independen
 across continents, one member sent validator 1 envelopes of 240 kB that expired 25 ms later, while another
 member sent it 20 small envelopes a second. Each figure is over 12 s, on a busy machine.
 
-| | The other member's p99: before, and in two periods of the attack | Unpaid bytes | The lane |
-|---|---|---|---|
-| One quota a day at each validator (f44b7b4) | 0.95 s; 2.45 s, 1.31 s | 9.9 MB | had no room, also 12 s after the attack |
-| A part of the lane's credit for each party | 0.76 s; 0.79 s, 0.78 s | 6.5 MB | stayed open |
+| Rule | The other member's p99 before the attack, s | In its first period, s | In its second, s | Unpaid bytes | The lane |
+|---|---|---|---|---|---|
+| One quota a day at each validator (f44b7b4) | 0.95 | 2.45 | 1.31 | 9.9 MB | had no room, also 12 s after the attack |
+| A part of the lane's credit for each party | 0.76 | 0.79 | 0.78 | 6.5 MB | stayed open |
 
 Refusing short lifetimes would stop this attack and not the one with copies, which look like any good
 envelope. So a party's credit at a validator now works as the lane's does, at three quarters of its size:

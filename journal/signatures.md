@@ -9,19 +9,19 @@ times as fast with AVX-512 IFMA, but is an alpha release, is a feature that is o
 
 ## What a library must do
 
-Every validator checks every envelope's signatures: 8,000 a second at 40,000 tx/s, and 70,000 if each
-transaction has an envelope of its own. It is the largest use of CPU. The verdict decides what is
-executed, so it must not depend on how signatures were grouped, or on the processor. Checking a group at once, a
-*batched* check, is much cheaper for each signature. So we need the ZIP-215 rules, under which batched and single checks always agree. That
-leaves out `ed25519-dalek`, where they do not.
+Every validator checks every envelope's signatures: 8,000 a second at 40,000 tx/s, and 70,000 if each transaction has an
+envelope of its own. It is the largest use of CPU. The verdict decides what is executed, so it must not depend on how
+signatures were grouped, or on the processor. Checking a group at once, a *batched* check, is much cheaper for each
+signature. So we need the ZIP-215 rules, under which batched and single checks always agree. That leaves out
+`ed25519-dalek`, where they do not.
 
 ## The libraries
 
     experiments/run signatures/libraries
 
-The table gives microseconds for each signature, by the size of the group, on a shared Xeon with AVX-512 IFMA. Half of the signatures are one
-venue's and the rest are 100 members'. Each figure is the best round of 0.4 s; a second run agreed
-within 7%.
+The table gives microseconds for each signature, by the size of the group, on a shared Xeon with AVX-512 IFMA. Half of
+the signatures are one venue's and the rest are 100 members'. Each figure is the best round of 0.4 s; a second run
+agreed within 7%.
 
 | Library | Signing, µs | Checking singly, µs | In a group of 8, µs | Of 32, µs | Of 128, µs | Of 400, µs | Of 1,000, µs | Of 4,000, µs |
 |---|---|---|---|---|---|---|---|---|

@@ -1,13 +1,15 @@
 # The simulator, and what it changed in the protocol
 
-**The problem.** A fork needs a broken rule and then a rare order of events, so a test that waits for one may run for ever and find nothing. And a protocol
-that is safe can still take far too long to recover from a fault.
+**The problem.** A fork needs a broken rule and then a rare order of events, so a test that waits for one may run for
+ever and find nothing. And a protocol that is safe can still take far too long to recover from a fault.
 
-**The answer.** [The simulator](../docs/testing.md#the-simulator) audits every honest signature against the rules, and does not only compare what validators commit. It found
-the first core safe but slow to heal, and we changed its leaders, timers and lanes.
+**The answer.** [The simulator](../docs/testing.md#the-simulator) audits every honest signature against the rules, and
+does not only compare what validators commit. It found the first core safe but slow to heal, and we changed its leaders,
+timers and lanes.
 
-**Since then,** the rules for leaders, for timers and for late lanes that are described here have been [replaced](liveness.md). There is a seventh safety rule, and the simulator has
-gained [an adversary that searches](../docs/testing.md#the-adversary).
+**Since then,** the rules for leaders, for timers and for late lanes that are described here have been
+[replaced](liveness.md). There is a seventh safety rule, and the simulator has gained [an adversary that
+searches](../docs/testing.md#the-adversary).
 
 ## Audit each signature, or wait for a fork
 
@@ -17,9 +19,10 @@ follows every honest signature and asks which certificates could be made if the 
 within 700 seeds. Without it (`--no-audit --seeds 0..2000`) 12 did visible harm, and only 2 forked. So both
 checks stay: the audit finds a rule that is broken, and the comparison would find a rule that is wrong.
 
-*Twins* are two copies of a validator with one key, which together lie without any code for lying. They were weaker than we expected. With two of four validators doubled, 300 seeds gave no fork at all,
-because the twins started side by side, were caught signing twice, and were ignored from then on. Starting half the runs
-with the twins on opposite sides of a partition gave 14 forks in 300.
+*Twins* are two copies of a validator with one key, which together lie without any code for lying. They were weaker than
+we expected. With two of four validators doubled, 300 seeds gave no fork at all, because the twins started side by side,
+were caught signing twice, and were ignored from then on. Starting half the runs with the twins on opposite sides of a
+partition gave 14 forks in 300.
 
 BLS is replaced by a multiplication modulo 2^128, whose signatures add up in the same way. With real BLS in one seed
 of 200 its arithmetic led the profile, so it is used in one of 1,000. A seed takes about 50 ms of
@@ -27,9 +30,10 @@ one busy core, over networks of all sizes; we had hoped for 30.
 
 ## The first core was safe, and slow to heal
 
-Of the first 4,000 seeds none broke a safety rule, but 23 took over 5 s to commit again after the faults had ended. At 100 validators it was
-worse. The table is from `tallyrun-lab forecast` with seed 0, one run of 16 s for each figure. It counts message delays only, at the
-worst honest validator. There are 33 [liars](../docs/testing.md#liars), who lie from the start. A gap is the time between two commits.
+Of the first 4,000 seeds none broke a safety rule, but 23 took over 5 s to commit again after the faults had ended. At
+100 validators it was worse. The table is from `tallyrun-lab forecast` with seed 0, one run of 16 s for each figure. It
+counts message delays only, at the worst honest validator. There are 33 [liars](../docs/testing.md#liars), who lie from
+the start. A gap is the time between two commits.
 
 | Case | p99 at 7b0c321, ms | p99 at adcde97, ms | Longest gap at 7b0c321, ms | Longest gap at adcde97, ms |
 |---|---|---|---|---|
@@ -57,12 +61,13 @@ later. Against lane forkers the p99 of the last 8 s fell from 2,642 to 2,056 ms,
 
 These were the changes between the two commits.
 
-**Leaders.** A *mute* leader votes but never proposes, so nobody can know it until it has failed once. When leaders were drawn freely, a third of
-the turns failed until all 33 were found, and a commit needed two good turns in a row. So while anybody
-was barred from leading, we gave three turns in four to the authors of recent blocks, and failures no longer came in runs. The price was
-that finding all 33 took four times as long. We rejected two simpler forms on paper. If the leaders' [doubt](ordering-core.md#reputation-is-in-the-block) could remove
-any recent author, liars who once held most of those turns would keep them, by doubting the honest ones. If
-it could remove none, each dead one would have to fail a turn. So it could remove a third, and a test played that attack.
+**Leaders.** A *mute* leader votes but never proposes, so nobody can know it until it has failed once. When leaders were
+drawn freely, a third of the turns failed until all 33 were found, and a commit needed two good turns in a row. So while
+anybody was barred from leading, we gave three turns in four to the authors of recent blocks, and failures no longer
+came in runs. The price was that finding all 33 took four times as long. We rejected two simpler forms on paper. If the
+leaders' [doubt](ordering-core.md#reputation-is-in-the-block) could remove any recent author, liars who once held most
+of those turns would keep them, by doubting the honest ones. If it could remove none, each dead one would have to fail a
+turn. So it could remove a third, and a test played that attack.
 
 **Timers.** They grew by half with every proposal that led to no commit, and a liar can make two of those in
 a view. We made them count failed views instead, forgive three, and grow with the square, slowly at first. We
@@ -72,9 +77,10 @@ considered measuring round trips with pings while a view drags, but a ping does 
 MiB times 99 each second. It also happens when blocks are empty because execution lags, which is the worst
 time. Now a receiver asks for the gap that it sees, and the author repeats only its last batch.
 
-**Late lanes.** Leaders waited for acknowledgements only in the lanes of which f+1 voters had complained. That let liars take turns at making voters
-fetch. At 31 validators (`--validators 31`) we then waited for them in all lanes as soon as f+1 complained of any. That took the chain
-from 2.6 to 4.9 blocks a second against lane forkers, and from 1.9 to 3.2 against withholders.
+**Late lanes.** Leaders waited for acknowledgements only in the lanes of which f+1 voters had complained. That let liars
+take turns at making voters fetch. At 31 validators (`--validators 31`) we then waited for them in all lanes as soon as
+f+1 complained of any. That took the chain from 2.6 to 4.9 blocks a second against lane forkers, and from 1.9 to 3.2
+against withholders.
 
 ## Settings, on a healthy network of 100
 

@@ -1,24 +1,26 @@
 # Snapshots: when to take one, and when to take a peer's
 
 **The problem.** With 25M accounts under 40,000 tx/s, a restarted validator must answer within 15 s, and one with an
-empty disk within 90 s. It cannot execute the chain from its beginning in that time, so it needs a *snapshot*, the whole state after one block.
-Writing snapshots must not show in the members' waits, and a third of the peers who offer one may lie.
+empty disk within 90 s. It cannot execute the chain from its beginning in that time, so it needs a *snapshot*, the whole
+state after one block. Writing snapshots must not show in the members' waits, and a third of the peers who offer one may
+lie.
 
-**The answer.** Validators take snapshots in turns, keep only those that a quorum has certified, and store the certificate in the same file.
-Nothing depends on a snapshot until it is on the disk. [Storage](../docs/storage.md#snapshots) describes how it works.
+**The answer.** Validators take snapshots in turns, keep only those that a quorum has certified, and store the
+certificate in the same file. Nothing depends on a snapshot until it is on the disk.
+[Storage](../docs/storage.md#snapshots) describes how it works.
 
 ## Decisions
 
 These were reasoned and then measured as a whole. The alternatives were not built.
 
-- **Validators take them in groups, called cohorts,** and not all at once or each on its own. If all write together, a whole quorum is
-  slowed together. If each picks its own height, no two hold the same bytes, and a download depends on
-  one peer. Cohorts of four or more, at heights that follow from the chain, avoid both. Beginning at
-  the same height everywhere and writing later was the other way, but a snapshot that waits keeps a
-  copy of every account that changes meanwhile.
-- **They are spaced by block time, not by work.** A bound on work would be the natural bound on *replay*, the executing of the blocks after a snapshot, but at
-  400,000 tx/s it would write the whole state every few seconds. The price is that a restart at such
-  rates replays up to ten times as much.
+- **Validators take them in groups, called cohorts,** and not all at once or each on its own. If all write together, a
+  whole quorum is slowed together. If each picks its own height, no two hold the same bytes, and a download depends on
+  one peer. Cohorts of four or more, at heights that follow from the chain, avoid both. Beginning at the same height
+  everywhere and writing later was the other way, but a snapshot that waits keeps a copy of every account that changes
+  meanwhile.
+- **They are spaced by block time, not by work.** A bound on work would be the natural bound on *replay*, the executing
+  of the blocks after a snapshot, but at 400,000 tx/s it would write the whole state every few seconds. The price is
+  that a restart at such rates replays up to ten times as much.
 - **Only certified snapshots are kept,** so a restart cannot build on a divergence.
 - **A validator takes a random peer's offer, not the newest.** A liar can always have the newest.
 - **The old state stays while the new one is fetched.** Dropping it would save memory, but after a

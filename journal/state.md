@@ -6,8 +6,9 @@ write snapshots without stopping. Accounts are very unequal: most hold cash and 
 market account holds 1,001 assets and is in every block, and the busiest ordinary accounts come to
 hold hundreds of securities within minutes.
 
-**The answer.** An account is a fixed record of 64 bytes with room for four securities, and further ones go into a small trie. Records are hashed in
-SIMD batches and fetched ahead of their use. A snapshot copies an account only when it changes. [Execution](../docs/execution.md#the-state) describes the layout.
+**The answer.** An account is a fixed record of 64 bytes with room for four securities, and further ones go into a small
+trie. Records are hashed in SIMD batches and fetched ahead of their use. A snapshot copies an account only when it
+changes. [Execution](../docs/execution.md#the-state) describes the layout.
 
 All figures here are from a shared 32-core Xeon (AVX-512) that was busy with other work, at load
 averages of 40 to 200. They are good for comparing neighbours, and pessimistic on their own.
@@ -37,8 +38,8 @@ was measured before anything had been stored.
 
 ## What each optimisation is worth
 
-The table gives the time from a block's bytes to its roots, on one thread and the `market` workload. Each variant ran five times,
-in turns, with [`experiments/state-layout`](../experiments/state-layout).
+The table gives the time from a block's bytes to its roots, on one thread and the `market` workload. Each variant ran
+five times, in turns, with [`experiments/state-layout`](../experiments/state-layout).
 
 | Variant | Median at 1M accounts, ns/tx | Its range, ns/tx | Median at 25M accounts, ns/tx | Its range, ns/tx |
 |---|---|---|---|---|
@@ -55,10 +56,10 @@ that could be measured, and was taken out.
 
 ## Snapshots
 
-Execution goes on while a snapshot is written, so whatever it changes must be copied first. The accounts lie in *segments* of 16,384.
-Copying a segment on its first write looks natural and is useless: one block touches nearly every
-segment, so memory would double at once. Instead an *account* is copied on its first change, and only
-until its segment has been written.
+Execution goes on while a snapshot is written, so whatever it changes must be copied first. The accounts lie in
+*segments* of 16,384. Copying a segment on its first write looks natural and is useless: one block touches nearly every
+segment, so memory would double at once. Instead an *account* is copied on its first change, and only until its segment
+has been written.
 
     taskset -c 0-3 tallyrun-lab state --accounts 25000000 --seconds 600 --file snapshot
     taskset -c 0-3 tallyrun-lab state --accounts 25000000 --seconds 180 --envelope 1 --file snapshot
@@ -77,15 +78,17 @@ until its segment has been written.
 | Time to write it | 3.7 s | 3.8 s |
 | Loaded and verified, from the page cache | 1.7 s | 1.8 s |
 
-The second run's state holds 4.8 million ids of recent envelopes. That is the most that 40,000 envelopes a second can leave, since an
-envelope's expiry is at most 120 s ahead, which is called the *horizon*. These runs predate the change of allocator to mimalloc.
+The second run's state holds 4.8 million ids of recent envelopes. That is the most that 40,000 envelopes a second can
+leave, since an envelope's expiry is at most 120 s ahead, which is called the *horizon*. These runs predate the change
+of allocator to mimalloc.
 
 ## Seen ids
 
-The state remembers the id of each envelope until it has expired, so that it is not applied twice. The state root must cover these ids, or a snapshot could
-forget one and a payment be made twice. We could have kept a bucket with a digest for each second of expiry. But then a block would have up to 120 buckets to
-rehash, and senders could put everything in one. So the ids are a log in the order of commit, which has one open page whatever senders do. The cost is
-that an id can outlast its expiry by up to a horizon. The index over the log is outside the root.
+The state remembers the id of each envelope until it has expired, so that it is not applied twice. The state root must
+cover these ids, or a snapshot could forget one and a payment be made twice. We could have kept a bucket with a digest
+for each second of expiry. But then a block would have up to 120 buckets to rehash, and senders could put everything in
+one. So the ids are a log in the order of commit, which has one open page whatever senders do. The cost is that an id
+can outlast its expiry by up to a horizon. The index over the log is outside the root.
 
 ## Limits
 

@@ -5,11 +5,13 @@ processor without AVX-512 IFMA they need 0.26, so the cores are nearly always bu
 in bursts, because one proposal makes all hundred check signatures at the same moment. The first runs there
 passed or failed by luck.
 
-**The answer.** One thread does the links and consensus, and slow work is handed to others a block at a time. The allocator is mimalloc. We also gave ordering a
-higher priority than execution, and later took that out again (4d975ec). At saturation it turned a p99 of under 2 s into one of over 8 s in
-[every run](baseline.md#why-the-later-commit-loses-at-saturation), for a gain of about 50 ms below saturation.
+**The answer.** One thread does the links and consensus, and slow work is handed to others a block at a time. The
+allocator is mimalloc. We also gave ordering a higher priority than execution, and later took that out again (4d975ec).
+At saturation it turned a p99 of under 2 s into one of over 8 s in [every
+run](baseline.md#why-the-later-commit-loses-at-saturation), for a gain of about 50 ms below saturation.
 
-The figures are the first version's, whose links were TCP. They are from a 32-core AMD EPYC virtual machine that ran nothing else, unless a Xeon is named:
+The figures are the first version's, whose links were TCP. They are from a 32-core AMD EPYC virtual machine that ran
+nothing else, unless a Xeon is named:
 
     tallyrun-lab run scenarios/quayline-local.toml --out DIR --seconds 18 --seed K
 
@@ -19,8 +21,8 @@ The links and consensus share a thread, because a hand-over for each of 2,000 me
 second would cost more than handling them. Everything that can take milliseconds has its own thread
 and is handed a block's worth at a time. [The architecture](../docs/architecture.md#threads) has the list.
 
-My first plan gathered batches for 120 ms before checking their signatures, to make the groups large. It was never run: consensus
-hands over a block's batches together when the proposal arrives, and that is a larger group for free.
+My first plan gathered batches for 120 ms before checking their signatures, to make the groups large. It was never run:
+consensus hands over a block's batches together when the proposal arrives, and that is a larger group for free.
 
 | Cores of a validator | signatures | ordering | execute | api | disk |
 |---|---|---|---|---|---|
@@ -36,7 +38,8 @@ fifth of the ordering thread and a fifth of the signature thread, in a profile o
 And a vote, which is a fraction of a millisecond of work, queued for a core behind other validators' signature
 checks, which are tens of milliseconds.
 
-The three variants ran in turn. The proposal and the commit are two [stages](../docs/architecture.md#the-way-of-a-trade) of an envelope's way.
+The three variants ran in turn. The proposal and the commit are two [stages](../docs/architecture.md#the-way-of-a-trade)
+of an envelope's way.
 
 | Variant | Seed | Mean wait for a proposal, ms | Mean wait for the commit, ms | p50, ms | Worst member's p99, ms | CPU, µs/tx | Memory, MiB |
 |---|---|---|---|---|---|---|---|
@@ -74,8 +77,8 @@ only the cost of ordering can be compared.
 | signatures at nice 5, execution at 0 | 9,216; 6,272; 5,120 | 0.081; 0.083; 0.082 |
 | `consensus.batch_period_ms` 80 | 11,712; 6,208; 1,632 | 0.077; 0.084; 0.083 |
 
-Fewer writes and reads, in the second row, save a tenth of ordering, which is 3% of a validator. They add 10 to 20 ms to the
-commit. We kept the defaults, since no setting gives this processor the headroom that it lacks.
+Fewer writes and reads, in the second row, save a tenth of ordering, which is 3% of a validator. They add 10 to 20 ms to
+the commit. We kept the defaults, since no setting gives this processor the headroom that it lacks.
 
 ## Late clients
 

@@ -1,11 +1,12 @@
 # Broadcast votes, or collected ones
 
-**The problem.** If each validator sends its vote to every other, a view costs n² messages, which is 90,000 at 300 validators. Most of the HotStuff
-family instead sends votes to the next leader, which collects them and broadcasts the QC. That costs a second message delay in every view. We expected
-broadcast to win at 100 validators, and did not know about 300.
+**The problem.** If each validator sends its vote to every other, a view costs n² messages, which is 90,000 at 300
+validators. Most of the HotStuff family instead sends votes to the next leader, which collects them and broadcasts the
+QC. That costs a second message delay in every view. We expected broadcast to win at 100 validators, and did not know
+about 300.
 
-**The answer.** We built both, and broadcast wins at both sizes. Collecting saves only 28% of the writes, and adds 340 ms or more to the p99.
-The figures are the first version's.
+**The answer.** We built both, and broadcast wins at both sizes. Collecting saves only 28% of the writes, and adds
+340 ms or more to the p99. The figures are the first version's.
 
 ## The competitor
 
@@ -30,10 +31,10 @@ patch broke no safety rule. Four seeds took over 5 s to recover, which none does
 
 ## In the simulator
 
-These are runs of `tallyrun-lab forecast --cases healthy,killed --seed S` at 4f496e7, and for 300 validators with `--validators 300
---seconds 12`. They count message delays only, at the worst honest validator, and processors cost nothing.
-In `killed` a third die at once, the next leaders among them, and "late" is the second
-half of the run. Writes are packets from each validator. A figure without slashes is the median of the seeds.
+These are runs of `tallyrun-lab forecast --cases healthy,killed --seed S` at 4f496e7, and for 300 validators with
+`--validators 300 --seconds 12`. They count message delays only, at the worst honest validator, and processors cost
+nothing. In `killed` a third die at once, the next leaders among them, and "late" is the second half of the run. Writes
+are packets from each validator. A figure without slashes is the median of the seeds.
 
 | Validators | Case | Votes | p50, ms | p99, ms | Late p99, ms | Blocks/s | Writes/s |
 |---|---|---|---|---|---|---|---|
@@ -48,17 +49,19 @@ half of the run. Writes are packets from each validator. A figure without slashe
 
 ## Why broadcast stays
 
-Collecting saves 28% of the writes, and not the order of magnitude that counting votes suggests. Every
-validator still sends its batches and endorsements to every other, and batches that shared a write with a vote
-now need writes of their own. Letting [endorsements share writes](endorsements.md) (`--lazy-endorsements`) takes it only from 1,255 to 1,075 writes a second (100
-validators, seed 0). At about [20 µs a write](links-cpu.md), the saving at 300 validators is 0.03 of a core.
+Collecting saves 28% of the writes, and not the order of magnitude that counting votes suggests. Every validator still
+sends its batches and endorsements to every other, and batches that shared a write with a vote now need writes of their
+own. Letting [endorsements share writes](endorsements.md) (`--lazy-endorsements`) takes it only from 1,255 to 1,075
+writes a second (100 validators, seed 0). At about [20 µs a write](links-cpu.md), the saving at 300 validators is 0.03
+of a core.
 
 For that it adds 340 ms to the healthy p99 at 300, and with a third dead it stays above 2 s. It could
 win only where validators are so short of CPU that the simulator's premise fails.
 
 ## On real machines
 
-These are single runs of `quayline --seconds 20 --accounts 1000000` at 4f496e7, with 300 healthy validators on 99 machines.
+These are single runs of `quayline --seconds 20 --accounts 1000000` at 4f496e7, with 300 healthy validators on 99
+machines.
 
 | Votes | p50, ms | Worst member's p99, ms | Ordering, cores |
 |---|---|---|---|
@@ -66,13 +69,14 @@ These are single runs of `quayline --seconds 20 --accounts 1000000` at 4f496e7, 
 | collected | 1,560 | 1,912 | 0.072 |
 
 The first run's p99 is spoiled, because some machines were still busy with the run before and started late. A
-[two-minute run](first-version.md#on-separate-machines) with broadcast votes gave 1,440 ms. The medians and the CPU bear out
-the simulator.
+[two-minute run](first-version.md#on-separate-machines) with broadcast votes gave 1,440 ms. The medians and the CPU bear
+out the simulator.
 
 ## Real processes, with a crash
 
-These are runs of `crash-third --validators 300 --rate 2000 --seconds 45` at 4f496e7, in turns on one 32-core Xeon, with every answer checked.
-That machine is saturated, which is the case in which collecting could win. "Healthy" is the median of each second's p99 before the crash.
+These are runs of `crash-third --validators 300 --rate 2000 --seconds 45` at 4f496e7, in turns on one 32-core Xeon, with
+every answer checked. That machine is saturated, which is the case in which collecting could win. "Healthy" is the
+median of each second's p99 before the crash.
 
 | Votes | Healthy, ms | p99 from 10 s after 99 are killed, ms | Longest gap between commits, ms | Ordering, cores |
 |---|---|---|---|---|

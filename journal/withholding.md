@@ -1,23 +1,28 @@
 # Liars who hold data back
 
-**The problem.** A leader orders [every batch that it holds](lane-tips.md). A liar can show its batch to the leader alone, so that all voters must stop and fetch it, and it can sit on
-its own members' envelopes. Our defences against both passed short simulations, and failed longer or real runs. The aim was a worst member's p99 under 4 s with a third lying.
+**The problem.** A leader orders [every batch that it holds](lane-tips.md). A liar can show its batch to the leader
+alone, so that all voters must stop and fetch it, and it can sit on its own members' envelopes. Our defences against
+both passed short simulations, and failed longer or real runs. The aim was a worst member's p99 under 4 s with a third
+lying.
 
-**The answer.** A voter that had to wait for a batch *accused* its author. Unless a quorum accused nobody, leaders became *cautious*, and ordered in every lane only what voters
-had acknowledged. It took four corrections to make that work, and then the forecasts against liars were between 1.4 and 2.4 s.
+**The answer.** A voter that had to wait for a batch *accused* its author. Unless a quorum accused nobody, leaders
+became *cautious*, and ordered in every lane only what voters had acknowledged. It took four corrections to make that
+work, and then the forecasts against liars were between 1.4 and 2.4 s.
 
-**Since then,** caution is gone. Only [the lane that was late](../docs/protocol.md#3-a-lane-can-hurt-only-itself) waits for acknowledgements, and [standbys](standbys.md) look after a
-liar's members. *Shunning*, which dropped all messages of a peer that had sent something invalid, is gone too. [Liveness](liveness.md#what-was-deleted) says why.
+**Since then,** caution is gone. Only [the lane that was late](../docs/protocol.md#3-a-lane-can-hurt-only-itself) waits
+for acknowledgements, and [standbys](standbys.md) look after a liar's members. *Shunning*, which dropped all messages of
+a peer that had sent something invalid, is gone too. [Liveness](liveness.md#what-was-deleted) says why.
 
-The liars here are the `withholder`, which shows its batches only to some, the `lane-forker`, which shows different batches to different validators, and the
-`bad-signer`, which sends bad signatures. [Testing](../docs/testing.md#liars) lists them all.
+The liars here are the `withholder`, which shows its batches only to some, the `lane-forker`, which shows different
+batches to different validators, and the `bad-signer`, which sends bad signatures. [Testing](../docs/testing.md#liars)
+lists them all.
 
 ## Three mistakes
 
-**A memory for each lane.** A voter remembered its accusation against each lane for 2 s. So each of 33 liars had a first offence to spend, again and again. Sixteen simulated seconds hid
-that, but `forecast --cases withholder --seconds 40` gave 5,523 ms. With one
-memory for all lanes, whose time doubled up to 128 s, it gave 1,704 ms. That cost an honest network about 200 ms for some
-seconds after a crash or a partition.
+**A memory for each lane.** A voter remembered its accusation against each lane for 2 s. So each of 33 liars had a first
+offence to spend, again and again. Sixteen simulated seconds hid that, but `forecast --cases withholder --seconds 40`
+gave 5,523 ms. With one memory for all lanes, whose time doubled up to 128 s, it gave 1,704 ms. That cost an honest
+network about 200 ms for some seconds after a crash or a partition.
 
 **Accusing only for a batch that came from somebody else.** In real processes, bad signers slowed 22 validators to 2.8
 blocks a second with hardly a timeout. We first suspected the new limit on each peer's CPU time, but it
@@ -25,14 +30,15 @@ had dropped nothing. Our reading was that an author that forks its lane, and the
 itself, beats the leader's reply, so that nobody accuses it. We made a voter also accuse when a batch held up
 its vote for 100 ms, and the rate went to 4.1 blocks a second.
 
-**A liar could make its members wait longer.** With the chain healthy, the p99 on 100 real validators was still
-8.6 s. A [client](client-failover.md) gave its validator the mean of its past waits plus four deviations, which a liar with uneven answers pushed to the cap of
-5 s. We made that time follow the quick answers, and sent an overdue envelope to two other validators at once.
+**A liar could make its members wait longer.** With the chain healthy, the p99 on 100 real validators was still 8.6 s. A
+[client](client-failover.md) gave its validator the mean of its past waits plus four deviations, which a liar with
+uneven answers pushed to the cap of 5 s. We made that time follow the quick answers, and sent an overdue envelope to two
+other validators at once.
 
 ## Figures
 
-The table shows `tallyrun-lab run scenarios/liars.toml --validators 22 --liars KIND --seconds 45 --rate 3000`, with seeds 1
-and 2. Each row adds to the one above. Eight runs shared the machine in the first three rows, and four in the
+The table shows `tallyrun-lab run scenarios/liars.toml --validators 22 --liars KIND --seconds 45 --rate 3000`, with
+seeds 1 and 2. Each row adds to the one above. Eight runs shared the machine in the first three rows, and four in the
 last, which flatters it.
 
 | Repair | Worst member's p99 with `withholder`, ms | With `lane-forker`, ms | With `bad-signer`, ms |
@@ -71,8 +77,9 @@ The other half was that a voter accused only after it had been hurt. Under cauti
 the accusations lapsed. So we made a gap or a fork in a lane count as well. It shows before any block names the
 lane, and goes on showing under caution.
 
-The table shows `tallyrun-lab forecast --cases KIND`, at the worst honest validator. "After" includes the [new choice of leaders](leaders.md). The last variant
-([`experiments/caution`](../experiments/caution)) waits only for the accusers' acknowledgements, and counts whoever does not accuse as holding everything.
+The table shows `tallyrun-lab forecast --cases KIND`, at the worst honest validator. "After" includes the [new choice of
+leaders](leaders.md). The last variant ([`experiments/caution`](../experiments/caution)) waits only for the accusers'
+acknowledgements, and counts whoever does not accuse as holding everything.
 
 | Liars | Variant | p99 for seed 0, ms | For seed 1, ms | Blocks/s for seed 0 | For seed 1 |
 |---|---|---|---|---|---|
@@ -95,10 +102,10 @@ Waiting only for accusers is less code and has a better median. But
 liars can then hurt each voter for the first time, and the tail is what counts. Sending batches to all at
 once under caution gained nothing (1,799 ms against 1,794), for 46% more writes.
 
-Caution for all lanes cost honest members 250 ms, so we tried once more to hold a gap against its own
-lane alone (`by-lane.patch`). The p99 against bad signers fell to 1,729 and 1,392 ms, and against flooders to 1,248. But against withholders it
-rose to 2,267 and 2,123 ms, because the leader that they favour sees no gap. We kept the part that has no such price:
-a shunned author's lane always waited for acknowledgements, and its gaps slowed nobody else. On 100 real
+Caution for all lanes cost honest members 250 ms, so we tried once more to hold a gap against its own lane alone
+(`by-lane.patch`). The p99 against bad signers fell to 1,729 and 1,392 ms, and against flooders to 1,248. But against
+withholders it rose to 2,267 and 2,123 ms, because the leader that they favour sees no gap. We kept the part that has no
+such price: a shunned author's lane always waited for acknowledgements, and its gaps slowed nobody else. On 100 real
 validators with 33 bad signers, that took the median from 1,680 to 1,336 ms.
 
 Three smaller things came out of reading slow seeds.
@@ -106,8 +113,8 @@ Three smaller things came out of reading slow seeds.
 - A leader that sat on the batches of its own block cost two round trips. We made voters give up after one.
 - Any useful batch bought its sender another round trip of waiting, so a liar could send them one by one. A censor that
   answered by halves slowed a catch-up to 30 blocks a second. Now only a full or a final message counts.
-- A validator timed out on every leader that it shunned. When each shuns a different few, that only loses
-  votes. Voting for any good block took the p99 against flooders from 1,846 and 1,954 ms to 1,592 and 1,621 (in runs of 30 s).
+- A validator timed out on every leader that it shunned. When each shuns a different few, that only loses votes. Voting
+  for any good block took the p99 against flooders from 1,846 and 1,954 ms to 1,592 and 1,621 (in runs of 30 s).
 
 What the liars' own members paid is in [the client's page](client-failover.md), and the runs on real
 processes are in [Testing](../docs/testing.md#real-processes).
