@@ -39,6 +39,7 @@ it, so many of its mechanisms have been replaced.
 | Page | The decision |
 |---|---|
 | [The executor](executor.md) | A debit records a need and a change and reads nothing, which beats textbook Block-STM on a hot account. |
+| [Matched instructions](instructions.md) | Each broker sends its own side. Holds and mandates' limits are counters, so matching runs in parallel. |
 | [The state](state.md) | Accounts are fixed records that are hashed in SIMD batches, and a snapshot copies only what changes. |
 | [Signatures](signatures.md) | One Ed25519 library gives the verdict on every processor, although another is faster. |
 | [The log](log.md) | The log and its index are our own, because each library that we measured broke a budget. |
@@ -60,6 +61,7 @@ it, so many of its mechanisms have been replaced.
 | Page | The decision |
 |---|---|
 | [The simulator](simulator.md) | Audit every honest signature, because waiting for a fork finds little. |
+| [The adversary](adversary.md) | Liveness is tested against a search that knows no attack, because scripts find only what their author thought of. |
 | [The lab](lab.md) | The load needs no state, and each machine checks its own members' answers against the chain. |
 | [Crash points](crash-points.md) | Kill a validator before each system call, because random kills miss the bad moments. |
 | [The first version's figures](first-version.md) | Every run of the first version, the bad ones too. |

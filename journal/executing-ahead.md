@@ -50,6 +50,10 @@ Three simpler rules all fail.
 We kept the commit by a child as well. Without it ordering would wait for execution, and a validator that has timed out
 could never endorse that block at all.
 
+We expected one honest leader to be always enough for a commit now. [The adversary](adversary.md) showed that to be
+wrong. A validator that times out in the next view before it has executed the block endorses nothing early, and liars
+can arrange that. So [the bound](../docs/protocol.md#the-bounds) is still two honest views in a row.
+
 ## Checking the rule
 
 The first argument for the rule left out restarts and lost disks. A random simulator is also poor at finding forks,
