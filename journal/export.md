@@ -1,23 +1,56 @@
-# The export: exactly once, at 40,000 a second
+# The export: exactly once, in parallel, and one member's part
 
-## The problem
+A back office wants the ledger in PostgreSQL: every transaction once, across crashes of either side, and
+usually only its own. The first export kept everything from the genesis on, had no index by reference,
+and with 25 million accounts caught up no faster than the chain grew. A broker who tried it had to store
+841,120 transactions to reconcile four.
 
-Transactions, postings and balances must reach PostgreSQL once each across crashes of either side.
-40,000 transactions a second are about 130,000 postings, and a result does not say how much a sweep
-moved.
+Now a block tells all that it moved, so the exporter needs no earlier state. That lets it keep one
+member's part, begin at a snapshot, and write on eight connections at once. The whole ledger catches up
+at two to three times the live rate of 40,000 a second, and one member's part at over twenty times.
+Among 25 million transactions, a statement or a search takes about 5 to 15 ms.
 
 ## Exactly once
 
-The exporter has no state. A run of blocks is one database transaction, whose first statement moves
-`progress.height` from where the exporter believes it is, or matches no row. That one check covers a
-crash, a commit whose answer was lost, and a second exporter. A sweep's amount is the stored balance
-plus what the run has done to it so far. Postings are a view of the transactions, so they cannot
-disagree with them and cost two index entries instead of three or four rows; we did not measure a table.
+The exporter has no state. A run of blocks becomes visible through one database transaction, whose first
+statement moves `progress.height` from where the exporter believes it is, or matches no row. That one
+check covers a crash, a commit whose answer was lost, and a second exporter. The rows themselves are
+written beforehand by shards that each record their own height in the same way, and the views hide what
+is past `progress.height`. Postings are a view of the transactions, so they cannot disagree with them and
+cost two index entries instead of three or four rows; we did not measure a table.
 
 `crates/cli/tests/cli/export.rs` runs two exporters, kills one or crashes the server in the middle of
 writes, and compares every balance with its certified read.
 
-## One connection or five
+## A block must tell what it moved
+
+A result used not to say how much a sweep moved, so the exporter worked that out from its own balances.
+One member's part cannot: when a stranger sweeps an account into ours, we do not have the stranger's
+balance. The choices were to keep all balances after all, or to put the amount into the result. It is now
+in the result, for one byte in each envelope's. That removed the exporter's replay of sweeps, and the rule
+that a run with a sweep in it waits for all balances. Notices do the same for matched instructions, since
+each names both accounts.
+
+## Can a member download less?
+
+Only by believing somebody. A block's root commits to whole envelopes, in the order of the chain. A path
+proves that a transaction is there, but nothing proves that a list of a member's transactions is complete.
+We considered three ways, and built none of them:
+
+- *One validator selects, and the member checks its balances afterwards.* That catches an omission only if
+  the balance shows it. A payment in and an equal payment out could both be hidden.
+- *f+1 validators select, and the member takes the union.* That is sound, because one of them is honest.
+  But at 100 validators, 34 would scan the chain for each member. And the unit of proof is the envelope: if
+  1% of transactions pay into a member's accounts at random, 63% of envelopes of 100 have one.
+- *Each block commits to a tree of postings by member.* That is sound and small. It would add sorting and
+  hashing of every posting to execution, which every result waits for, to save a download of 3 MB a second.
+
+So `--member` verifies whole blocks and selects for itself. The broker's real costs were history and
+storage. A snapshot removes the first, and the selection the second: of the chain below, member 50 kept
+371,186 transactions in 167 MB, where the whole took 10 GB. A snapshot is believed because the next
+certified block names its checkpoint, which needs no rule of its own for epochs.
+
+## The first version: one connection or five
 
 `experiments/export/measure.sh ACCOUNTS 40000 SECONDS`, with PostgreSQL 15, fsync on and the four
 validators on one 32-core Xeon. Other work kept its load average between 30 and 200 throughout, so the
@@ -38,16 +71,64 @@ The first design, which is commit `ed48e31`, could not keep up at full size. We 
 and `ON CONFLICT`; more room for the log and `MERGE` changed little. The statement log showed a plain
 sum: 2 s to copy 200,000 transactions, then 3 to 7 s to update their balances, on one server process.
 
-So the balances are now folded afterwards, in SQL, in four shards that each have a height of their own,
-while the next run is being copied. The price is that `balances` is a view, which adds the postings
-that are not folded yet, so that a reader still sees exactly one height. A run with a sweep in it waits
-for the fold.
+So the balances were *folded* afterwards, in SQL, in four shards that each had a height of their own,
+while the next run was being copied. The price is that `balances` is a view, which adds the postings
+that are not folded yet, so that a reader still sees exactly one height.
+
+## Catching up
+
+`experiments/export/at-scale.sh FOLDER chain open catch-up check query clean` makes a chain of transfers,
+trades and instructions, a third each. It draws accounts uniformly, which is the worst case for balances.
+The rate includes fetching, verifying, all indexes and the last balance. After each finished run, 300
+accounts agreed with their certified reads.
+
+The figures are from one 32-core Xeon that other work shared, with PostgreSQL 15, `shared_buffers=8GB`,
+`max_wal_size=4GB` and `wal_compression=lz4`, and builds without LTO. Each is one run. **The database was on
+a tmpfs,** because the disk had no room for it, so syncs cost nothing and nothing was read from a disk.
+
+| Design | Accounts | Transactions | Load average | A second |
+|---|---|---|---|---|
+| eight connections each fold and then write (`9ae76c7`), stopped early | 10M | 2.2M; 1.3M | 30 to 65 | 87,000; 89,000 |
+| eight write while eight fold, run by run (`9854294`) | 10M | 25.1M | 18 to 37 | 124,004 |
+| the same | 25M | 6.0M | 28 to 31 | 83,913 |
+| the same, for one member's part | 10M | 25.1M read | 27 | 894,000 |
+| folding at its own pace (`b150f9e`, kept) | 25M | 6.0M | 27 to 30 | 95,826 |
+| the same, at low priority on a machine with twice the work that it has cores for | 10M | 25.1M | 58 to 67 | 66,432 |
+
+In the first of these, a plan showed that a third of each fold went on reading the run four times, once for
+each kind of posting, and the market accounts all fell to one shard that the others waited for. So the
+postings became two passes, and accounts are dealt out in turn. The last step lets up to eight runs be
+folded together, so that a page of balances is visited less often.
+
+The 25 million transactions wrote 31 GB of log for 10 GB of data, with four million whole pages in it, over
+14 checkpoints. So we expect a larger `max_wal_size` to help, but we had no room to try one.
+
+Live, `measure.sh 1000000 40000 20` with default settings on a real disk trailed the clock by 0.0, 0.2, 0.1
+and 0.0 s, and then caught up at 70,708 a second, at low priority and a load average of 30.
+
+## Finding things among 25 million
+
+Each query was the first on a new connection, with a new key, 200 times. The first figures are from the
+second run above, and the others from the last, at load averages of about 20 to 40 and 30 to 60.
+
+| Query | Rows | Median, ms | Worst, ms |
+|---|---|---|---|
+| an ordinary account's statement | 7 | 6.8; 13.1 | 11.1; 23.6 |
+| by reference | 1 | 3.7; 7.9 | 10.8; 20.9 |
+| both sides of a trade, by its id | 2 | 4.5; 7.9 | 10.1; 11.9 |
+| who signed, by reference | 2 | 5.2; 10.2 | 10.0; 16.7 |
+| a member's failed instructions (20 times) | 470 | 23.3; 40.8 | 38.0; 52.9 |
+| a market account's whole statement (once) | 1.6 million | 14,063; 21,574 | |
+
+Pending instructions have a table of their own. As a view they would be a search of all instructions ever
+sent for those without an end. One that is matched within the same run never reaches that table.
 
 ## Limits
 
-- At 25M accounts it keeps up live, but catching up into a cold database ran at just under 40,000 a
-  second in our one run. We have not run it for hours, over which the indexes by account outgrow memory.
-- The opening balances of 25M accounts took 83 to 95 s, and the exporter builds the whole opening state
-  in memory for them.
-- At that size a market account's statement of 102,098 lines took 0.5 s, but one member's positions,
-  over 250,000 accounts, took 23 s.
+- A statement costs about 10 µs a line, and always begins at the opening, because its balances are a
+  running sum. One member's positions, over 100,000 accounts, took 6.5 s.
+- We have not run it for hours, over which the indexes outgrow memory. The whole ledger takes about 310
+  bytes a transaction, which is 1 TB a day at the live rate, and nothing is ever pruned.
+- The opening balances of 25M accounts took 71 to 83 s, and the exporter builds the whole opening state in
+  memory for them, even for one member.
+- No API serves a snapshot. It has to be copied from a validator's folder.

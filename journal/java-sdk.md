@@ -62,6 +62,15 @@ thing on disk that must be right.
 Followers block, where all else returns a future. A future that is cancelled just as it completes takes
 its block with it, and a follower promises no gap. A blocking call can keep the item for the next one.
 
+## What the JSON costs
+
+`experiments/java/Load.java` has one client send 40,000 payments a second for 15 s, in envelopes of 100,
+to four local validators. In our one run, on a 32-core machine with a load average of 48 and without LTO,
+all settled. The median wait was 96 ms. The p99 was 1,814 ms, and 670 ms without the first five seconds, in
+which the JVM warms up. The process used 35 s of processor time, compiling included, and then followed the
+chain at 57,671 transactions a second. So one client can carry the whole network's rate, but a follower has
+little to spare. A program that wants every transaction should read [the export](../docs/export.md).
+
 ## What the tests show
 
 `mvn verify` writes back every kind of transaction in the protocol's vectors, kills the client's
