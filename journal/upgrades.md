@@ -37,7 +37,7 @@ changes execution or the data folder has not been rehearsed.
 ## Figures
 
 `tallyrun-lab run scenarios/upgrade.toml`: 5,000 transactions a second with the `continents` delays. The aim is a worst member's p99 under 3,000 ms and no gap between
-commits over 2,000 ms. The machine was a 32-core Xeon with a load average of 30 to 40 from other work, and the builds had no link-time optimisation. Every transaction was
+commits over 2,000 ms. The machine was a 32-core Xeon with a load average of 30 to 40 from other work, unless the row says otherwise, and the builds had no link-time optimisation. Every transaction was
 certified in every run.
 
 | Commit | Validators | Restarts | Worst member's p99, ms | Longest gap, ms | Verdict |
@@ -45,6 +45,12 @@ certified in every run.
 | eaad905 | 7 | 10 | 1,784 | 1,205 | **failed**, as below |
 | e63cf06 | 7 | 11 | 1,688 | 1,078 | passed |
 | e63cf06 | 7 | 11 | 1,976 | 993 | passed |
+| e63cf06, with a next release from about then | 16 | 26 | 1,840 | 1,123 | passed |
+| fa14e41, at a load average of up to 111 | 16 | 9 | 15,872 | 2,000 | **failed**: the upgrades took over a minute |
+| fa14e41, the same seed at a load average near 30 | 16 | 26 | 1,880 | 1,116 | passed |
+
+The runs of 16 had `--validators 16 --seconds 120`. In the one that failed, the validators were short of processor time. Its median wait was 3 s in the first second, before
+any upgrade, and 3 to 9 s in the last minute, when there were none. The last row is the control for that.
 
 **The first full run found a real fault.** The validator that was left behind halted, but with exit status 0 and without its message, so systemd would have taken it
 for a clean stop. When ordering fails, its helper threads end and ask for a stop, and the thread that waited for either took whichever it happened to look at first. Any

@@ -1,7 +1,7 @@
 //! The native half of the Java SDK in `sdk/java`: the Rust client behind two JNI functions.
 //!
-//! Java makes a [`Request`](request::Request) in JSON and gets its answer at once. Whatever comes
-//! later, such as a verdict or the wish for a signature, is an [event](events), which one Java
+//! Java makes a `Request` in JSON and gets its answer at once. Whatever comes
+//! later, such as a verdict or the wish for a signature, is an event, which one Java
 //! thread collects. So no Rust thread ever enters the JVM, Java holds numbers and never pointers,
 //! and a new field in the protocol's types passes through without a change here.
 
