@@ -161,7 +161,7 @@ impl Replica {
         };
         if is_for_the_core {
             self.core.handle(now, Event::Message { from, epoch, message });
-        } else if epoch > ours && codec::encoded_len(&message) as u64 <= MESSAGE_WORK {
+        } else if epoch > ours && weight(&message) <= MESSAGE_WORK {
             let early = self.early.entry(from).or_default();
             early.truncate(EARLY_MESSAGES - 1);
             early.push_front((epoch, message));
@@ -229,6 +229,14 @@ impl Replica {
             }
         }
         self.deadline_ms = now.ms + 1;
+    }
+}
+
+/// About how many bytes of memory a message takes. An empty envelope takes 32, but one on the wire.
+fn weight(message: &Message) -> u64 {
+    match message {
+        Message::Batch(batch) => batch.work(),
+        _ => codec::encoded_len(message) as u64,
     }
 }
 

@@ -174,7 +174,7 @@ pub fn after(committee: &Committee, parent: &Block, view: View, absent: &Signers
 
 /// Whether the block's schedule follows from its parent's, with at most f called absent.
 pub fn follows(committee: &Committee, parent: &Block, block: &Block) -> bool {
-    let counts = (0..).map(ValidatorId).zip(&block.schedule.absences);
+    let counts = (0..committee.seats() as u16).map(ValidatorId).zip(&block.schedule.absences);
     let absent: Signers = counts.filter(|&(_, &count)| count > 0).map(|(id, _)| id).collect();
     absent.count() <= committee.max_faulty()
         && block.schedule == after(committee, parent, block.view, &absent)

@@ -27,6 +27,8 @@ pub struct Peer {
     pub voted: (View, Digest),
     pub timed_out: View,
     pub shown_qc: View,
+    /// The view after the last block that it supplied.
+    pub awaits: View,
     /// What it last told us of the lanes, and when.
     pub acks: (LaneAcks, u64),
     /// The last of its batches whose signature we have found good.
@@ -35,7 +37,7 @@ pub struct Peer {
     pub ask_gap_ms: u64,
     /// Until when it is at the back of the line of those whom we ask for things.
     pub unanswered_ms: u64,
-    /// The last view for which it sent us a bad proposal. We look at no other from it for that view.
+    /// The last view for which it sent us a bad proposal. We look at no other from it up to that view.
     pub bad_proposal: View,
     /// While it is suspect, its latest vote, timeout and endorsement.
     pub deferred: Vec<Message>,

@@ -1,6 +1,6 @@
 //! Asking for the blocks that we lack, and serving those who lack ours.
 
-use tallyrun_protocol::{Block, Digest, Height, Qc, Urgency, ValidatorId};
+use tallyrun_protocol::{Block, Digest, Height, Qc, Urgency, ValidatorId, View};
 
 use super::Consensus;
 use crate::{
@@ -89,7 +89,7 @@ impl Consensus {
         if blocks.last().is_some_and(|last| last.epoch != self.epoch()) {
             return Ok(());
         }
-        self.awaited = blocks.last().map_or(self.awaited, |last| last.view + 1);
+        self.peers[from].awaits = blocks.last().map_or(View(0), |last| last.view + 1);
         let root = self.chain.root().height;
         // A block that we hold may still need the QC, as a restart keeps only the highest.
         let has_qc =

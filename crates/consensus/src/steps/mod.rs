@@ -92,8 +92,6 @@ pub struct Consensus {
     /// The last view in which we told the others what to vote on.
     led: View,
     lane_clock: own_lane::LaneClock,
-    /// The view after the last block that a peer supplied.
-    awaited: View,
     survey: availability::Survey,
     catch_up: catch_up::CatchUp,
     /// When the signatures of suspects may next be checked.
@@ -162,7 +160,6 @@ impl Consensus {
             leaders: Vec::new(),
             led: View(0),
             lane_clock: own_lane::LaneClock::default(),
-            awaited: View(0),
             survey: availability::Survey::default(),
             catch_up: catch_up::CatchUp::default(),
             deferred_ms: 0,

@@ -104,7 +104,8 @@ impl Consensus {
         let room = validity::room(&self.parameters, parent, certificate.as_ref());
         let runs = self.choose_runs(parent, room);
         // Whoever had to send us the parent has started its timer, and leaves no time to be idle.
-        let idle = runs.is_empty() && parent.work == self.chain.root().work && view != self.awaited;
+        let is_awaited = self.peers.others().any(|(_, peer)| peer.awaits == view);
+        let idle = runs.is_empty() && parent.work == self.chain.root().work && !is_awaited;
         if idle && !self.is_due(seen_ms + IDLE_INTERVAL_MS.min(self.config.max_delay_ms)) {
             return false;
         }

@@ -63,7 +63,7 @@ impl Consensus {
         self.parked.retain(|_, proposal| proposal.block.view > root);
         while let Some((from, proposal)) = self.next_admissible() {
             let view = proposal.block.view;
-            if self.peers[from].bad_proposal != view
+            if view > self.peers[from].bad_proposal
                 && let Err(misbehaviour) = self.admit(proposal)
             {
                 self.peers[from].bad_proposal = view;
@@ -87,16 +87,22 @@ impl Consensus {
         Proposal { block, signature, certificates }: Proposal,
     ) -> Result<(), Misbehaviour> {
         let (key, author) = ((block.view, block.id()), block.author);
+        if let Some(known) = self.candidates.get(&key) {
+            // The leader signs only the block, so a liar can have passed it on without its TC.
+            if known.tc.is_none() {
+                let tc = self.justifying_tc(&block, certificates.tc)?;
+                self.candidates.entry(key).and_modify(|known| known.tc = tc);
+            }
+            return Ok(());
+        }
         let earlier = || self.candidates_of(block.view).filter(|it| it.block.author == author);
-        if self.candidates.contains_key(&key) || earlier().count() >= BLOCKS_PER_TURN {
+        if earlier().count() >= BLOCKS_PER_TURN {
             return Ok(());
         }
         let rival = earlier().find(|it| it.block.parent == block.parent);
         let rival = rival.map(|it| (it.block.clone(), it.signature));
         let parent = self.chain.get(block.parent).expect("it is admissible").block.clone();
-        if !validity::is_valid_child(&self.committee, &self.parameters, &parent, &block)
-            || !self.limits.allow(&parent, &block.cut)
-        {
+        if !validity::is_valid_child(&self.committee, &self.parameters, &parent, &block) {
             return Err(Misbehaviour::InvalidBlock);
         }
         let signed = self.committee.digest(Statement::Proposal(block.id()));
@@ -104,15 +110,14 @@ impl Consensus {
         {
             return Err(Misbehaviour::BadSignature);
         }
+        // Whoever passed it on may be behind in execution, and so could not tell.
+        if !self.limits.allow(&parent, &block.cut) {
+            self.suspect(author, Misbehaviour::InvalidBlock);
+            return Ok(());
+        }
         let block = self.with_verified_state(block, &parent)?;
         self.consider_qc(&certificates.qc)?;
-        let justifies = |tc: &Tc| tc.view + 1 == block.view && tc.high_qc() <= parent.view;
-        let tc = match self.rules.tc().filter(|ours| justifies(ours)) {
-            None => {
-                certificates.tc.filter(justifies).map(|tc| self.verifier.tc(&tc)).transpose()?
-            }
-            ours => ours,
-        };
+        let tc = self.justifying_tc(&block, certificates.tc)?;
 
         if self.chain.insert(block.clone(), self.now.ms) {
             self.outbox.append(Record::Block(block.clone()));
@@ -128,6 +133,20 @@ impl Consensus {
             self.suspect(author, Misbehaviour::DoubleProposal);
         }
         Ok(())
+    }
+
+    /// Our own TC if that justifies the block, and otherwise the `offered` one if that does.
+    fn justifying_tc(
+        &self,
+        block: &Block,
+        offered: Option<Tc>,
+    ) -> Result<Option<Verified<Tc>>, Misbehaviour> {
+        let parent = &self.chain.get(block.parent).expect("it is admissible").block;
+        let justifies = |tc: &Tc| tc.view + 1 == block.view && tc.high_qc() <= parent.view;
+        match self.rules.tc().filter(|ours| justifies(ours)) {
+            None => offered.filter(justifies).map(|tc| self.verifier.tc(&tc)).transpose(),
+            ours => Ok(ours),
+        }
     }
 
     /// A block's id does not cover who signed its state certificate, so one that we have verified
@@ -161,6 +180,8 @@ impl Consensus {
         let votable = self.candidates_of(view).filter_map(|Candidate { block, tc, .. }| {
             let tc = tc.as_ref().or(own_tc.as_ref());
             let parent = self.chain.get(block.parent)?.qc_certified()?;
+            // Liars can send a block before anybody knows the limits that bind it.
+            self.limits.allow(&parent, &block.cut).then_some(())?;
             let is_early = parent.view + 1 == view;
             (Rules::is_justified(block, parent, tc) && (!is_early || self.leader_stands_by(block)))
                 .then(|| (is_early, block.clone(), tc.cloned()))

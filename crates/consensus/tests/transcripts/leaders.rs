@@ -1,9 +1,9 @@
 //! How a leader is let into its view, and how soon one that will not lead is given up on.
 
 use tallyrun_consensus::{Certificates, Event, Message, TimeoutReason, Vote};
-use tallyrun_protocol::{Block, Digest, Statement, Tip, ValidatorId};
+use tallyrun_protocol::{Block, Digest, StateCertificate, Statement, Tip, ValidatorId};
 
-use crate::stage::{DELAY_MS, NOTHING, OTHERS, PAUSE_MS, Stage, sibling};
+use crate::stage::{DELAY_MS, NOTHING, OTHERS, PAUSE_MS, Stage, altered, checkpoint, sibling};
 
 /// Makes `peer` a suspect, by a batch in another's name.
 fn misbehave(s: &mut Stage, peer: u16) {
@@ -215,4 +215,42 @@ fn after_a_tc_an_early_block_gets_our_vote_only_if_its_leader_stands_by_it() {
     let replaces =
         play(|s, _| s.propose_with(&s.block(&s.tip, 11), s.certificates(&s.tip, Some(10))));
     assert_eq!([stands_by, replaces], [[true, false], [false, true]]);
+}
+
+/// Nobody is charged for the time of a pairing, so the core itself must bound them.
+#[test]
+fn a_bad_proposal_costs_one_pairing_whatever_is_sent_between_its_copies() {
+    let mut s = Stage::new();
+    let checkpoint = checkpoint(&s.tip);
+    let quorum = s.sum(&OTHERS, Statement::Checkpoint(Digest::ZERO));
+    let certificate = Some(StateCertificate { checkpoint, quorum });
+    let costly = altered(&s.block(&s.tip, 10), |block| block.certificate = certificate);
+    let cheap = altered(&s.block(&s.tip, 11), |block| block.work += 1);
+    s.pairings();
+    for block in [&costly, &cheap].repeat(50) {
+        s.hear(costly.author.0, s.proposal(block, Certificates::default()));
+    }
+    assert_eq!(s.pairings(), 1);
+}
+
+#[test]
+fn a_block_with_more_absences_than_there_can_be_seats_is_merely_invalid() {
+    let mut s = Stage::new();
+    let b10 = altered(&s.block(&s.tip, 10), |block| block.schedule.absences = vec![0; 1 << 17]);
+    s.propose(&b10);
+    assert_eq!(s.suspects(), [b10.author.0]);
+}
+
+/// Liars conceal a QC until the next leader has gone on from a TC. Then they show it to a voter, which
+/// therefore keeps no TC, and bring it the leader's proposal before the leader does.
+#[test]
+fn a_copy_of_a_proposal_without_its_tc_does_not_cost_the_leader_our_vote() {
+    let mut s = Stage::new();
+    let (b10, b11) = (s.block(&s.tip, 10), s.block(&s.tip, 11));
+    s.propose(&b10);
+    s.show(b10.author.0, s.certificates(&b10, None));
+    s.hear(b10.author.0, s.proposal(&b11, Certificates::default()));
+    assert_eq!(s.transcript(), ["vote 10", "commit 9"]);
+    s.propose_with(&b11, s.certificates(&s.tip, Some(10)));
+    assert_eq!(s.transcript(), ["vote 11"]);
 }

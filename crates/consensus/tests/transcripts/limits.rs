@@ -1,6 +1,6 @@
 //! The limit on each lane's work.
 
-use tallyrun_consensus::{Event, Message};
+use tallyrun_consensus::{Certificates, Event, Message};
 use tallyrun_protocol::{
     Batch, Height, LaneLimits, Parameters, StateCertificate, Tip, ValidatorId,
 };
@@ -88,4 +88,34 @@ fn an_author_sends_no_more_than_its_limit_and_goes_on_when_that_rises() {
     assert_eq!(sent(&s), 2);
     s.handle(Event::LaneLimits(Height(8), LaneLimits::first(&s.genesis.parameters, 4)));
     assert_eq!(sent(&s), 3);
+}
+
+/// Two liars in a row send their blocks together, so that the second is there before execution has
+/// reached the certificate that the first one carries.
+#[test]
+fn limits_that_become_known_between_a_proposal_and_the_vote_still_bind() {
+    let mut s = Stage::new();
+    let checkpoint = checkpoint(&s.tip);
+    let quorum = s.sum(&[1, 2, 3], checkpoint.statement());
+    let certificate = Some(StateCertificate { checkpoint, quorum });
+    let b10 = altered(&s.block(&s.tip, 10), |block| block.certificate = certificate);
+    let batches = hear_three_batches(&mut s, 2);
+    s.propose(&b10);
+    s.propose(&s.block_ordering(&b10, 11, &batches));
+    set_low_limits(&mut s, checkpoint.height.0);
+    s.certify(&b10);
+    assert_eq!(s.transcript(), ["commit 9", "vote 10"]);
+}
+
+/// A voter that is behind in execution cannot know the limits, and we ask voters for blocks that we lack.
+#[test]
+fn a_block_beyond_a_limit_is_held_against_its_author_and_not_against_who_passed_it_on() {
+    let mut s = Stage::new();
+    set_low_limits(&mut s, 0);
+    let batches = hear_three_batches(&mut s, 2);
+    let b10 = s.block_ordering(&s.tip, 10, &batches);
+    let voter = b10.schedule.next[0].0;
+    s.hear(voter, s.vote(voter, &b10));
+    s.hear(voter, s.proposal(&b10, Certificates::default()));
+    assert_eq!((s.suspects(), s.transcript()), (vec![b10.author.0], Vec::new()));
 }

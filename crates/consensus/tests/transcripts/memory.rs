@@ -1,9 +1,14 @@
 //! A flood must not fill a validator's memory (monad-bft#1969).
 
-use tallyrun_consensus::{Certificates, Endorsement, Event, Message, Timeout, Vote};
-use tallyrun_protocol::{Checkpoint, Digest, Epoch, Height, Statement, Tip, ValidatorId, View};
+use tallyrun_consensus::{
+    Bls, Certificates, Endorsement, Event, Message, Recovered, Replica, ReplicaSetup, Timeout, Vote,
+};
+use tallyrun_protocol::{
+    Batch, BatchBody, Checkpoint, Digest, Epoch, Epochs, Height, Statement, Tip, ValidatorId, View,
+    development,
+};
 
-use crate::stage::{Stage, altered};
+use crate::stage::{SUBJECT, Stage, altered};
 
 /// Sends `count` junk messages from validator 3, and returns how many more bytes are then in use.
 fn flood(s: &mut Stage, count: u64, junk: impl Fn(&Stage, u64) -> Message) -> i64 {
@@ -78,7 +83,7 @@ fn a_lane_is_held_to_its_budget_whatever_the_size_of_its_batches() {
         let kept = flood(&mut s, count, |_, nth| {
             let mut body = (*model).clone();
             (body.parent.sequence, body.envelopes) = (2 * nth, vec![vec![0; bytes].into()]);
-            let batch = tallyrun_protocol::Batch::new(body);
+            let batch = Batch::new(body);
             if nth % 2 == 0 { Message::Batch(batch) } else { Message::Batches(vec![batch]) }
         });
         assert!(kept < 2 * (2 << 20), "{kept} bytes");
@@ -117,4 +122,32 @@ fn a_batch_that_no_block_orders_never_reaches_the_disk() {
     // Its timeout syncs the log.
     s.wait(s.status().timeout_ms);
     assert_eq!(s.disk.batches, []);
+}
+
+/// An empty envelope is one byte on the wire and 32 in memory.
+#[test]
+fn messages_from_an_epoch_that_never_comes_take_no_more_than_real_ones_would() {
+    let s = Stage::new();
+    let setup = ReplicaSetup {
+        genesis: s.genesis.clone().into(),
+        epochs: Epochs::new(s.committee.clone()),
+        me: SUBJECT,
+        keyring: Box::new(|committee| {
+            let keys = development::validator_keys(SUBJECT);
+            (keys.identity, Box::new(Bls { committee: committee.clone(), key: keys.voting }))
+        }),
+        config: s.config,
+        nonce: 0,
+    };
+    let mut replica = Replica::new(setup, Recovered::default(), s.now);
+    let model = s.batch(3, Tip::START, "");
+    let allocations = allocation_counter::measure(|| {
+        for _ in 0..20 {
+            let envelopes = vec![Default::default(); 250_000];
+            let message = Message::Batch(Batch::new(BatchBody { envelopes, ..(*model).clone() }));
+            let (from, epoch) = (ValidatorId(3), Epoch(u64::MAX));
+            replica.handle(s.now, Event::Message { from, epoch, message });
+        }
+    });
+    assert!(allocations.bytes_current < 4 << 20, "{} bytes", allocations.bytes_current);
 }

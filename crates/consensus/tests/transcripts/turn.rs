@@ -5,7 +5,7 @@ use std::ops::Range;
 use tallyrun_consensus::{Event, LaneAcks, Message};
 use tallyrun_protocol::{Batch, BatchBody, Block, Height, LaneLimits, Signature, Tip, ValidatorId};
 
-use crate::stage::{DELAY_MS, NOTHING, Stage, altered, sibling};
+use crate::stage::{DELAY_MS, NOTHING, PAUSE_MS, Stage, altered, sibling};
 
 /// It has voted for the first block and holds the second. The last `silent` validators are so.
 fn before_turn(silent: u16) -> (Stage, Block, Block) {
@@ -182,4 +182,16 @@ fn unsigned_batches_take_no_room_from_signed_ones() {
     s.show(4, s.certificates(&s.tip, Some(11)));
     s.wait(50);
     assert_eq!((&ordered(&s)[1..4], s.suspects()), (&[0, 0, 1][..], vec![1, 2]));
+}
+
+/// The sender of the parent has started its timer, which leaves no time to wait for work.
+#[test]
+fn an_idle_leader_that_was_sent_its_parent_proposes_whatever_blocks_others_send() {
+    let mut s = Stage::leading(10);
+    let b10 = s.block(&s.tip, 10);
+    let b11 = altered(&s.block(&b10, 11), |block| block.time = s.now.wall);
+    s.hear(1, Message::Blocks { qc: Some(s.qc(&b11)), blocks: vec![b10.clone(), b11] });
+    s.hear(2, Message::Blocks { qc: None, blocks: vec![b10] });
+    s.wait(PAUSE_MS);
+    assert!(s.transcript().contains(&"propose 12".into()));
 }
