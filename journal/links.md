@@ -3,7 +3,7 @@
 On a network that loses one packet in a thousand, TCP links made the worst member wait 1.9 s when all was well,
 and 12.5 s once a third of the validators had died. The answer is to send live traffic as QUIC datagrams, with
 parity and at a rate. A loss then costs 10 ms and no bandwidth. With 100 validators and that loss, the same two
-waits are now about 1.1 s and 1.6 s. One case is not solved: [all uplinks being too small at once](#a-full-uplink).
+waits are now about 1.1 s and 1.6 to 2.0 s. One case is not solved: [all uplinks being too small at once](#a-full-uplink).
 
 [The links' page](../docs/links.md) describes the design, and [an older entry](links-cpu.md) how their CPU was
 kept low. Every wait below is the worst member's p99 in milliseconds under the `market` workload, from one run
@@ -82,6 +82,15 @@ On the right, five validators shared a machine, and so had no delay between them
 had to send about 700 Mbit/s, which is more than such a tunnel is said to carry. The
 collapse was that of [a full uplink](#a-full-uplink).
 
+Four more runs were made at 1745422, after the last changes to the rate, and three were worse:
+
+| Run | Result | What the logs show |
+|---|---|---|
+| 10 machines, 400,000 tx/s | 1,088 | No link slowed. |
+| 10 machines, 1,000,000 tx/s | 3,360 | No link slowed. The machines were four fifths busy, and the last three seconds were the slow ones. |
+| 100 validators on 20 machines of 6 cores, a third killed | a worst second of 7,424; 1,880 from 10 s after | Eleven views in 8 s had dead leaders. |
+| The same machines, 300,000 tx/s | 4,192 | Execution lagged by up to 19 blocks, and each validator's links slowed once in 3 s. We did not find out which came first. |
+
 One of 100 validators sends 3,700 packets and 3.6 MB a second at 40,000 tx/s, and 9,100 packets and 10.9 MB at
 400,000. Its ordering thread takes 0.15 and 0.22 cores. At the lower rate it repaired 1.3 losses a second by
 parity, and had to ask again once in four minutes.
@@ -90,7 +99,7 @@ parity, and had to ask again once in four minutes.
 
 **A threshold of 8% for heavy loss.** At 2%, a path that loses 5% at random is taken for full, and its link
 slows until frames go stale. Raising the threshold cures that, but in the simulation of a shallow queue 44% of
-the packets then overflowed. We kept 2%. Such a path is broken, and the protocol works around one slow link.
+the packets then overflowed (losses were still counted by reports; see below). We kept 2%. Such a path is broken, and the protocol works around one slow link.
 
 **Counting losses by reports.** The receiver learnt what was missing from the sender's reports. A report rides
 at the end of a burst, which is exactly what a full queue drops, so the fuller the path was, the cleaner it
