@@ -33,7 +33,7 @@ it, so many of its mechanisms have been replaced.
 | [Bulk files](bulk-files.md) | Each envelope is written to a journal file before it is sent, so that a second run pays nothing twice. |
 | [The Python SDK](python-sdk.md) | It is plain Python on asyncio, and shares no code with the validator. |
 | [The Java SDK](java-sdk.md) | It is a thin layer over the Rust client. |
-| [The export](export.md) | One check in each database transaction makes the copy into PostgreSQL exactly once. |
+| [The export](export.md) | A block tells all that it moved, so the copy into PostgreSQL can run in parallel, or keep one member's part. |
 
 ## Execution and storage
 
