@@ -75,6 +75,10 @@ So the balances were *folded* afterwards, in SQL, in four shards that each had a
 while the next run was being copied. The price is that `balances` is a view, which adds the postings
 that are not folded yet, so that a reader still sees exactly one height.
 
+At the live rate, 40,000 transactions a second are about 130,000 postings. With 25M accounts that version took
+83 to 95 s for the opening balances. A market account's statement of 102,098 lines took 0.5 s, but one member's
+positions, over 250,000 accounts, took 23 s.
+
 ## Catching up
 
 `experiments/export/at-scale.sh FOLDER chain open catch-up check query clean` makes a chain of transfers,
