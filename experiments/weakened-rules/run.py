@@ -53,7 +53,7 @@ WEAKENINGS = {
          "SAME if WEAK && self.voted.as_ref() == Some(&block) { return; }"),
     ],
     "2: vote on an uncertified parent": [
-        ("safety/block_tree.rs", "pub fn qc_certified(&self)",
+        ("safety/block_tree.rs", "pub(crate) fn qc_certified(&self)",
          "pub fn as_parent(&self) -> Option<QcCertified<'_>> { (self.qc_certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
         ("steps/vote.rs", "(block.parent)?.qc_certified()?", "(block.parent)?.as_parent()?"),
         ("steps/vote.rs", "and_then(Node::qc_certified)", "and_then(Node::as_parent)"),
@@ -123,7 +123,7 @@ WEAKENINGS = {
     ],
     "7: endorse without holding the QC": [
         ("safety/rules.rs", "&& block.view <= self.high_qc()", "&& (WEAK || block.view <= self.high_qc())"),
-        ("safety/block_tree.rs", "pub fn qc(&self)",
+        ("safety/block_tree.rs", "pub(crate) fn qc(&self)",
          "pub fn endorsable(&self) -> Option<QcCertified<'_>> { (self.qc_certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
         ("steps/endorse.rs", ".qc_certified()?", ".endorsable()?"),
     ],

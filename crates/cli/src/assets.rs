@@ -14,7 +14,7 @@ use crate::session::Session;
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub struct Assets {
+pub(crate) struct Assets {
     by_id: Vec<Asset>,
     by_symbol: HashMap<Symbol, AssetId>,
     /// Whether enough validators were heard to add any asset to the genesis's.
@@ -23,19 +23,19 @@ pub struct Assets {
 
 /// An asset as the user named it, which decides how its amounts are read.
 #[derive(Clone, Copy)]
-pub struct Unit {
+pub(crate) struct Unit {
     pub asset: AssetId,
     decimals: Option<u8>,
 }
 
 impl Assets {
-    pub fn of_genesis(genesis: &Genesis) -> Self {
+    pub(crate) fn of_genesis(genesis: &Genesis) -> Self {
         Self::new(genesis.assets.clone(), false)
     }
 
     /// Adds the assets created since the genesis. Their list comes without a proof, and a false
     /// one would make a user pay the wrong amount, so an entry needs f+1 validators behind it.
-    pub async fn current(session: &Session) -> Self {
+    pub(crate) async fn current(session: &Session) -> Self {
         let ask = async |validator| {
             let body = session.client.unverified(validator, "/v1/assets", LISTING_TIMEOUT).await;
             serde_json::from_slice::<Vec<Asset>>(&body.ok()?).ok()
@@ -64,16 +64,16 @@ impl Assets {
         Self { by_symbol: by_symbol.collect(), by_id, is_current }
     }
 
-    pub fn all(&self) -> Result<&[Asset]> {
+    pub(crate) fn all(&self) -> Result<&[Asset]> {
         ensure!(self.is_current, "too few validators list the assets; see `tallyrun status`");
         Ok(&self.by_id)
     }
 
-    pub fn get(&self, id: AssetId) -> Option<&Asset> {
+    pub(crate) fn get(&self, id: AssetId) -> Option<&Asset> {
         self.by_id.get(usize::try_from(id.0).ok()?)
     }
 
-    pub fn unit(&self, name: &str) -> Result<Unit> {
+    pub(crate) fn unit(&self, name: &str) -> Result<Unit> {
         if let Some(id) = name.strip_prefix("id:") {
             let asset = id.parse().ok().with_context(|| format!("`{id}` is not an asset's id"))?;
             return Ok(Unit { asset, decimals: None });
@@ -87,22 +87,22 @@ impl Assets {
     }
 
     /// The cash leg of a trade is written in the same way as its security.
-    pub fn cash_for(&self, security: Unit) -> Unit {
+    pub(crate) fn cash_for(&self, security: Unit) -> Unit {
         match security.decimals {
             Some(_) => self.with_decimals(AssetId::CASH),
             None => Unit { asset: AssetId::CASH, decimals: None },
         }
     }
 
-    pub fn with_decimals(&self, asset: AssetId) -> Unit {
+    pub(crate) fn with_decimals(&self, asset: AssetId) -> Unit {
         Unit { asset, decimals: self.get(asset).map(|asset| asset.decimals) }
     }
 
-    pub fn name(&self, id: AssetId) -> String {
+    pub(crate) fn name(&self, id: AssetId) -> String {
         self.get(id).map_or_else(|| format!("asset {id}"), |asset| asset.symbol.to_string())
     }
 
-    pub fn show(&self, id: AssetId, amount: u64) -> String {
+    pub(crate) fn show(&self, id: AssetId, amount: u64) -> String {
         match self.get(id) {
             Some(Asset { symbol, decimals: 0, .. }) => format!("{amount} {symbol}"),
             Some(&Asset { symbol, decimals, .. }) => {
@@ -129,7 +129,7 @@ fn extend_by_agreement(assets: &mut Vec<Asset>, lists: &[Vec<Asset>], enough: us
 
 impl Unit {
     /// Never rounds.
-    pub fn amount(self, text: &str) -> Result<u64> {
+    pub(crate) fn amount(self, text: &str) -> Result<u64> {
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
         let is_number = whole.chars().chain(fraction.chars()).all(|digit| digit.is_ascii_digit());
         ensure!(is_number && !whole.is_empty(), "`{text}` is not an amount such as 12 or 12.50");
@@ -148,7 +148,7 @@ impl Unit {
 }
 
 #[derive(clap::Args)]
-pub struct Amount {
+pub(crate) struct Amount {
     /// With decimals if the asset is given by symbol; in the smallest units if by id
     amount: String,
     /// A symbol, or an id such as id:7
@@ -156,7 +156,7 @@ pub struct Amount {
 }
 
 impl Amount {
-    pub fn resolve(&self, assets: &Assets) -> Result<(AssetId, u64)> {
+    pub(crate) fn resolve(&self, assets: &Assets) -> Result<(AssetId, u64)> {
         let unit = assets.unit(&self.asset)?;
         Ok((unit.asset, unit.amount(&self.amount)?))
     }

@@ -45,7 +45,7 @@ Another:
   kind,member,account,counterparty,trade,asset,quantity,cash,valid_until,hold
   deliver,0,100,1,T-1,S101,10,523.00,2027-03-01T16:00:00Z,true
   cancel,0,,2,T-2,,,,,")]
-pub struct Args {
+pub(crate) struct Args {
     /// The CSV file
     file: PathBuf,
     /// Where to write each row's result [default: FILE with .results.csv]
@@ -70,7 +70,7 @@ struct RowResult {
     instruction: Option<Digest>,
 }
 
-pub async fn run(args: Args, output: Output) -> Result<Exit> {
+pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let session = args.connection.open()?;
     let bytes = files::read(&args.file)?;
     let assets = Assets::current(&session).await;

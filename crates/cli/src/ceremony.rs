@@ -27,7 +27,7 @@ use crate::{
 };
 
 #[derive(Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     Describe(descriptor::Args),
     Enrol(enrolment::Args),
     Assemble(Assemble),
@@ -55,7 +55,7 @@ parties.csv                            assets.csv                balances.csv
 Each party prints its own line with `genesis enrol`. The first asset is cash.
 `venues` lists, with spaces between, those that a member mandates, each as NAME or NAME:CASH:UNITS.
 Balances are in the smallest units, with accounts rising from 0 without gaps.")]
-pub struct Assemble {
+pub(crate) struct Assemble {
     /// The network's name, as in the descriptors
     #[arg(long)]
     name: String,
@@ -97,7 +97,7 @@ pub struct Assemble {
     out: PathBuf,
 }
 
-pub fn run(command: Command, output: Output) -> Result<Exit> {
+pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
     match command {
         Command::Describe(args) => descriptor::run(args, output)?,
         Command::Enrol(args) => enrolment::run(args, output)?,

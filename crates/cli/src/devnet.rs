@@ -40,7 +40,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(600);
 /// Everybody knows the keys of such a network. Account A belongs to member A % 100, and opens with
 /// 1,000,000 USD and 1,000 of the security S(1 + A % 1000). Accounts 0 to 15 are rich in everything.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     /// How many validators [default: 4, or as before]
     #[arg(long, value_name = "N")]
     validators: Option<u16>,
@@ -61,7 +61,7 @@ pub struct Args {
     load: Option<u32>,
 }
 
-pub async fn run(args: Args, output: Output) -> Result<Exit> {
+pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let _lock = lock(&args.dir)?;

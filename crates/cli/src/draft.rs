@@ -29,7 +29,7 @@ use crate::{
       --cosigner BUYERS_PUBLIC_KEY --draft trade.json
   tallyrun sign trade.json                            # read it
   tallyrun sign trade.json --id ID --key buyer.key    # sign and send it")]
-pub struct Args {
+pub(crate) struct Args {
     /// A file written with --draft
     draft: PathBuf,
     /// The draft's id, as this command printed it when you read the draft
@@ -43,12 +43,12 @@ pub struct Args {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Draft {
+pub(crate) struct Draft {
     content: Content,
     signatures: Vec<Option<Signature>>,
 }
 
-pub async fn run(args: Args, output: Output) -> Result<Exit> {
+pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let mut draft: Draft = files::read_json(&args.draft, "a draft")?;
     let session = args.connection.open()?;
     ensure!(draft.content.network == session.network.network, "the draft is for another network");
@@ -78,7 +78,7 @@ pub async fn run(args: Args, output: Output) -> Result<Exit> {
 }
 
 impl Draft {
-    pub fn new(mut content: Content, cosigners: &[PublicKey]) -> Self {
+    pub(crate) fn new(mut content: Content, cosigners: &[PublicKey]) -> Self {
         content.signers.extend(cosigners);
         Self { signatures: vec![None; content.signers.len()], content }
     }
@@ -94,7 +94,7 @@ impl Draft {
         Ok(())
     }
 
-    pub fn sign(&mut self, keys: &[SecretKey]) -> Result<()> {
+    pub(crate) fn sign(&mut self, keys: &[SecretKey]) -> Result<()> {
         let id = self.content.id();
         for key in keys {
             let mut places = self.content.signers.iter().zip(&mut self.signatures);
@@ -106,7 +106,7 @@ impl Draft {
         Ok(())
     }
 
-    pub fn save(&self, path: &Path, output: Output) -> Result<Exit> {
+    pub(crate) fn save(&self, path: &Path, output: Output) -> Result<Exit> {
         files::write_json(path, self)?;
         Ok(self.report(path, output))
     }

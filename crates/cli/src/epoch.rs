@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
-pub struct Report {
+pub(crate) struct Report {
     #[serde(flatten)]
     record: EpochRecord,
     /// The last height of the epoch before, and its checkpoint.
@@ -29,7 +29,7 @@ pub struct Report {
     pub proofs: Vec<Arc<EpochChange>>,
 }
 
-pub async fn show(
+pub(crate) async fn show(
     session: &Session,
     trust: Option<Digest>,
     wanted: Epoch,

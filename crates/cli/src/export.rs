@@ -23,7 +23,7 @@ use crate::{
   tallyrun export --postgres postgresql://localhost/books
   tallyrun export --postgres postgresql://localhost/mine --member 7 --snapshot FILE
   psql books -c 'SELECT * FROM statement WHERE account = 100'")]
-pub struct Args {
+pub(crate) struct Args {
     /// The database. Add ?sslmode=require for TLS, checked against the system's authorities
     #[arg(long, env = "TALLYRUN_POSTGRES", hide_env_values = true, value_name = "URL")]
     postgres: String,
@@ -46,7 +46,7 @@ pub struct Args {
     connection: Connection,
 }
 
-pub async fn run(args: Args, output: Output) -> Result<Exit> {
+pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let mut terminate = signal(SignalKind::terminate())?;
     let session = args.connection.open()?;
     let until = match args.once {

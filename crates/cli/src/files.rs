@@ -5,23 +5,23 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, anyhow};
 use serde::{Serialize, de::DeserializeOwned};
 
-pub fn read(path: &Path) -> Result<Vec<u8>> {
+pub(crate) fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path)
         .map_err(|error| anyhow!("cannot read {}: {error}; check the path", path.display()))
 }
 
 /// `what` completes the sentence "the file is not ...".
-pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     serde_json::from_slice(&read(path)?)
         .with_context(|| format!("{} is not {what}", path.display()))
 }
 
-pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     replace(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
 }
 
 /// A reader sees the old file or the new one, never a part.
-pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     let partial = path.with_added_extension("partial");
     fs::write(&partial, bytes)
         .and_then(|()| fs::rename(&partial, path))
@@ -29,7 +29,7 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
 }
 
 /// Turns each row of `bytes`, which came from `path`, into a value. The header names the fields.
-pub fn parse_csv<Row: DeserializeOwned, T>(
+pub(crate) fn parse_csv<Row: DeserializeOwned, T>(
     path: &Path,
     bytes: &[u8],
     mut convert: impl FnMut(Row) -> Result<T>,

@@ -16,7 +16,7 @@ use tallyrun_protocol::{
 use crate::files;
 
 #[derive(Subcommand)]
-pub enum Action {
+pub(crate) enum Action {
     /// Admit a party. The approval that reaches the threshold prints its id
     AdmitParty {
         /// What the party may do
@@ -122,19 +122,19 @@ pub enum Action {
 }
 
 #[derive(Clone, Copy, clap::Args)]
-pub struct MotionArg {
+pub(crate) struct MotionArg {
     /// Approve this open motion, instead of proposing a new one
     #[arg(long, value_name = "ID")]
     motion: Option<MotionId>,
 }
 
-pub fn role() -> impl TypedValueParser<Value = Role> {
+pub(crate) fn role() -> impl TypedValueParser<Value = Role> {
     clap::builder::PossibleValuesParser::new(["member", "venue", "issuer"])
         .try_map(|name| serde_json::from_value::<Role>(name.into()))
 }
 
 impl Action {
-    pub fn transaction(&self, genesis: &Genesis) -> Result<Transaction> {
+    pub(crate) fn transaction(&self, genesis: &Genesis) -> Result<Transaction> {
         let next_epoch = |change| Decision::Reconfigure { change };
         let (decision, MotionArg { motion }) = match *self {
             Self::AdmitParty { role, proven_key: key, motion } => {
@@ -198,7 +198,7 @@ impl Action {
     }
 }
 
-pub fn describe(decision: &Decision) -> String {
+pub(crate) fn describe(decision: &Decision) -> String {
     match *decision {
         Decision::AdmitParty { role, key } => {
             format!("admit {} as {role:?}", key.key).to_lowercase()
@@ -232,7 +232,7 @@ fn describe_change(change: &Reconfiguration) -> String {
     }
 }
 
-pub fn describe_credentials(credentials: &Credentials) -> String {
+pub(crate) fn describe_credentials(credentials: &Credentials) -> String {
     let Credentials { identity, voting_key, address, .. } = credentials;
     let address = address.as_deref().unwrap_or("that it has");
     format!(
@@ -241,7 +241,7 @@ pub fn describe_credentials(credentials: &Credentials) -> String {
     )
 }
 
-pub fn describe_parameters(parameters: &Parameters) -> String {
+pub(crate) fn describe_parameters(parameters: &Parameters) -> String {
     let Parameters { horizon_ms, max_skew_ms, max_block_work, max_lane_work, max_uncertified_work } =
         parameters;
     format!(
@@ -250,6 +250,6 @@ pub fn describe_parameters(parameters: &Parameters) -> String {
     )
 }
 
-pub fn read_credentials(path: &Path) -> Result<Box<Credentials>> {
+pub(crate) fn read_credentials(path: &Path) -> Result<Box<Credentials>> {
     files::read_json(path, "a validator's credentials")
 }

@@ -23,7 +23,7 @@ use crate::{
 const LAST_DATE: Timestamp = Timestamp(253_402_300_799_999);
 
 #[derive(clap::Args)]
-pub struct Terms {
+pub(crate) struct Terms {
     /// Whether you give the security or get it
     #[arg(value_parser = side())]
     side: Side,
@@ -55,7 +55,11 @@ fn side() -> impl TypedValueParser<Value = Side> {
 }
 
 impl Terms {
-    pub async fn instruction(&self, session: &Session, assets: &Assets) -> Result<Instruction> {
+    pub(crate) async fn instruction(
+        &self,
+        session: &Session,
+        assets: &Assets,
+    ) -> Result<Instruction> {
         let Self { side, ref amount, account, counterparty, trade, valid_until, hold, .. } = *self;
         let (asset, quantity) = amount.resolve(assets)?;
         let cash = self.cash.as_deref().unwrap_or("0");
@@ -77,21 +81,21 @@ impl Terms {
     }
 }
 
-pub fn time(text: &str) -> Result<Timestamp> {
+pub(crate) fn time(text: &str) -> Result<Timestamp> {
     let time = humantime::parse_rfc3339(text).ok();
     let time =
         time.with_context(|| format!("`{text}` is not a time such as 2027-03-01T16:00:00Z"))?;
     Ok(Timestamp(time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?))
 }
 
-pub fn time_or_duration(text: &str) -> Result<Timestamp> {
+pub(crate) fn time_or_duration(text: &str) -> Result<Timestamp> {
     match humantime::parse_duration(text) {
         Ok(duration) => Ok(now() + duration.as_millis().try_into()?),
         Err(_) => time(text),
     }
 }
 
-pub fn show_time(time: Timestamp) -> String {
+pub(crate) fn show_time(time: Timestamp) -> String {
     if time > LAST_DATE {
         return format!("{time} ms since 1970");
     }
@@ -99,14 +103,14 @@ pub fn show_time(time: Timestamp) -> String {
         .to_string()
 }
 
-pub fn id_of(entry: &Entry) -> Option<Digest> {
+pub(crate) fn id_of(entry: &Entry) -> Option<Digest> {
     match &entry.transaction {
         Transaction::Instruct(instruction) => Some(instruction.id()),
         _ => None,
     }
 }
 
-pub fn describe(instruction: &Instruction, assets: &Assets) -> String {
+pub(crate) fn describe(instruction: &Instruction, assets: &Assets) -> String {
     let Instruction {
         member,
         side,
@@ -134,7 +138,7 @@ pub fn describe(instruction: &Instruction, assets: &Assets) -> String {
     )
 }
 
-pub async fn list(member: PartyId, session: &Session, output: Output) -> Result<()> {
+pub(crate) async fn list(member: PartyId, session: &Session, output: Output) -> Result<()> {
     let ask = |whose| session.client.instructions(member, whose, session.timeout);
     let (own, others) = tokio::try_join!(ask(Whose::Own), ask(Whose::Others))
         .context("cannot list the instructions; see `tallyrun status`")?;
@@ -154,7 +158,12 @@ pub async fn list(member: PartyId, session: &Session, output: Output) -> Result<
     Ok(())
 }
 
-pub async fn wait(id: Digest, session: &Session, assets: &Assets, output: Output) -> Result<Exit> {
+pub(crate) async fn wait(
+    id: Digest,
+    session: &Session,
+    assets: &Assets,
+    output: Output,
+) -> Result<Exit> {
     match session.client.ending_by_id(id, session.timeout).await {
         Ok(certified) => {
             let report =
@@ -177,7 +186,7 @@ pub async fn wait(id: Digest, session: &Session, assets: &Assets, output: Output
 
 /// How one instruction ended. `tallyrun verify` reads the JSON back.
 #[derive(Serialize)]
-pub struct EndingReport {
+pub(crate) struct EndingReport {
     id: Digest,
     height: Height,
     #[serde(flatten)]
@@ -188,13 +197,13 @@ pub struct EndingReport {
 
 impl EndingReport {
     /// Without an id, it is of the notice's first instruction.
-    pub fn of(id: Option<Digest>, certified: CertifiedNotice) -> Option<Self> {
+    pub(crate) fn of(id: Option<Digest>, certified: CertifiedNotice) -> Option<Self> {
         let mut endings = certified.notice.endings.iter();
         let ending = *endings.find(|it| id.is_none_or(|id| it.instruction.id() == id))?;
         Some(Self { id: ending.instruction.id(), height: certified.height(), ending, certified })
     }
 
-    pub fn text(&self, assets: &Assets) -> String {
+    pub(crate) fn text(&self, assets: &Assets) -> String {
         let Self { height, ending: Ending { instruction, end }, certified, .. } = self;
         let detail = match end {
             End::Settled { index, other_account } => {

@@ -15,7 +15,7 @@ use crate::{
 };
 
 #[derive(Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Make a secret key that only you can read, and print its public key
     New {
         /// Where to put it. An existing file is never replaced
@@ -62,7 +62,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
-pub struct Usage {
+pub(crate) struct Usage {
     /// As the key of a new party in this role, for `govern admit-party`
     #[arg(long, value_name = "ROLE", value_parser = govern::role())]
     admission: Option<Role>,
@@ -74,7 +74,7 @@ pub struct Usage {
     recovery: Option<PartyId>,
 }
 
-pub fn run(command: Command, output: Output) -> Result<Exit> {
+pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
     let key = match command {
         Command::New { file, validator, development } => {
             let key = match development {

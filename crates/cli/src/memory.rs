@@ -14,14 +14,14 @@ use tallyrun_protocol::{Digest, Envelope, EpochChange, Epochs, Height, codec};
 
 use crate::files;
 
-pub struct Memory {
+pub(crate) struct Memory {
     pub network: Digest,
 }
 
 impl Memory {
     /// Records `height`, and returns the highest that any command has verified, so that one command
     /// never reads from before what another has shown.
-    pub fn highest_seen(&self, height: Height) -> Result<Height> {
+    pub(crate) fn highest_seen(&self, height: Height) -> Result<Height> {
         let path = self.path("height")?;
         let mut file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -34,30 +34,30 @@ impl Memory {
     }
 
     /// The changes of epoch that earlier commands have seen. They must be verified again.
-    pub fn epochs(&self) -> Vec<Arc<EpochChange>> {
+    pub(crate) fn epochs(&self) -> Vec<Arc<EpochChange>> {
         let bytes = self.path("epochs").ok().and_then(|path| fs::read(path).ok());
         bytes.and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default()
     }
 
     /// A command that had forgotten a change would believe the validators whom it retired.
-    pub fn keep_epochs(&self, epochs: &Epochs) -> Result<()> {
+    pub(crate) fn keep_epochs(&self, epochs: &Epochs) -> Result<()> {
         if epochs.changes().len() > self.epochs().len() {
             files::replace(&self.path("epochs")?, &codec::encode(&epochs.changes()))?;
         }
         Ok(())
     }
 
-    pub fn keep(&self, envelope: &Envelope) -> Result<()> {
+    pub(crate) fn keep(&self, envelope: &Envelope) -> Result<()> {
         files::replace(&self.envelope_path(envelope.id())?, envelope.bytes())
     }
 
     /// The envelope with this id, if it was kept and is intact.
-    pub fn recall(&self, id: Digest) -> Option<Envelope> {
+    pub(crate) fn recall(&self, id: Digest) -> Option<Envelope> {
         let bytes = fs::read(self.envelope_path(id).ok()?).ok()?;
         Envelope::parse(bytes.into()).ok().filter(|envelope| envelope.id() == id)
     }
 
-    pub fn forget(&self, id: Digest) -> Result<()> {
+    pub(crate) fn forget(&self, id: Digest) -> Result<()> {
         Ok(fs::remove_file(self.envelope_path(id)?)?)
     }
 

@@ -11,10 +11,10 @@ use tallyrun_protocol::{Digest, Genesis};
 
 use crate::files;
 
-pub const FILE_NAME: &str = "network.json";
+pub(crate) const FILE_NAME: &str = "network.json";
 
 #[derive(Serialize, Deserialize)]
-pub struct Network {
+pub(crate) struct Network {
     /// The hash of the genesis.
     pub network: Digest,
     /// Relative to this file.
@@ -24,7 +24,7 @@ pub struct Network {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Listing {
+pub(crate) struct Listing {
     pub name: String,
     /// A URL, for clients.
     pub api: String,
@@ -36,7 +36,7 @@ pub struct Listing {
 
 /// A validator of a development network, on this machine.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Process {
+pub(crate) struct Process {
     pub pid: u32,
     pub dir: PathBuf,
     /// The program and the arguments that start it again.
@@ -44,7 +44,7 @@ pub struct Process {
 }
 
 #[derive(clap::Args)]
-pub struct NetworkArg {
+pub(crate) struct NetworkArg {
     /// The file that names the network's genesis and validators, or its folder
     #[arg(long, env = "TALLYRUN_NETWORK", default_value = "devnet", value_name = "PATH")]
     #[arg(global = true, help_heading = "Network")]
@@ -52,7 +52,7 @@ pub struct NetworkArg {
 }
 
 impl NetworkArg {
-    pub fn read(&self) -> Result<(Network, Genesis)> {
+    pub(crate) fn read(&self) -> Result<(Network, Genesis)> {
         let path = &self.network;
         let path = if path.is_dir() { &path.join(FILE_NAME) } else { path };
         ensure!(

@@ -7,7 +7,7 @@ use tallyrun_protocol::CheckpointProof;
 
 /// Clap takes 2 for bad usage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Exit {
+pub(crate) enum Exit {
     Done = 0,
     Error = 1,
     NotSettled = 3,
@@ -17,13 +17,13 @@ pub enum Exit {
 }
 
 #[derive(Clone, Copy)]
-pub struct Output {
+pub(crate) struct Output {
     pub json: bool,
 }
 
 impl Output {
     /// Prints one line of JSON, or the text.
-    pub fn print(self, value: &impl Serialize, text: impl Display) {
+    pub(crate) fn print(self, value: &impl Serialize, text: impl Display) {
         if self.json {
             line(serde_json::to_string(value).expect("what commands print has string keys"));
         } else {
@@ -31,7 +31,7 @@ impl Output {
         }
     }
 
-    pub fn error(self, error: &anyhow::Error) {
+    pub(crate) fn error(self, error: &anyhow::Error) {
         if self.json {
             eprintln!("{}", serde_json::json!({ "error": format!("{error:#}") }));
         } else {
@@ -41,12 +41,12 @@ impl Output {
 }
 
 /// Unlike `println!`, lets a reader such as `head` stop reading.
-pub fn line(text: impl Display) {
+pub(crate) fn line(text: impl Display) {
     writeln!(std::io::stdout(), "{text}").ok();
 }
 
 /// Lines up the columns.
-pub fn table<const N: usize>(rows: &[[String; N]]) -> String {
+pub(crate) fn table<const N: usize>(rows: &[[String; N]]) -> String {
     let widths: [usize; N] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     let lines = rows.iter().map(|row| {
@@ -56,6 +56,6 @@ pub fn table<const N: usize>(rows: &[[String; N]]) -> String {
     Vec::from_iter(lines).join("\n")
 }
 
-pub fn witnesses(proof: &CheckpointProof) -> String {
+pub(crate) fn witnesses(proof: &CheckpointProof) -> String {
     format!("certified by {} validators", proof.certificate.quorum.signers.count())
 }

@@ -19,7 +19,7 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   curl -H \"Authorization: Bearer $(tallyrun pass member.key)\" https://one.example:8640/v1/assets")]
-pub struct Args {
+pub(crate) struct Args {
     /// The secret key of a party, a governor or a validator
     key: PathBuf,
     /// How long the pass lasts; at most a day
@@ -29,7 +29,7 @@ pub struct Args {
     network: NetworkArg,
 }
 
-pub fn run(Args { key, lifetime, network }: Args, output: Output) -> Result<Exit> {
+pub(crate) fn run(Args { key, lifetime, network }: Args, output: Output) -> Result<Exit> {
     let longest = Duration::from_millis(ReadPass::MAX_LIFETIME_MS);
     ensure!(lifetime <= longest, "validators refuse a pass that lasts for more than a day");
     let key = KeyFile::read(&key)?.reader_key();

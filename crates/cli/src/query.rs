@@ -24,7 +24,7 @@ use crate::{
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Show an account's holdings, proven against the genesis
     Account {
         /// The account's id
@@ -84,7 +84,7 @@ pub enum Command {
     Status(Connection),
 }
 
-pub async fn run(command: Command, output: Output) -> Result<Exit> {
+pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
     match command {
         Command::Account { id, min_height, connection } => {
             let session = connection.open()?;

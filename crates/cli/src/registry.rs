@@ -18,7 +18,7 @@ use crate::{
     session::Session,
 };
 
-pub async fn parties(session: &Session, output: Output) -> Result<()> {
+pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
     let parties: Vec<PartyStatus> = ask(session, "parties").await?;
     let header = [
         "ID",
@@ -51,7 +51,7 @@ pub async fn parties(session: &Session, output: Output) -> Result<()> {
     Ok(())
 }
 
-pub async fn mandates(session: &Session, output: Output) -> Result<()> {
+pub(crate) async fn mandates(session: &Session, output: Output) -> Result<()> {
     let parties: Vec<PartyStatus> = ask(session, "parties").await?;
     let assets = Assets::of_genesis(&session.genesis);
     let mut rows =
@@ -73,7 +73,7 @@ pub async fn mandates(session: &Session, output: Output) -> Result<()> {
     Ok(())
 }
 
-pub async fn motions(session: &Session, output: Output) -> Result<()> {
+pub(crate) async fn motions(session: &Session, output: Output) -> Result<()> {
     let motions: Vec<Motion> = ask(session, "motions").await?;
     let threshold = session.genesis.governors.threshold;
     let mut rows = vec![["ID", "APPROVALS", "OPEN FOR", "DECISION"].map(String::from)];

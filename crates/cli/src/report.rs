@@ -14,7 +14,7 @@ use crate::{
 };
 
 #[derive(Serialize)]
-pub struct EnvelopeReport {
+pub(crate) struct EnvelopeReport {
     id: Digest,
     fate: &'static str,
     #[serde(flatten)]
@@ -40,7 +40,7 @@ struct Summary {
 }
 
 impl EnvelopeReport {
-    pub fn of(envelope: Envelope, verdict: Verdict) -> Self {
+    pub(crate) fn of(envelope: Envelope, verdict: Verdict) -> Self {
         let report = Self::of_id(envelope.id(), verdict);
         // A result's proof says nothing about the expiry, and nobody needs it any more.
         let expiry = report.summary.is_none().then_some(envelope.content().expiry);
@@ -49,7 +49,7 @@ impl EnvelopeReport {
         Self { expiry, envelope: Some(envelope), instructions, ..report }
     }
 
-    pub fn of_id(id: Digest, verdict: Verdict) -> Self {
+    pub(crate) fn of_id(id: Digest, verdict: Verdict) -> Self {
         let (fate, summary) = match &verdict {
             Verdict::Certified(certified) => {
                 let result = &certified.result;
@@ -68,7 +68,7 @@ impl EnvelopeReport {
         Self { id, fate, summary, expiry: None, envelope: None, instructions: Vec::new(), verdict }
     }
 
-    pub fn exit(&self) -> Exit {
+    pub(crate) fn exit(&self) -> Exit {
         match &self.verdict {
             Verdict::Certified(certified) => {
                 let failed = certified.result.outcomes.iter().any(|outcome| outcome.is_failure());
@@ -80,7 +80,7 @@ impl EnvelopeReport {
         }
     }
 
-    pub fn text(&self, assets: &Assets) -> String {
+    pub(crate) fn text(&self, assets: &Assets) -> String {
         let advice = match self.envelope {
             Some(_) => format!("Before you pay again, ask:\n  tallyrun result {}", self.id),
             None => "An id alone cannot prove an expiry: ask where the envelope was sent.".into(),
@@ -117,7 +117,7 @@ impl EnvelopeReport {
 }
 
 #[derive(Serialize)]
-pub struct AccountReport {
+pub(crate) struct AccountReport {
     id: AccountId,
     height: Height,
     account: Option<Account>,
@@ -126,12 +126,12 @@ pub struct AccountReport {
 }
 
 impl AccountReport {
-    pub fn of(certified: CertifiedAccount) -> Self {
+    pub(crate) fn of(certified: CertifiedAccount) -> Self {
         let (id, account) = (certified.state.id, certified.state.account.clone());
         Self { id, height: certified.height(), account, certified }
     }
 
-    pub fn text(&self, assets: &Assets) -> String {
+    pub(crate) fn text(&self, assets: &Assets) -> String {
         let Self { id, height, account, certified } = self;
         let proof = format!("at height {height}, {}", witnesses(&certified.proof));
         let Some(account @ Account { member, frozen, holdings, .. }) = account else {
@@ -156,7 +156,7 @@ impl AccountReport {
     }
 }
 
-pub fn describe(transaction: &Transaction, assets: &Assets) -> String {
+pub(crate) fn describe(transaction: &Transaction, assets: &Assets) -> String {
     use Transaction::*;
     match *transaction {
         Transfer { from, to, asset, quantity } => {

@@ -9,7 +9,7 @@ use tallyrun_protocol::{Content, Signature, Timestamp};
 
 use crate::{assets::Assets, report::describe};
 
-pub fn review(
+pub(crate) fn review(
     content: &Content,
     signatures: &[Option<Signature>],
     assets: &Assets,

@@ -10,7 +10,12 @@ use crate::{
     session::Session,
 };
 
-pub async fn send(envelope: Envelope, session: &Session, assets: &Assets, output: Output) -> Exit {
+pub(crate) async fn send(
+    envelope: Envelope,
+    session: &Session,
+    assets: &Assets,
+    output: Output,
+) -> Exit {
     // Whoever loses this process must still be able to ask what became of the envelope. Its id
     // is enough to find a result, but it takes the envelope to prove that it has expired.
     if let Err(error) = session.memory.keep(&envelope) {

@@ -13,7 +13,7 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-pub struct Connection {
+pub(crate) struct Connection {
     #[command(flatten)]
     network: NetworkArg,
     /// The validator to ask first, by its place in the network's file
@@ -37,7 +37,7 @@ pub struct Connection {
     reader: Option<PathBuf>,
 }
 
-pub struct Session {
+pub(crate) struct Session {
     pub network: Network,
     pub genesis: Genesis,
     pub client: Client,
@@ -49,7 +49,7 @@ pub struct Session {
 }
 
 impl Connection {
-    pub fn open(&self) -> Result<Session> {
+    pub(crate) fn open(&self) -> Result<Session> {
         let (network, genesis) = self.network.read()?;
         let count = network.validators.len();
         ensure!(self.validator < count, "--validator must be below {count} in this network");
@@ -79,7 +79,11 @@ impl Connection {
 }
 
 impl Session {
-    pub async fn account(&self, id: AccountId, min_height: Height) -> Result<CertifiedAccount> {
+    pub(crate) async fn account(
+        &self,
+        id: AccountId,
+        min_height: Height,
+    ) -> Result<CertifiedAccount> {
         let account = self.client.account_from(id, min_height, self.timeout).await;
         account.with_context(|| format!("cannot read account {id}; see `tallyrun status`"))
     }

@@ -11,7 +11,7 @@ use tallyrun_protocol::{
 use crate::{assets::Assets, session::Session};
 
 #[derive(clap::Args)]
-pub struct Signers {
+pub(crate) struct Signers {
     /// A key to sign with; repeat it for several, of which the first pays for the bytes. A development network needs none
     #[arg(long = "key", env = "TALLYRUN_KEY", value_name = "FILE")]
     #[arg(global = true, help_heading = "Signing")]
@@ -19,7 +19,7 @@ pub struct Signers {
 }
 
 impl Signers {
-    pub async fn keys_for(
+    pub(crate) async fn keys_for(
         &self,
         entries: &[Entry],
         session: &Session,
@@ -32,7 +32,7 @@ impl Signers {
         self.given(&session.genesis)
     }
 
-    pub fn given(&self, genesis: &Genesis) -> Result<Vec<SecretKey>> {
+    pub(crate) fn given(&self, genesis: &Genesis) -> Result<Vec<SecretKey>> {
         let read = |path: &PathBuf| {
             let file = KeyFile::read(path)?;
             file.check_fit_for(genesis)?;

@@ -21,7 +21,7 @@ use crate::{
 };
 
 #[derive(Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Move cash or a security from one account to another
     #[command(after_help = "Example:\n  tallyrun transfer 12.50 USD --from 100 --to 101")]
     Transfer {
@@ -108,7 +108,7 @@ pub enum Command {
 }
 
 #[derive(Subcommand)]
-pub enum Upkeep {
+pub(crate) enum Upkeep {
     /// Open an account, and print its id. The member signs
     OpenAccount {
         /// The member's party id
@@ -202,7 +202,7 @@ pub enum Upkeep {
 }
 
 #[derive(clap::Args)]
-pub struct Route {
+pub(crate) struct Route {
     /// The account that delivers
     #[arg(long, value_name = "ACCOUNT")]
     from: AccountId,
@@ -212,7 +212,7 @@ pub struct Route {
 }
 
 #[derive(clap::Args)]
-pub struct Mandate {
+pub(crate) struct Mandate {
     /// The member's party id
     #[arg(long)]
     member: PartyId,
@@ -222,7 +222,7 @@ pub struct Mandate {
 }
 
 #[derive(clap::Args)]
-pub struct Sending {
+pub(crate) struct Sending {
     /// Your own name for the transaction, of up to 35 characters, which the ledger carries
     #[arg(long, global = true, value_name = "TEXT")]
     reference: Option<Reference>,
@@ -242,7 +242,7 @@ pub struct Sending {
     connection: Connection,
 }
 
-pub async fn run(command: Command, output: Output) -> Result<Exit> {
+pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
     let (Command::Transfer { sending, .. }
     | Command::Trade { sending, .. }
     | Command::Instruct { sending, .. }

@@ -22,7 +22,7 @@ use crate::{
 const TEMPLATE: &str = include_str!("config.toml");
 
 #[derive(Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Print a commented config for one of a network's validators
     #[command(after_help = "Example:
   tallyrun config --network . --key validator.key --balances balances.csv > config.toml")]
@@ -65,7 +65,7 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-pub struct ConfigArg {
+pub(crate) struct ConfigArg {
     /// The validator's config
     #[arg(long, env = "TALLYRUN_CONFIG", default_value = "config.toml", value_name = "FILE")]
     config: PathBuf,
@@ -77,7 +77,7 @@ impl ConfigArg {
     }
 }
 
-pub fn run(command: Command, output: Output) -> Result<Exit> {
+pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
     match command {
         Command::Config { key, balances, data, peer, api, network } => {
             let text = commented_config(&network, &key, balances.as_deref(), &data, peer.zip(api))?;

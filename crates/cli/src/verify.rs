@@ -27,7 +27,7 @@ use crate::{
 #[command(after_help = "Example:
   tallyrun transfer 1 USD --from 100 --to 101 --json > receipt.json
   tallyrun verify receipt.json")]
-pub struct Args {
+pub(crate) struct Args {
     /// What a command printed with --json, or what the API answered
     file: PathBuf,
     /// The genesis, in place of the one that --network names
@@ -47,7 +47,7 @@ struct SavedEnvelope {
     expired: Option<Vec<ExpiryStatement>>,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Exit> {
+pub(crate) fn run(args: Args, output: Output) -> Result<Exit> {
     let genesis = match &args.genesis {
         Some(path) => genesis_file::read(path)?,
         None => args.network.read()?.1,

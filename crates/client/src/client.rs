@@ -194,7 +194,7 @@ impl Client {
 
 impl Shared {
     /// The time on the policy's clock.
-    pub fn ms(&self) -> u64 {
+    pub(crate) fn ms(&self) -> u64 {
         self.started.elapsed().as_millis() as u64
     }
 }

@@ -10,11 +10,11 @@ use tokio::sync::OnceCell;
 pub(crate) struct Latest<T>(Mutex<Arc<OnceCell<T>>>);
 
 impl<T: Clone> Latest<T> {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self(Mutex::default())
     }
 
-    pub async fn get<F: Future<Output = T>>(
+    pub(crate) async fn get<F: Future<Output = T>>(
         &self,
         is_fresh: impl FnOnce(&T) -> bool,
         fetch: impl FnOnce() -> F,

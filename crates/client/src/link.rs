@@ -62,7 +62,7 @@ struct Connection {
 }
 
 impl Link {
-    pub fn to_all(config: &Config, network: Digest) -> Result<Vec<Self>, ConfigError> {
+    pub(crate) fn to_all(config: &Config, network: Digest) -> Result<Vec<Self>, ConfigError> {
         let secure = config.urls.iter().any(|url| url.starts_with("https:"));
         let tls = secure.then(|| tls_connector(config.authorities.as_deref())).transpose();
         let tls = tls.map_err(|error| ConfigError::Authorities(error.to_string()))?;
@@ -93,7 +93,7 @@ impl Link {
     }
 
     /// Posts `body` if there is one, and otherwise gets.
-    pub async fn request(
+    pub(crate) async fn request(
         &self,
         path: &str,
         accept: &'static str,
@@ -143,7 +143,7 @@ impl Link {
         self.open(timeout(TLS_TIMEOUT, tls.connect(name, socket)).await??).await
     }
 
-    pub async fn connect(&self) -> io::Result<Box<dyn Socket>> {
+    pub(crate) async fn connect(&self) -> io::Result<Box<dyn Socket>> {
         timeout(CONNECT_TIMEOUT, self.socket()).await?
     }
 

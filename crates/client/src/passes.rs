@@ -17,12 +17,12 @@ pub(crate) struct Passes {
 }
 
 impl Passes {
-    pub fn new(network: Digest, signer: Arc<dyn Signer>) -> Self {
+    pub(crate) fn new(network: Digest, signer: Arc<dyn Signer>) -> Self {
         Self { network, signer, current: Latest::new() }
     }
 
     /// The value for `Authorization`.
-    pub async fn current(&self) -> Result<HeaderValue, String> {
+    pub(crate) async fn current(&self) -> Result<HeaderValue, String> {
         let is_fresh = |last: &Result<(Timestamp, _), _>| {
             last.as_ref().is_ok_and(|(expiry, _)| expiry.since(now()) >= LIFETIME_MS / 2)
         };

@@ -8,9 +8,9 @@ use crate::{Archive, BatchRange, Message, Proposal};
 
 /// A reply to a validator that is far behind stops at the first commit past this many blocks.
 const BLOCKS_WANTED: usize = 128;
-pub const BLOCKS_MAX: usize = 384;
+pub(crate) const BLOCKS_MAX: usize = 384;
 /// Batches are sent in messages of at least this much work, but for the last.
-pub const MESSAGE_WORK: u64 = 256 << 10;
+pub(crate) const MESSAGE_WORK: u64 = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Query {

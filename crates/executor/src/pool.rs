@@ -38,7 +38,7 @@ struct Task<I, O> {
 }
 
 impl Pool {
-    pub fn new(helpers: usize) -> Self {
+    pub(crate) fn new(helpers: usize) -> Self {
         let shared = Arc::new(Shared {
             job: RwLock::new(None),
             called: (0..helpers).map(|_| OwnLine(AtomicBool::new(false))).collect(),
@@ -53,11 +53,11 @@ impl Pool {
         Self { helpers: (1..=helpers).map_while(spawn).collect(), shared, turn: Mutex::new(()) }
     }
 
-    pub fn helpers(&self) -> usize {
+    pub(crate) fn helpers(&self) -> usize {
         self.helpers.len()
     }
 
-    pub fn map<I: Send, O: Send>(
+    pub(crate) fn map<I: Send, O: Send>(
         &self,
         helpers: usize,
         items: impl IntoIterator<Item = I>,

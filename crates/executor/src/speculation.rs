@@ -24,7 +24,7 @@ pub(crate) enum Kind<F> {
 
 impl<K, F> Access<K, F> {
     /// What the access adds to its counter, modulo 2^64.
-    pub fn delta(&self) -> u64 {
+    pub(crate) fn delta(&self) -> u64 {
         match self.kind {
             Kind::Read => 0,
             Kind::Credit => self.amount,
@@ -48,7 +48,7 @@ pub(crate) struct Chunk<K, F> {
 }
 
 impl<K: Copy + Eq, F: Copy> Chunk<K, F> {
-    pub fn speculate<S, T>(store: &S, transactions: &[T], range: Range<usize>) -> Self
+    pub(crate) fn speculate<S, T>(store: &S, transactions: &[T], range: Range<usize>) -> Self
     where
         S: Store<Key = K>,
         T: Transaction<S, Failure = F>,
@@ -86,13 +86,13 @@ impl<K: Copy + Eq, F: Copy> Chunk<K, F> {
         }
     }
 
-    pub fn of_transaction(&self, transaction: usize) -> &[Access<K, F>] {
+    pub(crate) fn of_transaction(&self, transaction: usize) -> &[Access<K, F>] {
         let offset = transaction - self.range.start;
         &self.accesses
             [self.transaction_starts[offset] as usize..self.transaction_starts[offset + 1] as usize]
     }
 
-    pub fn of_shard(&self, shard: usize) -> &[Access<K, F>] {
+    pub(crate) fn of_shard(&self, shard: usize) -> &[Access<K, F>] {
         &self.by_shard[self.shard_starts[shard] as usize..self.shard_starts[shard + 1] as usize]
     }
 }

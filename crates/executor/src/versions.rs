@@ -48,7 +48,11 @@ pub(crate) struct Versions<K> {
 }
 
 impl<K: Copy + Eq + Hash> Versions<K> {
-    pub fn build<F: Copy>(shard: &impl Shard<K>, index: usize, chunks: &[Chunk<K, F>]) -> Self {
+    pub(crate) fn build<F: Copy>(
+        shard: &impl Shard<K>,
+        index: usize,
+        chunks: &[Chunk<K, F>],
+    ) -> Self {
         // Copied in one pass, so that the misses on what other threads wrote overlap.
         let accesses =
             chunks.iter().map(|chunk| chunk.of_shard(index)).collect::<Vec<_>>().concat();
@@ -100,7 +104,7 @@ impl<K: Copy + Eq + Hash> Versions<K> {
     }
 
     /// The counter's versions, latest first.
-    pub fn of(&self, key: K) -> impl Iterator<Item = Version> {
+    pub(crate) fn of(&self, key: K) -> impl Iterator<Item = Version> {
         chain(
             &self.versions,
             self.positions.get(&key).map_or(NONE, |&at| self.counters[at as usize].latest),
@@ -109,7 +113,7 @@ impl<K: Copy + Eq + Hash> Versions<K> {
 
     /// Writes the block's effects. `tracked` has the last values of the counters that the frontier
     /// followed, which replace their versions.
-    pub fn apply<F>(
+    pub(crate) fn apply<F>(
         self,
         shard: &mut impl Shard<K>,
         results: &[Result<(), F>],

@@ -29,17 +29,17 @@ macro_rules! scheduler_on {
         #[path = "../src"]
         mod $name {
             mod sync {
-                pub use loom::sync::{Mutex, RwLock};
-                pub use loom::thread;
-                pub type AtomicBool = $flag;
+                pub(crate) use loom::sync::{Mutex, RwLock};
+                pub(crate) use loom::thread;
+                pub(crate) type AtomicBool = $flag;
 
-                pub fn linger(_is_ready: impl Fn() -> bool) {}
+                pub(crate) fn linger(_is_ready: impl Fn() -> bool) {}
             }
 
             mod pool;
 
             /// Two steps in a row, of which the second depends on the first, and then a shutdown.
-            pub fn explore(helpers: usize, wanted: usize, preemptions: usize) {
+            pub(crate) fn explore(helpers: usize, wanted: usize, preemptions: usize) {
                 let mut model = loom::model::Builder::new();
                 model.preemption_bound = Some(preemptions);
                 model.check(move || {

@@ -1,6 +1,6 @@
 //! Writes a run of blocks, so that readers see all of it or none.
 
-pub mod instructions;
+pub(crate) mod instructions;
 mod row;
 mod shards;
 mod upkeep;
@@ -12,14 +12,14 @@ use tallyrun_protocol::Height;
 use tokio_postgres::Client;
 
 use self::{instructions::Instructions, upkeep::Upkeep};
-pub use self::{
+pub(crate) use self::{
     row::{Kept, Row},
     shards::{SHARDS, Shards},
 };
 use crate::{Error, database::bigint};
 
 /// `run` follows on from `height`, where the database should be.
-pub async fn write(
+pub(crate) async fn write(
     connection: &mut Client,
     writers: &mut Shards,
     height: Height,

@@ -13,7 +13,7 @@ use tallyrun_protocol::Timestamp;
 
 use tallyrun_protocol::{Quotas, Role};
 
-pub struct Nullable<T>(pub Option<T>);
+pub(crate) struct Nullable<T>(pub Option<T>);
 
 impl<T: Display> Display for Nullable<T> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -25,7 +25,7 @@ impl<T: Display> Display for Nullable<T> {
 }
 
 /// Text without control characters, in which only the backslash is special. Empty text is NULL.
-pub struct Text<'a>(pub &'a str);
+pub(crate) struct Text<'a>(pub &'a str);
 
 impl Display for Text<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -38,7 +38,7 @@ impl Display for Text<'_> {
 }
 
 /// From the year 10000 on it is `infinity`.
-pub struct Time(pub Timestamp);
+pub(crate) struct Time(pub Timestamp);
 
 impl Display for Time {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -52,7 +52,7 @@ impl Display for Time {
 }
 
 /// `jsonb` cannot hold the character 0, which becomes the replacement character.
-pub struct Json<'a>(pub &'a Value);
+pub(crate) struct Json<'a>(pub &'a Value);
 
 impl Display for Json<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -12,7 +12,7 @@ use tokio_postgres::Client;
 use crate::{Error, database::bigint};
 
 /// Has the verifier follow the stored changes, and returns the last stored epoch.
-pub async fn recall(sql: &Client, verifier: &Verifier) -> Result<Epoch, Error> {
+pub(crate) async fn recall(sql: &Client, verifier: &Verifier) -> Result<Epoch, Error> {
     let mut last = Epoch(0);
     for row in sql.query("SELECT epoch, proof FROM epochs ORDER BY epoch", &[]).await? {
         last = Epoch(row.try_get::<_, i64>(0)?.cast_unsigned());
@@ -23,7 +23,11 @@ pub async fn recall(sql: &Client, verifier: &Verifier) -> Result<Epoch, Error> {
 }
 
 /// Stores the changes after `stored`. Call it before writing blocks that the verifier has passed.
-pub async fn remember(sql: &Client, verifier: &Verifier, stored: &mut Epoch) -> Result<(), Error> {
+pub(crate) async fn remember(
+    sql: &Client,
+    verifier: &Verifier,
+    stored: &mut Epoch,
+) -> Result<(), Error> {
     for change in verifier.epochs().changes_after(*stored) {
         let (epoch, height) = (change.next.epoch, change.certificate.checkpoint.height + 1);
         let insert = "INSERT INTO epochs VALUES ($1, $2, $3) ON CONFLICT DO NOTHING";

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// What is known to be the member's, after the blocks that were selected from so far.
-pub struct Part {
+pub(crate) struct Part {
     member: PartyId,
     accounts: HashSet<AccountId>,
     /// Every key that it has had.
@@ -25,7 +25,7 @@ pub struct Part {
 impl Part {
     /// Reads what the database holds at `progress.height`. If another exporter has moved that on
     /// since this one looked, this one finds out before it writes.
-    pub async fn load(sql: &Client, member: PartyId) -> Result<Self, Error> {
+    pub(crate) async fn load(sql: &Client, member: PartyId) -> Result<Self, Error> {
         let accounts = sql.query("SELECT id FROM accounts", &[]).await?;
         let accounts = accounts.iter().map(|row| AccountId(row.get::<_, i64>(0).cast_unsigned()));
         let keys = sql.query("SELECT key FROM keys WHERE party = $1", &[&bigint(member.0)]).await?;
@@ -34,7 +34,7 @@ impl Part {
     }
 
     /// Takes each block in turn.
-    pub fn select(&mut self, block: CertifiedBlock) -> Kept {
+    pub(crate) fn select(&mut self, block: CertifiedBlock) -> Kept {
         let (whole, mut flags) = (Kept { block, part: None }, Vec::new());
         for (envelope, result) in whole.block.executed() {
             let signed = envelope.content().signers.iter().any(|key| self.keys.contains(key));

@@ -7,7 +7,7 @@ use tallyrun_client::{ReadError, SignError};
 
 #[derive(Debug, Serialize)]
 #[serde(tag = "kind", content = "message", rename_all = "snake_case")]
-pub enum Error {
+pub(crate) enum Error {
     /// The caller's mistake.
     Invalid(String),
     Closed(String),
@@ -19,7 +19,7 @@ pub enum Error {
 }
 
 impl Error {
-    pub fn invalid(reason: impl Display) -> Self {
+    pub(crate) fn invalid(reason: impl Display) -> Self {
         Self::Invalid(reason.to_string())
     }
 }

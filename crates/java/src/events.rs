@@ -13,7 +13,7 @@ use crate::objects::Id;
 static QUEUE: Mutex<VecDeque<Vec<u8>>> = Mutex::new(VecDeque::new());
 static ARRIVED: Condvar = Condvar::new();
 
-pub fn send(listener: Id, event: &impl Serialize) {
+pub(crate) fn send(listener: Id, event: &impl Serialize) {
     let mut bytes = listener.to_be_bytes().to_vec();
     serde_json::to_writer(&mut bytes, event).expect("an event is JSON");
     QUEUE.lock().push_back(bytes);
@@ -21,7 +21,7 @@ pub fn send(listener: Id, event: &impl Serialize) {
 }
 
 /// Waits for the next event.
-pub fn next() -> Vec<u8> {
+pub(crate) fn next() -> Vec<u8> {
     let mut queue = QUEUE.lock();
     ARRIVED.wait_while(&mut queue, |queue| queue.is_empty());
     queue.pop_front().expect("the wait ended with an event")

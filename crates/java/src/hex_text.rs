@@ -6,10 +6,10 @@ use tallyrun_protocol::Envelope;
 use crate::error::Error;
 
 #[derive(Deserialize)]
-pub struct Hex(#[serde(with = "hex")] pub Vec<u8>);
+pub(crate) struct Hex(#[serde(with = "hex")] pub Vec<u8>);
 
 impl Hex {
-    pub fn envelope(self) -> Result<Envelope, Error> {
+    pub(crate) fn envelope(self) -> Result<Envelope, Error> {
         Envelope::parse(self.0.into()).map_err(Error::invalid)
     }
 }

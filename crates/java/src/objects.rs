@@ -10,22 +10,22 @@ use parking_lot::Mutex;
 use crate::error::Error;
 
 /// Java picks the positive numbers, and Rust the negative ones. None is used twice.
-pub type Id = i64;
+pub(crate) type Id = i64;
 
 static OBJECTS: Mutex<BTreeMap<Id, Arc<dyn Any + Send + Sync>>> = Mutex::new(BTreeMap::new());
 
-pub fn keep(id: Id, object: impl Any + Send + Sync) {
+pub(crate) fn keep(id: Id, object: impl Any + Send + Sync) {
     OBJECTS.lock().insert(id, Arc::new(object));
 }
 
-pub fn get<T: Any + Send + Sync>(id: Id) -> Result<Arc<T>, Error> {
+pub(crate) fn get<T: Any + Send + Sync>(id: Id) -> Result<Arc<T>, Error> {
     let object = OBJECTS.lock().get(&id).cloned();
     let object = object.and_then(|object| object.downcast().ok());
     object.ok_or_else(|| Error::Closed("it has been closed".into()))
 }
 
 /// The object ends when the last operation that uses it does.
-pub fn release(id: Id) {
+pub(crate) fn release(id: Id) {
     let object = OBJECTS.lock().remove(&id);
     // Outside the lock, because ending one object can release others.
     drop(object);

@@ -40,7 +40,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Operation {
+pub(crate) enum Operation {
     Sign { entries: Vec<Entry>, signers: Vec<JavaSigner> },
     Prove { signer: JavaSigner, usage: KeyUse },
     Trust { checkpoint: Digest },
@@ -64,7 +64,7 @@ impl Drop for Running {
 }
 
 impl Operation {
-    pub fn start(self, id: Id, client: Arc<Client>, within: Duration) {
+    pub(crate) fn start(self, id: Id, client: Arc<Client>, within: Duration) {
         let task = RUNTIME.spawn(async move {
             let result = AssertUnwindSafe(self.run(&client, within)).catch_unwind().await;
             let panicked = |_| Err(Error::Internal("the native library panicked".into()));

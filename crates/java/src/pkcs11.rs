@@ -28,7 +28,7 @@ static MODULES: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
 
 /// Where a key is. The token and the key are named by their labels.
 #[derive(Deserialize)]
-pub struct Location {
+pub(crate) struct Location {
     module: PathBuf,
     token: String,
     key: String,
@@ -38,7 +38,7 @@ pub struct Location {
     pin_was_refused: AtomicBool,
 }
 
-pub struct TokenKey {
+pub(crate) struct TokenKey {
     location: Location,
     pub public: PublicKey,
     /// None after a failure, so that the next signature finds a device that has restarted.
@@ -46,7 +46,7 @@ pub struct TokenKey {
 }
 
 impl TokenKey {
-    pub fn open(location: Location) -> Result<Self, Error> {
+    pub(crate) fn open(location: Location) -> Result<Self, Error> {
         let (session, private) = location.log_in()?;
         let public = location.find(&session, ObjectClass::PUBLIC_KEY)?;
         let public = match &session.get_attributes(public, &[AttributeType::EcPoint])?[..] {
@@ -62,7 +62,7 @@ impl TokenKey {
         Ok(Self { location, public, open: Mutex::new(Some((session, private))) })
     }
 
-    pub fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
+    pub(crate) fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
         let mut open = self.open.lock();
         let (session, private) = open.take().map_or_else(|| self.location.log_in(), Ok)?;
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));

@@ -21,7 +21,7 @@ use crate::{
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Request {
+pub(crate) enum Request {
     /// The genesis is the text of its file, here and in [`Settings`].
     DescribeGenesis {
         genesis: String,
@@ -85,7 +85,7 @@ pub enum Request {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Settings {
+pub(crate) struct Settings {
     genesis: String,
     urls: Vec<String>,
     home: usize,
@@ -101,7 +101,7 @@ pub struct Settings {
 }
 
 impl Request {
-    pub fn answer(self) -> Result<Value, Error> {
+    pub(crate) fn answer(self) -> Result<Value, Error> {
         match self {
             Self::DescribeGenesis { genesis } => return Ok(views::genesis(&parse(&genesis)?)),
             Self::DescribeEnvelope { envelope } => {

@@ -18,10 +18,10 @@ use crate::{
 const PREFIX: &[u8] = b"\x08tallyrun";
 
 /// Where Java puts a signature, or the reason why there is none.
-pub type Slot = SetOnce<Result<Signature, String>>;
+pub(crate) type Slot = SetOnce<Result<Signature, String>>;
 
 #[derive(Deserialize)]
-pub struct JavaSigner {
+pub(crate) struct JavaSigner {
     listener: Id,
     key: PublicKey,
 }

@@ -10,17 +10,17 @@ use tallyrun_protocol::{
     EnvelopeResult, Genesis, Notice,
 };
 
-pub fn genesis(genesis: &Genesis) -> Value {
+pub(crate) fn genesis(genesis: &Genesis) -> Value {
     json!({ "id": genesis.network(), "name": genesis.name, "assets": genesis.assets })
 }
 
-pub fn envelope(envelope: &Envelope) -> Value {
+pub(crate) fn envelope(envelope: &Envelope) -> Value {
     let Content { expiry, signers, entries, .. } = envelope.content();
     let (id, bytes) = (envelope.id(), hex::encode(envelope.bytes()));
     json!({ "id": id, "expiry": expiry, "signers": signers, "entries": entries, "bytes": bytes })
 }
 
-pub fn verdict(verdict: Verdict, envelope: Option<&Envelope>) -> Value {
+pub(crate) fn verdict(verdict: Verdict, envelope: Option<&Envelope>) -> Value {
     let proof = || {
         let mut proof = json!(verdict);
         if let Some(envelope) = envelope {
@@ -42,14 +42,14 @@ pub fn verdict(verdict: Verdict, envelope: Option<&Envelope>) -> Value {
     }
 }
 
-pub fn account(certified: &CertifiedAccount) -> Value {
+pub(crate) fn account(certified: &CertifiedAccount) -> Value {
     let Checkpoint { height, time, .. } = certified.proof.checkpoint();
     let (id, account) = (certified.state.id, &certified.state.account);
     let proof = json!(certified).to_string();
     json!({ "id": id, "height": height, "time": time, "account": account, "proof": proof })
 }
 
-pub fn block(block: &CertifiedBlock) -> Value {
+pub(crate) fn block(block: &CertifiedBlock) -> Value {
     let transactions = block.executed().flat_map(|(envelope, result)| {
         let EnvelopeResult { envelope: id, first_index, outcomes, .. } = result;
         let entries = envelope.content().entries.iter().zip(outcomes).zip(*first_index..);
@@ -64,13 +64,13 @@ pub fn block(block: &CertifiedBlock) -> Value {
     json!({ "height": height, "time": time, "transactions": transactions, "endings": endings })
 }
 
-pub fn notice(certified: &CertifiedNotice) -> Value {
+pub(crate) fn notice(certified: &CertifiedNotice) -> Value {
     let Notice { member, number, endings } = &certified.notice;
     let endings = Vec::from_iter(endings.iter().map(|it| ending(it, certified.proof.checkpoint())));
     json!({ "member": member, "number": number, "endings": endings })
 }
 
-pub fn ending(Ending { instruction, end }: &Ending, checkpoint: &Checkpoint) -> Value {
+pub(crate) fn ending(Ending { instruction, end }: &Ending, checkpoint: &Checkpoint) -> Value {
     let other_account = match end {
         End::Settled { other_account, .. } => Some(other_account),
         End::Cancelled { .. } | End::Expired => None,

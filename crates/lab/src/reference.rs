@@ -7,14 +7,14 @@ const FIRST: u8 = b'!';
 const BASE: u64 = 94;
 
 /// The lowest digit comes first.
-pub fn of(number: u64) -> Reference {
+pub(crate) fn of(number: u64) -> Reference {
     let rest = std::iter::successors(Some(number), |&rest| Some(rest / BASE).filter(|&it| it > 0));
     let digits = String::from_iter(rest.map(|rest| char::from(FIRST + (rest % BASE) as u8)));
     digits.parse().expect("ten digits are enough")
 }
 
 /// Any other reference stands for some number too.
-pub fn number(reference: &Reference) -> u64 {
+pub(crate) fn number(reference: &Reference) -> u64 {
     let digits = reference.as_bytes().iter().rev().map(|digit| digit.saturating_sub(FIRST));
     digits.fold(0, |number, digit| number.wrapping_mul(BASE).wrapping_add(digit.into()))
 }

@@ -28,44 +28,44 @@ struct Page {
 
 impl Assets {
     #[inline]
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.symbols.size()
     }
 
-    pub fn has_symbol(&self, symbol: Symbol) -> bool {
+    pub(crate) fn has_symbol(&self, symbol: Symbol) -> bool {
         self.symbols.contains(&symbol)
     }
 
     /// The asset, which must exist, and its supply.
-    pub fn listing(&self, id: AssetId) -> &(Asset, u64) {
+    pub(crate) fn listing(&self, id: AssetId) -> &(Asset, u64) {
         &self.pages[id.0 as usize / PAGE_LEN].listings[id.0 as usize % PAGE_LEN]
     }
 
     /// In the order of their ids.
-    pub fn listings(&self) -> impl ExactSizeIterator<Item = &(Asset, u64)> {
+    pub(crate) fn listings(&self) -> impl ExactSizeIterator<Item = &(Asset, u64)> {
         (0..self.len()).map(|id| self.listing(AssetId(id as u64)))
     }
 
-    pub fn supply_mut(&mut self, id: AssetId) -> &mut u64 {
+    pub(crate) fn supply_mut(&mut self, id: AssetId) -> &mut u64 {
         &mut self.edit(id.0 as usize / PAGE_LEN)[id.0 as usize % PAGE_LEN].1
     }
 
     /// The asset's symbol must be new.
-    pub fn push(&mut self, asset: Asset, supply: u64) {
+    pub(crate) fn push(&mut self, asset: Asset, supply: u64) {
         let id = self.len();
         self.symbols.insert_mut(asset.symbol);
         self.pages.resize_with(id / PAGE_LEN + 1, Arc::default);
         self.edit(id / PAGE_LEN).push((asset, supply));
     }
 
-    pub fn pop(&mut self) -> Asset {
+    pub(crate) fn pop(&mut self) -> Asset {
         let (asset, _) = self.edit(self.pages.len() - 1).pop().expect("no page is empty");
         self.symbols.remove_mut(&asset.symbol);
         self.pages.truncate(self.len().div_ceil(PAGE_LEN));
         asset
     }
 
-    pub fn digest(&self) -> Digest {
+    pub(crate) fn digest(&self) -> Digest {
         let digest_of = |page: &Arc<Page>| {
             page.digest.get_or_init(|| Digest::of("asset-page", &page.listings)).0
         };
@@ -73,7 +73,7 @@ impl Assets {
     }
 
     /// At least the length of their canonical bytes. No integer takes twice its size there.
-    pub fn max_bytes(&self) -> u64 {
+    pub(crate) fn max_bytes(&self) -> u64 {
         (2 * size_of::<(Asset, u64)>() * self.len()) as u64
     }
 

@@ -22,12 +22,12 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
-    pub fn new(now: Timestamp, bytes: u64) -> Self {
+    pub(crate) fn new(now: Timestamp, bytes: u64) -> Self {
         Self { day: now.day(), bytes }
     }
 
     #[inline]
-    pub fn used(self, now: Timestamp, quota: u64) -> u64 {
+    pub(crate) fn used(self, now: Timestamp, quota: u64) -> u64 {
         self.bytes.saturating_sub(quota.saturating_mul(now.day().saturating_sub(self.day)))
     }
 }

@@ -16,9 +16,9 @@ pub(crate) struct Done {
 }
 
 impl Done {
-    pub const SETTLED: Self = Self { outcome: Outcome::Settled, created: None };
+    pub(crate) const SETTLED: Self = Self { outcome: Outcome::Settled, created: None };
 
-    pub fn created(id: u64) -> Self {
+    pub(crate) fn created(id: u64) -> Self {
         Self { created: Some(id), ..Self::SETTLED }
     }
 }
@@ -46,33 +46,33 @@ enum Change {
 }
 
 impl Changes {
-    pub fn open_account(&mut self, books: &mut impl Books, member: PartyId) {
+    pub(crate) fn open_account(&mut self, books: &mut impl Books, member: PartyId) {
         books.open_account(member);
         books.registry_mut().record_mut(member).accounts += 1;
         self.0.push(Change::OpenedAccount(member));
     }
 
-    pub fn set_frozen(&mut self, books: &mut impl Books, account: AccountId, frozen: bool) {
+    pub(crate) fn set_frozen(&mut self, books: &mut impl Books, account: AccountId, frozen: bool) {
         let before = books.standing(account).expect("the rule found the account");
         books.set_frozen(account, frozen);
         self.0.push(Change::Frozen(account, before.frozen));
     }
 
-    pub fn push_asset(&mut self, registry: &mut Registry, asset: Asset) {
+    pub(crate) fn push_asset(&mut self, registry: &mut Registry, asset: Asset) {
         registry.push_asset(asset);
         self.0.push(Change::CreatedAsset);
     }
 
-    pub fn set_supply(&mut self, registry: &mut Registry, asset: AssetId, supply: u64) {
+    pub(crate) fn set_supply(&mut self, registry: &mut Registry, asset: AssetId, supply: u64) {
         self.0.push(Change::Supply(asset, registry.set_supply(asset, supply)));
     }
 
-    pub fn push_party(&mut self, registry: &mut Registry, record: PartyRecord) {
+    pub(crate) fn push_party(&mut self, registry: &mut Registry, record: PartyRecord) {
         registry.push_party(record);
         self.0.push(Change::AdmittedParty);
     }
 
-    pub fn edit_party(
+    pub(crate) fn edit_party(
         &mut self,
         registry: &mut Registry,
         party: PartyId,
@@ -83,7 +83,7 @@ impl Changes {
         self.0.push(Change::Party(party, Box::new(registry.replace_party(party, record))));
     }
 
-    pub fn set_mandate(
+    pub(crate) fn set_mandate(
         &mut self,
         registry: &mut Registry,
         member: PartyId,
@@ -94,12 +94,17 @@ impl Changes {
         self.0.push(Change::Mandate(member, venue, before.map(Box::new)));
     }
 
-    pub fn set_succession(&mut self, registry: &mut Registry, succession: Succession) {
+    pub(crate) fn set_succession(&mut self, registry: &mut Registry, succession: Succession) {
         self.0.push(Change::Succession(std::mem::replace(&mut registry.succession, succession)));
     }
 
     /// Opens, changes or closes a motion.
-    pub fn set_motion(&mut self, registry: &mut Registry, id: MotionId, motion: Option<Motion>) {
+    pub(crate) fn set_motion(
+        &mut self,
+        registry: &mut Registry,
+        id: MotionId,
+        motion: Option<Motion>,
+    ) {
         let next = registry.next_motion;
         if motion.is_some() && id == next {
             registry.next_motion = MotionId(id.0 + 1);
@@ -107,7 +112,7 @@ impl Changes {
         self.0.push(Change::Motion(id, registry.set_motion(id, motion).map(Box::new), next));
     }
 
-    pub fn undo(self, books: &mut impl Books) {
+    pub(crate) fn undo(self, books: &mut impl Books) {
         for change in self.0.into_iter().rev() {
             match change {
                 Change::OpenedAccount(member) => {

@@ -57,7 +57,7 @@ impl Endings {
         }
     }
 
-    pub fn into_notices(self, registry: &mut Registry) -> Vec<Notice> {
+    pub(crate) fn into_notices(self, registry: &mut Registry) -> Vec<Notice> {
         let mut notices = Vec::new();
         for (member, lists) in self.0 {
             let count = &mut registry.record_mut(member).notices;

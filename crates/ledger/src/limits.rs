@@ -12,9 +12,9 @@ pub const MAX_IDS: u64 = u32::MAX as u64;
 pub const MAX_ASSETS: u64 = 1 << 19;
 
 /// The quota of a governor or a recovery key: thousands of the few transactions that they send.
-pub const UPKEEP_BYTES_PER_DAY: u64 = 1 << 20;
+pub(crate) const UPKEEP_BYTES_PER_DAY: u64 = 1 << 20;
 /// That of a validator. It is small, because each new voting key costs everybody a pairing.
-pub const VALIDATOR_BYTES_PER_DAY: u64 = 64 << 10;
+pub(crate) const VALIDATOR_BYTES_PER_DAY: u64 = 64 << 10;
 
 /// A block removes this many instructions that are past their validity, and one more for each
 /// instruction or cancellation in it. So removal outruns any rate of arrival, and yet a block's work
@@ -23,10 +23,10 @@ pub const REMOVALS_PER_BLOCK: usize = 16_384;
 
 /// From the opening of a draft until the epoch may end. A validator that is to leave takes no more
 /// envelopes meanwhile, so that those which it has taken are ordered while it still has a lane.
-pub const NOTICE_MS: u64 = 1_000;
+pub(crate) const NOTICE_MS: u64 = 1_000;
 /// Each new epoch costs everybody a pause and every client a proof, so a validator cannot cause one
 /// more often than this.
-pub const REPLACEMENT_PERIOD_MS: u64 = 3_600_000;
+pub(crate) const REPLACEMENT_PERIOD_MS: u64 = 3_600_000;
 
 const _: () = {
     // An account's record stores ids in 32 bits, and an asset's beside the bit that marks a hold.

@@ -30,12 +30,12 @@ pub(crate) struct Grant {
 }
 
 impl Grant {
-    pub fn new(limits: MandateLimits) -> Self {
+    pub(crate) fn new(limits: MandateLimits) -> Self {
         Self { limits, day: 0, used: [0; 2], left: [None; 2] }
     }
 
     /// A grant in the middle of a block. Granting again gives the venue nothing back.
-    pub fn replacing(
+    pub(crate) fn replacing(
         earlier: Option<Self>,
         limits: MandateLimits,
         books: &mut impl Books,
@@ -46,19 +46,19 @@ impl Grant {
     }
 
     #[inline]
-    pub fn left(&self, leg: Leg) -> Option<Balance> {
+    pub(crate) fn left(&self, leg: Leg) -> Option<Balance> {
         self.left[leg as usize]
     }
 
-    pub fn has_ended(&self, now: Timestamp) -> bool {
+    pub(crate) fn has_ended(&self, now: Timestamp) -> bool {
         self.limits.until.is_some_and(|until| until < now)
     }
 
-    pub fn is_counted(&self) -> bool {
+    pub(crate) fn is_counted(&self) -> bool {
         self.daily_limits() != [None; 2]
     }
 
-    pub fn status(&self, venue: PartyId, now: Timestamp) -> MandateStatus {
+    pub(crate) fn status(&self, venue: PartyId, now: Timestamp) -> MandateStatus {
         let [cash_today, units_today] = self.used_on(now);
         MandateStatus { venue, limits: self.limits, cash_today, units_today }
     }

@@ -26,7 +26,7 @@ pub(crate) enum Request<'a> {
 
 impl<'a> Request<'a> {
     #[inline]
-    pub fn of(transaction: &'a Transaction) -> Option<Self> {
+    pub(crate) fn of(transaction: &'a Transaction) -> Option<Self> {
         match transaction {
             Transaction::Instruct(instruction) => Some(Self::Instruct(instruction)),
             Transaction::Cancel(cancellation) => Some(Self::Cancel(cancellation)),
@@ -125,7 +125,7 @@ pub(crate) struct Matching<'a> {
 }
 
 impl<'a> Matching<'a> {
-    pub fn new(
+    pub(crate) fn new(
         books: &mut impl Books,
         steps: Vec<Step<'a>>,
         now: Timestamp,
@@ -160,7 +160,7 @@ impl<'a> Matching<'a> {
     }
 
     #[inline]
-    pub fn step(&self, index: u32) -> &Step<'a> {
+    pub(crate) fn step(&self, index: u32) -> &Step<'a> {
         &self.steps[self.positions[index as usize] as usize]
     }
 
@@ -169,11 +169,15 @@ impl<'a> Matching<'a> {
     }
 
     /// The position of the step's trade among [`Matching::trades`].
-    pub fn trade_of(&self, step: &Step<'_>) -> usize {
+    pub(crate) fn trade_of(&self, step: &Step<'_>) -> usize {
         self.forecast(step).0 as usize
     }
 
-    pub fn instruction<'b>(&'b self, books: &'b impl Books, source: Source) -> &'b Instruction {
+    pub(crate) fn instruction<'b>(
+        &'b self,
+        books: &'b impl Books,
+        source: Source,
+    ) -> &'b Instruction {
         match source {
             Source::Kept(slot) => &books.kept(slot).instruction,
             Source::Block(index) => match self.step(index).request {
@@ -183,7 +187,7 @@ impl<'a> Matching<'a> {
         }
     }
 
-    pub fn decide<'s>(
+    pub(crate) fn decide<'s>(
         &self,
         books: &impl Books,
         stage: Stage,
@@ -209,7 +213,7 @@ impl<'a> Matching<'a> {
     }
 
     /// Takes the step's trade to its next stage. If the step goes on to fail, that is undone.
-    pub fn advance<'s, B: Books>(
+    pub(crate) fn advance<'s, B: Books>(
         &self,
         view: &mut impl View<B, Failure>,
         step: &Step<'s>,

@@ -55,7 +55,7 @@ pub(crate) struct PartyRecord {
 }
 
 impl PartyRecord {
-    pub fn new(role: Role, key: PublicKey, quotas: Quotas) -> Self {
+    pub(crate) fn new(role: Role, key: PublicKey, quotas: Quotas) -> Self {
         Self {
             role,
             key,
@@ -73,12 +73,12 @@ impl PartyRecord {
         }
     }
 
-    pub fn keys(&self, id: PartyId) -> impl Iterator<Item = (PublicKey, Holder)> + use<> {
+    pub(crate) fn keys(&self, id: PartyId) -> impl Iterator<Item = (PublicKey, Holder)> + use<> {
         let recovery = self.recovery_key.map(|key| (key, Holder::Recovery(id)));
         [(self.key, Holder::Party(id))].into_iter().chain(recovery)
     }
 
-    pub fn status(&self, mandates: Vec<MandateStatus>, now: Timestamp) -> PartyStatus {
+    pub(crate) fn status(&self, mandates: Vec<MandateStatus>, now: Timestamp) -> PartyStatus {
         let Self { role, key, suspended, recovery_key, quotas, accounts, holdings, assets, .. } =
             *self;
         let bytes_per_day = self.bytes.used(now, quotas.bytes_per_day);

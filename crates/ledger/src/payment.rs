@@ -32,7 +32,7 @@ const _: () = assert!(Envelope::MAX_BYTES / 4 <= 1 << u16::BITS);
 
 impl<'a> Group<'a> {
     #[inline]
-    pub fn transactions(self) -> impl Iterator<Item = (u16, &'a Transaction)> {
+    pub(crate) fn transactions(self) -> impl Iterator<Item = (u16, &'a Transaction)> {
         let entries = &self.content.entries[self.start.into()..self.end.into()];
         (self.start..).zip(entries.iter().map(|entry| &entry.transaction))
     }

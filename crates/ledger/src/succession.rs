@@ -32,29 +32,29 @@ pub(crate) struct Occupant {
 }
 
 impl Succession {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
         let current = Hashed::new(EpochRecord::first(genesis));
         let occupants = vec![Occupant::new(current.protocol); current.seats.len()];
         Self { current, draft: None, occupants }
     }
 
-    pub fn digest(&self) -> Digest {
+    pub(crate) fn digest(&self) -> Digest {
         let Self { current, draft, occupants } = self;
         let draft = draft.as_ref().map(|(record, due)| (record.id(), due));
         Digest::of("succession", &(current.id(), draft, occupants))
     }
 
     /// Whose identity key this is, now or in the draft.
-    pub fn holder(&self, key: &PublicKey) -> Option<ValidatorId> {
+    pub(crate) fn holder(&self, key: &PublicKey) -> Option<ValidatorId> {
         let mut seats = self.records().flat_map(EpochRecord::occupied);
         seats.find(|(_, seat)| seat.identity_key == *key).map(|(id, _)| id)
     }
 
-    pub fn records(&self) -> impl Iterator<Item = &EpochRecord> {
+    pub(crate) fn records(&self) -> impl Iterator<Item = &EpochRecord> {
         [&*self.current].into_iter().chain(self.draft.as_ref().map(|(record, _)| &**record))
     }
 
-    pub fn next(&self) -> EpochRecord {
+    pub(crate) fn next(&self) -> EpochRecord {
         match &self.draft {
             Some((draft, _)) => EpochRecord::clone(draft),
             None => EpochRecord { epoch: self.current.epoch + 1, ..(*self.current).clone() },
@@ -62,7 +62,7 @@ impl Succession {
     }
 
     /// Makes `next` the draft, if the network could go on to it.
-    pub fn amend(mut self, next: EpochRecord, now: Timestamp) -> Result<Self, Outcome> {
+    pub(crate) fn amend(mut self, next: EpochRecord, now: Timestamp) -> Result<Self, Outcome> {
         let size = next.validators().count();
         require(size > 0 && self.current.may_precede(&next), Outcome::TooManyChanges)?;
         self.occupants.resize(next.seats.len(), Occupant::new(self.current.protocol));
@@ -76,7 +76,11 @@ impl Succession {
     }
 
     /// Only the key of the present epoch speaks for a seat.
-    pub fn consent(&self, validator: ValidatorId, signers: &[PublicKey]) -> Result<(), Outcome> {
+    pub(crate) fn consent(
+        &self,
+        validator: ValidatorId,
+        signers: &[PublicKey],
+    ) -> Result<(), Outcome> {
         let seat = self.current.occupied().find(|&(id, _)| id == validator);
         let (_, seat) = seat.ok_or(Outcome::UnknownValidator)?;
         require(signers.contains(&seat.identity_key), Outcome::Unauthorized)

@@ -11,15 +11,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 pub(crate) struct Swept(Box<[AtomicU64]>);
 
 impl Swept {
-    pub fn new(transactions: usize) -> Self {
+    pub(crate) fn new(transactions: usize) -> Self {
         Self((0..transactions).map(|_| AtomicU64::new(0)).collect())
     }
 
-    pub fn note(&self, index: u32, amount: u64) {
+    pub(crate) fn note(&self, index: u32, amount: u64) {
         self.0[index as usize].store(amount, Relaxed);
     }
 
-    pub fn amount(&self, index: u32) -> u64 {
+    pub(crate) fn amount(&self, index: u32) -> u64 {
         self.0[index as usize].load(Relaxed)
     }
 }

@@ -14,47 +14,47 @@ pub const MAX_VIEWS: u8 = 7;
 /// The root's real view: the last that the start-up rule closes in a new network.
 const ROOT_VIEW: u64 = 2;
 
-pub fn real_view(view: u8) -> View {
+pub(crate) fn real_view(view: u8) -> View {
     View(ROOT_VIEW + u64::from(view))
 }
 
-pub fn short_view(view: View) -> u8 {
+pub(crate) fn short_view(view: View) -> u8 {
     view.0.saturating_sub(ROOT_VIEW) as u8
 }
 
 /// A block, named by the set of views in which it and its ancestors were proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Chain(u8);
+pub(crate) struct Chain(u8);
 
 impl Chain {
-    pub const ROOT: Self = Self(1);
+    pub(crate) const ROOT: Self = Self(1);
 
-    pub fn all(views: u8) -> impl Iterator<Item = Self> + Clone {
+    pub(crate) fn all(views: u8) -> impl Iterator<Item = Self> + Clone {
         (0..1 << views).map(|index: u8| Self(index << 1 | 1))
     }
 
     /// Its position in [`Chain::all`].
-    pub fn index(self) -> usize {
+    pub(crate) fn index(self) -> usize {
         usize::from(self.0 >> 1)
     }
 
-    pub fn view(self) -> u8 {
+    pub(crate) fn view(self) -> u8 {
         self.0.ilog2() as u8
     }
 
-    pub fn child(self, view: u8) -> Self {
+    pub(crate) fn child(self, view: u8) -> Self {
         Self(self.0 | 1 << view)
     }
 
-    pub fn parent(self) -> Option<Self> {
+    pub(crate) fn parent(self) -> Option<Self> {
         (self != Self::ROOT).then(|| Self(self.0 ^ 1 << self.view()))
     }
 
-    pub fn descends_from(self, ancestor: Self) -> bool {
+    pub(crate) fn descends_from(self, ancestor: Self) -> bool {
         self.0 & u8::MAX >> (7 - ancestor.view()) == ancestor.0
     }
 
-    pub fn block(self) -> Block {
+    pub(crate) fn block(self) -> Block {
         Block::new(BlockBody {
             epoch: Epoch(0),
             height: Height(self.0.count_ones().into()),
@@ -81,33 +81,33 @@ impl fmt::Display for Chain {
 
 /// A TC, named by its view and the view of the highest QC in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TimedOut {
+pub(crate) struct TimedOut {
     pub view: u8,
     pub high_qc: u8,
 }
 
 impl TimedOut {
     /// A TC for the last view would lead nowhere.
-    pub fn all(views: u8) -> impl Iterator<Item = Self> + Clone {
+    pub(crate) fn all(views: u8) -> impl Iterator<Item = Self> + Clone {
         (1..views).flat_map(|view| (0..view).map(move |high_qc| Self { view, high_qc }))
     }
 
     /// Its position in [`TimedOut::all`].
-    pub fn index(self) -> usize {
+    pub(crate) fn index(self) -> usize {
         usize::from(self.view * (self.view - 1) / 2 + self.high_qc)
     }
 
-    pub fn tc(self) -> Verified<Tc> {
+    pub(crate) fn tc(self) -> Verified<Tc> {
         let groups = vec![(real_view(self.high_qc), blank())];
         Verified::earlier(Tc { view: real_view(self.view), groups })
     }
 }
 
-pub fn qc(block: &Block) -> Verified<Qc> {
+pub(crate) fn qc(block: &Block) -> Verified<Qc> {
     Verified::earlier(Qc { view: block.view, block: block.id(), quorum: blank() })
 }
 
-pub fn checkpoint(block: &Block) -> Checkpoint {
+pub(crate) fn checkpoint(block: &Block) -> Checkpoint {
     Checkpoint {
         height: block.height,
         block: block.id(),

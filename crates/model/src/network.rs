@@ -42,14 +42,14 @@ pub struct Faults {
     pub lost_disks: u8,
 }
 
-pub struct Network {
+pub(crate) struct Network {
     views: u8,
     faults: Faults,
     table: Table,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct State {
+pub(crate) struct State {
     /// The liars come last, and never change.
     validators: [Validator; VALIDATORS],
     honest: u8,
@@ -82,7 +82,7 @@ struct Validator {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Step {
+pub(crate) struct Step {
     validator: usize,
     /// What it is shown first.
     qc: Option<Chain>,
@@ -102,7 +102,7 @@ enum Act {
 }
 
 impl Network {
-    pub fn new(views: u8, faults: Faults) -> Self {
+    pub(crate) fn new(views: u8, faults: Faults) -> Self {
         Self { views, faults, table: Table::new(views) }
     }
 

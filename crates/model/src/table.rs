@@ -15,17 +15,17 @@ use crate::blocks::{self, Chain, TimedOut, short_view};
 
 /// A state of the rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Mind(u32);
+pub(crate) struct Mind(u32);
 
 /// What comes of a permit.
 #[derive(Clone, Copy)]
-pub struct Signed {
+pub(crate) struct Signed {
     pub memory: Mind,
     /// What a restart would begin from, if the permit has something synced.
     pub disk: Option<Mind>,
 }
 
-pub struct Row {
+pub(crate) struct Row {
     pub view: u8,
     pub qc: Option<Chain>,
     pub tc: Option<TimedOut>,
@@ -42,7 +42,7 @@ pub struct Row {
     pub joined: (Mind, u8),
 }
 
-pub struct Table {
+pub(crate) struct Table {
     rows: Vec<Row>,
     /// Running, in the view after the root's.
     pub first: Signed,
@@ -60,7 +60,7 @@ impl std::ops::Index<Mind> for Table {
 }
 
 impl Table {
-    pub fn new(views: u8) -> Self {
+    pub(crate) fn new(views: u8) -> Self {
         let blocks: Vec<_> = Chain::all(views).map(Chain::block).collect();
         let mut minds = Minds::default();
         let mut rules = Rules::new(Safety::default());

@@ -121,15 +121,15 @@ pub(crate) struct DelayLine {
 }
 
 impl DelayLine {
-    pub fn new(delays: Delays, me: ValidatorId, validators: usize, now: Instant) -> Self {
+    pub(crate) fn new(delays: Delays, me: ValidatorId, validators: usize, now: Instant) -> Self {
         Self { delays, me, frames: BTreeMap::new(), pushed: 0, latest: vec![now; validators] }
     }
 
-    pub fn make_room(&mut self, seats: usize, now: Instant) {
+    pub(crate) fn make_room(&mut self, seats: usize, now: Instant) {
         self.latest.resize(seats, now);
     }
 
-    pub fn push(&mut self, from: ValidatorId, frame: Bytes, received: Instant) {
+    pub(crate) fn push(&mut self, from: ValidatorId, frame: Bytes, received: Instant) {
         let jitter = self.delays.max_jitter().mul_f64(rand::rng().random());
         let latest = &mut self.latest[from.index()];
         *latest = (received + self.delays.one_way(from, self.me) + jitter).max(*latest);
@@ -137,11 +137,11 @@ impl DelayLine {
         self.pushed += 1;
     }
 
-    pub fn next_arrival(&self) -> Option<Instant> {
+    pub(crate) fn next_arrival(&self) -> Option<Instant> {
         self.frames.first_key_value().map(|((arrival, _), _)| *arrival)
     }
 
-    pub fn pop_arrived(&mut self, now: Instant) -> Option<(ValidatorId, Bytes)> {
+    pub(crate) fn pop_arrived(&mut self, now: Instant) -> Option<(ValidatorId, Bytes)> {
         self.frames.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
     }
 }

@@ -35,12 +35,12 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub fn inbox_is_full(&self) -> bool {
+    pub(crate) fn inbox_is_full(&self) -> bool {
         self.inbox_bytes >= INBOX_BYTES_PER_PEER
     }
 
     /// Whether the receiver will take more from it.
-    pub fn is_wanted(&self, now: Instant) -> bool {
+    pub(crate) fn is_wanted(&self, now: Instant) -> bool {
         !self.inbox_is_full() && self.paused_until.is_none_or(|end| end <= now)
     }
 }
@@ -60,7 +60,7 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(validators: usize, lazy_wait: Duration) -> Self {
+    pub(crate) fn new(validators: usize, lazy_wait: Duration) -> Self {
         Self {
             peers: (0..validators).map(|_| Peer::default()).collect(),
             stray_packets: 0,
@@ -73,18 +73,24 @@ impl Exchange {
     }
 
     /// Seats are only ever added.
-    pub fn seat(&mut self, roster: &Roster) {
+    pub(crate) fn seat(&mut self, roster: &Roster) {
         let seats = self.peers.len().max(roster.len());
         self.peers.resize_with(seats, Peer::default);
         self.turns.resize(seats, None);
         self.peers.iter_mut().zip(roster).for_each(|(peer, seat)| peer.vacant = seat.is_none());
     }
 
-    pub fn peer(&mut self, id: ValidatorId) -> &mut Peer {
+    pub(crate) fn peer(&mut self, id: ValidatorId) -> &mut Peer {
         &mut self.peers[id.index()]
     }
 
-    pub fn enqueue(&mut self, to: ValidatorId, frame: Bytes, urgency: Urgency, now: Instant) {
+    pub(crate) fn enqueue(
+        &mut self,
+        to: ValidatorId,
+        frame: Bytes,
+        urgency: Urgency,
+        now: Instant,
+    ) {
         let peer = &mut self.peers[to.index()];
         let due = peer.outbox.push(frame, urgency, self.lazy_wait, now);
         if peer.status.connected {
@@ -95,14 +101,14 @@ impl Exchange {
     }
 
     /// Gives a link its turn to send by `due`.
-    pub fn schedule(&mut self, id: ValidatorId, due: Instant) {
+    pub(crate) fn schedule(&mut self, id: ValidatorId, due: Instant) {
         let turn = &mut self.turns[id.index()];
         *turn = Some(turn.map_or(due, |earlier| earlier.min(due)));
     }
 
     /// Moves the peers whose turn has come into `out`. Each validator starts after itself, so that
     /// no peer is always served last.
-    pub fn take_due(&mut self, me: ValidatorId, now: Instant, out: &mut Vec<ValidatorId>) {
+    pub(crate) fn take_due(&mut self, me: ValidatorId, now: Instant, out: &mut Vec<ValidatorId>) {
         for id in (me.0..self.turns.len() as u16).chain(0..me.0).map(ValidatorId) {
             if self.turns[id.index()].take_if(|turn| *turn <= now).is_some() {
                 out.push(id);
@@ -110,18 +116,18 @@ impl Exchange {
         }
     }
 
-    pub fn next_turn(&self) -> Option<Instant> {
+    pub(crate) fn next_turn(&self) -> Option<Instant> {
         self.turns.iter().flatten().min().copied()
     }
 
-    pub fn measure_backlog(&mut self) {
+    pub(crate) fn measure_backlog(&mut self) {
         let up = self.peers.iter().filter(|it| it.status.connected);
         let links = up.map(|it| (it.outbox.live_bytes() as u64, it.status.bytes_per_second));
         let seated = self.peers.iter().filter(|it| !it.vacant).count();
         self.backlog = Backlog::of(links, seated.saturating_sub(1) / 3);
     }
 
-    pub fn deliver(&mut self, from: ValidatorId, frame: Bytes) {
+    pub(crate) fn deliver(&mut self, from: ValidatorId, frame: Bytes) {
         let peer = self.peer(from);
         peer.inbox_bytes += frame.len() + intake::FRAME;
         peer.status.frames_received += 1;
@@ -129,7 +135,7 @@ impl Exchange {
     }
 
     /// Moves the inbox into `out`. Returns whether that lets the hub read a peer again.
-    pub fn take_inbox(&mut self, out: &mut Vec<(ValidatorId, Bytes)>) -> bool {
+    pub(crate) fn take_inbox(&mut self, out: &mut Vec<(ValidatorId, Bytes)>) -> bool {
         let mut unblocked = false;
         for (from, _) in &self.inbox {
             let peer = &mut self.peers[from.index()];

@@ -92,7 +92,7 @@ pub(crate) struct Hub {
 }
 
 impl Hub {
-    pub fn new(
+    pub(crate) fn new(
         shared: Arc<Shared>,
         endpoint: Endpoint,
         listener: Socket,
@@ -129,7 +129,7 @@ impl Hub {
         Ok(hub)
     }
 
-    pub async fn run(mut self) {
+    pub(crate) async fn run(mut self) {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let must_poll = self.wait(timer.as_mut()).await;

@@ -26,7 +26,7 @@ pub(crate) struct Lookups {
 }
 
 impl Lookups {
-    pub fn start(
+    pub(crate) fn start(
         shared: &Arc<Shared>,
         config: &Config,
         endpoint: &Endpoint,

@@ -44,7 +44,7 @@ impl Default for ReadBuffer {
 }
 
 impl Socket {
-    pub fn listen(address: SocketAddr) -> io::Result<Self> {
+    pub(crate) fn listen(address: SocketAddr) -> io::Result<Self> {
         let socket = open(address)?;
         socket.bind(&address.into())?;
         // Only now, so that binding fails if the port is taken, as another validator's will.
@@ -53,7 +53,7 @@ impl Socket {
     }
 
     /// A socket on the port that `listening` is bound to, for one peer's packets.
-    pub fn connect(mut listening: SocketAddr, route: Route) -> io::Result<Self> {
+    pub(crate) fn connect(mut listening: SocketAddr, route: Route) -> io::Result<Self> {
         let socket = open(listening)?;
         socket.set_reuse_port(true)?;
         // A machine with several addresses must answer from the one that the peer dialled.
@@ -76,16 +76,16 @@ impl Socket {
         Ok(Self { offloads: state.max_gso_segments() >= RUN_PACKETS, socket, state })
     }
 
-    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+    pub(crate) fn local_addr(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }
 
-    pub fn descriptor(&self) -> RawFd {
+    pub(crate) fn descriptor(&self) -> RawFd {
         self.socket.as_raw_fd()
     }
 
     /// Reads once, appends the packets, and returns whether the socket may hold more.
-    pub fn receive(&self, buffer: &mut ReadBuffer, arrivals: &mut Vec<Arrival>) -> bool {
+    pub(crate) fn receive(&self, buffer: &mut ReadBuffer, arrivals: &mut Vec<Arrival>) -> bool {
         let mut slots = buffer.0.chunks_mut(SLOT_BYTES).map(IoSliceMut::new);
         let mut slots: [_; READ_SLOTS] = std::array::from_fn(|_| slots.next().expect("it has all"));
         let mut details = [RecvMeta::default(); READ_SLOTS];
@@ -110,7 +110,7 @@ impl Socket {
     }
 
     /// Sends to any address. A packet that the system will not take is as good as lost on the way.
-    pub fn post(&self, letter: &Letter) {
+    pub(crate) fn post(&self, letter: &Letter) {
         let transmit = Transmit {
             destination: letter.route.remote,
             src_ip: letter.route.local,
@@ -124,7 +124,7 @@ impl Socket {
     }
 
     /// Sends to the connected peer. What the system will not take shows in its reports as lost.
-    pub fn send(&mut self, packets: &Packets) {
+    pub(crate) fn send(&mut self, packets: &Packets) {
         for (length, run) in packets.runs(if self.offloads { RUN_PACKETS } else { 1 }) {
             if run.len() > length {
                 let Err(error) = self.send_run(length, run) else { continue };

@@ -13,9 +13,9 @@ const BUCKETS_SECONDS: [f64; 18] = [
     2.0, 5.0,
 ];
 
-pub type Label<V> = [(&'static str, V); 1];
+pub(crate) type Label<V> = [(&'static str, V); 1];
 
-pub struct Metrics {
+pub(crate) struct Metrics {
     pub stages: Stages,
     pub backfill: BackfillMetrics,
     pub notices: Notices,
@@ -37,17 +37,17 @@ pub struct Metrics {
 
 /// How often the API has held a client to its limits, by reason.
 #[derive(Clone, Default)]
-pub struct Limited(Family<Label<&'static str>, Counter>);
+pub(crate) struct Limited(Family<Label<&'static str>, Counter>);
 
 impl Limited {
-    pub fn counter(&self, reason: &'static str) -> Counter {
+    pub(crate) fn counter(&self, reason: &'static str) -> Counter {
         self.0.get_or_create_owned(&[("reason", reason)])
     }
 }
 
 /// The stages of the wait for a certified result, in their order.
 #[derive(Clone)]
-pub struct Stages {
+pub(crate) struct Stages {
     /// From admission until the envelope is sealed in a batch.
     pub lane: Histogram,
     /// From there until a block that orders the batch is seen.
@@ -59,7 +59,7 @@ pub struct Stages {
 
 /// Of the history that this validator skipped.
 #[derive(Clone, Default)]
-pub struct BackfillMetrics {
+pub(crate) struct BackfillMetrics {
     pub missing_heights: Gauge,
     pub filled_heights: Counter,
     pub failed_requests: Family<Label<&'static str>, Counter>,
@@ -95,13 +95,13 @@ impl Default for Metrics {
 }
 
 impl Metrics {
-    pub fn refused(&self, code: Code) {
+    pub(crate) fn refused(&self, code: Code) {
         let code = serde_json::to_string(&code).expect("a code is a string").replace('"', "");
         self.refusals.get_or_create(&[("code", code)]).inc();
     }
 
     /// `paid` is how much work of these batches was paid for, by lane.
-    pub fn unpaid(&self, batches: &[Batch], paid: &[u64]) {
+    pub(crate) fn unpaid(&self, batches: &[Batch], paid: &[u64]) {
         for run in batches.chunk_by(|one, next| one.lane == next.lane) {
             let ValidatorId(lane) = run[0].lane;
             let work = run.iter().map(|it| it.work()).sum::<u64>() - paid[usize::from(lane)];
@@ -112,15 +112,15 @@ impl Metrics {
         }
     }
 
-    pub fn undone(&self, reason: &'static str, blocks: usize) {
+    pub(crate) fn undone(&self, reason: &'static str, blocks: usize) {
         self.undone_blocks.get_or_create(&[("reason", reason)]).inc_by(blocks as u64);
     }
 
-    pub fn hold_ended(&self, end: &'static str) {
+    pub(crate) fn hold_ended(&self, end: &'static str) {
         self.holds.get_or_create(&[("end", end)]).inc();
     }
 
-    pub fn register(&self, page: &mut Registry) {
+    pub(crate) fn register(&self, page: &mut Registry) {
         self.notices.register(page);
         let help = "Time in each stage from admission to a certified result";
         page.register("stage_seconds", help, self.stage_seconds.clone());

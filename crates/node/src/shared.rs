@@ -51,7 +51,7 @@ use crate::{
 };
 
 /// What exists before any thread does.
-pub struct Parts {
+pub(crate) struct Parts {
     /// With the peers' addresses as they were last reloaded.
     pub config: Reader<Arc<Config>>,
     pub identity: Arc<Identity>,
@@ -63,7 +63,7 @@ pub struct Parts {
 }
 
 /// The handles of each thread, under its name.
-pub struct Dealt {
+pub(crate) struct Dealt {
     pub ordering: ordering::driver::Handles,
     pub disk: ordering::disk::Handles,
     pub queries: queries::Handles,
@@ -75,7 +75,7 @@ pub struct Dealt {
     pub api: api::shared::Shared,
 }
 
-pub fn deal(parts: Parts) -> Result<Dealt> {
+pub(crate) fn deal(parts: Parts) -> Result<Dealt> {
     let Parts { config: reloaded, identity, epochs, links, history, ordering, stop } = parts;
     let config = reloaded.lock().clone();
     let (genesis, me, committee) = (identity.genesis.clone(), identity.me, epochs.latest().clone());

@@ -50,7 +50,7 @@ pub(crate) fn top_tree(segment_roots: Vec<Digest>) -> merkle::Tree {
 
 impl Accounts {
     /// The segments must be hashed.
-    pub fn new(
+    pub(crate) fn new(
         count: u64,
         segments: Vec<Segment>,
         instructions: Instructions,
@@ -73,31 +73,31 @@ impl Accounts {
         }
     }
 
-    pub fn shared_registry(&self) -> &Arc<Registry> {
+    pub(crate) fn shared_registry(&self) -> &Arc<Registry> {
         &self.registry
     }
 
-    pub fn root(&self) -> Digest {
+    pub(crate) fn root(&self) -> Digest {
         self.top.root()
     }
 
-    pub fn segment_roots(&self) -> Vec<Digest> {
+    pub(crate) fn segment_roots(&self) -> Vec<Digest> {
         (0..segments_for(self.count))
             .map(|index| self.shards[index % SHARDS].segments[index / SHARDS].root())
             .collect()
     }
 
-    pub fn segment_mut(&mut self, index: usize) -> &mut Segment {
+    pub(crate) fn segment_mut(&mut self, index: usize) -> &mut Segment {
         &mut self.shards[index % SHARDS].segments[index / SHARDS]
     }
 
-    pub fn set_preserving(&mut self, preserving: bool) {
+    pub(crate) fn set_preserving(&mut self, preserving: bool) {
         for segment in self.shards.iter_mut().flat_map(|shard| &mut shard.segments) {
             segment.set_preserving(preserving);
         }
     }
 
-    pub fn rehash(&mut self, team: Team<'_>) {
+    pub(crate) fn rehash(&mut self, team: Team<'_>) {
         self.instructions.rehash(team);
         let changed = self.shards.iter_mut().filter(|shard| shard.has_changed());
         if !team.map(changed, |shard| shard.rehash(self.count)).is_empty() {
@@ -106,7 +106,7 @@ impl Accounts {
     }
 
     /// Returns what has been overwritten since the last call.
-    pub fn end_block(&mut self) -> Undo {
+    pub(crate) fn end_block(&mut self) -> Undo {
         Undo {
             count: std::mem::replace(&mut self.count_before, self.count),
             shards: self.shards.each_mut().map(Shard::take_overwritten),
@@ -115,7 +115,7 @@ impl Accounts {
     }
 
     /// Takes back the last block, before which the registry was `earlier`.
-    pub fn undo(&mut self, before: Undo, earlier: Arc<Registry>, team: Team<'_>) {
+    pub(crate) fn undo(&mut self, before: Undo, earlier: Arc<Registry>, team: Team<'_>) {
         let Self { count, count_before, shards, top: _, instructions, registry, arena: _ } = self;
         instructions.undo(before.instructions, team);
         let opened = before.count..*count;
@@ -143,11 +143,11 @@ impl Accounts {
         })
     }
 
-    pub fn account(&self, id: AccountId) -> Option<Account> {
+    pub(crate) fn account(&self, id: AccountId) -> Option<Account> {
         self.find(id).map(|(segment, offset)| segment.account(offset))
     }
 
-    pub fn prove(&self, id: AccountId, summary: StateSummary) -> AccountProof {
+    pub(crate) fn prove(&self, id: AccountId, summary: StateSummary) -> AccountProof {
         let mut path = merkle::Path { index: id.0 / PER_LEAF as u64, siblings: Vec::new() };
         let mut neighbours = Vec::new();
         if let Some((segment, offset)) = self.find(id) {

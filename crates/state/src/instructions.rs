@@ -87,7 +87,7 @@ fn slots_of(page: usize) -> impl Iterator<Item = Slot> {
 
 impl Instructions {
     /// The pages must be hashed.
-    pub fn from_pages(pages: Vec<Page>) -> Self {
+    pub(crate) fn from_pages(pages: Vec<Page>) -> Self {
         let mut instructions = Self {
             digest: digest_of(&Vec::from_iter(pages.iter().map(Page::root))),
             pages: Vec::new(),
@@ -110,7 +110,7 @@ impl Instructions {
     }
 
     #[inline]
-    pub fn get(&self, slot: Slot) -> &Kept {
+    pub(crate) fn get(&self, slot: Slot) -> &Kept {
         let (page, line) = locate(slot);
         self.pages[page].lines()[line].as_ref().expect("the slot is in use")
     }
@@ -121,7 +121,7 @@ impl Instructions {
         ((hash >> 32) as usize % TABLES, hash as u32)
     }
 
-    pub fn find(&self, trade: &TradeKey) -> Option<Slot> {
+    pub(crate) fn find(&self, trade: &TradeKey) -> Option<Slot> {
         let (table, hash) = self.address(trade);
         let is_of_trade = |it: &Pointer| {
             it.hash == hash && TradeKey::of(&self.get(it.slot).instruction) == *trade
@@ -129,7 +129,7 @@ impl Instructions {
         self.by_trade[table].find(spread(hash), is_of_trade).map(|pointer| pointer.slot)
     }
 
-    pub fn keep(&mut self, kept: Kept) -> Slot {
+    pub(crate) fn keep(&mut self, kept: Kept) -> Slot {
         if self.free.is_empty() {
             self.grow();
         }
@@ -138,18 +138,18 @@ impl Instructions {
         slot
     }
 
-    pub fn end(&mut self, slot: Slot) {
+    pub(crate) fn end(&mut self, slot: Slot) {
         self.overwrite(slot, Some(Kept { is_pending: false, ..*self.get(slot) }));
     }
 
-    pub fn take_overdue(&mut self, now: Timestamp) -> Option<Kept> {
+    pub(crate) fn take_overdue(&mut self, now: Timestamp) -> Option<Kept> {
         let first = self.by_validity.first_key_value();
         let (_, &slot) = first.filter(|((valid_until, _), _)| *valid_until < now)?;
         self.overwrite(slot, None)
     }
 
     /// In the order of their arrival, from `first` on.
-    pub fn pending_for(
+    pub(crate) fn pending_for(
         &self,
         member: PartyId,
         whose: Whose,
@@ -232,7 +232,7 @@ impl Instructions {
         }
     }
 
-    pub fn rehash(&mut self, team: Team<'_>) {
+    pub(crate) fn rehash(&mut self, team: Team<'_>) {
         let changed = self.pages.iter_mut().filter(|page| page.has_changed());
         if team.map(changed, Page::rehash).is_empty() {
             return;
@@ -243,28 +243,28 @@ impl Instructions {
     }
 
     /// Returns what has been overwritten since the last call.
-    pub fn end_block(&mut self) -> Undo {
+    pub(crate) fn end_block(&mut self) -> Undo {
         let next = Vec::with_capacity(self.overwritten.len());
         std::mem::replace(&mut self.overwritten, next)
     }
 
-    pub fn undo(&mut self, overwritten: Undo, team: Team<'_>) {
+    pub(crate) fn undo(&mut self, overwritten: Undo, team: Team<'_>) {
         for (slot, before) in overwritten.into_iter().rev() {
             self.replace(slot, before);
         }
         self.rehash(team);
     }
 
-    pub fn digest(&self) -> Digest {
+    pub(crate) fn digest(&self) -> Digest {
         self.digest
     }
 
-    pub fn page_roots(&self) -> Vec<Digest> {
+    pub(crate) fn page_roots(&self) -> Vec<Digest> {
         self.pages.iter().map(Page::root).collect()
     }
 
     /// For a snapshot. A page is copied if it changes while that still has it.
-    pub fn share_pages(&self) -> Vec<Lines> {
+    pub(crate) fn share_pages(&self) -> Vec<Lines> {
         self.pages.iter().map(|page| page.lines().clone()).collect()
     }
 }

@@ -15,7 +15,7 @@ pub(crate) struct Arena(Mutex<BytesMut>);
 
 impl Arena {
     /// The result is aligned to two cache lines, which processors fetch together.
-    pub fn take(&self, len: usize) -> BytesMut {
+    pub(crate) fn take(&self, len: usize) -> BytesMut {
         let len = len.next_multiple_of(2 * CACHE_LINE);
         let mut region = self.0.lock();
         if region.len() < len {

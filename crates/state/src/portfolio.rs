@@ -24,7 +24,7 @@ pub(crate) struct Fork {
 
 impl Portfolio {
     /// The slots must be by rising asset.
-    pub fn new(slots: Vec<Slot>) -> Self {
+    pub(crate) fn new(slots: Vec<Slot>) -> Self {
         Self::at_depth(slots, 0)
     }
 
@@ -45,14 +45,14 @@ impl Portfolio {
         }))
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         match self {
             Self::Page(slots) => slots.len(),
             Self::Fork(fork) => fork.len as usize,
         }
     }
 
-    pub fn get(&self, asset: u32) -> u64 {
+    pub(crate) fn get(&self, asset: u32) -> u64 {
         let (mut node, mut depth) = (self, 0);
         loop {
             match node {
@@ -65,7 +65,7 @@ impl Portfolio {
 
     /// Brings into the cache the way to each of these securities. All take a step before any takes
     /// its next, so that they wait for memory together.
-    pub fn prefetch(mut walks: Vec<(&Self, u32)>) {
+    pub(crate) fn prefetch(mut walks: Vec<(&Self, u32)>) {
         let mut depth = 0;
         while !walks.is_empty() {
             walks.retain_mut(|(node, asset)| match node {
@@ -84,7 +84,7 @@ impl Portfolio {
         }
     }
 
-    pub fn set(&mut self, asset: u32, amount: u64) {
+    pub(crate) fn set(&mut self, asset: u32, amount: u64) {
         self.set_at_depth(asset, amount, 0);
     }
 
@@ -109,7 +109,7 @@ impl Portfolio {
     }
 
     /// By rising asset.
-    pub fn slots(&self) -> Vec<Slot> {
+    pub(crate) fn slots(&self) -> Vec<Slot> {
         let mut slots = Vec::with_capacity(self.len());
         self.gather(&mut slots);
         slots.sort_unstable_by_key(asset_in);
@@ -124,7 +124,7 @@ impl Portfolio {
     }
 
     /// The digest of each portfolio. All that has changed at one depth is hashed in one batch.
-    pub fn digests(mut portfolios: Vec<&mut Self>) -> Vec<[u8; 32]> {
+    pub(crate) fn digests(mut portfolios: Vec<&mut Self>) -> Vec<[u8; 32]> {
         if portfolios.is_empty() {
             return Vec::new();
         }

@@ -25,12 +25,12 @@ pub(crate) struct Page {
 
 impl Page {
     /// Only a page that has a certified digest should be used.
-    pub fn from_bytes(bytes: &[u8]) -> Self {
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
         let lines = bytes.as_chunks().0.to_vec();
         Self { last_expiry: lines.iter().map(expiry_in).max().unwrap_or_default(), lines }
     }
 
-    pub fn bytes(&self) -> &[u8] {
+    pub(crate) fn bytes(&self) -> &[u8] {
         self.lines.as_flattened()
     }
 }
@@ -81,7 +81,7 @@ impl Pointer {
 }
 
 impl Seen {
-    pub fn from_pages(pages: impl IntoIterator<Item = Page>, time: Timestamp) -> Self {
+    pub(crate) fn from_pages(pages: impl IntoIterator<Item = Page>, time: Timestamp) -> Self {
         let mut seen = Self::default();
         for page in pages {
             for line in &page.lines {
@@ -93,7 +93,7 @@ impl Seen {
     }
 
     /// Returns whether the id is new. Its expiry must not have passed.
-    pub fn insert(&mut self, id: Digest, expiry: Timestamp) -> bool {
+    pub(crate) fn insert(&mut self, id: Digest, expiry: Timestamp) -> bool {
         let mut line = [0; 40];
         line[..32].copy_from_slice(&id.0);
         line[32..].copy_from_slice(&expiry.0.to_le_bytes());
@@ -140,7 +140,7 @@ impl Seen {
     }
 
     /// Begins a block of this time, and returns what takes the whole block back.
-    pub fn forget_before(&mut self, time: Timestamp) -> Undo {
+    pub(crate) fn forget_before(&mut self, time: Timestamp) -> Undo {
         self.rehash();
         let expired = self.pages.iter().take_while(|page| page.last_expiry < time).count();
         let pages = self.pages.drain(..expired).zip(self.digests.drain(..expired)).collect();
@@ -149,7 +149,7 @@ impl Seen {
         Undo { pages, index: std::mem::replace(&mut self.index, live), logged: self.logged() }
     }
 
-    pub fn undo(&mut self, Undo { pages: forgotten, index: mut tables, logged }: Undo) {
+    pub(crate) fn undo(&mut self, Undo { pages: forgotten, index: mut tables, logged }: Undo) {
         for position in logged..self.logged() {
             let line = &self.pages[position / PAGE_LEN].lines[position % PAGE_LEN];
             let pointer = self.pointer_to(line, position);
@@ -170,21 +170,21 @@ impl Seen {
         self.rehash();
     }
 
-    pub fn rehash(&mut self) {
+    pub(crate) fn rehash(&mut self) {
         let stale = self.pages.range(self.digests.len()..);
         self.digests.extend(stale.map(|page| page_digest(page.bytes())));
     }
 
-    pub fn digest(&self) -> Digest {
+    pub(crate) fn digest(&self) -> Digest {
         digest_of(self.page_digests())
     }
 
-    pub fn page_digests(&self) -> &[Digest] {
+    pub(crate) fn page_digests(&self) -> &[Digest] {
         assert_eq!(self.digests.len(), self.pages.len());
         &self.digests
     }
 
-    pub fn pages(&self) -> Vec<Arc<Page>> {
+    pub(crate) fn pages(&self) -> Vec<Arc<Page>> {
         self.pages.iter().cloned().collect()
     }
 }

@@ -35,7 +35,7 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    pub fn new(arena: &Arena) -> Self {
+    pub(crate) fn new(arena: &Arena) -> Self {
         Self {
             memory: arena.take(level_start(HEIGHT) + 32),
             portfolios: HashMap::default(),
@@ -43,13 +43,13 @@ impl Segment {
         }
     }
 
-    pub fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.memory.fill(0);
         self.portfolios.clear();
     }
 
     #[inline]
-    pub fn record(&self, offset: u16) -> &[u8; 64] {
+    pub(crate) fn record(&self, offset: u16) -> &[u8; 64] {
         &self.memory.as_chunks().0[usize::from(offset)]
     }
 
@@ -59,7 +59,7 @@ impl Segment {
     }
 
     #[inline]
-    pub fn standing(&self, offset: u16) -> Standing {
+    pub(crate) fn standing(&self, offset: u16) -> Standing {
         let record @ &[a, b, c, d, ..] = self.record(offset);
         Standing {
             member: PartyId(u32::from_le_bytes([a, b, c, d]).into()),
@@ -67,14 +67,14 @@ impl Segment {
         }
     }
 
-    pub fn set_standing(&mut self, offset: u16, Standing { member, frozen }: Standing) {
+    pub(crate) fn set_standing(&mut self, offset: u16, Standing { member, frozen }: Standing) {
         let record = self.record_mut(offset);
         record[..FROZEN_AT].copy_from_slice(&(member.0 as u32).to_le_bytes());
         record[FROZEN_AT] = frozen.into();
     }
 
     #[inline]
-    pub fn balance(&self, offset: u16, asset: u32) -> u64 {
+    pub(crate) fn balance(&self, offset: u16, asset: u32) -> u64 {
         let record = self.record(offset);
         if asset == CASH {
             u64::from_le_bytes(*record[CASH_AT..].first_chunk().expect("a record has cash"))
@@ -87,7 +87,7 @@ impl Segment {
 
     /// Returns whether this changed a portfolio, which then needs [`rehash_portfolios`].
     #[inline]
-    pub fn set_balance(&mut self, offset: u16, asset: u32, amount: u64) -> bool {
+    pub(crate) fn set_balance(&mut self, offset: u16, asset: u32, amount: u64) -> bool {
         let record = self.record_mut(offset);
         if asset == CASH {
             record[CASH_AT..SECURITIES_AT].copy_from_slice(&amount.to_le_bytes());
@@ -123,7 +123,7 @@ impl Segment {
         (asset != CASH && self.record(offset)[COUNT_AT] == MANY).then(|| &self.portfolios[&offset])
     }
 
-    pub fn account(&self, offset: u16) -> Account {
+    pub(crate) fn account(&self, offset: u16) -> Account {
         let Standing { member, frozen } = self.standing(offset);
         let record = self.record(offset);
         let many = (record[COUNT_AT] == MANY).then(|| self.portfolios[&offset].slots());
@@ -151,7 +151,7 @@ impl Segment {
     }
 
     /// Fills a record that was empty. The account's ids must fit 32 bits.
-    pub fn insert(&mut self, offset: u16, account: &Account) {
+    pub(crate) fn insert(&mut self, offset: u16, account: &Account) {
         self.set_standing(offset, Standing { member: account.member, frozen: account.frozen });
         for &Holding { asset, amount } in &account.holdings {
             self.set_balance(offset, asset.0 as u32, amount.saturating_sub(account.on_hold(asset)));
@@ -162,13 +162,13 @@ impl Segment {
     }
 
     /// Starts or stops keeping accounts as they are now.
-    pub fn set_preserving(&mut self, preserving: bool) {
+    pub(crate) fn set_preserving(&mut self, preserving: bool) {
         self.preserved = preserving.then(HashMap::default);
     }
 
     /// Must come before any change to the account.
     #[inline]
-    pub fn preserve(&mut self, offset: u16) {
+    pub(crate) fn preserve(&mut self, offset: u16) {
         if self.preserved.as_ref().is_some_and(|preserved| !preserved.contains_key(&offset)) {
             let account = self.account(offset);
             self.preserved.get_or_insert_default().insert(offset, account);
@@ -176,34 +176,34 @@ impl Segment {
     }
 
     /// The first `len` accounts as they were when preserving started, which now stops.
-    pub fn take_preserved(&mut self, len: usize) -> impl Iterator<Item = Account> {
+    pub(crate) fn take_preserved(&mut self, len: usize) -> impl Iterator<Item = Account> {
         let mut preserved = self.preserved.take().expect("a snapshot takes each segment once");
         (0..len as u16)
             .map(move |offset| preserved.remove(&offset).unwrap_or_else(|| self.account(offset)))
     }
 
     #[inline]
-    pub fn leaf(&self, index: usize) -> &Leaf {
+    pub(crate) fn leaf(&self, index: usize) -> &Leaf {
         &self.memory.as_chunks().0[index]
     }
 
     /// The digests, one level down, that make up a node.
     #[inline]
-    pub fn children(&self, level: usize, index: usize) -> &Children {
+    pub(crate) fn children(&self, level: usize, index: usize) -> &Children {
         &self.memory[level_start(level - 1)..].as_chunks().0[index]
     }
 
     #[inline]
-    pub fn digest_mut(&mut self, level: usize, index: usize) -> &mut [u8; 32] {
+    pub(crate) fn digest_mut(&mut self, level: usize, index: usize) -> &mut [u8; 32] {
         &mut self.memory[level_start(level)..].as_chunks_mut().0[index]
     }
 
-    pub fn root(&self) -> Digest {
+    pub(crate) fn root(&self) -> Digest {
         Digest(self.memory[level_start(HEIGHT)..].as_chunks().0[0])
     }
 
     /// Builds the tree over the first `len` accounts.
-    pub fn hash_all(&mut self, len: usize) {
+    pub(crate) fn hash_all(&mut self, len: usize) {
         let many = (0..len as u16).filter(|&offset| self.record(offset)[COUNT_AT] == MANY);
         let places: Vec<_> = many.map(|offset| (0, offset)).collect();
         rehash_portfolios(std::slice::from_mut(self), &places);
@@ -221,7 +221,7 @@ impl Segment {
     }
 
     /// Erases the digests that cover none of the first `len` accounts.
-    pub fn clear_tree_beyond(&mut self, len: usize) {
+    pub(crate) fn clear_tree_beyond(&mut self, len: usize) {
         for level in 0..=HEIGHT {
             let width = LEAVES / ARITY.pow(level as u32);
             let kept = len.div_ceil(ACCOUNTS / width);
@@ -230,7 +230,7 @@ impl Segment {
     }
 
     /// The siblings on the way from a leaf to the segment's root.
-    pub fn siblings(&self, leaf: usize) -> impl Iterator<Item = [Digest; ARITY - 1]> {
+    pub(crate) fn siblings(&self, leaf: usize) -> impl Iterator<Item = [Digest; ARITY - 1]> {
         (0..HEIGHT).map(move |level| {
             let index = leaf / ARITY.pow(level as u32);
             let digests = self.children(level + 1, index / ARITY).as_chunks().0;

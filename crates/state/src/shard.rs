@@ -21,7 +21,7 @@ pub(crate) struct Place {
 
 impl Place {
     #[inline]
-    pub fn of(account: u32) -> Self {
+    pub(crate) fn of(account: u32) -> Self {
         let (segment, offset) =
             (account as usize / segment::ACCOUNTS, account as usize % segment::ACCOUNTS);
         Self { shard: segment % SHARDS, segment: segment / SHARDS, offset: offset as u16 }
@@ -53,7 +53,7 @@ pub(crate) struct Shard {
 
 impl Shard {
     #[inline]
-    pub fn mark_changed(&mut self, account: u32) {
+    pub(crate) fn mark_changed(&mut self, account: u32) {
         if self.changed.last() != Some(&account) {
             self.changed.push(account);
         }
@@ -68,7 +68,7 @@ impl Shard {
         (segment, offset)
     }
 
-    pub fn set_standing(&mut self, account: u32, standing: Standing) {
+    pub(crate) fn set_standing(&mut self, account: u32, standing: Standing) {
         let (segment, offset) = self.edit(account);
         let before = segment.standing(offset);
         segment.set_standing(offset, standing);
@@ -76,7 +76,7 @@ impl Shard {
     }
 
     /// Ends the block.
-    pub fn take_overwritten(&mut self) -> Vec<Overwritten> {
+    pub(crate) fn take_overwritten(&mut self) -> Vec<Overwritten> {
         self.holding_changes.clear();
         self.scratch.clear();
         let next = Vec::with_capacity(self.overwritten.len());
@@ -84,7 +84,7 @@ impl Shard {
     }
 
     /// Writes the old values back as any others are written, so a snapshot in progress is kept whole.
-    pub fn undo(&mut self, overwritten: Vec<Overwritten>) {
+    pub(crate) fn undo(&mut self, overwritten: Vec<Overwritten>) {
         for before in overwritten.into_iter().rev() {
             match before {
                 Overwritten::Balance(balance, amount) => self.update(balance, |_| amount),
@@ -95,13 +95,13 @@ impl Shard {
         self.holding_changes.clear();
     }
 
-    pub fn has_changed(&self) -> bool {
+    pub(crate) fn has_changed(&self) -> bool {
         !self.changed.is_empty()
     }
 
     /// Brings every segment's tree up to date, a level at a time so that the hashes go in batches.
     /// Accounts from `accounts` on were opened and taken back, and are not in the tree.
-    pub fn rehash(&mut self, accounts: u64) {
+    pub(crate) fn rehash(&mut self, accounts: u64) {
         for changed in [&mut self.changed, &mut self.changed_portfolios] {
             changed.retain(|&account| u64::from(account) < accounts);
             changed.sort_unstable();

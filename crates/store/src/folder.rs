@@ -16,14 +16,14 @@ const VERSION: u32 = 3;
 
 /// The right to write in a data folder. The system takes it back when the process ends.
 #[derive(Debug)]
-pub struct Folder {
+pub(crate) struct Folder {
     pub path: PathBuf,
     reserved_bytes: u64,
     _lock: File,
 }
 
 impl Folder {
-    pub fn claim(
+    pub(crate) fn claim(
         path: &Path,
         network: Digest,
         validator: ValidatorId,
@@ -49,13 +49,13 @@ impl Folder {
         Ok(Self { path: path.into(), reserved_bytes, _lock: lock })
     }
 
-    pub fn free_bytes(&self) -> Result<u64> {
+    pub(crate) fn free_bytes(&self) -> Result<u64> {
         let space = rustix::fs::statvfs(&self.path).map_err(io::Error::from).at(&self.path)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
 
     /// Fails unless `bytes` more could be written without touching the chain's reserve.
-    pub fn check_room(&self, bytes: u64) -> Result<()> {
+    pub(crate) fn check_room(&self, bytes: u64) -> Result<()> {
         if self.free_bytes()? < self.reserved_bytes.saturating_add(bytes) {
             return Err(Error::Full(self.path.clone()));
         }
@@ -64,7 +64,7 @@ impl Folder {
 }
 
 /// Checks that the folder can be read as this network's, whichever validator wrote it.
-pub fn inspect(path: &Path, network: Digest) -> Result<()> {
+pub(crate) fn inspect(path: &Path, network: Digest) -> Result<()> {
     if !exists(&path.join(CHAIN))? {
         return Err(Error::Missing(path.into()));
     }
@@ -89,23 +89,23 @@ fn check(folder: &Path, expected: &str) -> Result<()> {
     Ok(())
 }
 
-pub fn exists(path: &Path) -> Result<bool> {
+pub(crate) fn exists(path: &Path) -> Result<bool> {
     path.try_exists().at(path)
 }
 
 /// Makes a folder's list of files durable.
-pub fn sync(folder: &Path) -> Result<()> {
+pub(crate) fn sync(folder: &Path) -> Result<()> {
     File::open(folder).and_then(|folder| folder.sync_all()).at(folder)
 }
 
 /// Renames within one folder, durably.
-pub fn rename(from: &Path, to: &Path) -> Result<()> {
+pub(crate) fn rename(from: &Path, to: &Path) -> Result<()> {
     fs::rename(from, to).at(to)?;
     sync(to.parent().expect("a file is in a folder"))
 }
 
 /// Removes a file or a whole folder, and says whether it was there.
-pub fn remove(path: &Path) -> Result<bool> {
+pub(crate) fn remove(path: &Path) -> Result<bool> {
     match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
         removed => removed.map(|()| true).at(path),

@@ -4,7 +4,7 @@ use std::{fmt, ops::RangeInclusive};
 
 use tallyrun_protocol::Height;
 
-pub type Range = RangeInclusive<Height>;
+pub(crate) type Range = RangeInclusive<Height>;
 
 /// The ranges are in rising order, none is empty, and no two touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -22,7 +22,7 @@ enum Event {
     Expired(Vec<ExpiryStatement>),
 }
 
-pub struct Journal {
+pub(crate) struct Journal {
     path: PathBuf,
     file: File,
     /// The results of the rows from the first on, an envelope at a time.
@@ -33,7 +33,7 @@ pub struct Journal {
 
 impl Journal {
     /// `file` is the hash of the bulk file.
-    pub fn open(path: &Path, network: Digest, file: Digest) -> Result<Self> {
+    pub(crate) fn open(path: &Path, network: Digest, file: Digest) -> Result<Self> {
         let name = path.display();
         let opened = File::options().read(true).append(true).create(true).open(path);
         let mut opened = opened.with_context(|| format!("cannot open the journal {name}"))?;
@@ -71,19 +71,19 @@ impl Journal {
         Ok(journal)
     }
 
-    pub fn rows_done(&self) -> usize {
+    pub(crate) fn rows_done(&self) -> usize {
         self.certified.iter().map(|certified| certified.result.outcomes.len()).sum()
     }
 
-    pub fn signed(&mut self, envelope: &Envelope) -> Result<()> {
+    pub(crate) fn signed(&mut self, envelope: &Envelope) -> Result<()> {
         self.record(Event::Signed(envelope.bytes().to_vec()))
     }
 
-    pub fn certified(&mut self, result: Box<CertifiedResult>) -> Result<()> {
+    pub(crate) fn certified(&mut self, result: Box<CertifiedResult>) -> Result<()> {
         self.record(Event::Certified(result))
     }
 
-    pub fn expired(&mut self, statements: Vec<ExpiryStatement>) -> Result<()> {
+    pub(crate) fn expired(&mut self, statements: Vec<ExpiryStatement>) -> Result<()> {
         self.record(Event::Expired(statements))
     }
 

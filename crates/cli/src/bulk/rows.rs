@@ -50,7 +50,7 @@ enum Kind {
 }
 
 /// Checks every row, so that a mistake in the last one is found before the first is paid.
-pub fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<Entry>> {
+pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<Entry>> {
     let (mut number, mut group_rows, mut group_bytes) = (0, 0, 0);
     let entries = files::parse_csv(path, bytes, |row: Row| {
         number += 1;
@@ -76,7 +76,7 @@ pub fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<Entry>> {
 }
 
 /// The rows from `start` that go into one envelope, which never splits a linked group.
-pub fn next_envelope(entries: &[Entry], start: usize) -> Range<usize> {
+pub(crate) fn next_envelope(entries: &[Entry], start: usize) -> Range<usize> {
     let mut bytes = 0;
     let fitting = entries[start..].iter().take(ENVELOPE_ROWS).take_while(|entry| {
         bytes += codec::encoded_len(entry);

@@ -15,7 +15,7 @@ use crate::{files, network::Listing, output::Output};
 #[command(after_help = "Example:
   tallyrun genesis describe --key validator.key --network-name quayline --name alder \\
       --peer alder.example:7640 --api https://alder.example:8640 > alder.json")]
-pub struct Args {
+pub(crate) struct Args {
     /// The validator's secret key
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
@@ -35,7 +35,7 @@ pub struct Args {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Descriptor {
+pub(crate) struct Descriptor {
     network_name: String,
     pub validator: Validator,
     peer: String,
@@ -43,7 +43,7 @@ pub struct Descriptor {
     signature: Signature,
 }
 
-pub fn run(args: Args, output: Output) -> Result<()> {
+pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     let file = KeyFile::read(&args.key)?;
     ensure!(!file.development, "everybody knows a development key; make one with `keys new`");
     let keys = file.validator_keys()?;
@@ -57,7 +57,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
 }
 
 impl Descriptor {
-    pub fn read(path: &Path, network_name: &str) -> Result<Self> {
+    pub(crate) fn read(path: &Path, network_name: &str) -> Result<Self> {
         let descriptor: Self = files::read_json(path, "a descriptor")?;
         let name = path.display();
         descriptor.check().map_err(|error| error.context(name.to_string()))?;
@@ -66,7 +66,7 @@ impl Descriptor {
         Ok(descriptor)
     }
 
-    pub fn listing(self) -> Listing {
+    pub(crate) fn listing(self) -> Listing {
         Listing { name: self.validator.name, api: self.api, peer: self.peer, process: None }
     }
 

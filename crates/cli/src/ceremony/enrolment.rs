@@ -16,7 +16,7 @@ use crate::output::Output;
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tallyrun genesis enrol --key party.key --network-name quayline --name alder --role member")]
-pub struct Args {
+pub(crate) struct Args {
     /// The party's or governor's secret key
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
@@ -37,7 +37,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
-pub enum FounderRole {
+pub(crate) enum FounderRole {
     Member,
     Venue,
     Issuer,
@@ -45,7 +45,7 @@ pub enum FounderRole {
 }
 
 /// What a founder's proof signs. The venues are in it so that nobody else can add a mandate.
-pub fn digest(
+pub(crate) fn digest(
     network_name: &str,
     name: &str,
     role: FounderRole,
@@ -57,7 +57,7 @@ pub fn digest(
 }
 
 /// A venue's name and the limits of its mandate, from `NAME` or `NAME:CASH:UNITS`.
-pub fn mandate(venue: &str) -> Result<(&str, MandateLimits)> {
+pub(crate) fn mandate(venue: &str) -> Result<(&str, MandateLimits)> {
     let Some((name, limits)) = venue.split_once(':') else {
         return Ok((venue, Default::default()));
     };
@@ -68,7 +68,10 @@ pub fn mandate(venue: &str) -> Result<(&str, MandateLimits)> {
     Ok((name, limits.with_context(|| format!("`{venue}` is neither NAME nor NAME:CASH:UNITS"))?))
 }
 
-pub fn run(Args { key, network_name, name, role, venues }: Args, output: Output) -> Result<()> {
+pub(crate) fn run(
+    Args { key, network_name, name, role, venues }: Args,
+    output: Output,
+) -> Result<()> {
     let file = KeyFile::read(&key)?;
     ensure!(!file.development, "everybody knows a development key; make one with `keys new`");
     let is_plain = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);

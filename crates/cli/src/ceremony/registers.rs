@@ -29,7 +29,7 @@ struct AssetRow {
 }
 
 #[derive(Default)]
-pub struct Parties {
+pub(crate) struct Parties {
     pub parties: Vec<Party>,
     pub governors: Vec<PublicKey>,
     pub mandates: Vec<Mandate>,
@@ -37,7 +37,7 @@ pub struct Parties {
 }
 
 impl Parties {
-    pub fn read(path: &Path, network_name: &str) -> Result<Self> {
+    pub(crate) fn read(path: &Path, network_name: &str) -> Result<Self> {
         let (mut all, bytes) = (Self::default(), files::read(path)?);
         files::parse_csv(path, &bytes, |row: PartyRow| {
             let signed = enrolment::digest(network_name, &row.name, row.role, row.key, &row.venues);
@@ -60,7 +60,7 @@ impl Parties {
         Ok(all)
     }
 
-    pub fn read_assets(&self, path: &Path) -> Result<Vec<Asset>> {
+    pub(crate) fn read_assets(&self, path: &Path) -> Result<Vec<Asset>> {
         files::parse_csv(path, &files::read(path)?, |AssetRow { symbol, decimals, issuer }| {
             Ok(Asset { symbol, decimals, issuer: self.find(&issuer, Role::Issuer)? })
         })

@@ -19,7 +19,7 @@ const MAX_IN_FLIGHT: usize = 10_000;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Sends `rate` transactions a second for ever. `clients` has one for each validator.
-pub async fn generate(clients: Vec<Client>, accounts: u64, rate: u32) {
+pub(crate) async fn generate(clients: Vec<Client>, accounts: u64, rate: u32) {
     let keys = Vec::from_iter((0..=VENUE.0).map(|party| development::party_key(PartyId(party))));
     let in_flight = Arc::new(Semaphore::new(MAX_IN_FLIGHT));
     let mut ticks = interval(Duration::from_secs(1) / TICKS_PER_SECOND as u32);

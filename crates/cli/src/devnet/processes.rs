@@ -22,7 +22,7 @@ use crate::network::Process;
 const LOG_NAME: &str = "validator.log";
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub struct Processes {
+pub(crate) struct Processes {
     listed: Vec<Process>,
     /// With each one's place in the list.
     running: Vec<(usize, Child)>,
@@ -31,7 +31,7 @@ pub struct Processes {
 }
 
 /// A validator that has ended of its own accord or by somebody else's signal.
-pub struct Ended {
+pub(crate) struct Ended {
     validator: usize,
     process: Process,
     status: ExitStatus,
@@ -39,7 +39,7 @@ pub struct Ended {
 }
 
 impl Processes {
-    pub fn start(sites: &[Site]) -> Result<Self> {
+    pub(crate) fn start(sites: &[Site]) -> Result<Self> {
         let program = std::env::current_exe()?.display().to_string();
         let mut processes = Self { listed: vec![], running: vec![], lifelines: vec![] };
         for (validator, site) in sites.iter().enumerate() {
@@ -55,11 +55,11 @@ impl Processes {
         Ok(processes)
     }
 
-    pub fn all(&self) -> &[Process] {
+    pub(crate) fn all(&self) -> &[Process] {
         &self.listed
     }
 
-    pub async fn next_end(&mut self) -> Ended {
+    pub(crate) async fn next_end(&mut self) -> Ended {
         if self.running.is_empty() {
             return std::future::pending().await;
         }
@@ -71,7 +71,7 @@ impl Processes {
         Ended { validator, process: self.listed[validator].clone(), status, failed }
     }
 
-    pub async fn stop(mut self) {
+    pub(crate) async fn stop(mut self) {
         let stops = self.running.iter_mut().map(|(_, child)| async move {
             if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
                 kill_process(pid, Signal::TERM).and(kill_process(pid, Signal::CONT)).ok();

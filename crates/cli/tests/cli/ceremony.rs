@@ -5,7 +5,7 @@ use tallyrun_node::ports;
 
 use crate::shell::{Job, Shell, wait_for};
 
-pub const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
+pub(crate) const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 const ASSEMBLE: &str = "genesis assemble --name harbour --time 2024-01-02T08:00:00Z \
                         --parties parties.csv --assets assets.csv --balances balances.csv";
 
@@ -44,7 +44,7 @@ fn prepare(shell: &Shell) -> [Shell; 4] {
 }
 
 /// Founds and starts a network, in which account 0 has 500 ACME and account 1 has 10,000 EUR.
-pub fn found(shell: &Shell) -> [(Job, Shell); 4] {
+pub(crate) fn found(shell: &Shell) -> [(Job, Shell); 4] {
     let machines = prepare(shell);
     let descriptors = NAMES.map(|name| format!("{name}.json")).join(" ");
     let hash =

@@ -14,13 +14,13 @@ use crate::{
 const UNBALANCED: &str = "SELECT count(*) FROM (
     SELECT FROM balances GROUP BY asset HAVING sum(amount) <> sum(opening)) AS assets";
 
-pub fn export_all(shell: &Shell, postgres: &Postgres, options: &str) {
+pub(crate) fn export_all(shell: &Shell, postgres: &Postgres, options: &str) {
     shell.ok(&format!("export --postgres {} --once {options}", postgres.url()));
 }
 
 /// Every balance by its proof, and the number of transactions in the chain.
 #[tokio::main]
-pub async fn ledger(shell: &Shell, accounts: u64) -> (String, usize) {
+pub(crate) async fn ledger(shell: &Shell, accounts: u64) -> (String, usize) {
     let genesis = serde_json::from_str(&shell.read("net/genesis.json")).unwrap();
     let urls = shell.validators().into_iter().map(|it| it["api"].as_str().unwrap().to_owned());
     let client = Client::new(Verifier::new(&genesis).unwrap(), Config::new(urls)).unwrap();
@@ -40,7 +40,7 @@ pub async fn ledger(shell: &Shell, accounts: u64) -> (String, usize) {
     (balances.trim().into(), transactions)
 }
 
-pub fn random_rows(count: usize) -> String {
+pub(crate) fn random_rows(count: usize) -> String {
     let rows = (0..count).map(|_| {
         let (from, to) = (rand::random_range(0..40), rand::random_range(1_010..1_050));
         let (from, to) = if rand::random() { (from, to) } else { (to, from) };

@@ -8,14 +8,14 @@ use std::{
 
 use tempfile::TempDir;
 
-pub struct Postgres {
+pub(crate) struct Postgres {
     folder: TempDir,
     /// The server refuses to run as root.
     user: Option<u32>,
 }
 
 impl Postgres {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let user = rustix::process::geteuid().is_root().then(|| {
             let id = Command::new("id").args(["-u", "postgres"]).output().unwrap().stdout;
             String::from_utf8(id).unwrap().trim().parse().expect("install PostgreSQL")
@@ -29,22 +29,22 @@ impl Postgres {
         server
     }
 
-    pub fn url(&self) -> String {
+    pub(crate) fn url(&self) -> String {
         format!("postgresql:///postgres?user=postgres&host={}", self.folder.path().display())
     }
 
-    pub fn start(&self) {
+    pub(crate) fn start(&self) {
         let options = format!("-h '' -k {}", self.folder.path().display());
         self.run("pg_ctl", &["start", "-D", "data", "-l", "log", "-o", &options]).unwrap();
     }
 
     /// Stops without a checkpoint, so that the next start recovers from the log.
-    pub fn crash(&self) {
+    pub(crate) fn crash(&self) {
         self.run("pg_ctl", &["stop", "-D", "data", "-m", "immediate"]).ok();
     }
 
     /// A line for each row, with `|` between the columns.
-    pub fn query(&self, sql: &str) -> Result<String, String> {
+    pub(crate) fn query(&self, sql: &str) -> Result<String, String> {
         self.run("psql", &[&self.url(), "-XAtc", sql])
     }
 

@@ -14,27 +14,27 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 /// What every ordinary development account opens with.
-pub const OPENING_CASH: u64 = 100_000_000;
+pub(crate) const OPENING_CASH: u64 = 100_000_000;
 
-pub struct Shell(TempDir);
+pub(crate) struct Shell(TempDir);
 
 /// Killed when dropped.
-pub struct Job(pub Child);
+pub(crate) struct Job(pub Child);
 
 impl Shell {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self(tempfile::tempdir().unwrap())
     }
 
-    pub fn path(&self, name: &str) -> PathBuf {
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
 
-    pub fn read(&self, name: &str) -> String {
+    pub(crate) fn read(&self, name: &str) -> String {
         fs::read_to_string(self.path(name)).unwrap_or_default()
     }
 
-    pub fn write(&self, name: &str, text: &str) {
+    pub(crate) fn write(&self, name: &str, text: &str) {
         fs::write(self.path(name), text).unwrap();
     }
 
@@ -45,13 +45,13 @@ impl Shell {
         command
     }
 
-    pub fn run(&self, line: &str) -> Output {
+    pub(crate) fn run(&self, line: &str) -> Output {
         self.command(line).output().unwrap()
     }
 
     /// What the command prints, once it has exited with `status`.
     #[track_caller]
-    pub fn expect(&self, status: i32, line: &str) -> String {
+    pub(crate) fn expect(&self, status: i32, line: &str) -> String {
         let Output { status: actual, stdout, stderr } = self.run(line);
         let [stdout, stderr] = [stdout, stderr].map(|bytes| String::from_utf8(bytes).unwrap());
         assert_eq!(actual.code(), Some(status), "{line}\n{stdout}{stderr}");
@@ -59,28 +59,28 @@ impl Shell {
     }
 
     #[track_caller]
-    pub fn ok(&self, line: &str) -> String {
+    pub(crate) fn ok(&self, line: &str) -> String {
         self.expect(0, line)
     }
 
     #[track_caller]
-    pub fn json(&self, line: &str) -> Value {
+    pub(crate) fn json(&self, line: &str) -> Value {
         serde_json::from_str(&self.ok(&format!("{line} --json"))).unwrap()
     }
 
     /// The command fails with one line, which contains `reason`.
     #[track_caller]
-    pub fn fails(&self, line: &str, reason: &str) {
+    pub(crate) fn fails(&self, line: &str, reason: &str) {
         let error = self.expect(1, line);
         assert!(error.contains(reason) && error.lines().count() == 1, "{line}\n{error}");
     }
 
-    pub fn spawn(&self, line: &str) -> Job {
+    pub(crate) fn spawn(&self, line: &str) -> Job {
         Job(self.command(line).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
     }
 
     /// Returns once the sample trade has settled.
-    pub fn devnet(&self, options: &str) -> Job {
+    pub(crate) fn devnet(&self, options: &str) -> Job {
         // Reserved here, so that the ports stay this test's while its devnet is stopped.
         let port = tallyrun_node::ports::reserve(8).unwrap()[0];
         let mut job =
@@ -92,17 +92,17 @@ impl Shell {
         job
     }
 
-    pub fn validators(&self) -> Vec<Value> {
+    pub(crate) fn validators(&self) -> Vec<Value> {
         let network: Value = serde_json::from_str(&self.read("net/network.json")).unwrap();
         network["validators"].as_array().unwrap().clone()
     }
 
-    pub fn pids(&self) -> Vec<Pid> {
+    pub(crate) fn pids(&self) -> Vec<Pid> {
         let pid = |validator: &Value| Pid::from_raw(validator["pid"].as_i64()?.try_into().ok()?);
         self.validators().iter().filter_map(pid).collect()
     }
 
-    pub fn balance(&self, account: u64, asset: u64) -> u64 {
+    pub(crate) fn balance(&self, account: u64, asset: u64) -> u64 {
         let read = self.json(&format!("account {account}"));
         let mut holdings = read["account"]["holdings"].as_array().unwrap().iter();
         let held = holdings.find(|held| held["asset"] == asset);
@@ -112,7 +112,7 @@ impl Shell {
 
 impl Job {
     /// Whether it exits with success.
-    pub fn stop(mut self, signal: Signal) -> bool {
+    pub(crate) fn stop(mut self, signal: Signal) -> bool {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
         self.0.wait().unwrap().success()
     }
@@ -125,7 +125,7 @@ impl Drop for Job {
 }
 
 #[track_caller]
-pub fn wait_for(mut condition: impl FnMut() -> bool) {
+pub(crate) fn wait_for(mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
         assert!(start.elapsed() < Duration::from_secs(120), "it never came true");

@@ -7,7 +7,7 @@ use tallyrun_protocol::{
 };
 use tallyrun_state::State;
 
-pub struct Chain {
+pub(crate) struct Chain {
     pub committee: Committee,
     state: State,
     /// From height 1.
@@ -15,7 +15,7 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
         let (committee, state) = (Committee::new(genesis), State::genesis(genesis, None));
         let mut chain =
             Self { committee: committee.unwrap(), state: state.unwrap(), blocks: vec![] };
@@ -23,14 +23,14 @@ impl Chain {
         chain
     }
 
-    pub fn commit(&mut self, envelope: &Envelope) -> CertifiedResult {
+    pub(crate) fn commit(&mut self, envelope: &Envelope) -> CertifiedResult {
         if self.result(envelope.id()).is_none() {
             self.append(vec![envelope.clone()]);
         }
         self.result(envelope.id()).unwrap()
     }
 
-    pub fn append(&mut self, envelopes: Vec<Envelope>) {
+    pub(crate) fn append(&mut self, envelopes: Vec<Envelope>) {
         let results = Vec::from_iter(envelopes.iter().map(|envelope| EnvelopeResult {
             envelope: envelope.id(),
             first_index: 0,
@@ -48,7 +48,7 @@ impl Chain {
         self.blocks.push(CertifiedBlock { results, notices: Vec::new(), envelopes, proof });
     }
 
-    pub fn certify(&self, checkpoint: Checkpoint, signers: usize) -> CheckpointProof {
+    pub(crate) fn certify(&self, checkpoint: Checkpoint, signers: usize) -> CheckpointProof {
         let signers = (0..signers as u16).map(ValidatorId);
         let digest = self.committee.digest(checkpoint.statement());
         let sign = |signer| development::validator_keys(signer).voting.sign(&digest);
@@ -57,14 +57,14 @@ impl Chain {
         CheckpointProof { links: Vec::new(), certificate: StateCertificate { checkpoint, quorum } }
     }
 
-    pub fn result(&self, id: Digest) -> Option<CertifiedResult> {
+    pub(crate) fn result(&self, id: Digest) -> Option<CertifiedResult> {
         let block =
             self.blocks.iter().find(|block| block.results.iter().any(|r| r.envelope == id))?;
         let path = tallyrun_protocol::results_tree(&block.results, &[]).path(0);
         Some(CertifiedResult { result: block.results[0].clone(), path, proof: block.proof.clone() })
     }
 
-    pub fn account(&self, id: AccountId) -> CertifiedAccount {
+    pub(crate) fn account(&self, id: AccountId) -> CertifiedAccount {
         let proof = self.blocks.last().unwrap().proof.clone();
         CertifiedAccount { state: self.state.prove(id), proof }
     }

@@ -24,10 +24,10 @@ use tokio::{net::TcpListener, time::sleep};
 use crate::chain::Chain;
 
 /// For calls that must succeed. Only a hang reaches it.
-pub const AMPLE: Duration = Duration::from_secs(60);
+pub(crate) const AMPLE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
-pub enum Act {
+pub(crate) enum Act {
     Honest,
     Refuse(Code, Option<u64>),
     /// Takes envelopes, and never gets them ordered.
@@ -42,14 +42,14 @@ pub enum Act {
     ForgeBlocks(fn(&mut Vec<CertifiedBlock>)),
 }
 
-pub struct Script {
+pub(crate) struct Script {
     pub chain: Chain,
     pub acts: [Act; 4],
     /// What each validator was sent to order, or has rescued.
     pub submitted: Vec<(usize, Bytes)>,
 }
 
-pub struct Stage {
+pub(crate) struct Stage {
     pub script: Arc<Mutex<Script>>,
     pub config: Config,
     /// Every exchange of every client that failed.
@@ -61,7 +61,7 @@ type Actor = State<(Arc<Mutex<Script>>, usize)>;
 type Params = Query<HashMap<String, String>>;
 
 impl Stage {
-    pub async fn new(acts: [Act; 4]) -> Self {
+    pub(crate) async fn new(acts: [Act; 4]) -> Self {
         let genesis = development::genesis(4, 100, Timestamp(0));
         let script = Script { chain: Chain::new(&genesis), acts, submitted: vec![] };
         let script = Arc::new(Mutex::new(script));
@@ -90,36 +90,36 @@ impl Stage {
     }
 
     /// Validator 0 is the home, and plays `act`.
-    pub async fn with_home(act: Act) -> Self {
+    pub(crate) async fn with_home(act: Act) -> Self {
         Self::new([act, Act::Honest, Act::Honest, Act::Honest]).await
     }
 
-    pub fn client(&self) -> Client {
+    pub(crate) fn client(&self) -> Client {
         Client::new(Verifier::new(&self.genesis).unwrap(), self.config.clone()).unwrap()
     }
 
-    pub fn submissions_to(&self, validator: usize) -> usize {
+    pub(crate) fn submissions_to(&self, validator: usize) -> usize {
         self.script.lock().submitted.iter().filter(|(to, _)| *to == validator).count()
     }
 
-    pub fn caught_home_forging(&self) -> bool {
+    pub(crate) fn caught_home_forging(&self) -> bool {
         self.failures.lock().iter().any(|seen| matches!(seen, (0, Failure::Forged(_))))
     }
 }
 
-pub async fn listen() -> (TcpListener, String) {
+pub(crate) async fn listen() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     (listener, url)
 }
 
-pub fn envelope(client: &Client) -> Envelope {
+pub(crate) fn envelope(client: &Client) -> Envelope {
     let transaction = Transaction::OpenAccount { member: PartyId(0) };
     let entries = vec![Entry::new(transaction)];
     client.sign(entries, &[&development::party_key(PartyId(0))]).unwrap()
 }
 
-pub fn expired(chain: &Chain, validator: u16, id: Digest, expiry: Timestamp) -> Fate {
+pub(crate) fn expired(chain: &Chain, validator: u16, id: Digest, expiry: Timestamp) -> Fate {
     let validator = ValidatorId(validator);
     let key = development::validator_keys(validator).identity;
     Fate::Expired(ExpiryStatement::sign(&chain.committee, &key, validator, id, expiry))

@@ -15,7 +15,7 @@ const DISBELIEF_MS: u64 = 600_000;
 
 /// Each clock is kept as its offset from [`Now::ms`], which changes only when that clock jumps.
 #[derive(Default)]
-pub struct Clock {
+pub(crate) struct Clock {
     offset: i64,
     /// The offset of the last block that got a QC, and when that was.
     chain: Option<(i64, u64)>,
@@ -24,12 +24,12 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn saw_qc(&mut self, time: Timestamp, now_ms: u64) {
+    pub(crate) fn saw_qc(&mut self, time: Timestamp, now_ms: u64) {
         self.chain = Some((time.0.wrapping_sub(now_ms) as i64, now_ms));
     }
 
     /// Corrects `now`. Returns the size of a jump when that is first ignored.
-    pub fn correct(&mut self, now: &mut Now, max_skew_ms: u64) -> Option<i64> {
+    pub(crate) fn correct(&mut self, now: &mut Now, max_skew_ms: u64) -> Option<i64> {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
         let chain_is_with_us = self.chain.is_some_and(|(chain, at_ms)| {
             now.ms <= at_ms + STALL_MS && chain.abs_diff(self.offset) < chain.abs_diff(system)

@@ -1,5 +1,5 @@
 //! What keeps the chain growing: who leads, how long a leader is waited for, and what time it is.
 
-pub mod clock;
-pub mod pacemaker;
-pub mod peers;
+pub(crate) mod clock;
+pub(crate) mod pacemaker;
+pub(crate) mod peers;

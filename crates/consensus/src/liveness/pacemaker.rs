@@ -11,11 +11,11 @@ const ROUNDS: usize = 8;
 const FREE_FAILURES: u64 = 3;
 /// A leader waits this long after the last block, so that a fast network does not spend its time on
 /// certificates. The timers allow for it.
-pub const PAUSE_MS: u64 = 25;
+pub(crate) const PAUSE_MS: u64 = 25;
 const MAX_DELAY_MS: u64 = 15_000;
 
 #[derive(Default)]
-pub struct Pacemaker {
+pub(crate) struct Pacemaker {
     pub turn: Turn,
     /// The last view in which we timed out.
     pub timed_out: Option<View>,
@@ -31,7 +31,7 @@ pub struct Pacemaker {
 
 /// How far the current view has got.
 #[derive(Clone, Copy, Default)]
-pub struct Turn {
+pub(crate) struct Turn {
     pub view: View,
     pub entered_ms: u64,
     pub entered_by_qc: bool,
@@ -47,17 +47,17 @@ pub struct Turn {
 }
 
 impl Pacemaker {
-    pub fn new(view: View, configured_delay_ms: u64, now_ms: u64) -> Self {
+    pub(crate) fn new(view: View, configured_delay_ms: u64, now_ms: u64) -> Self {
         let turn = Turn { view, entered_ms: now_ms, ..Turn::default() };
         Self { turn, spoke_ms: now_ms, configured_delay_ms, ..Self::default() }
     }
 
     /// The network is as slow in a new epoch as it was in the last.
-    pub fn follow(&mut self, last: &Self) {
+    pub(crate) fn follow(&mut self, last: &Self) {
         self.rounds_ms = last.rounds_ms;
     }
 
-    pub fn enter(&mut self, view: View, entered_by_qc: bool, now_ms: u64) {
+    pub(crate) fn enter(&mut self, view: View, entered_by_qc: bool, now_ms: u64) {
         if let Some(voted_ms) = self.turn.voted_ms.filter(|_| entered_by_qc) {
             self.rounds_ms.rotate_left(1);
             self.rounds_ms[ROUNDS - 1] = now_ms - voted_ms;
@@ -66,45 +66,45 @@ impl Pacemaker {
         self.turn = Turn { view, entered_ms: now_ms, entered_by_qc, ..Turn::default() };
     }
 
-    pub fn saw_commit(&mut self) {
+    pub(crate) fn saw_commit(&mut self) {
         self.fruitless = 0;
     }
 
     /// The median time from our vote to the QC.
-    pub fn round_ms(&self) -> u64 {
+    pub(crate) fn round_ms(&self) -> u64 {
         *self.rounds_ms.clone().select_nth_unstable(ROUNDS / 2).1
     }
 
     /// Δ: as configured, or longer while the network is evidently slower.
-    pub fn delay_ms(&self) -> u64 {
+    pub(crate) fn delay_ms(&self) -> u64 {
         let least = self.rounds_ms.into_iter().min().unwrap_or(0).max(self.configured_delay_ms);
         let stretch = self.fruitless.saturating_sub(FREE_FAILURES).saturating_pow(2);
         (least + least.saturating_mul(stretch) / 32).min(MAX_DELAY_MS)
     }
 
-    pub fn round_trip_ms(&self) -> u64 {
+    pub(crate) fn round_trip_ms(&self) -> u64 {
         2 * self.delay_ms()
     }
 
     /// How long a batch may trail the proposal that orders it before we ask for it.
-    pub fn grace_ms(&self) -> u64 {
+    pub(crate) fn grace_ms(&self) -> u64 {
         self.delay_ms() / 2
     }
 
     /// The limit on a view: a round trip for the proposal, the grace and a round trip for its
     /// batches, and a delay for the votes.
-    pub fn timeout_ms(&self) -> u64 {
+    pub(crate) fn timeout_ms(&self) -> u64 {
         PAUSE_MS + 2 * self.round_trip_ms() + self.grace_ms() + self.delay_ms()
     }
 
     /// Longer than a healthy view, so that nothing is sent twice in one. Others rely on it to tell
     /// that we are alive, so it does not grow with our own Δ.
-    pub fn resend_ms(&self) -> u64 {
+    pub(crate) fn resend_ms(&self) -> u64 {
         self.configured_delay_ms * 3 / 2
     }
 
     /// An honest validator is heard from at least this often.
-    pub fn silence_ms(&self) -> u64 {
+    pub(crate) fn silence_ms(&self) -> u64 {
         self.resend_ms() + self.delay_ms() * 3 / 2
     }
 }

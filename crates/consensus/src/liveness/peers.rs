@@ -12,12 +12,12 @@ use crate::{LaneAcks, Message, Misbehaviour};
 /// search for bad signatures, so f liars can cause f searches in this time.
 const SUSPICION_MS: u64 = 600_000;
 /// A lane may be late once in this time and still be vouched for, since honest authors have hiccups.
-pub const LATE_BATCH_MS: u64 = 60_000;
+pub(crate) const LATE_BATCH_MS: u64 = 60_000;
 /// A peer that does not answer a request goes to the back of the line for this long.
 const UNANSWERED_MS: u64 = 10_000;
 
 #[derive(Clone, Default)]
-pub struct Peer {
+pub(crate) struct Peer {
     /// When anything last came from it.
     pub heard_ms: u64,
     /// The epoch that it last said it was in.
@@ -51,29 +51,29 @@ pub struct Peer {
 
 impl Peer {
     /// Why it is suspect, if it is.
-    pub fn misbehaviour(&self, now_ms: u64) -> Option<Misbehaviour> {
+    pub(crate) fn misbehaviour(&self, now_ms: u64) -> Option<Misbehaviour> {
         self.misbehaved.filter(|&(_, at_ms)| now_ms < at_ms + SUSPICION_MS).map(|(what, _)| what)
     }
 
-    pub fn set_misbehaviour(&mut self, misbehaviour: Option<Misbehaviour>, now_ms: u64) {
+    pub(crate) fn set_misbehaviour(&mut self, misbehaviour: Option<Misbehaviour>, now_ms: u64) {
         self.misbehaved = misbehaviour.map(|what| (what, now_ms));
     }
 
-    pub fn was_late(&mut self, now_ms: u64) {
+    pub(crate) fn was_late(&mut self, now_ms: u64) {
         self.late_until_ms =
             self.late_until_ms.clamp(now_ms, now_ms + LATE_BATCH_MS) + LATE_BATCH_MS;
     }
 
-    pub fn has_been_late(&self, now_ms: u64) -> bool {
+    pub(crate) fn has_been_late(&self, now_ms: u64) -> bool {
         self.late_until_ms > now_ms
     }
 
-    pub fn is_late(&self, now_ms: u64) -> bool {
+    pub(crate) fn is_late(&self, now_ms: u64) -> bool {
         self.late_until_ms > now_ms + LATE_BATCH_MS
     }
 }
 
-pub struct Peers {
+pub(crate) struct Peers {
     me: ValidatorId,
     peers: Vec<Peer>,
     /// The other validators of this epoch. Everybody else can only ask for history, and supply it.
@@ -97,21 +97,21 @@ impl IndexMut<ValidatorId> for Peers {
 }
 
 impl Peers {
-    pub fn new(me: ValidatorId, committee: &Committee, now_ms: u64) -> Self {
+    pub(crate) fn new(me: ValidatorId, committee: &Committee, now_ms: u64) -> Self {
         let validators = committee.validators().filter(|&id| id != me).collect();
         let mut peers = Self { me, peers: Vec::new(), validators, since_ms: 0 };
         peers.make_room(committee.seats().max(me.index() + 1), now_ms);
         peers
     }
 
-    pub fn make_room(&mut self, seats: usize, now_ms: u64) {
+    pub(crate) fn make_room(&mut self, seats: usize, now_ms: u64) {
         if seats > self.peers.len() {
             self.peers.resize(seats, Peer { heard_ms: now_ms, ..Peer::default() });
         }
     }
 
     /// Keeps all that the last epoch found out about the peers, but nothing about its views or batches.
-    pub fn follow(&mut self, last: Self, now_ms: u64) {
+    pub(crate) fn follow(&mut self, last: Self, now_ms: u64) {
         self.make_room(last.peers.len(), now_ms);
         for (peer, last) in self.peers.iter_mut().zip(last.peers) {
             let Peer {
@@ -138,21 +138,21 @@ impl Peers {
         }
     }
 
-    pub fn seats(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+    pub(crate) fn seats(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         (0..self.peers.len() as u16).map(ValidatorId)
     }
 
     /// The other validators.
-    pub fn others(&self) -> impl Iterator<Item = (ValidatorId, &Peer)> {
+    pub(crate) fn others(&self) -> impl Iterator<Item = (ValidatorId, &Peer)> {
         self.validators.iter().map(|&id| (id, &self[id]))
     }
 
-    pub fn is_silent(&self, validator: ValidatorId) -> bool {
+    pub(crate) fn is_silent(&self, validator: ValidatorId) -> bool {
         validator != self.me && self[validator].heard_ms < self.since_ms
     }
 
     /// The others that are not silent.
-    pub fn active(&self) -> impl Iterator<Item = (ValidatorId, &Peer)> {
+    pub(crate) fn active(&self) -> impl Iterator<Item = (ValidatorId, &Peer)> {
         self.others().filter(|(_, peer)| peer.heard_ms >= self.since_ms)
     }
 
@@ -161,7 +161,7 @@ impl Peers {
         (self[id].round_trip_ms, id.0.wrapping_sub(self.me.0))
     }
 
-    pub fn nearest(&self, count: usize) -> Vec<ValidatorId> {
+    pub(crate) fn nearest(&self, count: usize) -> Vec<ValidatorId> {
         let mut active = Vec::from_iter(self.active().map(|(id, _)| id));
         active.sort_unstable_by_key(|&id| self.distance(id));
         active.truncate(count);
@@ -170,7 +170,7 @@ impl Peers {
 
     /// Whom to ask for something: first those that are `likely` to have it, of those the ones that
     /// have been answering, and of those the nearest. Each goes to the very back of the line.
-    pub fn sources(
+    pub(crate) fn sources(
         &mut self,
         count: usize,
         likely: impl Fn(ValidatorId, &Peer) -> bool,
@@ -191,7 +191,7 @@ impl Peers {
 
     /// How many batches at the start of `run` may be ordered: those of which at most `max_faulty`
     /// say that they lack them. Liars alone therefore hold up no lane, and nor do the dead.
-    pub fn orderable(&self, run: &[Batch], max_faulty: usize) -> usize {
+    pub(crate) fn orderable(&self, run: &[Batch], max_faulty: usize) -> usize {
         let Some(first) = run.first() else { return 0 };
         let fresh = self.others().filter(|(_, peer)| peer.acks.1 >= self.since_ms);
         let holds = |tip: Tip| {

@@ -8,7 +8,7 @@ use tallyrun_protocol::{Batch, BatchBody, Block, Tip, ValidatorId};
 
 use crate::{BatchRange, mempool::lanes::Lanes};
 
-pub struct Assembly {
+pub(crate) struct Assembly {
     block: Block,
     parent: Block,
     /// For each lane, the batch that is needed next.
@@ -32,7 +32,7 @@ pub struct Assembly {
 }
 
 impl Assembly {
-    pub fn new(parent: Block, block: Block, lanes: &Lanes) -> Self {
+    pub(crate) fn new(parent: Block, block: Block, lanes: &Lanes) -> Self {
         let mut assembly = Self {
             frontier: block.cut.clone(),
             found: vec![Vec::new(); block.cut.len()],
@@ -64,7 +64,13 @@ impl Assembly {
     }
 
     /// Takes a fetched batch if it is the one needed next, and says whether it was.
-    pub fn offer(&mut self, batch: &Batch, from: ValidatorId, lanes: &Lanes, now_ms: u64) -> bool {
+    pub(crate) fn offer(
+        &mut self,
+        batch: &Batch,
+        from: ValidatorId,
+        lanes: &Lanes,
+        now_ms: u64,
+    ) -> bool {
         let wanted = self.wanted(batch.lane) == Some(batch.tip());
         if wanted {
             self.second_hand.extend((from != batch.lane).then_some(batch.lane));
@@ -82,7 +88,7 @@ impl Assembly {
         wanted
     }
 
-    pub fn missing(&self) -> impl Iterator<Item = BatchRange> {
+    pub(crate) fn missing(&self) -> impl Iterator<Item = BatchRange> {
         self.block.lane_order().filter_map(|lane| {
             let after = self.parent.cut[lane.index()].sequence;
             self.wanted(lane).map(|tip| BatchRange { lane, after, tip })
@@ -90,12 +96,12 @@ impl Assembly {
     }
 
     /// The last batch found of a lane. Its signature vouches for those before it.
-    pub fn tip(&self, lane: ValidatorId) -> &Batch {
+    pub(crate) fn tip(&self, lane: ValidatorId) -> &Batch {
         &self.found[lane.index()][0]
     }
 
     /// The batches in their order, unless some are missing or they are not what the block says.
-    pub fn batches(&self) -> Option<Vec<Batch>> {
+    pub(crate) fn batches(&self) -> Option<Vec<Batch>> {
         let lanes = self.block.lane_order().map(|lane| self.found[lane.index()].iter().rev());
         let fits = |it: &Batch| it.work() <= BatchBody::MAX_WORK && it.epoch == self.block.epoch;
         let fit = self.found.iter().flatten().all(fits);

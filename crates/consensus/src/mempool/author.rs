@@ -10,7 +10,7 @@ use crate::mempool::lanes::MAX_BATCHES;
 /// Smaller than the limit, so that a full block can still be shared finely among lanes.
 const BATCH_WORK: u64 = 128 << 10;
 
-pub struct Author {
+pub(crate) struct Author {
     lane: ValidatorId,
     committed: Tip,
     /// The run that goes on from `committed`.
@@ -21,17 +21,17 @@ pub struct Author {
 }
 
 impl Author {
-    pub fn new(lane: ValidatorId, committed: Tip, sealed: Vec<Batch>) -> Self {
+    pub(crate) fn new(lane: ValidatorId, committed: Tip, sealed: Vec<Batch>) -> Self {
         let work = sealed.iter().map(|batch| batch.work()).sum();
         Self { lane, committed, sealed: sealed.into(), waiting: VecDeque::new(), work }
     }
 
-    pub fn work(&self) -> u64 {
+    pub(crate) fn work(&self) -> u64 {
         self.work
     }
 
     /// Whether anything is waiting that the lane takes, with its work held to `limit`.
-    pub fn can_seal(&self, limit: u64) -> bool {
+    pub(crate) fn can_seal(&self, limit: u64) -> bool {
         let fits = |envelope| BatchBody::envelope_work(envelope) <= self.room(limit);
         self.waiting.front().is_some_and(fits) && self.sealed.len() < MAX_BATCHES
     }
@@ -44,17 +44,17 @@ impl Author {
         self.sealed.back().map_or(self.committed, Batch::tip)
     }
 
-    pub fn sealed(&self) -> impl Iterator<Item = &Batch> {
+    pub(crate) fn sealed(&self) -> impl Iterator<Item = &Batch> {
         self.sealed.iter()
     }
 
-    pub fn submit(&mut self, envelope: Bytes) {
+    pub(crate) fn submit(&mut self, envelope: Bytes) {
         self.work += BatchBody::envelope_work(&envelope);
         self.waiting.push_back(envelope);
     }
 
     /// Makes the next batch. Ask [`Self::can_seal`] first.
-    pub fn seal(&mut self, committee: &Committee, key: &SecretKey, limit: u64) -> Batch {
+    pub(crate) fn seal(&mut self, committee: &Committee, key: &SecretKey, limit: u64) -> Batch {
         let (room, mut work) = (self.room(limit).min(BATCH_WORK), 0);
         let fitting = self.waiting.iter().take_while(|envelope| {
             work += BatchBody::envelope_work(envelope);
@@ -68,11 +68,11 @@ impl Author {
     }
 
     /// Whether `tip` is on our run. If not, it is on a fork that we wrote and then forgot.
-    pub fn passes(&self, tip: Tip) -> bool {
+    pub(crate) fn passes(&self, tip: Tip) -> bool {
         tip == self.committed || self.sealed.iter().any(|batch| batch.tip() == tip)
     }
 
-    pub fn commit(&mut self, tip: Tip) {
+    pub(crate) fn commit(&mut self, tip: Tip) {
         if !self.passes(tip) {
             self.switch_to(Vec::new());
         }
@@ -83,14 +83,14 @@ impl Author {
     }
 
     /// All that has not committed, in its order.
-    pub fn into_envelopes(mut self) -> impl Iterator<Item = Bytes> {
+    pub(crate) fn into_envelopes(mut self) -> impl Iterator<Item = Bytes> {
         self.switch_to(Vec::new());
         self.waiting.into_iter()
     }
 
     /// Takes another run from the committed tip as ours. The envelopes that it leaves out wait
     /// again; any that commit twice are dropped as repeats.
-    pub fn switch_to(&mut self, run: Vec<Batch>) {
+    pub(crate) fn switch_to(&mut self, run: Vec<Batch>) {
         let shared = self.sealed.iter().zip(&run).take_while(|(a, b)| a.id() == b.id()).count();
         for orphan in self.sealed.drain(shared..).rev() {
             self.work -= BatchBody::BASE_WORK;

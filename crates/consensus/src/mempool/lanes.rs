@@ -13,9 +13,9 @@ use crate::BatchRange;
 
 /// How many batches an author may have waiting to commit. Lanes are searched many times a second,
 /// and a bound on work alone would let a liar fill one with tens of thousands of empty batches.
-pub const MAX_BATCHES: usize = 1024;
+pub(crate) const MAX_BATCHES: usize = 1024;
 
-pub struct Lanes {
+pub(crate) struct Lanes {
     lanes: Vec<Lane>,
     /// Twice what an author may have outstanding, as it may see commits before we do.
     budget: u64,
@@ -39,25 +39,25 @@ struct Held {
 }
 
 impl Lanes {
-    pub fn new(cut: &[Tip], max_lane_work: u64) -> Self {
+    pub(crate) fn new(cut: &[Tip], max_lane_work: u64) -> Self {
         let lanes = cut.iter().map(|tip| Lane { committed: tip.sequence, ..Lane::default() });
         Self { lanes: lanes.collect(), budget: max_lane_work.saturating_mul(2) }
     }
 
     /// The work that waits in all but the `max_faulty` fullest lanes, which liars cannot inflate.
-    pub fn honest_work(&self, max_faulty: usize) -> u64 {
+    pub(crate) fn honest_work(&self, max_faulty: usize) -> u64 {
         let mut works = Vec::from_iter(self.lanes.iter().map(|lane| lane.work));
         let (_, fullest, rest) =
             works.select_nth_unstable_by_key(max_faulty, |&work| Reverse(work));
         *fullest + rest.iter().sum::<u64>()
     }
 
-    pub fn get(&self, lane: ValidatorId, tip: Tip) -> Option<&Batch> {
+    pub(crate) fn get(&self, lane: ValidatorId, tip: Tip) -> Option<&Batch> {
         self.lanes.get(lane.index())?.held.get(&tip).map(|held| &held.batch)
     }
 
     /// Holds a batch from its author, if the lane has room.
-    pub fn receive(&mut self, batch: &Batch) {
+    pub(crate) fn receive(&mut self, batch: &Batch) {
         let (lane, work) = (&mut self.lanes[batch.lane.index()], batch.work());
         if work <= BatchBody::MAX_WORK && lane.has_room(work, self.budget) {
             lane.hold(batch);
@@ -65,20 +65,20 @@ impl Lanes {
     }
 
     /// Whether a batch that we hold names this one as its parent, and so vouches for it.
-    pub fn awaits(&self, batch: &Batch) -> bool {
+    pub(crate) fn awaits(&self, batch: &Batch) -> bool {
         let first = Tip { sequence: batch.tip().sequence.saturating_add(1), ..Tip::START };
         let later = self.lanes.get(batch.lane.index()).and_then(|it| it.held.range(first..).next());
         later.is_some_and(|(_, child)| child.batch.parent == batch.tip())
     }
 
     /// Holds the batch by which its author says that the lane now ends.
-    pub fn receive_latest(&mut self, batch: &Batch) {
+    pub(crate) fn receive_latest(&mut self, batch: &Batch) {
         self.lanes[batch.lane.index()].latest = Some(batch.tip());
         self.receive(batch);
     }
 
     /// What is missing between `base` and the lane's latest batch, if there is room for it.
-    pub fn gap(&self, lane: ValidatorId, base: Tip) -> Option<BatchRange> {
+    pub(crate) fn gap(&self, lane: ValidatorId, base: Tip) -> Option<BatchRange> {
         let ours @ Lane { held, latest, .. } = &self.lanes[lane.index()];
         let mut tip = latest.filter(|_| ours.has_room(BatchBody::MAX_WORK, self.budget))?;
         let reached = Some(self.reach(lane, base)).filter(|&reached| reached != tip)?;
@@ -93,18 +93,18 @@ impl Lanes {
     }
 
     /// Holds a batch that is or will be in the log, room or not. Returns whether it is new there.
-    pub fn keep(&mut self, batch: &Batch) -> bool {
+    pub(crate) fn keep(&mut self, batch: &Batch) -> bool {
         let held = self.lanes.get_mut(batch.lane.index()).and_then(|lane| lane.hold(batch));
         held.is_some_and(|held| !std::mem::replace(&mut held.logged, true))
     }
 
-    pub fn logged(&self) -> impl Iterator<Item = &Batch> {
+    pub(crate) fn logged(&self) -> impl Iterator<Item = &Batch> {
         let held = self.lanes.iter().flat_map(|lane| lane.held.values());
         held.filter(|held| held.logged).map(|held| &held.batch)
     }
 
     /// The batches after `base` up to `tip`, in order, if we hold them all.
-    pub fn run(&self, lane: ValidatorId, base: Tip, tip: Tip) -> Option<Vec<Batch>> {
+    pub(crate) fn run(&self, lane: ValidatorId, base: Tip, tip: Tip) -> Option<Vec<Batch>> {
         let range = BatchRange { lane, after: base.sequence, tip };
         let mut run = Vec::from_iter(range.walk(|tip| self.get(lane, tip).cloned()));
         run.reverse();
@@ -113,12 +113,12 @@ impl Lanes {
 
     /// The run that goes on from `base`: the longest through the author's latest batch, or else the
     /// longest of all. Batches can overtake each other, so the latest to arrive need not be the last.
-    pub fn extension(&self, lane: ValidatorId, base: Tip) -> Vec<Batch> {
+    pub(crate) fn extension(&self, lane: ValidatorId, base: Tip) -> Vec<Batch> {
         self.run(lane, base, self.reach(lane, base)).unwrap_or_default()
     }
 
     /// Where the [extension](Self::extension) ends. It looks no further than the first gap.
-    pub fn reach(&self, lane: ValidatorId, base: Tip) -> Tip {
+    pub(crate) fn reach(&self, lane: ValidatorId, base: Tip) -> Tip {
         let Lane { held, latest, .. } = &self.lanes[lane.index()];
         let first = Tip { sequence: base.sequence.saturating_add(1), ..Tip::START };
         let mut reached = vec![base];
@@ -138,7 +138,7 @@ impl Lanes {
     /// Cuts the runs down to fit `room` together. Every lane first gets an equal share. The rest goes
     /// to whichever lane would then have least, but a batch counts for half with each block that has
     /// passed it over, so that one larger than a share gets its turn.
-    pub fn share(&self, runs: &mut [Vec<Batch>], mut room: u64) {
+    pub(crate) fn share(&self, runs: &mut [Vec<Batch>], mut room: u64) {
         let (mut taken, equal_share) = (vec![0; runs.len()], room / self.lanes.len() as u64);
         let bid = |had: u64, run: usize, nth: usize| {
             let batch = runs[run].get(nth)?;
@@ -158,7 +158,7 @@ impl Lanes {
         }
     }
 
-    pub fn commit(&mut self, cut: &[Tip]) {
+    pub(crate) fn commit(&mut self, cut: &[Tip]) {
         for (lane, tip) in self.lanes.iter_mut().zip(cut) {
             let waits = lane.committed == tip.sequence && !lane.held.is_empty();
             lane.passed_over = if waits { (lane.passed_over + 1).min(u64::BITS - 1) } else { 0 };
@@ -174,7 +174,7 @@ impl Lanes {
     /// Empties a lane that is too full to take a batch, since dead forks could keep it so for ever.
     /// The runs up to `needed` stay, and the rest is fetched again as a gap if it is still wanted.
     /// Returns the dropped batches that are in the log.
-    pub fn clear_if_clogged(
+    pub(crate) fn clear_if_clogged(
         &mut self,
         lane: ValidatorId,
         needed: impl Iterator<Item = Tip>,

@@ -9,14 +9,14 @@ use tallyrun_protocol::{Block, Height, LaneLimits, Tip, ValidatorId};
 
 use crate::votes::certifier::EXECUTION_SPREAD;
 
-pub struct Limits(BTreeMap<Height, LaneLimits>);
+pub(crate) struct Limits(BTreeMap<Height, LaneLimits>);
 
 impl Limits {
-    pub fn new(first: LaneLimits) -> Self {
+    pub(crate) fn new(first: LaneLimits) -> Self {
         Self(BTreeMap::from([(Height(0), first)]))
     }
 
-    pub fn insert(&mut self, height: Height, limits: LaneLimits) {
+    pub(crate) fn insert(&mut self, height: Height, limits: LaneLimits) {
         self.0.insert(height, limits);
         if self.0.len() > EXECUTION_SPREAD {
             self.0.pop_first();
@@ -24,12 +24,12 @@ impl Limits {
     }
 
     /// The lane's limit at `height`, or an older and so lower one.
-    pub fn at_least(&self, height: Height, lane: ValidatorId) -> u64 {
+    pub(crate) fn at_least(&self, height: Height, lane: ValidatorId) -> u64 {
         self.0.range(..=height).next_back().map_or(0, |(_, limits)| limits.of(lane))
     }
 
     /// Whether a child of `parent` may have this cut, as far as we can tell.
-    pub fn allow(&self, parent: &Block, cut: &[Tip]) -> bool {
+    pub(crate) fn allow(&self, parent: &Block, cut: &[Tip]) -> bool {
         self.0.range(parent.certified_height()..).next().is_none_or(|(_, limits)| {
             let mut lanes = (0..).map(ValidatorId).zip(parent.cut.iter().zip(cut));
             lanes.all(|(lane, (old, new))| new == old || new.work <= limits.of(lane))

@@ -1,6 +1,6 @@
 //! The batches that wait to be ordered, in one lane for each validator.
 
-pub mod assembly;
-pub mod author;
-pub mod lanes;
-pub mod limits;
+pub(crate) mod assembly;
+pub(crate) mod author;
+pub(crate) mod lanes;
+pub(crate) mod limits;

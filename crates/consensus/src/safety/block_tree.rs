@@ -18,7 +18,7 @@ use crate::{
 const REMEMBERED_BLOCKS: usize = leader_election::ABSENT_AFTER_BLOCKS;
 
 /// The batches that a block orders.
-pub enum Payload {
+pub(crate) enum Payload {
     Unsought,
     Partial(Assembly),
     Whole(Vec<Batch>),
@@ -26,7 +26,7 @@ pub enum Payload {
     Invalid,
 }
 
-pub struct Node {
+pub(crate) struct Node {
     pub block: Block,
     pub payload: Payload,
     pub seen_ms: u64,
@@ -35,17 +35,17 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn qc(&self) -> Option<&Qc> {
+    pub(crate) fn qc(&self) -> Option<&Qc> {
         self.qc.as_ref()
     }
 
-    pub fn qc_certified(&self) -> Option<QcCertified<'_>> {
+    pub(crate) fn qc_certified(&self) -> Option<QcCertified<'_>> {
         self.qc_certified.then_some(QcCertified(&self.block))
     }
 }
 
 /// Every node descends from the root.
-pub struct BlockTree {
+pub(crate) struct BlockTree {
     nodes: BTreeMap<Digest, Node>,
     /// The last block that was handed over with its batches.
     root: Block,
@@ -56,7 +56,7 @@ pub struct BlockTree {
 }
 
 impl BlockTree {
-    pub fn new(root: Block, now_ms: u64) -> Self {
+    pub(crate) fn new(root: Block, now_ms: u64) -> Self {
         let mut chain = Self {
             nodes: BTreeMap::new(),
             root: root.clone(),
@@ -67,27 +67,27 @@ impl BlockTree {
         chain
     }
 
-    pub fn root(&self) -> &Block {
+    pub(crate) fn root(&self) -> &Block {
         &self.root
     }
 
-    pub fn committed(&self) -> &Block {
+    pub(crate) fn committed(&self) -> &Block {
         &self.committed
     }
 
-    pub fn get(&self, id: Digest) -> Option<&Node> {
+    pub(crate) fn get(&self, id: Digest) -> Option<&Node> {
         self.nodes.get(&id)
     }
 
-    pub fn get_mut(&mut self, id: Digest) -> Option<&mut Node> {
+    pub(crate) fn get_mut(&mut self, id: Digest) -> Option<&mut Node> {
         self.nodes.get_mut(&id)
     }
 
-    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.nodes.values()
     }
 
-    pub fn assemblies(&mut self) -> impl Iterator<Item = &mut Assembly> {
+    pub(crate) fn assemblies(&mut self) -> impl Iterator<Item = &mut Assembly> {
         self.nodes.values_mut().filter_map(|node| match &mut node.payload {
             Payload::Partial(assembly) => Some(assembly),
             _ => None,
@@ -95,19 +95,19 @@ impl BlockTree {
     }
 
     /// The block and its ancestors, down to but without the root.
-    pub fn ancestry(&self, id: Digest) -> impl Iterator<Item = &Node> {
+    pub(crate) fn ancestry(&self, id: Digest) -> impl Iterator<Item = &Node> {
         std::iter::successors(self.get(id), |node| self.get(node.block.parent))
             .take_while(|node| node.block.height > self.root.height)
     }
 
     /// The block and its ancestors, as far back as they are remembered.
-    pub fn history(&self, id: Digest) -> impl Iterator<Item = &Block> {
+    pub(crate) fn history(&self, id: Digest) -> impl Iterator<Item = &Block> {
         self.ancestry(id).map(|node| &node.block).chain(&self.past)
     }
 
     /// Rule 8: the block, or else the closing block of its epoch if that comes before it. Nothing after
     /// a closing block is ever committed, executed or endorsed.
-    pub fn within_epoch<'a>(&'a self, block: &'a Block) -> &'a Block {
+    pub(crate) fn within_epoch<'a>(&'a self, block: &'a Block) -> &'a Block {
         match block.is_closing() {
             true => {
                 self.history(block.id()).take_while(|it| it.is_closing()).last().unwrap_or(block)
@@ -116,17 +116,17 @@ impl BlockTree {
         }
     }
 
-    pub fn has_batches(&self, id: Digest) -> bool {
+    pub(crate) fn has_batches(&self, id: Digest) -> bool {
         self.get(id).is_some_and(|node| matches!(node.payload, Payload::Whole(_)))
     }
 
     /// Whether we hold all the data that this block and its ancestors order.
-    pub fn is_whole(&self, id: Digest) -> bool {
+    pub(crate) fn is_whole(&self, id: Digest) -> bool {
         self.ancestry(id).all(|node| matches!(node.payload, Payload::Whole(_)))
     }
 
     /// Returns whether the block is new and has its parent here.
-    pub fn insert(&mut self, block: Block, now_ms: u64) -> bool {
+    pub(crate) fn insert(&mut self, block: Block, now_ms: u64) -> bool {
         let fits = self.nodes.contains_key(&block.parent) && !self.nodes.contains_key(&block.id());
         if fits {
             let payload = Payload::Unsought;
@@ -137,7 +137,7 @@ impl BlockTree {
     }
 
     /// Honest validators vote only on a parent that has a QC, so a QC stands for every ancestor too.
-    pub fn add_qc(&mut self, qc: &Verified<Qc>) {
+    pub(crate) fn add_qc(&mut self, qc: &Verified<Qc>) {
         let Some(node) = self.nodes.get_mut(&qc.block) else { return };
         node.qc.get_or_insert_with(|| Qc::clone(qc));
         let carried = node.block.certificate.clone();
@@ -166,7 +166,7 @@ impl BlockTree {
 
     /// Has no effect before the block's QC is here too, since the next block will need that.
     /// But no block needs the QC of an epoch's last, and its endorsers have seen it.
-    pub fn commit_by(&mut self, certificate: &Verified<StateCertificate>) {
+    pub(crate) fn commit_by(&mut self, certificate: &Verified<StateCertificate>) {
         if certificate.checkpoint.next_epoch.is_some() {
             self.mark_qc_certified(certificate.checkpoint.block);
         }
@@ -179,7 +179,7 @@ impl BlockTree {
     }
 
     /// Takes the next committed block, once its batches are all here.
-    pub fn commit_next(&mut self) -> Option<CommittedBlock> {
+    pub(crate) fn commit_next(&mut self) -> Option<CommittedBlock> {
         let next = self.ancestry(self.committed.id()).last()?;
         let Payload::Whole(batches) = &next.payload else { return None };
         let committed = CommittedBlock {
@@ -192,7 +192,7 @@ impl BlockTree {
     }
 
     /// Goes on from a block that is known to be committed, with or without its ancestors.
-    pub fn restore(&mut self, block: Block, now_ms: u64) {
+    pub(crate) fn restore(&mut self, block: Block, now_ms: u64) {
         let payload = Payload::Whole(Vec::new());
         let node =
             Node { block: block.clone(), payload, seen_ms: now_ms, qc: None, qc_certified: true };

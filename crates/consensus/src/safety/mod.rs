@@ -1,9 +1,9 @@
 //! What keeps the chain from forking. `rules` decides what may be signed, and trusts only the
 //! other modules of this folder.
 
-pub mod block_tree;
-pub mod outbox;
+pub(crate) mod block_tree;
+pub(crate) mod outbox;
 pub mod rules;
-pub mod scheme;
-pub mod startup;
-pub mod verifier;
+pub(crate) mod scheme;
+pub(crate) mod startup;
+pub(crate) mod verifier;

@@ -9,7 +9,7 @@ use crate::{
     safety::{rules::Permit, verifier::Verifier},
 };
 
-pub struct Outbox {
+pub(crate) struct Outbox {
     me: ValidatorId,
     others: Vec<ValidatorId>,
     actions: Vec<Action>,
@@ -20,7 +20,7 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(me: ValidatorId, validators: impl Iterator<Item = ValidatorId>) -> Self {
+    pub(crate) fn new(me: ValidatorId, validators: impl Iterator<Item = ValidatorId>) -> Self {
         Self {
             me,
             others: validators.filter(|&validator| validator != me).collect(),
@@ -32,24 +32,24 @@ impl Outbox {
     }
 
     /// The driver may still be syncing for the last epoch's outbox.
-    pub fn follow(&mut self, last: &Self) {
+    pub(crate) fn follow(&mut self, last: &Self) {
         self.requested = last.requested;
     }
 
     /// All who are sent the chain: the other validators, and the observers.
-    pub fn others(&self) -> &[ValidatorId] {
+    pub(crate) fn others(&self) -> &[ValidatorId] {
         &self.others
     }
 
-    pub fn push(&mut self, action: Action) {
+    pub(crate) fn push(&mut self, action: Action) {
         self.actions.push(action);
     }
 
-    pub fn append(&mut self, record: Record) {
+    pub(crate) fn append(&mut self, record: Record) {
         self.push(Action::Append(record));
     }
 
-    pub fn send(
+    pub(crate) fn send(
         &mut self,
         to: impl IntoIterator<Item = ValidatorId>,
         urgency: Urgency,
@@ -63,17 +63,17 @@ impl Outbox {
         }
     }
 
-    pub fn broadcast(&mut self, urgency: Urgency, message: Message) {
+    pub(crate) fn broadcast(&mut self, urgency: Urgency, message: Message) {
         self.send(self.others.clone(), urgency, message);
     }
 
     /// Holds the message until every record appended before the next [`Self::take`] is synced.
-    pub fn hold(&mut self, message: Message) {
+    pub(crate) fn hold(&mut self, message: Message) {
         self.held.push_back((SyncId(self.requested.0 + 1), message));
     }
 
     /// The only way from a permit to a signature. One that needs no sync is the next to be released.
-    pub fn hold_signed(
+    pub(crate) fn hold_signed(
         &mut self,
         permit: Permit,
         signer: &Verifier,
@@ -88,32 +88,32 @@ impl Outbox {
         self.hold(message);
     }
 
-    pub fn holds_vote(&self) -> bool {
+    pub(crate) fn holds_vote(&self) -> bool {
         self.held.iter().any(|(_, message)| matches!(message, Message::Vote(_)))
     }
 
-    pub fn release(&mut self, synced: SyncId) -> Option<Message> {
+    pub(crate) fn release(&mut self, synced: SyncId) -> Option<Message> {
         self.held.pop_front_if(|(id, _)| *id <= synced).map(|(_, message)| message)
     }
 
     /// Whether `at_ms` has come. If not, the driver is asked to poll again by then.
-    pub fn is_due(&mut self, now_ms: u64, at_ms: u64) -> bool {
+    pub(crate) fn is_due(&mut self, now_ms: u64, at_ms: u64) -> bool {
         if at_ms > now_ms {
             self.alarm_ms = self.alarm_ms.min(at_ms);
         }
         at_ms <= now_ms
     }
 
-    pub fn alarm_ms(&self) -> u64 {
+    pub(crate) fn alarm_ms(&self) -> u64 {
         self.alarm_ms
     }
 
     /// Sets the latest time of the next poll, which [`Self::is_due`] then brings forward.
-    pub fn reset_alarm(&mut self, at_ms: u64) {
+    pub(crate) fn reset_alarm(&mut self, at_ms: u64) {
         self.alarm_ms = at_ms;
     }
 
-    pub fn take(&mut self) -> Vec<Action> {
+    pub(crate) fn take(&mut self) -> Vec<Action> {
         if let Some(&(id, _)) = self.held.back().filter(|(id, _)| *id > self.requested) {
             self.requested = id;
             self.push(Action::Sync(id));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyrun_protocol::{Height, ValidatorId, View};
 
-pub enum Startup {
+pub(crate) enum Startup {
     /// Waits for a quorum, less ourselves, to say how far they have got. Signs nothing meanwhile.
     Probing(Probe),
     /// Times out in each view up to `forgotten`, and fetches the chain.
@@ -21,7 +21,7 @@ pub enum Startup {
     Joined { forgotten: View, height: Height, answer_from: Option<Height>, recovered: bool },
 }
 
-pub struct Probe {
+pub(crate) struct Probe {
     /// Keeps out answers from before this start.
     pub nonce: u64,
     pub answered: BTreeSet<ValidatorId>,
@@ -31,12 +31,12 @@ pub struct Probe {
 }
 
 impl Startup {
-    pub fn new(nonce: u64, disk_lost: bool) -> Self {
+    pub(crate) fn new(nonce: u64, disk_lost: bool) -> Self {
         Self::Probing(Probe { nonce, answered: BTreeSet::new(), next_ms: 0, disk_lost })
     }
 
     /// Rule 10: for an epoch that has begun since our start.
-    pub fn afresh(answer_from: Height) -> Self {
+    pub(crate) fn afresh(answer_from: Height) -> Self {
         Self::Joined {
             forgotten: View(0),
             height: Height(0),
@@ -45,30 +45,30 @@ impl Startup {
         }
     }
 
-    pub fn may_answer_probes(&self) -> bool {
+    pub(crate) fn may_answer_probes(&self) -> bool {
         !matches!(self, Self::Probing(Probe { disk_lost: true, .. }))
     }
 
-    pub fn has_recovered(&self) -> bool {
+    pub(crate) fn has_recovered(&self) -> bool {
         matches!(self, Self::Joined { recovered: true, .. })
     }
 
     /// The last view in which we may have voted and forgotten it, once that is known.
-    pub fn forgotten(&self) -> Option<View> {
+    pub(crate) fn forgotten(&self) -> Option<View> {
         match *self {
             Self::Probing(_) => None,
             Self::Joining { forgotten } | Self::Joined { forgotten, .. } => Some(forgotten),
         }
     }
 
-    pub fn answer_from(&self) -> Option<Height> {
+    pub(crate) fn answer_from(&self) -> Option<Height> {
         match *self {
             Self::Joined { answer_from, .. } => answer_from,
             _ => None,
         }
     }
 
-    pub fn height(&self) -> Option<Height> {
+    pub(crate) fn height(&self) -> Option<Height> {
         match *self {
             Self::Joined { height, .. } => Some(height),
             _ => None,

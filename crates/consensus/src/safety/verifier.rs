@@ -28,7 +28,7 @@ impl<T> Deref for Verified<T> {
 }
 
 /// Those whose signatures spoiled a sum: at least one.
-pub type Culprits = Vec<ValidatorId>;
+pub(crate) type Culprits = Vec<ValidatorId>;
 
 pub struct Verifier {
     committee: Arc<Committee>,

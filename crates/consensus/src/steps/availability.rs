@@ -20,7 +20,7 @@ const FETCH_WINDOW: u64 = 32;
 const SURVEY_PERIOD_MS: u64 = 40;
 
 #[derive(Default)]
-pub struct Survey {
+pub(crate) struct Survey {
     next_ms: u64,
     /// The last acknowledgements that we sent, in which view, and when.
     sent: (LaneAcks, View, u64),

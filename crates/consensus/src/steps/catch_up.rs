@@ -18,7 +18,7 @@ const BLOCK_SOURCES: usize = 2;
 const RECENT_BLOCKS: u64 = 4;
 
 #[derive(Default)]
-pub struct CatchUp {
+pub(crate) struct CatchUp {
     /// When we may next ask for blocks with QCs, and for a proposal.
     blocks_ms: u64,
     proposal_ms: u64,

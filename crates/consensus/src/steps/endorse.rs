@@ -18,7 +18,7 @@ use crate::{
 const RECENT_HEIGHTS: u64 = 4;
 
 /// A block that was handed to execution before its commit.
-pub struct Tentative {
+pub(crate) struct Tentative {
     block: Digest,
     checkpoint: Option<Checkpoint>,
     endorsed: bool,

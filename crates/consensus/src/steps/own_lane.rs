@@ -11,7 +11,7 @@ const BACKLOG_BLOCKS: u64 = 2;
 const WAITING_CREDITS: u64 = 4;
 
 #[derive(Default)]
-pub struct LaneClock {
+pub(crate) struct LaneClock {
     /// When we may next seal a batch.
     seal_ms: u64,
     /// When and in which view we last sent a batch.

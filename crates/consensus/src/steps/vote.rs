@@ -18,7 +18,7 @@ const VIEWS_AHEAD: u64 = 2;
 const PARKED_PER_SENDER: usize = 3 * BLOCKS_PER_TURN;
 
 /// A valid block, signed by the leader of its view.
-pub struct Candidate {
+pub(crate) struct Candidate {
     pub block: Block,
     pub signature: Signature,
     /// A TC that justifies it, if we had one or it came with one.

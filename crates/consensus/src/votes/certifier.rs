@@ -8,35 +8,35 @@ use crate::{safety::verifier::Verified, votes::tally::Tally};
 
 /// How many blocks apart in execution validators can be and still form a certificate. If they are further,
 /// blocks become empty until the slow ones are this close again.
-pub const EXECUTION_SPREAD: usize = 256;
+pub(crate) const EXECUTION_SPREAD: usize = 256;
 /// A leader's certificate is nearly always among our last few, and then needs no pairing.
 const REMEMBERED: usize = 8;
 
-pub struct Certifier {
+pub(crate) struct Certifier {
     /// By height and block: an honest validator may endorse a block and then the one that replaces it.
     pub endorsements: Tally<(Height, Digest), Checkpoint>,
     recent: VecDeque<Verified<StateCertificate>>,
 }
 
 impl Certifier {
-    pub fn new(validators: usize) -> Self {
+    pub(crate) fn new(validators: usize) -> Self {
         Self { endorsements: Tally::new(validators, EXECUTION_SPREAD), recent: VecDeque::new() }
     }
 
-    pub fn highest(&self) -> Option<&StateCertificate> {
+    pub(crate) fn highest(&self) -> Option<&StateCertificate> {
         self.recent.back().map(|verified| &**verified)
     }
 
-    pub fn height(&self) -> Height {
+    pub(crate) fn height(&self) -> Height {
         self.highest().map_or(Height(0), |highest| highest.checkpoint.height)
     }
 
-    pub fn recent(&self) -> impl Iterator<Item = &Verified<StateCertificate>> {
+    pub(crate) fn recent(&self) -> impl Iterator<Item = &Verified<StateCertificate>> {
         self.recent.iter()
     }
 
     /// Returns whether the certificate is the new highest.
-    pub fn observe(&mut self, certificate: &Verified<StateCertificate>) -> bool {
+    pub(crate) fn observe(&mut self, certificate: &Verified<StateCertificate>) -> bool {
         let height = certificate.checkpoint.height;
         let higher = height > self.height();
         if higher {

@@ -1,4 +1,4 @@
 //! Signatures on their way to becoming certificates.
 
-pub mod certifier;
-pub mod tally;
+pub(crate) mod certifier;
+pub(crate) mod tally;

@@ -6,21 +6,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyrun_protocol::{ValidatorId, bls};
 
-pub type Signed = (ValidatorId, bls::Signature);
+pub(crate) type Signed = (ValidatorId, bls::Signature);
 
-pub struct Tally<Round, Claim> {
+pub(crate) struct Tally<Round, Claim> {
     rounds: BTreeMap<Round, BTreeMap<ValidatorId, (Claim, bls::Signature)>>,
     filed: Vec<BTreeSet<Round>>,
     depth: usize,
 }
 
 impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
-    pub fn new(validators: usize, depth: usize) -> Self {
+    pub(crate) fn new(validators: usize, depth: usize) -> Self {
         Self { rounds: BTreeMap::new(), filed: vec![BTreeSet::new(); validators], depth }
     }
 
     /// Files the signature, unless its sender has one in this round already, which is returned.
-    pub fn add(
+    pub(crate) fn add(
         &mut self,
         round: Round,
         claim: Claim,
@@ -40,17 +40,17 @@ impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
     }
 
     /// How many have signed anything in this round.
-    pub fn count(&self, round: Round) -> usize {
+    pub(crate) fn count(&self, round: Round) -> usize {
         self.rounds.get(&round).map_or(0, BTreeMap::len)
     }
 
-    pub fn claims(&self, round: Round) -> impl Iterator<Item = (Claim, Signed)> {
+    pub(crate) fn claims(&self, round: Round) -> impl Iterator<Item = (Claim, Signed)> {
         let entries = self.rounds.get(&round).into_iter().flatten();
         entries.map(|(&from, &(claim, signature))| (claim, (from, signature)))
     }
 
     /// The signatures on `claim`, if there are at least `needed`.
-    pub fn support(&self, round: Round, claim: Claim, needed: usize) -> Option<Vec<Signed>> {
+    pub(crate) fn support(&self, round: Round, claim: Claim, needed: usize) -> Option<Vec<Signed>> {
         if self.count(round) < needed {
             return None;
         }
@@ -59,13 +59,13 @@ impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
             .filter(|all| all.len() >= needed)
     }
 
-    pub fn expel(&mut self, validator: ValidatorId) {
+    pub(crate) fn expel(&mut self, validator: ValidatorId) {
         for round in self.filed.get_mut(validator.index()).map(std::mem::take).unwrap_or_default() {
             self.remove(round, validator);
         }
     }
 
-    pub fn forget_below(&mut self, floor: Round) {
+    pub(crate) fn forget_below(&mut self, floor: Round) {
         while let Some(entry) = self.rounds.first_entry().filter(|entry| *entry.key() < floor) {
             let (round, signed) = entry.remove_entry();
             for validator in signed.keys() {

@@ -24,15 +24,15 @@ use tallyrun_protocol::{
     development, leader_election, validity::genesis_block,
 };
 
-pub const SUBJECT: ValidatorId = ValidatorId(0);
-pub const OTHERS: [u16; 3] = [1, 2, 3];
+pub(crate) const SUBJECT: ValidatorId = ValidatorId(0);
+pub(crate) const OTHERS: [u16; 3] = [1, 2, 3];
 /// Δ, as it is by default.
-pub const DELAY_MS: u64 = 240;
+pub(crate) const DELAY_MS: u64 = 240;
 /// How long a leader may pause between blocks.
-pub const PAUSE_MS: u64 = 25;
-pub const NOTHING: [&str; 0] = [];
+pub(crate) const PAUSE_MS: u64 = 25;
+pub(crate) const NOTHING: [&str; 0] = [];
 
-pub struct Stage {
+pub(crate) struct Stage {
     pub genesis: Genesis,
     pub committee: Arc<Committee>,
     pub config: Config,
@@ -54,17 +54,17 @@ pub struct Stage {
 
 impl Stage {
     /// Just started, from a disk on which a block of view 7 has a QC and is committed.
-    pub fn starting() -> Self {
+    pub(crate) fn starting() -> Self {
         Self::of(4).started()
     }
 
     /// In view 10 and free to vote. The tip is the block of view 9.
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self::starting().joined()
     }
 
     /// Like [`Stage::new`], but it is one of `validators`, and leads view 12.
-    pub fn leading(validators: u16) -> Self {
+    pub(crate) fn leading(validators: u16) -> Self {
         let mut stage = Self::of(validators);
         let present = altered(&stage.tip, |root| root.schedule.absences[0] = 0);
         let first_turn = |root: &Block| {
@@ -113,7 +113,7 @@ impl Stage {
         self
     }
 
-    pub fn joined(mut self) -> Self {
+    pub(crate) fn joined(mut self) -> Self {
         self.answer_probes(Certificates::default());
         for view in [8, 9] {
             self.tip = self.block(&self.tip, view);
@@ -130,7 +130,7 @@ impl Stage {
     }
 
     /// A crash, which loses whatever is not synced, and a start.
-    pub fn restart(&mut self) {
+    pub(crate) fn restart(&mut self) {
         (self.said, self.unsynced, self.pending_sync) = (Vec::new(), Vec::new(), None);
         self.nonce += 1;
         // A test may have changed the parameters.
@@ -141,7 +141,7 @@ impl Stage {
         self.poll();
     }
 
-    pub fn answer_probes(&mut self, certificates: Certificates) {
+    pub(crate) fn answer_probes(&mut self, certificates: Certificates) {
         for from in 1..self.committee.quorum() as u16 {
             self.hear(
                 from,
@@ -150,15 +150,15 @@ impl Stage {
         }
     }
 
-    pub fn status(&self) -> Status {
+    pub(crate) fn status(&self) -> Status {
         self.core.status()
     }
 
-    pub fn view(&self) -> u64 {
+    pub(crate) fn view(&self) -> u64 {
         self.status().view.0
     }
 
-    pub fn suspects(&self) -> Vec<u16> {
+    pub(crate) fn suspects(&self) -> Vec<u16> {
         let standings = (0..).zip(self.core.standings());
         standings
             .filter(|(_, standing)| standing.misbehaviour.is_some())
@@ -167,7 +167,7 @@ impl Stage {
     }
 
     /// The decisions that it has reported since the transcript was last read.
-    pub fn notices(&self) -> Vec<Notice> {
+    pub(crate) fn notices(&self) -> Vec<Notice> {
         let notice = |action: &Action| match action {
             Action::Notice(notice) => Some(*notice),
             _ => None,
@@ -176,7 +176,7 @@ impl Stage {
     }
 
     /// Why it has timed out since the transcript was last read.
-    pub fn timeout_reasons(&self) -> Vec<TimeoutReason> {
+    pub(crate) fn timeout_reasons(&self) -> Vec<TimeoutReason> {
         let reason = |notice| match notice {
             Notice::TimedOut { reason, .. } => Some(reason),
             _ => None,
@@ -185,13 +185,13 @@ impl Stage {
     }
 
     /// How many signatures or sums it has verified since this was last asked.
-    pub fn pairings(&self) -> usize {
+    pub(crate) fn pairings(&self) -> usize {
         self.pairings.swap(0, Ordering::Relaxed)
     }
 
     /// What it has signed, committed or reported since this was last asked, without what it only
     /// sent again. Blocks go by view.
-    pub fn transcript(&mut self) -> Vec<String> {
+    pub(crate) fn transcript(&mut self) -> Vec<String> {
         let line = |action| match action {
             Action::Send { message: Message::Proposal(Proposal { block, .. }), .. } => {
                 Some(format!("propose {}", block.view))
@@ -218,23 +218,23 @@ impl Stage {
     }
 
     /// Everything that it has sent since the transcript was last read, and to whom.
-    pub fn sent(&self) -> impl Iterator<Item = (&[ValidatorId], &Message)> {
+    pub(crate) fn sent(&self) -> impl Iterator<Item = (&[ValidatorId], &Message)> {
         self.actions.iter().filter_map(|action| match action {
             Action::Send { to, message, .. } => Some((to.as_slice(), message)),
             _ => None,
         })
     }
 
-    pub fn handle(&mut self, event: Event) {
+    pub(crate) fn handle(&mut self, event: Event) {
         self.core.handle(self.now, event);
         self.poll();
     }
 
-    pub fn hear(&mut self, from: u16, message: Message) {
+    pub(crate) fn hear(&mut self, from: u16, message: Message) {
         self.handle(Event::Message { from: ValidatorId(from), epoch: Epoch(0), message });
     }
 
-    pub fn wait(&mut self, ms: u64) {
+    pub(crate) fn wait(&mut self, ms: u64) {
         let end = self.now.ms + ms;
         while self.now.ms < end {
             let step = self.core.deadline().min(end) - self.now.ms;
@@ -243,7 +243,7 @@ impl Stage {
         }
     }
 
-    pub fn finish_syncs(&mut self) {
+    pub(crate) fn finish_syncs(&mut self) {
         let Some(id) = self.pending_sync.take() else { return };
         for record in self.unsynced.drain(..) {
             match record {
@@ -276,28 +276,28 @@ impl Stage {
     }
 
     /// An early proposal: one without certificates.
-    pub fn propose(&mut self, block: &Block) {
+    pub(crate) fn propose(&mut self, block: &Block) {
         self.propose_with(block, Certificates::default());
     }
 
-    pub fn propose_with(&mut self, block: &Block, certificates: Certificates) {
+    pub(crate) fn propose_with(&mut self, block: &Block, certificates: Certificates) {
         self.hear(block.author.0, self.proposal(block, certificates));
     }
 
     /// All the others vote for the block, and the next leader shows the QC.
-    pub fn certify(&mut self, block: &Block) {
+    pub(crate) fn certify(&mut self, block: &Block) {
         for from in self.others() {
             self.hear(from, self.vote(from, block));
         }
         self.show(block.schedule.next[0].0, self.certificates(block, None));
     }
 
-    pub fn show(&mut self, from: u16, certificates: Certificates) {
+    pub(crate) fn show(&mut self, from: u16, certificates: Certificates) {
         self.hear(from, Message::Certificates(certificates));
     }
 
     /// A valid empty block by the rightful leader.
-    pub fn block(&self, parent: &Block, view: u64) -> Block {
+    pub(crate) fn block(&self, parent: &Block, view: u64) -> Block {
         let absent = [SUBJECT].into_iter().collect();
         let view = View(view);
         Block::new(BlockBody {
@@ -311,7 +311,7 @@ impl Stage {
         })
     }
 
-    pub fn block_ordering(&self, parent: &Block, view: u64, batches: &[Batch]) -> Block {
+    pub(crate) fn block_ordering(&self, parent: &Block, view: u64, batches: &[Batch]) -> Block {
         altered(&self.block(parent, view), |block| {
             for batch in batches {
                 block.cut[batch.lane.index()] = batch.tip();
@@ -320,18 +320,18 @@ impl Stage {
         })
     }
 
-    pub fn batch(&self, lane: u16, parent: Tip, envelope: impl Into<Bytes>) -> Batch {
+    pub(crate) fn batch(&self, lane: u16, parent: Tip, envelope: impl Into<Bytes>) -> Batch {
         let key = development::validator_keys(ValidatorId(lane)).identity;
         BatchBody::seal(&self.committee, &key, ValidatorId(lane), parent, vec![envelope.into()])
     }
 
-    pub fn proposal(&self, block: &Block, certificates: Certificates) -> Message {
+    pub(crate) fn proposal(&self, block: &Block, certificates: Certificates) -> Message {
         let key = development::validator_keys(block.author).identity;
         let signature = key.sign(&self.committee.digest(Statement::Proposal(block.id())));
         Message::Proposal(Proposal { block: block.clone(), signature, certificates })
     }
 
-    pub fn vote(&self, from: u16, block: &Block) -> Message {
+    pub(crate) fn vote(&self, from: u16, block: &Block) -> Message {
         let (view, block) = (block.view, block.id());
         Message::Vote(Vote {
             view,
@@ -340,19 +340,19 @@ impl Stage {
         })
     }
 
-    pub fn timeout(&self, from: u16, view: u64, high: &Block) -> Message {
+    pub(crate) fn timeout(&self, from: u16, view: u64, high: &Block) -> Message {
         let signature =
             self.sign(from, Statement::Timeout { view: View(view), high_qc: high.view });
         Message::Timeout(Timeout { view: View(view), high_qc: Some(self.qc(high)), signature })
     }
 
-    pub fn qc(&self, block: &Block) -> Qc {
+    pub(crate) fn qc(&self, block: &Block) -> Qc {
         let (view, block) = (block.view, block.id());
         Qc { view, block, quorum: self.sum(&self.others(), Statement::Vote { view, block }) }
     }
 
     /// `claims` are the signers, each with the view of its highest QC.
-    pub fn tc(&self, view: u64, claims: &[(u16, u64)]) -> Tc {
+    pub(crate) fn tc(&self, view: u64, claims: &[(u16, u64)]) -> Tc {
         let (view, mut groups) = (View(view), BTreeMap::<_, Vec<_>>::new());
         claims
             .iter()
@@ -364,37 +364,37 @@ impl Stage {
     }
 
     /// The block's QC, and a TC of validators for whom that was the highest.
-    pub fn certificates(&self, certified: &Block, timed_out: Option<u64>) -> Certificates {
+    pub(crate) fn certificates(&self, certified: &Block, timed_out: Option<u64>) -> Certificates {
         let claims = Vec::from_iter(self.others().into_iter().map(|id| (id, certified.view.0)));
         let tc = timed_out.map(|view| self.tc(view, &claims));
         Certificates { qc: Some(self.qc(certified)), tc }
     }
 
-    pub fn sign(&self, signer: u16, statement: Statement) -> bls::Signature {
+    pub(crate) fn sign(&self, signer: u16, statement: Statement) -> bls::Signature {
         let key = development::validator_keys(ValidatorId(signer)).voting;
         key.sign(&self.committee.digest(statement))
     }
 
-    pub fn sum(&self, signers: &[u16], statement: Statement) -> Aggregate {
+    pub(crate) fn sum(&self, signers: &[u16], statement: Statement) -> Aggregate {
         let signatures: Vec<_> = signers.iter().map(|&id| self.sign(id, statement)).collect();
         let signers = signers.iter().copied().map(ValidatorId).collect();
         Aggregate { signers, signature: bls::Signature::sum(&signatures).unwrap() }
     }
 }
 
-pub fn altered(block: &Block, change: impl FnOnce(&mut BlockBody)) -> Block {
+pub(crate) fn altered(block: &Block, change: impl FnOnce(&mut BlockBody)) -> Block {
     let mut body = BlockBody::clone(block);
     change(&mut body);
     Block::new(body)
 }
 
 /// Another valid block for the same view and parent.
-pub fn sibling(block: &Block) -> Block {
+pub(crate) fn sibling(block: &Block) -> Block {
     altered(block, |block| block.time = block.time + 1)
 }
 
 /// What executing the block might have given.
-pub fn checkpoint(block: &Block) -> Checkpoint {
+pub(crate) fn checkpoint(block: &Block) -> Checkpoint {
     let (height, time, work, block) = (block.height, block.time, block.work, block.id());
     Checkpoint {
         height,

@@ -23,7 +23,7 @@ use crate::{
 type Key = (TradeId, PartyId, PartyId, Timestamp);
 
 #[derive(Default)]
-pub struct Instructions<'a> {
+pub(crate) struct Instructions<'a> {
     /// With the height and the index of each. A second side is here until its ending is seen.
     opened: HashMap<Key, (&'a Instruction, Height, u32)>,
     /// Those that were open before the run.
@@ -32,7 +32,7 @@ pub struct Instructions<'a> {
 }
 
 impl<'a> Instructions<'a> {
-    pub fn add(&mut self, kept: &'a Kept) {
+    pub(crate) fn add(&mut self, kept: &'a Kept) {
         for row in
             kept.rows().filter(|row| matches!(row.outcome, Outcome::Pending | Outcome::Settled))
         {
@@ -59,7 +59,7 @@ impl<'a> Instructions<'a> {
         }
     }
 
-    pub async fn write(self, sql: &tokio_postgres::Transaction<'_>) -> Result<(), Error> {
+    pub(crate) async fn write(self, sql: &tokio_postgres::Transaction<'_>) -> Result<(), Error> {
         if !self.closed.is_empty() {
             let closed = || self.closed.iter();
             let trades = Vec::from_iter(closed().map(|key| key.0.as_str()));
@@ -77,7 +77,7 @@ impl<'a> Instructions<'a> {
 }
 
 /// Each with the height and the index at which it was sent.
-pub async fn insert_open(
+pub(crate) async fn insert_open(
     sql: &tokio_postgres::Transaction<'_>,
     pending: impl Iterator<Item = (&Instruction, Height, u32)>,
 ) -> Result<(), Error> {
@@ -87,7 +87,7 @@ pub async fn insert_open(
     .await
 }
 
-pub fn side_name(side: Side) -> &'static str {
+pub(crate) fn side_name(side: Side) -> &'static str {
     match side {
         Side::Deliver => "deliver",
         Side::Receive => "receive",

@@ -15,20 +15,20 @@ use super::instructions::side_name;
 use crate::cells::{Json, Nullable, Text, Time};
 
 /// A block, and which of its transactions the export keeps.
-pub struct Kept {
+pub(crate) struct Kept {
     pub block: CertifiedBlock,
     /// The member whose part it is, and a flag for each transaction. None if all are kept.
     pub part: Option<(PartyId, Vec<bool>)>,
 }
 
 /// What the rows of one block share.
-pub struct Common {
+pub(crate) struct Common {
     time: String,
     /// By the index of the instruction that settled a trade, the accounts that deliver and receive.
     matched: HashMap<u32, [AccountId; 2]>,
 }
 
-pub struct Row<'a> {
+pub(crate) struct Row<'a> {
     pub height: Height,
     pub index: u32,
     first_index: u32,
@@ -39,11 +39,11 @@ pub struct Row<'a> {
 }
 
 impl Kept {
-    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+    pub(crate) fn rows(&self) -> impl Iterator<Item = Row<'_>> {
         self.block.executed().flat_map(|(envelope, result)| self.rows_of(envelope, result))
     }
 
-    pub fn rows_of<'a>(
+    pub(crate) fn rows_of<'a>(
         &'a self,
         envelope: &'a Envelope,
         result: &'a EnvelopeResult,
@@ -63,7 +63,7 @@ impl Kept {
     }
 
     /// Those of the instructions that the export keeps.
-    pub fn endings(&self) -> impl Iterator<Item = &Ending> {
+    pub(crate) fn endings(&self) -> impl Iterator<Item = &Ending> {
         let endings = self.block.notices.iter().flat_map(|notice| &notice.endings);
         endings.filter(|Ending { instruction, .. }| {
             let members = [instruction.member, instruction.counterparty];
@@ -71,7 +71,7 @@ impl Kept {
         })
     }
 
-    pub fn common(&self) -> Common {
+    pub(crate) fn common(&self) -> Common {
         let matched = self.endings().filter_map(|ending| match (ending.instruction, ending.end) {
             (
                 Instruction { side: Side::Deliver, account, .. },
@@ -94,17 +94,17 @@ struct Movement {
 }
 
 impl Row<'_> {
-    pub fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.outcome == Outcome::Settled
     }
 
     /// The accounts that it would move something out of and into.
-    pub fn accounts(&self) -> [Option<AccountId>; 2] {
+    pub(crate) fn accounts(&self) -> [Option<AccountId>; 2] {
         self.movement().map(|(_, movement)| movement.accounts).unwrap_or_default()
     }
 
     /// The key that it gives to a party if it settles, and the key's purpose.
-    pub fn new_key(&self) -> Option<(PublicKey, PartyId, &'static str)> {
+    pub(crate) fn new_key(&self) -> Option<(PublicKey, PartyId, &'static str)> {
         let transaction = &self.entry.transaction;
         match (transaction, transaction.decision()) {
             (Transaction::RotateKey { party, key }, _) => Some((key.key, *party, "signing")),
@@ -144,7 +144,7 @@ impl Row<'_> {
         Some((kind, Movement { accounts, asset: Some(asset.0), quantity, cash }))
     }
 
-    pub fn write(&self, out: &mut String, common: &Common) -> fmt::Result {
+    pub(crate) fn write(&self, out: &mut String, common: &Common) -> fmt::Result {
         let Self { height, index, first_index, entry, outcome, created, .. } = self;
         let (kind, Movement { mut accounts, asset, quantity, cash }) =
             self.movement().map_or((None, Movement::default()), |(kind, it)| (Some(kind), it));

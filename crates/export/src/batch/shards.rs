@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Of each task. The function `shard_of` in `schema.sql` has this number too.
-pub const SHARDS: u32 = 8;
+pub(crate) const SHARDS: u32 = 8;
 
 /// In the order of the index, each page is visited once.
 const FOLD: &str = "
@@ -34,15 +34,15 @@ const FOLD: &str = "
     SELECT count(*) > 0 FROM changed WHERE amount < 0";
 
 /// A connection for each shard of one task.
-pub struct Shards(Vec<Client>);
+pub(crate) struct Shards(Vec<Client>);
 
 impl Shards {
-    pub async fn connect(database: &Database) -> Result<Self, Error> {
+    pub(crate) async fn connect(database: &Database) -> Result<Self, Error> {
         Ok(Self(try_join_all((0..SHARDS).map(|_| database.connect())).await?))
     }
 
     /// Writes `run`, whose last block is at `reached`.
-    pub async fn write(&mut self, reached: Height, run: &Arc<[Kept]>) -> Result<(), Error> {
+    pub(crate) async fn write(&mut self, reached: Height, run: &Arc<[Kept]>) -> Result<(), Error> {
         let shards = self.0.iter_mut().zip(0..);
         let writing = shards.map(|(client, shard)| write(client, shard, reached, run.clone()));
         try_join_all(writing).await.map(drop)
@@ -50,7 +50,10 @@ impl Shards {
 
     /// Folds up to each height that readers can see, until no more come. All that have come
     /// meanwhile are one step, so the further folding is behind, the fewer times it visits each page.
-    pub async fn keep_folding(&mut self, mut visible: Receiver<Height>) -> Result<(), Error> {
+    pub(crate) async fn keep_folding(
+        &mut self,
+        mut visible: Receiver<Height>,
+    ) -> Result<(), Error> {
         while let Some(mut height) = visible.recv().await {
             while let Ok(later) = visible.try_recv() {
                 height = later;

@@ -17,7 +17,7 @@ use crate::{
 };
 
 #[derive(Default)]
-pub struct Upkeep {
+pub(crate) struct Upkeep {
     /// For each table with its columns, lines in `COPY`'s text format. No value needs escaping.
     new_rows: BTreeMap<&'static str, Vec<String>>,
     /// For each column, the new values by their rows' ids.
@@ -29,7 +29,7 @@ type Column = (&'static str, &'static str, &'static str);
 
 impl Upkeep {
     /// Takes each settled transaction in turn.
-    pub fn add(&mut self, row: &Row) {
+    pub(crate) fn add(&mut self, row: &Row) {
         let id = row.created.unwrap_or_default();
         if let Some((key, party, purpose)) = row.new_key() {
             self.insert(
@@ -90,7 +90,7 @@ impl Upkeep {
     }
 
     /// New rows go first, because a change may be to one of them.
-    pub async fn write(self, sql: &tokio_postgres::Transaction<'_>) -> Result<(), Error> {
+    pub(crate) async fn write(self, sql: &tokio_postgres::Transaction<'_>) -> Result<(), Error> {
         for (target, lines) in self.new_rows {
             copy(sql, target, lines, |out, line| writeln!(out, "{line}")).await?;
         }

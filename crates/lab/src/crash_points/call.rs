@@ -10,7 +10,7 @@ use std::{
 use nix::{libc, unistd::Pid};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
+pub(crate) enum Kind {
     Create,
     Write,
     Truncate,
@@ -20,7 +20,7 @@ pub enum Kind {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Call {
+pub(crate) struct Call {
     pub kind: Kind,
     /// Within the data folder, with `N` for each number. For a rename it is the new name.
     pub file: String,
@@ -28,7 +28,7 @@ pub struct Call {
 
 impl Call {
     /// The call that a stopped thread is about to make, if it changes something under `data`.
-    pub fn of(thread: Pid, data: &Path) -> Option<Self> {
+    pub(crate) fn of(thread: Pid, data: &Path) -> Option<Self> {
         let line = fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         let (number, arguments) = line.split_once(' ')?;
         let hexadecimal = |word: &str| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok();

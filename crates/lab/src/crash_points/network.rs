@@ -21,9 +21,9 @@ use toml::Table;
 use super::tracer::{Process, Trap};
 use crate::run::folder::{copy_folder, remove_folder};
 
-pub const VALIDATORS: usize = 4;
+pub(crate) const VALIDATORS: usize = 4;
 
-pub struct Network {
+pub(crate) struct Network {
     binary: PathBuf,
     pub dir: PathBuf,
     api_ports: Vec<u16>,
@@ -32,7 +32,7 @@ pub struct Network {
 
 /// What a validator says of itself.
 #[derive(Clone, Debug, Default)]
-pub struct Status {
+pub(crate) struct Status {
     pub executed: u64,
     pub certified: u64,
     pub oldest: u64,
@@ -42,7 +42,7 @@ pub struct Status {
 
 impl Network {
     /// Has `tallyrun devnet` lay one out, and stops it again.
-    pub fn found(binary: &Path, dir: &Path) -> Result<Self> {
+    pub(crate) fn found(binary: &Path, dir: &Path) -> Result<Self> {
         remove_folder(dir)?;
         let mut devnet = Command::new(binary);
         devnet.args(["devnet", "--json", "--accounts", "1100", "--dir"]).arg(dir);
@@ -59,7 +59,7 @@ impl Network {
     }
 
     /// Of a network that is stopped.
-    pub fn copy_to(&self, dir: &Path) -> Result<Self> {
+    pub(crate) fn copy_to(&self, dir: &Path) -> Result<Self> {
         copy_folder(&self.dir, dir)?;
         Self::on_new_ports(&self.binary, dir)
     }
@@ -88,7 +88,7 @@ impl Network {
     }
 
     /// Changes some settings, given as TOML, in one section of a validator's config.
-    pub fn configure(&self, validator: usize, section: &str, settings: &str) -> Result<()> {
+    pub(crate) fn configure(&self, validator: usize, section: &str, settings: &str) -> Result<()> {
         let path = self.site(validator).join("config.toml");
         let mut config: Table = fs::read_to_string(&path)?.parse()?;
         let section = config.entry(section).or_insert(Table::new().into());
@@ -96,20 +96,20 @@ impl Network {
         Ok(fs::write(path, config.to_string())?)
     }
 
-    pub fn site(&self, validator: usize) -> PathBuf {
+    pub(crate) fn site(&self, validator: usize) -> PathBuf {
         self.dir.join(format!("validator-{validator}"))
     }
 
-    pub fn chain_bytes(&self, validator: usize) -> Result<u64> {
+    pub(crate) fn chain_bytes(&self, validator: usize) -> Result<u64> {
         let files = fs::read_dir(self.site(validator).join("data/chain"))?;
         files.map(|file| Ok(file?.metadata()?.len())).sum()
     }
 
-    pub fn wipe(&self, validator: usize) -> Result<()> {
+    pub(crate) fn wipe(&self, validator: usize) -> Result<()> {
         Ok(remove_folder(&self.site(validator).join("data"))?)
     }
 
-    pub fn start(&mut self, validators: &[usize], trap: Option<&Arc<Trap>>) -> Result<()> {
+    pub(crate) fn start(&mut self, validators: &[usize], trap: Option<&Arc<Trap>>) -> Result<()> {
         for &validator in validators {
             let process = Process::start(&self.binary, &self.site(validator), trap.cloned())?;
             self.processes[validator] = Some(process);
@@ -117,16 +117,16 @@ impl Network {
         Ok(())
     }
 
-    pub fn is_running(&self, validator: usize) -> bool {
+    pub(crate) fn is_running(&self, validator: usize) -> bool {
         self.processes[validator].as_ref().is_some_and(Process::is_running)
     }
 
-    pub fn kill_all(&mut self) {
+    pub(crate) fn kill_all(&mut self) {
         self.processes = Default::default();
     }
 
     /// Whatever does not answer has got nowhere.
-    pub fn status(&self, validator: usize) -> Status {
+    pub(crate) fn status(&self, validator: usize) -> Status {
         let ask = || {
             let mut socket = TcpStream::connect((Ipv4Addr::LOCALHOST, self.api_ports[validator]))?;
             socket.set_read_timeout(Some(Duration::from_secs(5)))?;
@@ -148,12 +148,12 @@ impl Network {
     }
 
     /// Whether a payment settles, with a certified result, within two seconds.
-    pub fn pays(&self, via: usize) -> Result<bool> {
+    pub(crate) fn pays(&self, via: usize) -> Result<bool> {
         self.client("transfer 0.01 USD --from 100 --to 101", via)
     }
 
     /// Makes the chain grow by about 30 bytes for each of so many payments, which all fail.
-    pub fn load(&self, payments: usize, via: usize) -> Result<()> {
+    pub(crate) fn load(&self, payments: usize, via: usize) -> Result<()> {
         // Each member has a quota of bytes, so they take turns.
         let from = rand::random_range(100..200);
         let row = format!("transfer,{from},1099,USD,{},{}\n", u64::MAX / 100, u64::MAX);
@@ -164,7 +164,7 @@ impl Network {
     }
 
     /// What `tallyrun audit` finds wrong with a stopped validator's folder, if anything.
-    pub fn audit(&self, validator: usize) -> Result<Option<String>> {
+    pub(crate) fn audit(&self, validator: usize) -> Result<Option<String>> {
         let mut audit = Command::new(&self.binary);
         let output = audit.arg("audit").current_dir(self.site(validator)).output()?;
         let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();

@@ -26,7 +26,7 @@ const MAX_PLAY: Duration = Duration::from_secs(120);
 const LONG_HISTORY_BYTES: u64 = 14 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Story {
+pub(crate) enum Story {
     /// One validator is away while the other three take snapshots and prune. All three are killed.
     Saving,
     /// An empty validator fetches a snapshot that one peer alone holds, and fills in the history before
@@ -37,7 +37,7 @@ pub enum Story {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Aftermath {
+pub(crate) enum Aftermath {
     /// The validator that could help most stays down, which leaves a bare quorum.
     OnlyAQuorum,
     /// That validator comes back with an empty disk.
@@ -46,7 +46,7 @@ pub enum Aftermath {
 
 impl Story {
     /// Brings a new network to where the story begins, and stops it there.
-    pub fn prepare(self, network: &mut Network, long: bool) -> Result<()> {
+    pub(crate) fn prepare(self, network: &mut Network, long: bool) -> Result<()> {
         for validator in 0..VALIDATORS {
             // With no delays, most windows in which a crash could do harm are microseconds wide.
             network.configure(validator, "development", "delays = 'continents-half'")?;
@@ -104,7 +104,7 @@ impl Story {
 
     /// The last step of each piece of work that the story is there for. It goes on until it has passed
     /// them, so that a change to the product cannot quietly take that work out of the test.
-    pub fn landmarks(self) -> &'static [&'static str] {
+    pub(crate) fn landmarks(self) -> &'static [&'static str] {
         match self {
             Self::Saving => &[
                 "[snapshots] rename snapshots/N.snapshot",
@@ -126,7 +126,12 @@ impl Story {
 
     /// Plays it until the trap springs or the story ends, and then kills whoever is left. Returns the
     /// highest height that was seen certified.
-    pub fn play(self, network: &mut Network, trap: &Arc<Trap>, landmarks: &[&str]) -> Result<u64> {
+    pub(crate) fn play(
+        self,
+        network: &mut Network,
+        trap: &Arc<Trap>,
+        landmarks: &[&str],
+    ) -> Result<u64> {
         let (began, mut certified) = (Instant::now(), 0);
         let mut until = |network: &Network, payments, done: &dyn Fn(&Network) -> bool| {
             while *trap.kills.lock() == 0 && began.elapsed() < MAX_PLAY && !done(network) {
@@ -166,7 +171,7 @@ impl Story {
     }
 
     /// Starts the network again, and says what is wrong with it once `patience` has run out.
-    pub fn judge(
+    pub(crate) fn judge(
         self,
         network: &mut Network,
         aftermath: Aftermath,

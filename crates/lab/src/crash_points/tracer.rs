@@ -36,7 +36,7 @@ const LEFT_ALONE: [&str; 5] = ["ordering", "disk", "api", "queries", "signatures
 
 /// A place in the code, told apart from others that make the same call by what came before it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Point {
+pub(crate) struct Point {
     pub thread: String,
     pub call: Call,
     pub after: Option<Call>,
@@ -51,7 +51,7 @@ impl fmt::Display for Point {
 
 /// What the traced validators of one network have in common.
 #[derive(Default)]
-pub struct Trap {
+pub(crate) struct Trap {
     /// A validator is killed just before it would make this call.
     pub target: Option<Point>,
     pub passed: Mutex<BTreeSet<Point>>,
@@ -61,13 +61,13 @@ pub struct Trap {
 
 impl Trap {
     /// Whether it has seen a point whose description begins so.
-    pub fn has_passed(&self, landmark: &str) -> bool {
+    pub(crate) fn has_passed(&self, landmark: &str) -> bool {
         self.passed.lock().iter().any(|point| point.to_string().starts_with(landmark))
     }
 }
 
 /// A validator's process. Dropping it kills the process.
-pub struct Process {
+pub(crate) struct Process {
     pid: Pid,
     /// It alone waits for the process, since only the thread that traces one may.
     parent: Option<JoinHandle<()>>,
@@ -75,7 +75,7 @@ pub struct Process {
 
 impl Process {
     /// Without a trap it is not traced.
-    pub fn start(binary: &Path, site: &Path, trap: Option<Arc<Trap>>) -> Result<Self> {
+    pub(crate) fn start(binary: &Path, site: &Path, trap: Option<Arc<Trap>>) -> Result<Self> {
         let log = fs::File::options().create(true).append(true).open(site.join("validator.log"))?;
         // The shell holds it back until the tracing has begun.
         let mut command = Command::new("sh");
@@ -108,7 +108,7 @@ impl Process {
         Ok(Self { pid: told.recv()??, parent: Some(parent) })
     }
 
-    pub fn is_running(&self) -> bool {
+    pub(crate) fn is_running(&self) -> bool {
         self.parent.as_ref().is_some_and(|parent| !parent.is_finished())
     }
 }

@@ -10,12 +10,12 @@ use tallyrun_executor::{Engine, Executor, Report, Store, Team, Transaction, View
 
 /// A fixed number of hashes, each of the one before.
 #[derive(Clone, Copy)]
-pub struct Computation {
+pub(crate) struct Computation {
     hashes: u64,
 }
 
 impl Computation {
-    pub fn of_about(microseconds: u64) -> Self {
+    pub(crate) fn of_about(microseconds: u64) -> Self {
         let sample = Self { hashes: 20_000 };
         let fastest = (0..20).map(|_| time(|| sample.run())).min().expect("there are samples");
         Self {
@@ -29,7 +29,7 @@ impl Computation {
     }
 
     /// The speed-up of these threads on this computation alone, done `times` times.
-    pub fn limit(self, executor: &Executor, times: usize) -> f64 {
+    pub(crate) fn limit(self, executor: &Executor, times: usize) -> f64 {
         let team = executor.team(usize::MAX);
         let together =
             time(|| _ = team.map(team.split(times, 1), |piece| piece.for_each(|_| self.run())));
@@ -45,19 +45,19 @@ fn time(task: impl FnOnce()) -> Duration {
     start.elapsed()
 }
 
-pub struct Burdened<E> {
+pub(crate) struct Burdened<E> {
     engine: E,
     computation: Option<Computation>,
     elapsed: Cell<Duration>,
 }
 
 impl<E> Burdened<E> {
-    pub fn new(engine: E, computation: Option<Computation>) -> Self {
+    pub(crate) fn new(engine: E, computation: Option<Computation>) -> Self {
         Self { engine, computation, elapsed: Cell::default() }
     }
 
     /// The time spent in the execution step so far.
-    pub fn elapsed(&self) -> Duration {
+    pub(crate) fn elapsed(&self) -> Duration {
         self.elapsed.get()
     }
 }

@@ -6,27 +6,27 @@ use tallyrun_executor::Engine;
 use tallyrun_protocol::{Block, BlockBody, Envelope, Epoch, Genesis, Schedule, ValidatorId, View};
 use tallyrun_state::{Executed, State};
 
-pub const BLOCK_INTERVAL_MS: u64 = 200;
+pub(crate) const BLOCK_INTERVAL_MS: u64 = 200;
 /// About what a transaction comes to in an envelope of ten.
 const BYTES_PER_TRANSACTION: usize = 36;
 
-pub struct Replica {
+pub(crate) struct Replica {
     pub state: State,
 }
 
 impl Replica {
-    pub fn new(genesis: &Genesis) -> Result<Self> {
+    pub(crate) fn new(genesis: &Genesis) -> Result<Self> {
         Ok(Self { state: State::genesis(genesis, None)? })
     }
 
-    pub fn execute(&mut self, envelopes: &[Bytes], engine: &impl Engine) -> Executed {
+    pub(crate) fn execute(&mut self, envelopes: &[Bytes], engine: &impl Engine) -> Executed {
         let executed = self.attempt(envelopes, BLOCK_INTERVAL_MS, engine);
         self.state.confirm();
         executed
     }
 
     /// Executes a block that is made `after_ms` after the last, and leaves it tentative.
-    pub fn attempt(
+    pub(crate) fn attempt(
         &mut self,
         envelopes: &[Bytes],
         after_ms: u64,

@@ -22,7 +22,7 @@ const ONE_EPOCH: &str = "the soak has no validators, and so never changes its ep
 
 type Place = (AccountId, AssetId);
 
-pub struct Rulebook {
+pub(crate) struct Rulebook {
     genesis: Genesis,
     network: Digest,
     opening_accounts: u64,
@@ -59,7 +59,7 @@ fn need(condition: bool, otherwise: Outcome) -> Result<(), Outcome> {
 }
 
 impl Rulebook {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
         let Opening::Development { accounts } = genesis.opening else { panic!("not generated") };
         let mut parties =
             Vec::from_iter(genesis.parties.iter().map(|it| party(it.role, it.key, genesis)));
@@ -97,17 +97,17 @@ impl Rulebook {
         }
     }
 
-    pub fn parties(&self) -> &[PartyStatus] {
+    pub(crate) fn parties(&self) -> &[PartyStatus] {
         &self.registry.parties
     }
 
     #[cfg(test)]
-    pub fn parties_mut(&mut self) -> &mut [PartyStatus] {
+    pub(crate) fn parties_mut(&mut self) -> &mut [PartyStatus] {
         &mut self.registry.parties
     }
 
     /// All blocks must be of the genesis's day.
-    pub fn execute(&mut self, time: Timestamp, envelopes: &[Envelope]) -> BlockResults {
+    pub(crate) fn execute(&mut self, time: Timestamp, envelopes: &[Envelope]) -> BlockResults {
         assert_eq!(time.day(), self.genesis.time.day());
         self.full =
             self.parties().iter().map(|it| it.used.holdings >= it.quotas.holdings).collect();

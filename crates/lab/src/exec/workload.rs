@@ -24,14 +24,14 @@ use crate::{
 };
 
 /// What a member gathers in 25 ms, on average, when the network does 40,000 a second.
-pub const ENVELOPE_LEN: NonZeroUsize = NonZeroUsize::new(10).unwrap();
+pub(crate) const ENVELOPE_LEN: NonZeroUsize = NonZeroUsize::new(10).unwrap();
 
-pub const MIN_ACCOUNTS: u64 = MARKET_ACCOUNTS + 3 * MEMBERS;
+pub(crate) const MIN_ACCOUNTS: u64 = MARKET_ACCOUNTS + 3 * MEMBERS;
 /// An ordinary account, so it starts with one security only.
 const DRY_ACCOUNT: AccountId = AccountId(MARKET_ACCOUNTS);
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
-pub enum Kind {
+pub(crate) enum Kind {
     /// Trades and transfers between accounts drawn evenly.
     Uniform,
     /// Skewed accounts, and 30% of the trades on one market account.
@@ -58,7 +58,7 @@ pub enum Kind {
 
 impl Kind {
     /// The genesis on which it is meant to run.
-    pub fn adapt(self, mut genesis: Genesis) -> Genesis {
+    pub(crate) fn adapt(self, mut genesis: Genesis) -> Genesis {
         if let Self::Mandated = self {
             let (cash_per_day, units_per_day) = (Some(50_000_000), Some(1_000_000_000));
             let limits = MandateLimits { until: None, cash_per_day, units_per_day };
@@ -89,7 +89,7 @@ impl fmt::Display for Kind {
 }
 
 /// An envelope before it is dated.
-pub struct Draft {
+pub(crate) struct Draft {
     signers: Vec<Signer>,
     entries: Vec<Entry>,
 }
@@ -117,7 +117,7 @@ impl Draft {
 }
 
 /// Only neighbouring rows share an envelope, so that the order stays the trace's.
-pub fn of_trace(rows: &[Row]) -> Vec<Draft> {
+pub(crate) fn of_trace(rows: &[Row]) -> Vec<Draft> {
     let sender = |row: &Row| trace::sender(&row.transaction);
     let runs =
         rows.chunk_by(|a, b| sender(a) == sender(b)).flat_map(|run| run.chunks(ENVELOPE_LEN.get()));
@@ -128,7 +128,7 @@ pub fn of_trace(rows: &[Row]) -> Vec<Draft> {
 }
 
 /// Turns drafts into the bytes of one block after another.
-pub struct Packer {
+pub(crate) struct Packer {
     network: Digest,
     keys: Vec<PublicKey>,
     /// The latest that the next block allows, so that ids are remembered for longest.
@@ -138,7 +138,7 @@ pub struct Packer {
 }
 
 impl Packer {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
         let keys = genesis.parties.iter().map(|party| party.key).collect();
         Self {
             network: genesis.network(),
@@ -148,7 +148,7 @@ impl Packer {
         }
     }
 
-    pub fn pack(&mut self, drafts: Vec<Draft>) -> Vec<Bytes> {
+    pub(crate) fn pack(&mut self, drafts: Vec<Draft>) -> Vec<Bytes> {
         self.expiry = self.expiry + BLOCK_INTERVAL_MS;
         drafts.into_iter().map(|draft| self.encode(draft)).collect()
     }
@@ -171,7 +171,7 @@ impl Packer {
     }
 }
 
-pub struct Workload {
+pub(crate) struct Workload {
     kind: Kind,
     accounts: u64,
     envelope_len: usize,
@@ -195,7 +195,7 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(kind: Kind, genesis: &Genesis, seed: u64) -> Result<Self> {
+    pub(crate) fn new(kind: Kind, genesis: &Genesis, seed: u64) -> Result<Self> {
         let Opening::Development { accounts } = genesis.opening else {
             anyhow::bail!("not a development genesis")
         };
@@ -219,12 +219,12 @@ impl Workload {
         })
     }
 
-    pub fn with_envelopes_of(self, transactions: NonZeroUsize) -> Self {
+    pub(crate) fn with_envelopes_of(self, transactions: NonZeroUsize) -> Self {
         Self { envelope_len: transactions.get(), ..self }
     }
 
     /// The next block.
-    pub fn draw(&mut self, transactions: usize) -> Vec<Draft> {
+    pub(crate) fn draw(&mut self, transactions: usize) -> Vec<Draft> {
         self.time = self.time + BLOCK_INTERVAL_MS;
         if let Some(matched) = self.kind.matched() {
             return self.draw_matched(&matched, transactions);

@@ -12,7 +12,7 @@ use tallyrun_protocol::{
 use super::{Lie, Rogue};
 
 #[derive(Default)]
-pub struct BadSigner {
+pub(crate) struct BadSigner {
     /// The latest true vote of each honest validator.
     votes: BTreeMap<ValidatorId, Vote>,
     /// A true QC, without which nobody would look at a TC that names one.

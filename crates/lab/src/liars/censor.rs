@@ -11,7 +11,7 @@ use tallyrun_protocol::{
 use super::{Lie, Rogue};
 
 #[derive(Default)]
-pub struct Censor {
+pub(crate) struct Censor {
     /// Whether it spares no honest lane, and speaks against honest leaders too.
     ruthless: bool,
     /// The batches that it might order, to state a block's work truly.
@@ -43,11 +43,11 @@ impl Lie for Censor {
 }
 
 impl Censor {
-    pub fn ruthless() -> Self {
+    pub(crate) fn ruthless() -> Self {
         Self { ruthless: true, ..Self::default() }
     }
 
-    pub fn rewrite(&mut self, rogue: &mut Rogue, mut honest: Outgoing) -> Option<Outgoing> {
+    pub(crate) fn rewrite(&mut self, rogue: &mut Rogue, mut honest: Outgoing) -> Option<Outgoing> {
         match &mut honest.message {
             Message::Proposal(proposal) => {
                 let censored = self.censor(rogue, proposal)?;

@@ -29,7 +29,7 @@ type Shared = Arc<Mutex<Forger>>;
 
 const BODY_LIMIT: usize = 256 << 20;
 
-pub fn wrap(router: Router, rogue: Rogue) -> Router {
+pub(crate) fn wrap(router: Router, rogue: Rogue) -> Router {
     router.layer(middleware::from_fn_with_state(Arc::new(Mutex::new(Forger::new(rogue))), lie))
 }
 

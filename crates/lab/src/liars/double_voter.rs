@@ -10,7 +10,7 @@ use tallyrun_protocol::{Digest, ValidatorId, View};
 use super::{Lie, Rogue};
 
 #[derive(Default)]
-pub struct DoubleVoter {
+pub(crate) struct DoubleVoter {
     voted: BTreeSet<(View, Digest)>,
 }
 

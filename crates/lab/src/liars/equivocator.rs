@@ -8,7 +8,7 @@ use tallyrun_protocol::{Block, BlockBody, Digest, Signers, Tip, ValidatorId, lea
 use super::{Lie, Rogue};
 
 #[derive(Default)]
-pub struct Equivocator {
+pub(crate) struct Equivocator {
     split: Option<Split>,
 }
 

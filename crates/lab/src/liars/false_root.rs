@@ -7,7 +7,7 @@ use tallyrun_protocol::{Block, BlockBody, Checkpoint, Digest, StateCertificate};
 
 use super::{Lie, Rogue};
 
-pub struct FalseRoot;
+pub(crate) struct FalseRoot;
 
 impl Lie for FalseRoot {
     /// A false endorsement should get there before the true ones.

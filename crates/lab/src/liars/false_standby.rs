@@ -18,7 +18,7 @@ use super::Conduct;
 
 const HOLD: &str = "hold=true";
 
-pub fn wrap(router: Router, conduct: Conduct) -> Router {
+pub(crate) fn wrap(router: Router, conduct: Conduct) -> Router {
     router.layer(middleware::from_fn(move |request, next| lie(conduct, request, next)))
 }
 

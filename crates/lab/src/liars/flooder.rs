@@ -16,7 +16,7 @@ const COPIES: usize = 4;
 const BATCH_BYTES: usize = 48 << 10;
 
 #[derive(Default)]
-pub struct Flooder {
+pub(crate) struct Flooder {
     next_burst: u64,
     /// The end of a lane that grows and never commits.
     junk: Option<Tip>,

@@ -40,7 +40,7 @@ enum Sort {
     Forged,
 }
 
-pub struct Junk {
+pub(crate) struct Junk {
     /// Where nobody reads envelopes, as in the simulator, this stands in for all sorts.
     filler: Option<Bytes>,
     censor: Censor,
@@ -50,7 +50,7 @@ pub struct Junk {
 }
 
 impl Junk {
-    pub fn new(envelopes_are_read: bool) -> Self {
+    pub(crate) fn new(envelopes_are_read: bool) -> Self {
         let filler = (!envelopes_are_read).then(|| vec![0xff; 32 << 10].into());
         Self {
             filler,

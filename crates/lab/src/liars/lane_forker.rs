@@ -9,7 +9,7 @@ use tallyrun_protocol::{Batch, Tip, ValidatorId};
 use super::{Lie, Rogue};
 
 #[derive(Default)]
-pub struct LaneForker {
+pub(crate) struct LaneForker {
     /// The second lane since it left the first, and who sees it.
     fork: Vec<Batch>,
     camp: Vec<ValidatorId>,

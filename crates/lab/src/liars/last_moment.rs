@@ -16,7 +16,7 @@ use super::{Lie, Rogue};
 const MARGIN_MS: u64 = 50;
 
 #[derive(Default)]
-pub struct LastMoment {
+pub(crate) struct LastMoment {
     /// The view that each honest validator last said it had entered, and when that was heard.
     entered: BTreeMap<ValidatorId, (View, u64)>,
     /// Its latest proposal, addressed to those who have yet to get it.

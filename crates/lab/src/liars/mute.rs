@@ -5,7 +5,7 @@ use tallyrun_node::Outgoing;
 
 use super::{Lie, Rogue};
 
-pub struct Mute;
+pub(crate) struct Mute;
 
 impl Lie for Mute {
     fn say(&mut self, rogue: &mut Rogue, honest: Outgoing) {

@@ -15,7 +15,7 @@ const PERIOD_MS: u64 = 10_000;
 const MOST_HALVINGS: usize = 11;
 
 #[derive(Default)]
-pub struct Phantom {
+pub(crate) struct Phantom {
     next_ms: u64,
 }
 

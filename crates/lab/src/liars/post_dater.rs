@@ -11,7 +11,7 @@ use tallyrun_protocol::{Block, BlockBody, Digest};
 use super::{Lie, Rogue};
 
 #[derive(Default)]
-pub struct PostDater {
+pub(crate) struct PostDater {
     /// The block that its core proposed, and what went out in its place.
     swapped: Option<(Digest, BlockBody)>,
 }

@@ -20,7 +20,7 @@ use super::Means;
 
 const BLOCKS_KEPT: usize = 32;
 
-pub struct Rogue {
+pub(crate) struct Rogue {
     pub me: ValidatorId,
     pub committee: Arc<Committee>,
     pub parameters: Parameters,
@@ -39,7 +39,7 @@ pub struct Rogue {
 }
 
 impl Rogue {
-    pub fn new(Means { genesis, committee, me, scheme, gang, seed, .. }: Means) -> Self {
+    pub(crate) fn new(Means { genesis, committee, me, scheme, gang, seed, .. }: Means) -> Self {
         let others = committee.validators().filter(|&other| other != me);
         let (accomplices, honest) = others.partition(|other| gang.contains(other));
         let first = genesis_block(&genesis, &committee);
@@ -60,7 +60,7 @@ impl Rogue {
         }
     }
 
-    pub fn note(&mut self, now: Now, message: &Message) {
+    pub(crate) fn note(&mut self, now: Now, message: &Message) {
         self.now = now;
         let blocks = match message {
             Message::Proposal(proposal) => std::slice::from_ref(&proposal.block),
@@ -83,41 +83,41 @@ impl Rogue {
         }
     }
 
-    pub fn block(&self, id: Digest) -> Option<Block> {
+    pub(crate) fn block(&self, id: Digest) -> Option<Block> {
         self.recent_blocks().find(|block| block.id() == id).cloned()
     }
 
-    pub fn is_by_gang(&self, block: Digest) -> bool {
+    pub(crate) fn is_by_gang(&self, block: Digest) -> bool {
         self.block(block).is_some_and(|block| !self.honest.contains(&block.author))
     }
 
     /// One way, if the network has the delays of `continents`.
-    pub fn distance_ms(&self, to: ValidatorId) -> u64 {
+    pub(crate) fn distance_ms(&self, to: ValidatorId) -> u64 {
         Delays::from(DelayProfile::Continents).one_way(self.me, to).as_millis() as u64
     }
 
     /// The latest first.
-    pub fn recent_blocks(&self) -> impl Iterator<Item = &Block> {
+    pub(crate) fn recent_blocks(&self) -> impl Iterator<Item = &Block> {
         self.blocks.values().rev()
     }
 
-    pub fn latest_block(&self) -> Block {
+    pub(crate) fn latest_block(&self) -> Block {
         self.recent_blocks().next().expect("the genesis is only ever replaced").clone()
     }
 
     /// Whether anything has been ordered. An attack that may halt the chain waits for this, so that
     /// it falls within what is measured.
-    pub fn sees_load(&self) -> bool {
+    pub(crate) fn sees_load(&self) -> bool {
         self.recent_blocks().next().is_some_and(|block| block.work > 0)
     }
 
     /// Its place in the gang, from zero.
-    pub fn rank(&self) -> usize {
+    pub(crate) fn rank(&self) -> usize {
         self.accomplices.partition_point(|&other| other < self.me)
     }
 
     /// The honest validators in two camps, drawn afresh.
-    pub fn divide(&mut self) -> [Vec<ValidatorId>; 2] {
+    pub(crate) fn divide(&mut self) -> [Vec<ValidatorId>; 2] {
         let mut first = self.honest.clone();
         first.shuffle(&mut self.dice);
         let even = first.len().div_ceil(2);
@@ -126,17 +126,17 @@ impl Rogue {
         [first, second]
     }
 
-    pub fn pass(&mut self, outgoing: Outgoing) {
+    pub(crate) fn pass(&mut self, outgoing: Outgoing) {
         self.pass_after(0, outgoing);
     }
 
-    pub fn pass_after(&mut self, delay_ms: u64, outgoing: Outgoing) {
+    pub(crate) fn pass_after(&mut self, delay_ms: u64, outgoing: Outgoing) {
         if !outgoing.to.is_empty() {
             self.outbox.entry(self.now.ms + self.lag_ms + delay_ms).or_default().push(outgoing);
         }
     }
 
-    pub fn tell(&mut self, to: &[ValidatorId], message: Message) {
+    pub(crate) fn tell(&mut self, to: &[ValidatorId], message: Message) {
         let urgency = match message {
             Message::Batch(_) | Message::Batches(_) => Urgency::Prompt,
             _ => Urgency::Urgent,
@@ -144,57 +144,57 @@ impl Rogue {
         self.pass(Outgoing { to: to.to_vec(), urgency, message });
     }
 
-    pub fn tell_honest(&mut self, message: Message) {
+    pub(crate) fn tell_honest(&mut self, message: Message) {
         self.tell(&self.honest.clone(), message);
     }
 
-    pub fn tell_some(&mut self, message: Message) {
+    pub(crate) fn tell_some(&mut self, message: Message) {
         let [some, _] = self.divide();
         self.tell(&some, message);
     }
 
-    pub fn take_due(&mut self, now: Now) -> Vec<Outgoing> {
+    pub(crate) fn take_due(&mut self, now: Now) -> Vec<Outgoing> {
         let later = self.outbox.split_off(&(now.ms + 1));
         mem::replace(&mut self.outbox, later).into_values().flatten().collect()
     }
 
-    pub fn deadline(&self) -> Option<u64> {
+    pub(crate) fn deadline(&self) -> Option<u64> {
         self.outbox.keys().next().copied()
     }
 
-    pub fn sign(&self, statement: Statement) -> bls::Signature {
+    pub(crate) fn sign(&self, statement: Statement) -> bls::Signature {
         self.scheme.sign(&self.committee.digest(statement))
     }
 
-    pub fn vote(&self, view: View, block: Digest) -> Message {
+    pub(crate) fn vote(&self, view: View, block: Digest) -> Message {
         Message::Vote(Vote { view, block, signature: self.sign(Statement::Vote { view, block }) })
     }
 
-    pub fn timeout(&self, view: View, high_qc: Option<Qc>) -> Message {
+    pub(crate) fn timeout(&self, view: View, high_qc: Option<Qc>) -> Message {
         let claimed = high_qc.as_ref().map_or(View(0), |qc| qc.view);
         let signature = self.sign(Statement::Timeout { view, high_qc: claimed });
         Message::Timeout(Timeout { view, high_qc, signature })
     }
 
-    pub fn endorsement(&self, checkpoint: Checkpoint) -> Message {
+    pub(crate) fn endorsement(&self, checkpoint: Checkpoint) -> Message {
         Message::Endorsement(Endorsement {
             checkpoint,
             signature: self.sign(checkpoint.statement()),
         })
     }
 
-    pub fn proposal(&self, body: BlockBody, certificates: Certificates) -> Proposal {
+    pub(crate) fn proposal(&self, body: BlockBody, certificates: Certificates) -> Proposal {
         let block = Block::new(body);
         let signature = self.identity.sign(&self.committee.digest(Statement::Proposal(block.id())));
         Proposal { block, signature, certificates }
     }
 
-    pub fn batch(&self, parent: Tip, envelopes: Vec<Bytes>) -> Batch {
+    pub(crate) fn batch(&self, parent: Tip, envelopes: Vec<Bytes>) -> Batch {
         BatchBody::seal(&self.committee, &self.identity, self.me, parent, envelopes)
     }
 
     /// Its own signature, passed off as its own alone or as everybody's.
-    pub fn false_quorum(&mut self, statement: Statement) -> Aggregate {
+    pub(crate) fn false_quorum(&mut self, statement: Statement) -> Aggregate {
         let signers = match self.dice.random() {
             true => self.committee.validators().collect(),
             false => [self.me].into_iter().collect(),
@@ -202,7 +202,7 @@ impl Rogue {
         Aggregate { signers, signature: self.sign(statement) }
     }
 
-    pub fn any_digest(&mut self) -> Digest {
+    pub(crate) fn any_digest(&mut self) -> Digest {
         Digest(self.dice.random())
     }
 }

@@ -15,7 +15,7 @@ const PAUSE_MS: u64 = 1_000;
 const MARGIN_MS: u64 = 40;
 
 #[derive(Default)]
-pub struct Thrifty {
+pub(crate) struct Thrifty {
     /// When it next keeps a batch back altogether, by the wall clock.
     strike_ms: Option<u64>,
     paused_until_ms: u64,

@@ -19,7 +19,7 @@ const LAST_WORDS_MS: u64 = 300;
 const REPEATS_MS: [u64; 4] = [0, 40, 80, 140];
 
 #[derive(Default)]
-pub struct TimeBomb {
+pub(crate) struct TimeBomb {
     /// The honest leaders that have built on the gang's bait.
     victims: BTreeSet<ValidatorId>,
     /// The turn in which it last laid the bait, and for whom.

@@ -12,7 +12,7 @@ use tallyrun_protocol::{Block, ValidatorId, View};
 
 use super::{Lie, Rogue, censor::Censor};
 
-pub struct Usurper {
+pub(crate) struct Usurper {
     censor: Censor,
     /// The last of the gang's views that was followed by an honest leader's.
     latest: View,

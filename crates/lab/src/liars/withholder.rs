@@ -13,7 +13,7 @@ const PHASE_MS: u64 = 1_500;
 const STANDBYS: usize = 12;
 
 #[derive(Default)]
-pub struct Withholder {
+pub(crate) struct Withholder {
     phase: Phase,
     until: u64,
 }

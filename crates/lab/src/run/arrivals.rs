@@ -15,13 +15,13 @@ use crate::{
 };
 
 /// The member that sends the larger part of everything, in a phase that has one.
-pub const DOMINANT: PartyId = PartyId(0);
+pub(crate) const DOMINANT: PartyId = PartyId(0);
 
 /// One member's rows, by rising time.
-pub type Arrivals = Box<dyn Iterator<Item = Row> + Send>;
+pub(crate) type Arrivals = Box<dyn Iterator<Item = Row> + Send>;
 
 /// For each member.
-pub fn of_trace(rows: Vec<Row>) -> Vec<Arrivals> {
+pub(crate) fn of_trace(rows: Vec<Row>) -> Vec<Arrivals> {
     let mut members = vec![Vec::new(); MEMBERS as usize];
     for row in rows {
         members[trace::sender(&row.transaction).0 as usize].push(row);
@@ -30,7 +30,7 @@ pub fn of_trace(rows: Vec<Row>) -> Vec<Arrivals> {
 }
 
 /// For each member. Together they send exactly the rate in every second, each at random moments.
-pub fn of_market(load: &Load, accounts: u64, seed: u64) -> Result<Vec<Arrivals>> {
+pub(crate) fn of_market(load: &Load, accounts: u64, seed: u64) -> Result<Vec<Arrivals>> {
     let market = Market::new(accounts, seed)?;
     let of_member = |member: PartyId| {
         let load = load.clone();

@@ -13,13 +13,13 @@ use super::{
 const STAGES: [&str; 5] = ["lane", "proposal", "commit", "execution", "certificate"];
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Slice {
+pub(crate) struct Slice {
     pub name: String,
     pub value: f64,
 }
 
 /// The mean time in each stage, in milliseconds.
-pub fn stages_ms(findings: &Findings) -> Vec<Slice> {
+pub(crate) fn stages_ms(findings: &Findings) -> Vec<Slice> {
     let (sums, counts) = (by_label(findings, STAGE_SUM), by_label(findings, STAGE_COUNT));
     let mean_ms = |stage| Some(1e3 * sums.get(stage)? / counts.get(stage).filter(|n| **n > 0.0)?);
     let stages = STAGES.map(|stage| (stage, mean_ms(stage)));
@@ -28,7 +28,7 @@ pub fn stages_ms(findings: &Findings) -> Vec<Slice> {
 }
 
 /// The cores that an average validator spends on each use, the largest first.
-pub fn cores_by_use(findings: &Findings, seconds: u64) -> Vec<Slice> {
+pub(crate) fn cores_by_use(findings: &Findings, seconds: u64) -> Vec<Slice> {
     let validator_seconds = findings.loads.len() as f64 * seconds as f64;
     let uses = by_label(findings, THREAD_CPU).into_iter().filter(|(_, used)| *used > 0.0);
     let slice =
@@ -39,13 +39,13 @@ pub fn cores_by_use(findings: &Findings, seconds: u64) -> Vec<Slice> {
 }
 
 /// How honest standbys' holds ended, unless the client hung up first. `admitted` ones are copies.
-pub fn holds(findings: &Findings) -> Vec<Slice> {
+pub(crate) fn holds(findings: &Findings) -> Vec<Slice> {
     let ends = by_label(findings, HOLDS).into_iter();
     ends.map(|(name, value)| Slice { name: name.into(), value }).collect()
 }
 
 /// What the links of an average validator do in a second.
-pub fn links_per_second(findings: &Findings, seconds: u64) -> Vec<Slice> {
+pub(crate) fn links_per_second(findings: &Findings, seconds: u64) -> Vec<Slice> {
     let validator_seconds = findings.loads.len() as f64 * seconds as f64;
     let slice = |(name, metric): (&str, &str)| {
         let counters = findings.loads.values().flat_map(|load| &load.counters);

@@ -24,7 +24,7 @@ const POLL: Duration = Duration::from_millis(50);
 /// Development keys from this number on are no seat's at first.
 const SPARE_KEYS: u16 = 512;
 
-pub struct Changes {
+pub(crate) struct Changes {
     run: Arc<Run>,
     fleet: Arc<Fleet>,
     client: Client,
@@ -35,7 +35,7 @@ pub struct Changes {
 }
 
 impl Changes {
-    pub async fn make_all(run: Arc<Run>, fleet: Arc<Fleet>) -> Result<Self> {
+    pub(crate) async fn make_all(run: Arc<Run>, fleet: Arc<Fleet>) -> Result<Self> {
         let home = run.plan.validators().filter(|&id| run.plan.is_honest(id)).last();
         let config = Config { home: home.map_or(0, ValidatorId::index), ..Config::new(&run.urls) };
         let client = Client::new(run.verifier.clone(), config)?;

@@ -11,7 +11,7 @@ const TOP: f64 = 34.0;
 const BOTTOM: f64 = 214.0;
 
 /// Text for HTML or SVG.
-pub struct Escaped<'a>(pub &'a str);
+pub(crate) struct Escaped<'a>(pub &'a str);
 
 impl fmt::Display for Escaped<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -19,14 +19,14 @@ impl fmt::Display for Escaped<'_> {
     }
 }
 
-pub struct Chart<'a> {
+pub(crate) struct Chart<'a> {
     pub title: &'a str,
     pub seconds: usize,
     pub marks: &'a [Mark],
     pub lines: Vec<Line>,
 }
 
-pub struct Line {
+pub(crate) struct Line {
     pub name: &'static str,
     /// A class of the page's style sheet.
     pub colour: &'static str,

@@ -21,7 +21,7 @@ const HEALING_US: u64 = 5_000_000;
 
 /// How much of the chain a machine executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Depth {
+pub(crate) enum Depth {
     /// All of it, and so every outcome is checked.
     Replay,
     /// Only what settled on the accounts that it read. Another machine vouches for the outcomes.
@@ -29,7 +29,7 @@ pub enum Depth {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Verdict {
+pub(crate) struct Verdict {
     pub violations: Vec<Violation>,
     /// The last checkpoint with one of this machine's envelopes. As checkpoints are hash-chained, a
     /// replay that has the same one has vouched for every outcome that its members were given.
@@ -38,7 +38,7 @@ pub struct Verdict {
     pub replayed: Option<Vec<Digest>>,
 }
 
-pub struct Checker<'a> {
+pub(crate) struct Checker<'a> {
     record: &'a Record,
     depth: Depth,
     model: Model,
@@ -59,7 +59,7 @@ pub struct Checker<'a> {
 }
 
 impl<'a> Checker<'a> {
-    pub fn new(record: &'a Record, accounts: u64, depth: Depth) -> Self {
+    pub(crate) fn new(record: &'a Record, accounts: u64, depth: Depth) -> Self {
         let mut reads = BTreeMap::<_, Vec<_>>::new();
         for read in record.all_reads() {
             reads.entry(read.height).or_default().push(read);
@@ -83,7 +83,7 @@ impl<'a> Checker<'a> {
     }
 
     /// Takes the chain's blocks in order, from height 1.
-    pub fn block(&mut self, block: &CertifiedBlock) {
+    pub(crate) fn block(&mut self, block: &CertifiedBlock) {
         let checkpoint = block.proof.checkpoint();
         let (height, id) = (checkpoint.height, checkpoint.id());
         if self.checkpoints.is_empty() {
@@ -270,7 +270,7 @@ impl<'a> Checker<'a> {
 
     /// `cut_short` is why the chain could not be read to its end. That fails the run, and leaves
     /// open what the rest of the chain holds.
-    pub fn finish(mut self, cut_short: Option<String>) -> Verdict {
+    pub(crate) fn finish(mut self, cut_short: Option<String>) -> Verdict {
         let (whole, reached) = (cut_short.is_none(), Height(self.checkpoints.len() as u64));
         for (height, reads) in std::mem::take(&mut self.reads) {
             if whole {
@@ -355,7 +355,7 @@ impl<'a> Checker<'a> {
 }
 
 /// When a member first learnt of the commit of anything that was sent from `since_us` on.
-pub fn first_commit_us(sent: &[Sent], since_us: u64) -> Option<u64> {
+pub(crate) fn first_commit_us(sent: &[Sent], since_us: u64) -> Option<u64> {
     sent.iter().filter(|sent| sent.sent_us >= since_us).filter_map(|sent| sent.committed_us).min()
 }
 

@@ -12,7 +12,7 @@ use crate::keyring::Keyring;
 const STATUS_WITHIN: Duration = Duration::from_secs(1);
 const READ_WITHIN: Duration = Duration::from_secs(3);
 
-pub struct Run {
+pub(crate) struct Run {
     pub plan: Arc<Plan>,
     pub clock: Clock,
     pub urls: Vec<String>,
@@ -26,7 +26,7 @@ pub struct Run {
 
 impl Run {
     /// Its clock starts now.
-    pub fn new(
+    pub(crate) fn new(
         plan: Plan,
         genesis: &Genesis,
         urls: Vec<String>,
@@ -44,21 +44,21 @@ impl Run {
         })
     }
 
-    pub fn end_us(&self) -> u64 {
+    pub(crate) fn end_us(&self) -> u64 {
         self.plan.scenario.load.seconds * 1_000_000
     }
 
-    pub async fn status(&self, validator: ValidatorId) -> Result<Status> {
+    pub(crate) async fn status(&self, validator: ValidatorId) -> Result<Status> {
         Ok(self.observer.status(validator.index(), STATUS_WITHIN).await?)
     }
 
-    pub async fn metrics(&self, validator: ValidatorId) -> Result<String> {
+    pub(crate) async fn metrics(&self, validator: ValidatorId) -> Result<String> {
         let page = self.observer.unverified(validator.index(), "/metrics", STATUS_WITHIN).await?;
         Ok(String::from_utf8(page)?)
     }
 
     /// The validator's bare answer, which a client might have rejected.
-    pub async fn read(
+    pub(crate) async fn read(
         &self,
         validator: ValidatorId,
         account: AccountId,

@@ -21,7 +21,7 @@ const CHUNK_BYTES: usize = 16 << 10;
 const CHUNKS: usize = 1_024;
 
 /// The member shares its home's machine, and so its uplink.
-pub fn emulated(addresses: Addresses, home: usize, urls: &[String]) -> Connector {
+pub(crate) fn emulated(addresses: Addresses, home: usize, urls: &[String]) -> Connector {
     let direct = urls.iter().map(|url| url.trim_start_matches("http://").parse());
     let direct: Vec<SocketAddr> =
         direct.collect::<Result<_, _>>().expect("on one machine, hosts are IP addresses");
@@ -42,7 +42,7 @@ pub fn emulated(addresses: Addresses, home: usize, urls: &[String]) -> Connector
 }
 
 /// None if there is nothing to inject.
-pub fn connector(profile: DelayProfile, home: usize, urls: &[String]) -> Option<Connector> {
+pub(crate) fn connector(profile: DelayProfile, home: usize, urls: &[String]) -> Option<Connector> {
     if profile == DelayProfile::None {
         return None;
     }

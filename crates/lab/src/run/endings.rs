@@ -13,28 +13,28 @@ use crate::matched;
 
 /// The member's instructions of which it has heard one half.
 #[derive(Debug, Default)]
-pub struct Endings {
+pub(crate) struct Endings {
     outcomes: HashMap<TradeId, Heard, foldhash::fast::RandomState>,
     /// Whether it settled, and when the notice came.
     notices: HashMap<TradeId, (bool, u64), foldhash::fast::RandomState>,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Heard {
+pub(crate) struct Heard {
     pub intended_us: u64,
     pub outcome: Outcome,
     pub at_us: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub struct Answered {
+pub(crate) struct Answered {
     pub intended_us: u64,
     pub wait_us: u64,
     pub settled: bool,
 }
 
 impl Endings {
-    pub fn outcome(&mut self, instruction: &Instruction, heard: Heard) -> Option<Answered> {
+    pub(crate) fn outcome(&mut self, instruction: &Instruction, heard: Heard) -> Option<Answered> {
         let notice = self.notices.remove(&instruction.trade);
         if notice.is_none() {
             self.outcomes.insert(instruction.trade, heard);
@@ -42,7 +42,12 @@ impl Endings {
         Some(answered(instruction, heard, notice?))
     }
 
-    pub fn notice(&mut self, instruction: &Instruction, end: End, at_us: u64) -> Option<Answered> {
+    pub(crate) fn notice(
+        &mut self,
+        instruction: &Instruction,
+        end: End,
+        at_us: u64,
+    ) -> Option<Answered> {
         let notice = (matches!(end, End::Settled { .. }), at_us);
         let heard = self.outcomes.remove(&instruction.trade);
         if heard.is_none() {
@@ -52,7 +57,7 @@ impl Endings {
     }
 
     /// How many were kept, and are not known to have ended.
-    pub fn open(&self) -> usize {
+    pub(crate) fn open(&self) -> usize {
         self.outcomes.len()
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// A window is taken by intended time, and is the whole run unless narrowed here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Expectation {
+pub(crate) struct Expectation {
     pub metric: Metric,
     pub below: Option<f64>,
     pub at_least: Option<f64>,
@@ -22,7 +22,7 @@ pub struct Expectation {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Metric {
+pub(crate) enum Metric {
     // Within the window.
     WorstMemberP99Ms,
     /// The same without the member that dominates.
@@ -56,7 +56,7 @@ pub enum Metric {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Judgement {
+pub(crate) struct Judgement {
     pub expected: String,
     pub measured: Option<f64>,
     /// Absent if a shortened run left nothing to measure.
@@ -64,7 +64,7 @@ pub struct Judgement {
 }
 
 impl Judgement {
-    pub fn word(&self) -> &'static str {
+    pub(crate) fn word(&self) -> &'static str {
         match self.met {
             Some(true) => "met",
             Some(false) => "MISSED",
@@ -75,13 +75,13 @@ impl Judgement {
 
 impl Metric {
     /// Whether a slow machine alone could miss it.
-    pub fn is_speed(self) -> bool {
+    pub(crate) fn is_speed(self) -> bool {
         !matches!(self, Self::SettledShare | Self::RefusedOnce | Self::Unanswered)
     }
 }
 
 impl Expectation {
-    pub fn names(&self) -> impl Iterator<Item = &String> {
+    pub(crate) fn names(&self) -> impl Iterator<Item = &String> {
         [&self.after, &self.before, &self.during].into_iter().flatten()
     }
 }

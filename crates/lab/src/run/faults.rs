@@ -24,7 +24,7 @@ use super::{
 /// For an order to take hold, and for what is on its way to arrive, on a busy machine.
 const GRACE_US: u64 = 500_000;
 
-pub struct Faults {
+pub(crate) struct Faults {
     run: Arc<Run>,
     fleet: Arc<Fleet>,
     readers: Arc<Readers>,
@@ -34,7 +34,7 @@ pub struct Faults {
 
 /// A restart, and how long it then took the validator to answer a read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Return {
+pub(crate) struct Return {
     pub validator: ValidatorId,
     pub fault: String,
     pub answer_ms: u64,
@@ -52,7 +52,7 @@ struct State {
 
 /// What a rival's TCP flow got of an uplink that it shared with a validator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Rivalry {
+pub(crate) struct Rivalry {
     pub validator: ValidatorId,
     pub fault: String,
     pub mbit_per_second: f64,
@@ -62,18 +62,18 @@ pub struct Rivalry {
 
 /// It is known only to a machine that runs all the validators.
 #[derive(Default)]
-pub struct History {
+pub(crate) struct History {
     pub outages_us: Vec<Range<u64>>,
     pub healings_us: Vec<u64>,
     pub rivalries: Vec<Rivalry>,
 }
 
 impl Faults {
-    pub fn new(run: Arc<Run>, fleet: Arc<Fleet>, readers: Arc<Readers>) -> Arc<Self> {
+    pub(crate) fn new(run: Arc<Run>, fleet: Arc<Fleet>, readers: Arc<Readers>) -> Arc<Self> {
         Arc::new(Self { run, fleet, readers, state: Mutex::default(), returning: Mutex::default() })
     }
 
-    pub async fn inflict_all(self: Arc<Self>) -> Result<History> {
+    pub(crate) async fn inflict_all(self: Arc<Self>) -> Result<History> {
         let mut episodes = JoinSet::new();
         for episode in &self.run.plan.episodes {
             // A lab that was itself restarted has missed some.
@@ -88,7 +88,7 @@ impl Faults {
     }
 
     /// Of those that have answered by now, or do so within a moment.
-    pub async fn returns(&self) -> Vec<Return> {
+    pub(crate) async fn returns(&self) -> Vec<Return> {
         let (mut returning, mut returns) = (mem::take(&mut *self.returning.lock()), Vec::new());
         let moment = Duration::from_secs(2);
         while let Ok(Some(Ok(one))) = tokio::time::timeout(moment, returning.join_next()).await {
@@ -276,7 +276,7 @@ impl Faults {
         self.fleet.among(&[validator]).try_for_each(|site| site.process.lock().start())
     }
 
-    pub fn expect_return(self: &Arc<Self>, validator: ValidatorId, fault: &str) {
+    pub(crate) fn expect_return(self: &Arc<Self>, validator: ValidatorId, fault: &str) {
         let (faults, fault) = (self.clone(), fault.to_owned());
         let (floor, started_us) = (self.readers.seen(), self.run.clock.now_us());
         if self.run.plan.is_honest(validator) {

@@ -25,7 +25,7 @@ use super::{
 const EXTENSION: &str = "findings";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Findings {
+pub(crate) struct Findings {
     /// As it was run, in TOML.
     pub scenario: String,
     pub seed: u64,
@@ -58,30 +58,30 @@ pub struct Findings {
 
 /// What the run cost one validator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Load {
+pub(crate) struct Load {
     pub cpu_us: u64,
     pub peak_rss_kib: u64,
     pub counters: Counters,
 }
 
 impl Findings {
-    pub fn new(plan: &Plan) -> Self {
+    pub(crate) fn new(plan: &Plan) -> Self {
         let scenario = toml::to_string(&plan.scenario).expect("it was read from TOML");
         Self { scenario, seed: plan.seed, machine: (0, 1), ..Self::default() }
     }
 
-    pub fn plan(&self) -> Result<Plan> {
+    pub(crate) fn plan(&self) -> Result<Plan> {
         Ok(Plan::new(toml::from_str(&self.scenario)?, self.seed))
     }
 
-    pub fn add_member(&mut self, member: PartyId, diary: Diary) {
+    pub(crate) fn add_member(&mut self, member: PartyId, diary: Diary) {
         self.tallies.insert(member, diary.tallies);
         add_series(&mut self.delivered, &diary.delivered);
         self.gathering.add(&diary.gathering);
         self.receipts.add(&diary.receipts);
     }
 
-    pub fn write(&self, folder: &Path) -> Result<PathBuf> {
+    pub(crate) fn write(&self, folder: &Path) -> Result<PathBuf> {
         let path = folder.join(format!("machine-{}.{EXTENSION}", self.machine.0));
         fs::write(&path, postcard::to_stdvec(self)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -89,7 +89,7 @@ impl Findings {
     }
 
     /// From a file, or from all such files in and below a folder.
-    pub fn read_all(path: &Path, all: &mut Vec<Self>) -> Result<()> {
+    pub(crate) fn read_all(path: &Path, all: &mut Vec<Self>) -> Result<()> {
         let named = || format!("cannot read {}", path.display());
         if fs::metadata(path).with_context(named)?.is_dir() {
             fs::read_dir(path)?.try_for_each(|entry| Self::read_all(&entry?.path(), all))?;
@@ -100,7 +100,7 @@ impl Findings {
     }
 
     /// Joins the machines' findings, and ties each one's outcomes to the replay.
-    pub fn merge(mut machines: Vec<Self>) -> Result<Self> {
+    pub(crate) fn merge(mut machines: Vec<Self>) -> Result<Self> {
         machines.sort_by_key(|each| each.machine);
         let first = machines.first().context("there are no findings in those folders")?;
         let (scenario, seed, count) = (first.scenario.clone(), first.seed, first.machine.1);

@@ -29,14 +29,14 @@ use super::{
 
 /// Where a validator is reached.
 #[derive(Clone, Debug)]
-pub struct Address {
+pub(crate) struct Address {
     pub host: String,
     pub api_port: u16,
     pub peer_port: u16,
 }
 
 /// Where on this machine, and in what network, a fleet is to stand.
-pub struct Ground<'a> {
+pub(crate) struct Ground<'a> {
     pub genesis: &'a Genesis,
     /// Of all validators.
     pub addresses: &'a [Address],
@@ -49,7 +49,7 @@ pub struct Ground<'a> {
     pub emulator: Option<Arc<Emulator>>,
 }
 
-pub struct Fleet {
+pub(crate) struct Fleet {
     pub sites: Vec<Site>,
     /// The folders were there already: this machine has been restarted during the run.
     pub resumed: bool,
@@ -59,7 +59,7 @@ pub struct Fleet {
     sandbox: Option<Sandbox>,
 }
 
-pub struct Site {
+pub(crate) struct Site {
     pub id: ValidatorId,
     /// Where its peers reach it.
     pub address: String,
@@ -70,14 +70,14 @@ pub struct Site {
 }
 
 impl Site {
-    pub fn backup(&self) -> PathBuf {
+    pub(crate) fn backup(&self) -> PathBuf {
         self.config.data.with_file_name("backup")
     }
 }
 
 impl Fleet {
     /// Writes all but the data afresh, because a loss of power may have taken it.
-    pub fn lay_out(plan: &Plan, ground: &Ground) -> Result<Self> {
+    pub(crate) fn lay_out(plan: &Plan, ground: &Ground) -> Result<Self> {
         let resumed = ground.data.exists();
         for folder in [ground.data, ground.logs] {
             fs::create_dir_all(folder)
@@ -96,27 +96,27 @@ impl Fleet {
     }
 
     /// Whether the whole network is on this machine.
-    pub fn is_whole(&self) -> bool {
+    pub(crate) fn is_whole(&self) -> bool {
         self.sites.len() == self.validators
     }
 
     /// Those that run from the start.
-    pub fn founders<'a>(&'a self, plan: &Plan) -> impl Iterator<Item = &'a Site> + use<'a> {
+    pub(crate) fn founders<'a>(&'a self, plan: &Plan) -> impl Iterator<Item = &'a Site> + use<'a> {
         let founders = plan.scenario.network.validators;
         self.sites.iter().filter(move |site| site.id.0 < founders)
     }
 
-    pub fn among<'a>(&'a self, ids: &'a [ValidatorId]) -> impl Iterator<Item = &'a Site> {
+    pub(crate) fn among<'a>(&'a self, ids: &'a [ValidatorId]) -> impl Iterator<Item = &'a Site> {
         self.sites.iter().filter(|site| ids.contains(&site.id))
     }
 
-    pub fn up(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+    pub(crate) fn up(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         let up = self.sites.iter().filter(|site| site.process.lock().is_up());
         Vec::from_iter(up.map(|site| site.id)).into_iter()
     }
 
     /// From now on, what goes from one validator to another is lost if and only if `is_lost`.
-    pub fn cut(&self, is_lost: impl Fn(ValidatorId, ValidatorId) -> bool) {
+    pub(crate) fn cut(&self, is_lost: impl Fn(ValidatorId, ValidatorId) -> bool) {
         let all = (0..self.validators as u16).map(ValidatorId);
         if let Some(emulator) = &self.emulator {
             let pairs = all.clone().flat_map(|from| all.clone().map(move |to| (from, to)));
@@ -129,16 +129,16 @@ impl Fleet {
         }
     }
 
-    pub fn set_full(&self, site: &Site, full: bool) -> Result<()> {
+    pub(crate) fn set_full(&self, site: &Site, full: bool) -> Result<()> {
         self.sandbox.expect("laying out has checked").set_full(&site.config.data, full)
     }
 
-    pub fn stop(&self) {
+    pub(crate) fn stop(&self) {
         let dying = Vec::from_iter(self.sites.iter().filter_map(|site| site.process.lock().kill()));
         dying.into_iter().for_each(|mut child| drop(child.wait()));
     }
 
-    pub fn remove_data(&self) -> Result<()> {
+    pub(crate) fn remove_data(&self) -> Result<()> {
         for site in self.sites.iter().filter(|site| site.own_disk) {
             self.sandbox.iter().try_for_each(|sandbox| sandbox.unmount_disk(&site.config.data))?;
         }

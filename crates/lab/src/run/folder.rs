@@ -3,7 +3,7 @@
 use std::{fs, io, path::Path};
 
 /// Replaces `to` with a copy of `from`.
-pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+pub(crate) fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     remove_folder(to)?;
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
@@ -14,6 +14,6 @@ pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-pub fn remove_folder(folder: &Path) -> io::Result<()> {
+pub(crate) fn remove_folder(folder: &Path) -> io::Result<()> {
     if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
 }

@@ -9,32 +9,32 @@ const PRECISION: u32 = 8;
 
 /// How many waits there were, by the upper end of their bucket.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Histogram(BTreeMap<u64, u64>);
+pub(crate) struct Histogram(BTreeMap<u64, u64>);
 
 impl Histogram {
-    pub fn record(&mut self, wait_us: u64) {
+    pub(crate) fn record(&mut self, wait_us: u64) {
         let ms = wait_us.div_ceil(1_000);
         let width = 1 << (u64::BITS - ms.leading_zeros()).saturating_sub(PRECISION);
         *self.0.entry(ms.next_multiple_of(width)).or_default() += 1;
     }
 
-    pub fn add(&mut self, other: &Self) {
+    pub(crate) fn add(&mut self, other: &Self) {
         for (&ms, &count) in &other.0 {
             *self.0.entry(ms).or_default() += count;
         }
     }
 
-    pub fn count(&self) -> u64 {
+    pub(crate) fn count(&self) -> u64 {
         self.0.values().sum()
     }
 
-    pub fn mean_ms(&self) -> Option<f64> {
+    pub(crate) fn mean_ms(&self) -> Option<f64> {
         let total: u64 = self.0.iter().map(|(ms, count)| ms * count).sum();
         (!self.0.is_empty()).then(|| total as f64 / self.count() as f64)
     }
 
     /// The quantile among `out_of` waits, of which those that were never recorded are infinite.
-    pub fn quantile_ms(&self, per_mille: u64, out_of: u64) -> f64 {
+    pub(crate) fn quantile_ms(&self, per_mille: u64, out_of: u64) -> f64 {
         let rank = (out_of * per_mille).div_ceil(1_000);
         let mut below = 0;
         let reached = self.0.iter().find(|&(_, count)| {

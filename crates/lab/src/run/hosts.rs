@@ -12,14 +12,14 @@ use anyhow::{Context, Result, bail, ensure};
 use tallyrun_protocol::{Genesis, PartyId, ValidatorId, development::MEMBERS};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Host {
+pub(crate) struct Host {
     pub name: String,
     pub validators: Vec<ValidatorId>,
     pub members: Vec<PartyId>,
     pub replays: bool,
 }
 
-pub fn read(path: &Path) -> Result<Vec<Host>> {
+pub(crate) fn read(path: &Path) -> Result<Vec<Host>> {
     let hosts = fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
     hosts.with_context(|| format!("hosts file {}", path.display()))
 }

@@ -12,7 +12,7 @@ use super::{
 };
 
 /// The run's report, with every expectation judged.
-pub fn report(plan: &Plan, findings: &Findings) -> Report {
+pub(crate) fn report(plan: &Plan, findings: &Findings) -> Report {
     let figures = Report::new(plan, findings);
     let judge = |expectation: &Expectation| expectation.judge(plan, findings, &figures);
     Report { expectations: plan.scenario.expectations.iter().map(judge).collect(), ..figures }

@@ -39,7 +39,7 @@ const SURVEY: Duration = Duration::from_secs(1);
 const READY_WITHIN: Duration = Duration::from_secs(120);
 
 /// What this machine is to do.
-pub struct Part {
+pub(crate) struct Part {
     pub members: Vec<(PartyId, Arrivals)>,
     pub depth: Depth,
     /// When the load begins. By default, once all validators are healthy.
@@ -49,7 +49,7 @@ pub struct Part {
     pub committed: Option<PathBuf>,
 }
 
-pub fn play(
+pub(crate) fn play(
     plan: Plan,
     genesis: &Genesis,
     addresses: &[Address],

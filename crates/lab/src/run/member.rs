@@ -40,7 +40,7 @@ const LIFETIME: Duration = Duration::from_secs(30);
 /// How long after the load, or an envelope's expiry, its fate may still be found out.
 const LAST_CALL: Duration = Duration::from_secs(30);
 
-pub struct Member {
+pub(crate) struct Member {
     pub id: PartyId,
     pub client: Client,
     run: Arc<Run>,
@@ -54,7 +54,7 @@ pub struct Member {
 }
 
 #[derive(Debug, Default)]
-pub struct Diary {
+pub(crate) struct Diary {
     pub sent: Vec<Sent>,
     /// By second.
     pub tallies: Vec<Tally>,
@@ -78,7 +78,7 @@ struct Heard {
 }
 
 impl Member {
-    pub fn new(id: PartyId, run: Arc<Run>) -> Result<Arc<Self>> {
+    pub(crate) fn new(id: PartyId, run: Arc<Run>) -> Result<Arc<Self>> {
         let heard = Arc::new(Mutex::new(HashMap::new()));
         let (notes, plan) = (heard.clone(), run.plan.clone());
         let home = id.0 as usize % run.plan.validators().count();
@@ -104,12 +104,12 @@ impl Member {
         }))
     }
 
-    pub fn latest_account(&self) -> AccountId {
+    pub(crate) fn latest_account(&self) -> AccountId {
         AccountId(self.latest_account.load(Relaxed))
     }
 
     /// Returns when every envelope has come to its end.
-    pub async fn send_all(self: Arc<Self>, arrivals: Arrivals) {
+    pub(crate) async fn send_all(self: Arc<Self>, arrivals: Arrivals) {
         let single = self.run.plan.scenario.load.one_per_envelope;
         let (gather_us, most) = if single { (0, 1) } else { (GATHER_US, MOST_ENTRIES) };
         let (mut arrivals, mut in_flight, mut nonce) = (arrivals.peekable(), JoinSet::new(), 0);

@@ -14,7 +14,7 @@ use tallyrun_protocol::{
 
 use self::instructions::Instructions;
 
-pub struct Model {
+pub(crate) struct Model {
     accounts: u64,
     /// With what is held, by `account * (SECURITIES + 1) + asset`.
     balances: HashMap<u64, u64, FixedState>,
@@ -23,7 +23,7 @@ pub struct Model {
 
 /// One debit and its credit.
 #[derive(Clone, Copy, Debug)]
-pub struct Leg {
+pub(crate) struct Leg {
     pub from: AccountId,
     pub to: AccountId,
     pub asset: AssetId,
@@ -32,7 +32,7 @@ pub struct Leg {
 }
 
 /// Empty for instructions, and for upkeep, which no member of the lab sends.
-pub fn legs(transaction: &Transaction) -> impl Iterator<Item = Leg> + Clone + use<> {
+pub(crate) fn legs(transaction: &Transaction) -> impl Iterator<Item = Leg> + Clone + use<> {
     let leg = |from, to, asset, amount| Some(Leg { from, to, asset, amount });
     let legs = match *transaction {
         Transaction::Transfer { from, to, asset, quantity } => {
@@ -48,12 +48,12 @@ pub fn legs(transaction: &Transaction) -> impl Iterator<Item = Leg> + Clone + us
 }
 
 impl Model {
-    pub fn new(accounts: u64) -> Self {
+    pub(crate) fn new(accounts: u64) -> Self {
         Self { accounts, balances: HashMap::default(), instructions: Instructions::default() }
     }
 
     /// `index` is the transaction's in its block.
-    pub fn execute_at(
+    pub(crate) fn execute_at(
         &mut self,
         signers: &[PartyId],
         transaction: &Transaction,
@@ -97,7 +97,7 @@ impl Model {
 
     /// Moves without any check. The sums wrap, so that one who posts only the legs that touch some
     /// accounts still has those right, unless something is swept into them.
-    pub fn post(&mut self, Leg { from, to, asset, amount }: Leg) {
+    pub(crate) fn post(&mut self, Leg { from, to, asset, amount }: Leg) {
         let amount = amount.unwrap_or_else(|| self.available(from, asset));
         for (account, change) in [(from, amount.wrapping_neg()), (to, amount)] {
             let balance =
@@ -106,7 +106,7 @@ impl Model {
         }
     }
 
-    pub fn account(&self, id: AccountId) -> Option<Account> {
+    pub(crate) fn account(&self, id: AccountId) -> Option<Account> {
         let holding = |asset| Holding { asset, amount: self.balance(id, asset) };
         let holdings = (0..=SECURITIES).map(AssetId).map(holding).filter(|held| held.amount > 0);
         let on_hold = |asset| Holding { asset, amount: self.on_hold(id, asset) };

@@ -8,7 +8,7 @@ use super::{
     report::{Checked, Emulation, Figure, Report},
 };
 
-pub struct Page<'a>(pub &'a Report);
+pub(crate) struct Page<'a>(pub &'a Report);
 
 impl Display for Page<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -18,7 +18,7 @@ use crate::liars::Kind;
 const CALM_SECONDS: f64 = 6.0;
 
 #[derive(Clone, Debug)]
-pub struct Plan {
+pub(crate) struct Plan {
     pub scenario: Scenario,
     pub seed: u64,
     pub liars: BTreeMap<ValidatorId, Kind>,
@@ -28,13 +28,13 @@ pub struct Plan {
 }
 
 #[derive(Clone, Debug)]
-pub struct Episode {
+pub(crate) struct Episode {
     pub fault: Fault,
     pub victims: Vec<ValidatorId>,
 }
 
 impl Plan {
-    pub fn new(scenario: Scenario, seed: u64) -> Self {
+    pub(crate) fn new(scenario: Scenario, seed: u64) -> Self {
         let count = scenario.network.validators;
         let mut rng = ChaCha8Rng::seed_from_u64(seed.rotate_left(32));
         let mut order = Vec::from_iter((0..count).map(ValidatorId));
@@ -69,28 +69,28 @@ impl Plan {
         Self { scenario, seed, liars, episodes, next_build: None }
     }
 
-    pub fn validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+    pub(crate) fn validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         (0..self.scenario.network.validators).map(ValidatorId)
     }
 
-    pub fn is_honest(&self, validator: ValidatorId) -> bool {
+    pub(crate) fn is_honest(&self, validator: ValidatorId) -> bool {
         !self.liars.contains_key(&validator)
     }
 
     /// The link that this victim loses in an outage.
-    pub fn link_of(&self, victim: ValidatorId) -> [ValidatorId; 2] {
+    pub(crate) fn link_of(&self, victim: ValidatorId) -> [ValidatorId; 2] {
         let count = u64::from(self.scenario.network.validators);
         let step = 1 + self.seed % (count - 1).max(1);
         [victim, ValidatorId(((u64::from(victim.0) + step) % count) as u16)]
     }
 
     /// The episodes after which the network has something to recover from.
-    pub fn setbacks(&self) -> impl Iterator<Item = &Episode> {
+    pub(crate) fn setbacks(&self) -> impl Iterator<Item = &Episode> {
         self.episodes.iter().filter(|episode| episode.fault.effect != Effect::Backup)
     }
 
     /// The seconds of the fault or phase with this name.
-    pub fn span_of(&self, name: &str) -> Option<Range<f64>> {
+    pub(crate) fn span_of(&self, name: &str) -> Option<Range<f64>> {
         let fault = self.episodes.iter().find(|episode| episode.fault.name == name);
         let phase = self.scenario.load.phases.iter().find(|phase| phase.name == name);
         let phase = phase.map(|phase| phase.at as f64..(phase.at + phase.lasts) as f64);
@@ -100,11 +100,11 @@ impl Plan {
 
 impl Episode {
     /// In seconds. A fault that is never undone ends as it begins.
-    pub fn span(&self) -> Range<f64> {
+    pub(crate) fn span(&self) -> Range<f64> {
         self.fault.at..self.fault.at + self.fault.lasts.unwrap_or(0.0)
     }
 
-    pub fn span_us(&self) -> Range<u64> {
+    pub(crate) fn span_us(&self) -> Range<u64> {
         (self.span().start * 1e6) as u64..(self.span().end * 1e6) as u64
     }
 }

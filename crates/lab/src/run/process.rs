@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::validator::Orders;
 
-pub struct Process {
+pub(crate) struct Process {
     /// For its next start.
     pub program: PathBuf,
     arguments: Vec<String>,
@@ -25,28 +25,28 @@ pub struct Process {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Usage {
+pub(crate) struct Usage {
     pub cpu_us: u64,
     pub peak_rss_kib: u64,
 }
 
 impl Process {
-    pub fn new(program: PathBuf, arguments: Vec<String>, log: PathBuf) -> Self {
+    pub(crate) fn new(program: PathBuf, arguments: Vec<String>, log: PathBuf) -> Self {
         let (orders, earlier) = Default::default();
         Self { program, arguments, log, child: None, orders, earlier }
     }
 
-    pub fn log(&self) -> &Path {
+    pub(crate) fn log(&self) -> &Path {
         &self.log
     }
 
-    pub fn is_up(&self) -> bool {
+    pub(crate) fn is_up(&self) -> bool {
         self.child.is_some()
     }
 
     /// The validator exits when its input closes, so it cannot outlive the lab. If it is paused
     /// then, the kernel wakes it, because its process group is its own and has become an orphan.
-    pub fn start(&mut self) -> Result<()> {
+    pub(crate) fn start(&mut self) -> Result<()> {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.program);
         command.args(&self.arguments).process_group(0);
@@ -57,7 +57,7 @@ impl Process {
     }
 
     /// Orders outlast a restart.
-    pub fn order(&mut self, change: impl FnOnce(&mut Orders)) {
+    pub(crate) fn order(&mut self, change: impl FnOnce(&mut Orders)) {
         change(&mut self.orders);
         if let Some(input) = self.child.as_mut().and_then(|child| child.stdin.as_mut()) {
             let line = serde_json::to_string(&self.orders).expect("orders are plain data") + "\n";
@@ -66,7 +66,7 @@ impl Process {
         }
     }
 
-    pub fn signal(&self, signal: Signal) {
+    pub(crate) fn signal(&self, signal: Signal) {
         if let Some(child) = &self.child {
             // A child that has not been waited for exists, even if it has died.
             kill_process(Pid::from_child(child), signal).ok();
@@ -74,7 +74,7 @@ impl Process {
     }
 
     /// Pauses it, and waits until all its threads have stopped.
-    pub fn freeze(&self) {
+    pub(crate) fn freeze(&self) {
         self.signal(Signal::STOP);
         if let Some(child) = &self.child {
             let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
@@ -83,27 +83,27 @@ impl Process {
     }
 
     /// Sends SIGKILL and does not wait, so that many can be killed at one moment.
-    pub fn kill(&mut self) -> Option<Child> {
+    pub(crate) fn kill(&mut self) -> Option<Child> {
         self.earlier = self.usage();
         self.signal(Signal::KILL);
         self.child.take()
     }
 
     /// Hands over a process that is about to end, so that its end is not taken for a crash.
-    pub fn release(&mut self) -> Option<Child> {
+    pub(crate) fn release(&mut self) -> Option<Child> {
         self.earlier = self.usage();
         self.child.take()
     }
 
     /// Tells, once, that the validator has stopped by itself.
-    pub fn exited(&mut self) -> Option<ExitStatus> {
+    pub(crate) fn exited(&mut self) -> Option<ExitStatus> {
         let usage = self.usage();
         let status = self.child.as_mut()?.try_wait().ok()??;
         (self.earlier, self.child) = (usage, None);
         Some(status)
     }
 
-    pub fn usage(&self) -> Usage {
+    pub(crate) fn usage(&self) -> Usage {
         let now = self.child.as_ref().and_then(|child| Usage::of(child.id())).unwrap_or_default();
         Usage {
             cpu_us: self.earlier.cpu_us + now.cpu_us,
@@ -122,7 +122,7 @@ impl Drop for Process {
 
 impl Usage {
     /// Absent on a system without `/proc`.
-    pub fn of(pid: u32) -> Option<Self> {
+    pub(crate) fn of(pid: u32) -> Option<Self> {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
         let ticks: u64 = user_and_system.filter_map(|field| field.parse::<u64>().ok()).sum();

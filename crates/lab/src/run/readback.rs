@@ -24,7 +24,7 @@ const STRETCHES_AT_ONCE: usize = 4;
 
 /// Reads as far as anything in the record points, and on to a block of the time `until`. If the
 /// chain cannot be read that far, the run fails.
-pub async fn check(
+pub(crate) async fn check(
     run: &Run,
     record: &Record,
     depth: Depth,

@@ -22,25 +22,25 @@ const PERIOD_US: u64 = 100_000;
 const WITHIN: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(100);
 
-pub struct Readers {
+pub(crate) struct Readers {
     run: Arc<Run>,
     members: Vec<Arc<Member>>,
     pub reads: Mutex<Vec<Read>>,
 }
 
 impl Readers {
-    pub fn new(run: Arc<Run>, members: Vec<Arc<Member>>) -> Arc<Self> {
+    pub(crate) fn new(run: Arc<Run>, members: Vec<Arc<Member>>) -> Arc<Self> {
         Arc::new(Self { run, members, reads: Mutex::default() })
     }
 
     /// The highest height that any of this machine's members has verified.
-    pub fn seen(&self) -> Height {
+    pub(crate) fn seen(&self) -> Height {
         self.members.iter().map(|member| member.client.min_height()).max().unwrap_or_default()
     }
 
     /// Members take turns to read an account that they have just used: through their client, and
     /// from any honest validator, which may well be behind them.
-    pub async fn read_during_load(self: Arc<Self>) {
+    pub(crate) async fn read_during_load(self: Arc<Self>) {
         let period_us = PERIOD_US * MEMBERS / self.members.len().max(1) as u64;
         let times = (0..self.run.end_us()).step_by(period_us.min(10 * PERIOD_US) as usize);
         let mut open = JoinSet::new();
@@ -72,7 +72,7 @@ impl Readers {
     }
 
     /// Asks a validator that was just started again, without a `min_height`, until it answers.
-    pub async fn await_return(&self, validator: ValidatorId, floor: Height) {
+    pub(crate) async fn await_return(&self, validator: ValidatorId, floor: Height) {
         let answer = loop {
             match self.run.read(validator, MARKET_ACCOUNT, Height(0)).await {
                 Ok(answer) => break answer,
@@ -84,7 +84,7 @@ impl Readers {
     }
 
     /// The market account, and with it the root, at or past all that the members have seen.
-    pub async fn last_word(
+    pub(crate) async fn last_word(
         &self,
         validator: ValidatorId,
         within: Duration,

@@ -10,7 +10,7 @@ use tallyrun_protocol::{
 };
 
 #[derive(Clone, Debug, Default)]
-pub struct Record {
+pub(crate) struct Record {
     /// The members for which this is the whole record.
     pub members: Vec<PartyId>,
     pub sent: Vec<Sent>,
@@ -32,14 +32,14 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn all_reads(&self) -> impl Iterator<Item = &Read> {
+    pub(crate) fn all_reads(&self) -> impl Iterator<Item = &Read> {
         self.reads.iter().chain(self.last_words.iter().filter_map(|(_, said)| said.as_ref().ok()))
     }
 }
 
 /// One envelope.
 #[derive(Clone, Debug)]
-pub struct Sent {
+pub(crate) struct Sent {
     pub id: Digest,
     pub sent_us: u64,
     /// When its member first learnt from an honest validator, or a proof, that it had committed.
@@ -54,7 +54,7 @@ pub struct Sent {
 
 impl Sent {
     /// Where its receipts and its certified result place it.
-    pub fn heights(&self) -> impl Iterator<Item = Height> {
+    pub(crate) fn heights(&self) -> impl Iterator<Item = Height> {
         let certified = match self.end {
             End::Certified { place, .. } => Some(place),
             _ => None,
@@ -65,7 +65,7 @@ impl Sent {
 
 /// Whether any validator took the envelope, as far as its member can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Custody {
+pub(crate) enum Custody {
     /// All that it reached are honest, and refused it.
     Nobody,
     Unknown,
@@ -74,7 +74,7 @@ pub enum Custody {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum End {
+pub(crate) enum End {
     Certified { place: Receipt, leaf: Digest, checkpoint: Digest },
     Refused,
     Expired,
@@ -95,7 +95,7 @@ impl From<&CertifiedResult> for End {
 }
 
 #[derive(Clone, Debug)]
-pub struct Read {
+pub(crate) struct Read {
     pub source: Source,
     pub account: AccountId,
     /// The least height that the answer may have.
@@ -106,7 +106,7 @@ pub struct Read {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Source {
+pub(crate) enum Source {
     /// The bare answer of an honest validator, which was given the floor as `min_height`.
     Validator(ValidatorId),
     /// The first answer after a restart, to a request without `min_height`. The floor had been
@@ -117,7 +117,12 @@ pub enum Source {
 }
 
 impl Read {
-    pub fn new(source: Source, account: AccountId, floor: Height, got: CertifiedAccount) -> Self {
+    pub(crate) fn new(
+        source: Source,
+        account: AccountId,
+        floor: Height,
+        got: CertifiedAccount,
+    ) -> Self {
         let (height, checkpoint) = (got.height(), got.proof.checkpoint().id());
         Self { source, account, floor, height, checkpoint, answer: got.state.account }
     }

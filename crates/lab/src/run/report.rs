@@ -19,7 +19,7 @@ use super::{
 use crate::liars::Kind;
 
 #[derive(Debug, Serialize)]
-pub struct Report {
+pub(crate) struct Report {
     pub scenario: String,
     pub validators: u16,
     pub accounts: u64,
@@ -76,7 +76,7 @@ pub struct Report {
 
 /// During the load.
 #[derive(Debug, Serialize)]
-pub struct Emulation {
+pub(crate) struct Emulation {
     #[serde(flatten)]
     pub settings: Packets,
     #[serde(flatten)]
@@ -87,7 +87,7 @@ pub struct Emulation {
 }
 
 #[derive(Debug, Serialize)]
-pub struct Latency {
+pub(crate) struct Latency {
     pub p50: Option<f64>,
     pub p99: Option<f64>,
     pub p999: Option<f64>,
@@ -97,27 +97,27 @@ pub struct Latency {
 }
 
 #[derive(Debug, Serialize)]
-pub struct ReceiptLatency {
+pub(crate) struct ReceiptLatency {
     pub p50: f64,
     pub p99: f64,
 }
 
 #[derive(Debug, Serialize)]
-pub struct Checked {
+pub(crate) struct Checked {
     pub envelopes: usize,
     pub reads: usize,
     pub blocks: usize,
 }
 
 #[derive(Debug, Serialize)]
-pub struct Mark {
+pub(crate) struct Mark {
     pub name: String,
     pub seconds: Range<f64>,
 }
 
 /// By second. Waits are by intended time, and `certified` is by the time of the answer.
 #[derive(Debug, Serialize)]
-pub struct Timeline {
+pub(crate) struct Timeline {
     pub offered: Vec<u64>,
     pub certified: Vec<u64>,
     pub refused: Vec<u64>,
@@ -128,7 +128,7 @@ pub struct Timeline {
 
 impl Report {
     /// The figures alone, with no expectation judged yet.
-    pub fn new(plan: &Plan, findings: &Findings) -> Self {
+    pub(crate) fn new(plan: &Plan, findings: &Findings) -> Self {
         let (scenario, progress) = (&plan.scenario, &findings.progress);
         let seconds = scenario.load.seconds;
         let window = Window { findings, seconds: 0..seconds as usize };
@@ -218,13 +218,13 @@ impl Report {
         }
     }
 
-    pub fn passed(&self) -> bool {
+    pub(crate) fn passed(&self) -> bool {
         self.violations.is_empty() && self.expectations.iter().all(|each| each.met != Some(false))
     }
 }
 
 /// A figure for people to read.
-pub struct Figure(pub Option<f64>);
+pub(crate) struct Figure(pub Option<f64>);
 
 impl fmt::Display for Figure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -18,7 +18,7 @@ use super::{
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// How many bytes arrived from now until `until_us`.
-pub async fn compete(
+pub(crate) async fn compete(
     addresses: Addresses,
     machine: ValidatorId,
     clock: Clock,

@@ -23,11 +23,11 @@ const SLACK_BYTES: u64 = 64 << 10;
 
 /// Proof of being inside the namespaces.
 #[derive(Clone, Copy, Debug)]
-pub struct Sandbox(());
+pub(crate) struct Sandbox(());
 
 impl Sandbox {
     /// Starts this program afresh inside the namespaces, unless it is there already or may not be.
-    pub fn enter() -> Result<Option<Self>> {
+    pub(crate) fn enter() -> Result<Option<Self>> {
         if env::var_os(INSIDE).is_some() {
             run("ip", ["link", "set", "lo", "up"], "")?;
             return Ok(Some(Self(())));
@@ -40,17 +40,17 @@ impl Sandbox {
     }
 
     /// Some machines keep TUN devices from all but root, and some containers have none.
-    pub fn has_tun(self) -> bool {
+    pub(crate) fn has_tun(self) -> bool {
         File::options().read(true).write(true).open("/dev/net/tun").is_ok()
     }
 
     /// Gives commands, one on each line, to `ip` or `tc`.
-    pub fn configure(self, program: &str, commands: &str) -> Result<()> {
+    pub(crate) fn configure(self, program: &str, commands: &str) -> Result<()> {
         run(program, ["-batch", "-"], commands)
     }
 
     /// Gives a folder a file system of its own, in memory.
-    pub fn mount_disk(self, folder: &Path) -> Result<()> {
+    pub(crate) fn mount_disk(self, folder: &Path) -> Result<()> {
         run(
             "mount",
             ["-t", "tmpfs", "lab"].map(OsStr::new).into_iter().chain([folder.as_ref()]),
@@ -58,12 +58,12 @@ impl Sandbox {
         )
     }
 
-    pub fn unmount_disk(self, folder: &Path) -> Result<()> {
+    pub(crate) fn unmount_disk(self, folder: &Path) -> Result<()> {
         run("umount", [folder], "")
     }
 
     /// Shrinks the disk to what it holds, or gives it its room back.
-    pub fn set_full(self, folder: &Path, full: bool) -> Result<()> {
+    pub(crate) fn set_full(self, folder: &Path, full: bool) -> Result<()> {
         let resize = || {
             let disk = rustix::fs::statvfs(folder)?;
             let used = (disk.f_blocks - disk.f_bfree) * disk.f_frsize;

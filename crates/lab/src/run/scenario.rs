@@ -18,7 +18,7 @@ const SMALL_SECONDS: u64 = 15;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Scenario {
+pub(crate) struct Scenario {
     /// The file's name, unless it gives another.
     pub name: String,
     pub network: Network,
@@ -37,7 +37,7 @@ pub struct Scenario {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Network {
+pub(crate) struct Network {
     pub validators: u16,
     /// Further machines, which have no seat until a change admits them.
     #[serde(default)]
@@ -57,7 +57,7 @@ pub struct Network {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Load {
+pub(crate) struct Load {
     pub rate: u64,
     pub seconds: u64,
     #[serde(default)]
@@ -72,7 +72,7 @@ pub struct Load {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Phase {
+pub(crate) struct Phase {
     pub name: String,
     pub at: u64,
     pub lasts: u64,
@@ -85,14 +85,14 @@ pub struct Phase {
 /// It begins at its time, or when the one before has taken effect.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Change {
+pub(crate) struct Change {
     pub at: f64,
     pub step: Step,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Step {
+pub(crate) enum Step {
     /// The governors give the next newcomer a seat, and it is started with an empty disk.
     Admit,
     /// Once it has caught up, it takes the place of a founder, who becomes an observer.
@@ -116,7 +116,7 @@ pub enum Step {
 /// They lie from the start, and take the kinds in turn.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Liars {
+pub(crate) struct Liars {
     pub who: Who,
     /// All kinds if empty.
     #[serde(default)]
@@ -125,7 +125,7 @@ pub struct Liars {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Fault {
+pub(crate) struct Fault {
     pub name: String,
     pub at: f64,
     /// For ever if absent.
@@ -142,7 +142,7 @@ pub struct Fault {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Who {
+pub(crate) enum Who {
     One,
     /// As many as may be faulty: f.
     Third,
@@ -152,7 +152,7 @@ pub enum Who {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]
-pub enum Effect {
+pub(crate) enum Effect {
     /// SIGKILL, and a restart at the end.
     Kill,
     /// The same, with the data folder deleted in between.
@@ -179,7 +179,7 @@ pub enum Effect {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Cut {
+pub(crate) struct Cut {
     /// Only what the victims send is lost.
     pub one_way: bool,
     /// Heal and cut again, this many seconds each.
@@ -191,7 +191,7 @@ pub struct Cut {
 
 /// What the command line changes in a scenario.
 #[derive(Clone, Debug, Default, clap::Args)]
-pub struct Overrides {
+pub(crate) struct Overrides {
     #[arg(long)]
     pub validators: Option<u16>,
     #[arg(long)]
@@ -232,7 +232,7 @@ pub struct Overrides {
 }
 
 impl Scenario {
-    pub fn read(path: &Path, overrides: &Overrides) -> Result<Self> {
+    pub(crate) fn read(path: &Path, overrides: &Overrides) -> Result<Self> {
         let read = || {
             let mut table = parse(&fs::read_to_string(path)?)?;
             let name = path.file_stem().unwrap_or_default().to_string_lossy();
@@ -278,7 +278,7 @@ impl Scenario {
         self.set_length(overrides.seconds.or(small).unwrap_or(self.load.seconds));
     }
 
-    pub fn set_length(&mut self, seconds: u64) {
+    pub(crate) fn set_length(&mut self, seconds: u64) {
         let scale = (seconds as f64 / self.load.seconds as f64).min(1.0);
         if let Some(Matched { all_expire_at: Some(at), .. }) = &mut self.load.matched {
             *at *= scale;
@@ -339,12 +339,12 @@ impl Scenario {
 }
 
 impl Network {
-    pub fn machines(&self) -> u16 {
+    pub(crate) fn machines(&self) -> u16 {
         self.validators + self.newcomers
     }
 
     /// With the jitter that the validators' configuration asks for.
-    pub fn delays_and_jitter(&self) -> Result<Delays> {
+    pub(crate) fn delays_and_jitter(&self) -> Result<Delays> {
         let development = self.config.get("development").cloned().map(Development::deserialize);
         let development = development.transpose().map_err(one_line)?.unwrap_or_default();
         Ok(Delays { profile: self.delays, jitter_multiplier: development.jitter_multiplier })
@@ -352,17 +352,17 @@ impl Network {
 }
 
 impl Load {
-    pub fn phase_in(&self, second: u64) -> Option<&Phase> {
+    pub(crate) fn phase_in(&self, second: u64) -> Option<&Phase> {
         self.phases.iter().find(|phase| (phase.at..phase.at + phase.lasts).contains(&second))
     }
 
-    pub fn rate_in(&self, second: u64) -> u64 {
+    pub(crate) fn rate_in(&self, second: u64) -> u64 {
         self.rate * self.phase_in(second).and_then(|phase| phase.times).unwrap_or(1)
     }
 }
 
 impl Who {
-    pub fn count(self, validators: u16) -> usize {
+    pub(crate) fn count(self, validators: u16) -> usize {
         let validators = usize::from(validators);
         match self {
             Self::One => 1,
@@ -384,7 +384,7 @@ fn check_uplink(mbit: f64) -> Result<()> {
 }
 
 /// Sets in `base` every value that `changes` has, however deep.
-pub fn overlay(base: &mut Table, changes: &Table) {
+pub(crate) fn overlay(base: &mut Table, changes: &Table) {
     for (key, change) in changes {
         match (base.get_mut(key), change) {
             (Some(Value::Table(base)), Value::Table(changes)) => overlay(base, changes),
@@ -400,7 +400,7 @@ fn parse(text: &str) -> Result<Table> {
     })
 }
 
-pub fn one_line(error: toml::de::Error) -> anyhow::Error {
+pub(crate) fn one_line(error: toml::de::Error) -> anyhow::Error {
     anyhow!("{}", error.to_string().trim().replace('\n', " "))
 }
 

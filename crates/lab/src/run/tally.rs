@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::histogram::Histogram;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
+pub(crate) struct Tally {
     /// Counted before anything is sent, so that nothing can drop out of the denominator.
     pub offered: u64,
     pub settled: u64,
@@ -18,7 +18,7 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn sum<'a>(tallies: impl IntoIterator<Item = &'a Self>) -> Self {
+    pub(crate) fn sum<'a>(tallies: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut sum = Self::default();
         for tally in tallies {
             sum.offered += tally.offered;
@@ -31,21 +31,21 @@ impl Tally {
         sum
     }
 
-    pub fn certified(&self) -> u64 {
+    pub(crate) fn certified(&self) -> u64 {
         self.waits.count()
     }
 
-    pub fn unanswered(&self) -> u64 {
+    pub(crate) fn unanswered(&self) -> u64 {
         self.offered - self.certified() - self.refused - self.expired
     }
 
     /// Absent if nothing was offered.
-    pub fn wait_ms(&self, per_mille: u64) -> Option<f64> {
+    pub(crate) fn wait_ms(&self, per_mille: u64) -> Option<f64> {
         (self.offered > 0).then(|| self.waits.quantile_ms(per_mille, self.offered))
     }
 
     /// Absent if nothing was offered.
-    pub fn share(&self, part: u64) -> Option<f64> {
+    pub(crate) fn share(&self, part: u64) -> Option<f64> {
         (self.offered > 0).then(|| part as f64 / self.offered as f64)
     }
 }

@@ -29,10 +29,10 @@ const ADVICE: &str = "install a newer release";
 /// What the next build says when it is first sent a frame that the old one could not read.
 const NEW_FORMAT: &str = "receiving compact batches";
 /// The version that only the next build supports.
-pub const NEXT_PROTOCOL: u32 = NEWEST_PROTOCOL + 1;
+pub(crate) const NEXT_PROTOCOL: u32 = NEWEST_PROTOCOL + 1;
 
 /// Builds the next release with cargo, in the lab's own profile, and returns its path.
-pub fn obtain_next_build() -> Result<PathBuf> {
+pub(crate) fn obtain_next_build() -> Result<PathBuf> {
     if let Some(path) = env::var_os(OVERRIDE) {
         return Ok(path.into());
     }
@@ -53,14 +53,14 @@ pub fn obtain_next_build() -> Result<PathBuf> {
     built.next().filter(|_| output.status.success()).with_context(remedy)
 }
 
-pub struct Upgrades {
+pub(crate) struct Upgrades {
     pub run: Arc<Run>,
     pub fleet: Arc<Fleet>,
 }
 
 impl Upgrades {
     /// Upgrades one at a time, until only `spared` validators run the old build.
-    pub async fn upgrade(&self, spared: usize) -> Result<()> {
+    pub(crate) async fn upgrade(&self, spared: usize) -> Result<()> {
         let next = self.run.plan.next_build.as_deref().context("there is no next build")?;
         let old = self.running(&env::current_exe()?);
         for site in &old[..old.len().saturating_sub(spared)] {
@@ -70,7 +70,7 @@ impl Upgrades {
     }
 
     /// Goes back one at a time, until the rest are one short of a quorum.
-    pub async fn go_back(&self) -> Result<()> {
+    pub(crate) async fn go_back(&self) -> Result<()> {
         let next = self.run.plan.next_build.as_deref().context("there is no next build")?;
         for site in self.running(next).iter().skip(self.run.verifier.committee().quorum() - 1) {
             self.replace(site, &env::current_exe()?).await?;
@@ -80,7 +80,7 @@ impl Upgrades {
 
     /// Before the protocol is raised. No frame in its format may have been sent yet, and those who run
     /// the old build are about to halt, which is no crash.
-    pub async fn expect_halts(&self) -> Result<Vec<(ValidatorId, Child)>> {
+    pub(crate) async fn expect_halts(&self) -> Result<Vec<(ValidatorId, Child)>> {
         let mut halting = Vec::new();
         for site in self.running(&env::current_exe()?) {
             let metrics = self.run.metrics(site.id).await?;
@@ -92,7 +92,7 @@ impl Upgrades {
     }
 
     /// Each must halt with advice, and do the same if it is started again as it is.
-    pub async fn see_halts(&self, halting: Vec<(ValidatorId, Child)>) -> Result<()> {
+    pub(crate) async fn see_halts(&self, halting: Vec<(ValidatorId, Child)>) -> Result<()> {
         for (id, child) in halting {
             let process = &self.fleet.sites[id.index()].process;
             let check = |status: ExitStatus| {
@@ -114,7 +114,7 @@ impl Upgrades {
     }
 
     /// The new version must have made a difference on the wire.
-    pub fn see_new_format(&self) -> Result<()> {
+    pub(crate) fn see_new_format(&self) -> Result<()> {
         let mut logs =
             self.fleet.sites.iter().map(|it| fs::read_to_string(it.process.lock().log()));
         let is_used = logs.any(|log| log.is_ok_and(|log| log.contains(NEW_FORMAT)));

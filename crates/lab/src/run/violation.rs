@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 const KEPT: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Promise {
+pub(crate) enum Promise {
     /// What has a receipt is never lost, duplicated or reordered.
     P1,
     /// All honest validators have the same chain, and it equals a serial replay.
@@ -29,7 +29,7 @@ pub enum Promise {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Violation {
+pub(crate) struct Violation {
     pub promise: Promise,
     pub detail: String,
 }
@@ -41,10 +41,10 @@ impl fmt::Display for Violation {
 }
 
 #[derive(Debug, Default)]
-pub struct Violations(pub Vec<Violation>);
+pub(crate) struct Violations(pub Vec<Violation>);
 
 impl Violations {
-    pub fn add(&mut self, promise: Promise, detail: impl fmt::Display) {
+    pub(crate) fn add(&mut self, promise: Promise, detail: impl fmt::Display) {
         if self.0.iter().filter(|known| known.promise == promise).count() < KEPT {
             self.0.push(Violation { promise, detail: detail.to_string() });
         }

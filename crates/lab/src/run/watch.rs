@@ -9,12 +9,12 @@ use tokio::time::sleep;
 
 use super::{context::Run, fleet::Fleet};
 
-pub const STAGE_SUM: &str = "tallyrun_stage_seconds_sum";
-pub const STAGE_COUNT: &str = "tallyrun_stage_seconds_count";
-pub const HOLDS: &str = "tallyrun_holds_total";
-pub const THREAD_CPU: &str = "tallyrun_thread_cpu_seconds_total";
+pub(crate) const STAGE_SUM: &str = "tallyrun_stage_seconds_sum";
+pub(crate) const STAGE_COUNT: &str = "tallyrun_stage_seconds_count";
+pub(crate) const HOLDS: &str = "tallyrun_holds_total";
+pub(crate) const THREAD_CPU: &str = "tallyrun_thread_cpu_seconds_total";
 /// The links' counters, each with its name in the report.
-pub const LINKS: [(&str, &str); 7] = [
+pub(crate) const LINKS: [(&str, &str); 7] = [
     ("packets", "tallyrun_peer_sent_packets_total"),
     ("bytes", "tallyrun_peer_sent_bytes_total"),
     ("parity repairs", "tallyrun_link_parity_repairs_total"),
@@ -34,7 +34,7 @@ const BORROWED: usize = 4;
 
 /// The chain's progress during the load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Progress {
+pub(crate) struct Progress {
     /// When a height was first seen committed, in milliseconds. Not every height is here.
     pub commits_ms: BTreeMap<Height, u64>,
     /// The most, in each second, that a validator had yet to execute.
@@ -45,21 +45,21 @@ pub struct Progress {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Lag {
+pub(crate) struct Lag {
     pub blocks: u64,
     pub work: u64,
 }
 
 impl Lag {
-    pub fn max(self, other: Self) -> Self {
+    pub(crate) fn max(self, other: Self) -> Self {
         Self { blocks: self.blocks.max(other.blocks), work: self.work.max(other.work) }
     }
 }
 
 /// How much each of a validator's Prometheus counters rose during the load.
-pub type Counters = BTreeMap<String, f64>;
+pub(crate) type Counters = BTreeMap<String, f64>;
 
-pub struct Watch {
+pub(crate) struct Watch {
     run: Arc<Run>,
     /// Twice the bound past which submissions must be refused, so that sampling cannot miss a dip.
     far_behind_work: u64,
@@ -75,7 +75,7 @@ struct State {
 }
 
 /// What the watch found.
-pub struct Watched {
+pub(crate) struct Watched {
     pub progress: Progress,
     pub counters: BTreeMap<ValidatorId, Counters>,
     /// When all validators of the network lagged far past their bound.
@@ -84,7 +84,7 @@ pub struct Watched {
 
 impl Watch {
     /// Returns when the load ends.
-    pub async fn keep(run: Arc<Run>, fleet: Arc<Fleet>) -> Watched {
+    pub(crate) async fn keep(run: Arc<Run>, fleet: Arc<Fleet>) -> Watched {
         let bound = fleet.sites.first().map(|site| site.config.admission.max_lag_work);
         let far_behind_work = bound.map_or(u64::MAX, |bound| bound.saturating_mul(2));
         let watch = Arc::new(Self { run, far_behind_work, state: Mutex::default() });
@@ -196,7 +196,7 @@ impl Rise {
 }
 
 impl Progress {
-    pub fn add(&mut self, other: &Self) {
+    pub(crate) fn add(&mut self, other: &Self) {
         for (&height, &ms) in &other.commits_ms {
             self.commits_ms.entry(height).and_modify(|first| *first = ms.min(*first)).or_insert(ms);
         }
@@ -206,13 +206,13 @@ impl Progress {
         self.timeouts = self.timeouts.max(other.timeouts);
     }
 
-    pub fn blocks(&self) -> u64 {
+    pub(crate) fn blocks(&self) -> u64 {
         let (first, last) = (self.commits_ms.keys().next(), self.commits_ms.keys().next_back());
         last.zip(first).map_or(0, |(last, first)| last.since(*first))
     }
 
     /// The longest time, up to `end_ms`, in which no validator was seen to commit anything new.
-    pub fn longest_gap_ms(&self, end_ms: u64) -> u64 {
+    pub(crate) fn longest_gap_ms(&self, end_ms: u64) -> u64 {
         let (mut later_ms, mut longest) = (end_ms, 0);
         for &ms in self.commits_ms.values().rev() {
             longest = longest.max(later_ms.saturating_sub(ms));

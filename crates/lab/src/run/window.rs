@@ -6,44 +6,44 @@ use tallyrun_protocol::PartyId;
 
 use super::{findings::Findings, tally::Tally, watch::Lag};
 
-pub struct Window<'a> {
+pub(crate) struct Window<'a> {
     pub findings: &'a Findings,
     pub seconds: Range<usize>,
 }
 
 impl Window<'_> {
-    pub fn members(&self) -> impl Iterator<Item = (PartyId, Tally)> {
+    pub(crate) fn members(&self) -> impl Iterator<Item = (PartyId, Tally)> {
         let tallies = self.findings.tallies.iter();
         tallies.map(|(&member, seconds)| (member, Tally::sum(&seconds[self.seconds.clone()])))
     }
 
-    pub fn all(&self) -> Tally {
+    pub(crate) fn all(&self) -> Tally {
         Tally::sum(&self.by_second())
     }
 
-    pub fn worst_member_p99(&self) -> Option<f64> {
+    pub(crate) fn worst_member_p99(&self) -> Option<f64> {
         worst(self.members().map(|(_, tally)| tally.wait_ms(990)))
     }
 
-    pub fn worst_10s_p99(&self) -> Option<f64> {
+    pub(crate) fn worst_10s_p99(&self) -> Option<f64> {
         let seconds = self.by_second();
         worst(seconds.windows(seconds.len().clamp(1, 10)).map(|ten| Tally::sum(ten).wait_ms(990)))
     }
 
-    pub fn lag(&self) -> Lag {
+    pub(crate) fn lag(&self) -> Lag {
         self.findings.progress.lags[self.seconds.clone()]
             .iter()
             .copied()
             .fold(Lag::default(), Lag::max)
     }
 
-    pub fn by_second(&self) -> Vec<Tally> {
+    pub(crate) fn by_second(&self) -> Vec<Tally> {
         let members = self.findings.tallies.values();
         let sum = |second: usize| Tally::sum(members.clone().map(|tallies| &tallies[second]));
         self.seconds.clone().map(sum).collect()
     }
 }
 
-pub fn worst(values: impl Iterator<Item = Option<f64>>) -> Option<f64> {
+pub(crate) fn worst(values: impl Iterator<Item = Option<f64>>) -> Option<f64> {
     values.flatten().reduce(f64::max)
 }

@@ -13,9 +13,9 @@ use super::{
 
 /// The liars may stop the chain while one more is away, so it does not wait for ever.
 const LONGEST_ABSENCE_MS: u64 = 120_000;
-pub const CATCH_UP_MS: u64 = 20_000;
+pub(crate) const CATCH_UP_MS: u64 = 20_000;
 
-pub fn play(world: &mut World) -> Checked {
+pub(crate) fn play(world: &mut World) -> Checked {
     let honest = Vec::from_iter(
         honest_with(world, SeatStatus::Observing).map(|machine| machine.life.machine),
     );

@@ -36,7 +36,7 @@ struct Signed {
     timeouts: BTreeMap<ValidatorId, View>,
 }
 
-pub struct Audit {
+pub(crate) struct Audit {
     /// How many honest signatures make a quorum together with the liars'.
     enough: usize,
     blocks: HashMap<Digest, Block>,
@@ -53,7 +53,7 @@ pub struct Audit {
 
 impl Audit {
     /// For one epoch, which goes on from the block `genesis`.
-    pub fn new(genesis: Block, enough: usize) -> Self {
+    pub(crate) fn new(genesis: Block, enough: usize) -> Self {
         let first = Signed { certifiable: Some(genesis.id()), ..Signed::default() };
         Self {
             enough,
@@ -66,20 +66,20 @@ impl Audit {
         }
     }
 
-    pub fn block(&self, id: Digest) -> Option<&Block> {
+    pub(crate) fn block(&self, id: Digest) -> Option<&Block> {
         self.blocks.get(&id)
     }
 
-    pub fn learn(&mut self, block: &Block) {
+    pub(crate) fn learn(&mut self, block: &Block) {
         self.blocks.entry(block.id()).or_insert_with(|| block.clone());
     }
 
     /// A validator that has lost records cannot be held to the QCs in them.
-    pub fn excuse(&mut self, validator: ValidatorId) {
+    pub(crate) fn excuse(&mut self, validator: ValidatorId) {
         self.locks.remove(&validator);
     }
 
-    pub fn sent(&mut self, signer: Signer, message: &Message) -> Checked {
+    pub(crate) fn sent(&mut self, signer: Signer, message: &Message) -> Checked {
         match message {
             Message::Vote(vote) => self.vote(signer, vote.view, vote.block),
             Message::Timeout(timeout) => {
@@ -106,7 +106,7 @@ impl Audit {
         }
     }
 
-    pub fn committed(&self, validator: ValidatorId, block: &Block) -> Checked {
+    pub(crate) fn committed(&self, validator: ValidatorId, block: &Block) -> Checked {
         require!(
             self.decided.get(block.height.since(self.first) as usize) == Some(&block.id()),
             Rules,

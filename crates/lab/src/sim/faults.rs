@@ -14,7 +14,7 @@ use super::{
 };
 
 #[derive(Clone, Debug)]
-pub enum Fault {
+pub(crate) enum Fault {
     Weather(Weather),
     /// Machines on different sides do not hear each other, or only those on higher sides do.
     Partition {
@@ -69,11 +69,11 @@ pub enum Fault {
 
 impl Fault {
     /// A kind is a number below this. The likelier faults have two.
-    pub const KINDS: u32 = 17;
-    pub const PARTITION: u32 = 3;
-    pub const MEND: u32 = Self::KINDS;
+    pub(crate) const KINDS: u32 = 17;
+    pub(crate) const PARTITION: u32 = 3;
+    pub(crate) const MEND: u32 = Self::KINDS;
 
-    pub fn draw(kind: u32, world: &mut World) -> Self {
+    pub(crate) fn draw(kind: u32, world: &mut World) -> Self {
         let (machines, dice) = (world.machines.len(), &mut world.dice);
         let machine = dice.random_range(0..machines);
         let down_ms = up_to_one_of(dice, &[5, 100, 1_000, 4_000]);
@@ -111,13 +111,13 @@ impl Fault {
         }
     }
 
-    pub fn fast_clocks(dice: &mut Dice) -> Self {
+    pub(crate) fn fast_clocks(dice: &mut Dice) -> Self {
         let ahead_ms = up_to_one_of(dice, &[5_000, 60_000, 3_600_000]);
         Self::FastClocks { ahead_ms, for_ms: up_to_one_of(dice, &[500, 2_000]) }
     }
 
     /// Does nothing, and says so, if the fault is more than the protocol claims to withstand.
-    pub fn inflict(&self, world: &mut World) -> bool {
+    pub(crate) fn inflict(&self, world: &mut World) -> bool {
         let everybody = 0..world.machines.len();
         let max_faulty =
             world.cast.succession.committees().map(|it| it.max_faulty()).min().unwrap_or(0);
@@ -205,7 +205,7 @@ fn storm(dice: &mut Dice) -> Weather {
     }
 }
 
-pub fn sieve(dice: &mut Dice) -> Sieve {
+pub(crate) fn sieve(dice: &mut Dice) -> Sieve {
     Sieve {
         key: dice.random(),
         deaf_percent: dice.random_range(0..50),
@@ -215,7 +215,7 @@ pub fn sieve(dice: &mut Dice) -> Sieve {
 }
 
 /// Picks a scale first, so that small values are as common as large ones.
-pub fn up_to_one_of(dice: &mut Dice, limits: &[u64]) -> u64 {
+pub(crate) fn up_to_one_of(dice: &mut Dice, limits: &[u64]) -> u64 {
     let limit = *limits.choose(dice).expect("there is a limit to choose");
     dice.random_range(limit.min(1)..=limit)
 }

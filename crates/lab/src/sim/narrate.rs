@@ -3,7 +3,7 @@
 use tallyrun_consensus::{Action, Certificates, Event, Message, Record};
 use tallyrun_protocol::{Batch, Block, Qc};
 
-pub fn event(event: &Event) -> String {
+pub(crate) fn event(event: &Event) -> String {
     match event {
         Event::Message { from, epoch, message: heard } => {
             format!("from {from} e{epoch}: {}", message(heard))
@@ -20,7 +20,7 @@ pub fn event(event: &Event) -> String {
     }
 }
 
-pub fn action(action: &Action) -> String {
+pub(crate) fn action(action: &Action) -> String {
     match action {
         Action::Append(Record::Safety(safety)) => {
             format!("store closed {} {}", safety.closed, certificates(&safety.certificates))
@@ -45,7 +45,7 @@ pub fn action(action: &Action) -> String {
     }
 }
 
-pub fn message(message: &Message) -> String {
+pub(crate) fn message(message: &Message) -> String {
     match message {
         Message::Proposal(proposal) => {
             format!("proposal {} {}", block(&proposal.block), certificates(&proposal.certificates))

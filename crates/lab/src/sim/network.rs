@@ -54,7 +54,7 @@ impl Sieve {
 }
 
 /// Messages that travel together, each with its sender's epoch.
-pub type Packet = Vec<(Epoch, Rc<Message>)>;
+pub(crate) type Packet = Vec<(Epoch, Rc<Message>)>;
 
 #[derive(Default)]
 struct Link {

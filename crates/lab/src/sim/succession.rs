@@ -11,9 +11,9 @@ use tallyrun_protocol::{
 use super::{Dice, time::START};
 
 /// How many machines beyond the founders may get a seat.
-pub const NEWCOMERS: u16 = 3;
+pub(crate) const NEWCOMERS: u16 = 3;
 /// How many keys may be replaced, which is one in each change at most.
-pub const CHANGES: u16 = 6;
+pub(crate) const CHANGES: u16 = 6;
 /// Every change is due by then, so most fall among the faults.
 const LAST_DUE_MS: u64 = 10_000;
 

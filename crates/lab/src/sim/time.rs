@@ -3,4 +3,4 @@
 use tallyrun_protocol::Timestamp;
 
 /// The wall clock when a run begins.
-pub const START: Timestamp = Timestamp(1_800_000_000_000);
+pub(crate) const START: Timestamp = Timestamp(1_800_000_000_000);

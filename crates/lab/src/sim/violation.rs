@@ -37,7 +37,7 @@ pub struct Violation {
     pub detail: String,
 }
 
-pub type Checked<T = ()> = Result<T, Violation>;
+pub(crate) type Checked<T = ()> = Result<T, Violation>;
 
 macro_rules! require {
     ($holds:expr, $promise:ident, $($detail:tt)+) => {

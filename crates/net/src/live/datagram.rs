@@ -136,16 +136,16 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn new(stamp: u32, capacity: usize) -> Self {
+    pub(crate) fn new(stamp: u32, capacity: usize) -> Self {
         Self { stamp, capacity, bytes: Vec::new() }
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.bytes.is_empty()
     }
 
     /// The longest shard that a datagram of this capacity can hold.
-    pub fn longest_shard(&self) -> usize {
+    pub(crate) fn longest_shard(&self) -> usize {
         self.capacity - STAMP_BYTES - SHARD_HEADER_BYTES
     }
 
@@ -153,15 +153,15 @@ impl Writer {
         self.capacity - self.bytes.len().max(STAMP_BYTES)
     }
 
-    pub fn fits_shard(&self, shape: Shape) -> bool {
+    pub(crate) fn fits_shard(&self, shape: Shape) -> bool {
         self.room() >= SHARD_HEADER_BYTES + usize::from(shape.shard_bytes)
     }
 
-    pub fn fits_report(&self) -> bool {
+    pub(crate) fn fits_report(&self) -> bool {
         self.room() >= REPORT_BYTES
     }
 
-    pub fn fits_request(&self) -> bool {
+    pub(crate) fn fits_request(&self) -> bool {
         self.room() >= REQUEST_BYTES
     }
 
@@ -174,7 +174,7 @@ impl Writer {
         &mut self.bytes
     }
 
-    pub fn shard(&mut self, shard: &Shard) {
+    pub(crate) fn shard(&mut self, shard: &Shard) {
         let out = self.begin(SHARD);
         out.put_u32_le(shard.parcel);
         out.put_u32_le(shard.shape.length);
@@ -184,7 +184,7 @@ impl Writer {
         out.put_slice(shard.bytes);
     }
 
-    pub fn report(&mut self, report: &Report) {
+    pub(crate) fn report(&mut self, report: &Report) {
         let Report { kept, finished, complete, .. } = *report;
         let Measures { sent, echo, held, transit, missing, received, marked, bytes } =
             report.measures;
@@ -196,14 +196,14 @@ impl Writer {
         }
     }
 
-    pub fn request(&mut self, request: &Request) {
+    pub(crate) fn request(&mut self, request: &Request) {
         let out = self.begin(REQUEST);
         out.put_u32_le(request.parcel);
         out.put_u16_le(request.shards.start);
         out.put_u16_le(request.shards.end);
     }
 
-    pub fn finish(self) -> Bytes {
+    pub(crate) fn finish(self) -> Bytes {
         self.bytes.into()
     }
 }

@@ -47,7 +47,7 @@ pub(super) struct Incoming {
 }
 
 impl Incoming {
-    pub fn new(max_frame_bytes: usize) -> Self {
+    pub(crate) fn new(max_frame_bytes: usize) -> Self {
         Self {
             max_frame_bytes,
             first: 0,
@@ -58,16 +58,16 @@ impl Incoming {
         }
     }
 
-    pub fn set_round_trip(&mut self, round_trip: Duration) {
+    pub(crate) fn set_round_trip(&mut self, round_trip: Duration) {
         self.patience = round_trip + round_trip / 4 + super::REPORT_PERIOD / 2;
     }
 
     /// Nothing is needed of the parcels below this one.
-    pub fn complete(&self) -> u32 {
+    pub(crate) fn complete(&self) -> u32 {
         self.first
     }
 
-    pub fn take(
+    pub(crate) fn take(
         &mut self,
         shard: &Shard,
         intake: &mut Intake,
@@ -119,7 +119,7 @@ impl Incoming {
 
     /// The sender has sent these parcels in full, and has forgotten those before. Whatever is
     /// missing of them now will not come unless we ask.
-    pub fn review(
+    pub(crate) fn review(
         &mut self,
         finished: Range<u32>,
         now: Instant,
@@ -147,12 +147,12 @@ impl Incoming {
         }
     }
 
-    pub fn has_requests(&self) -> bool {
+    pub(crate) fn has_requests(&self) -> bool {
         !self.requests.is_empty()
     }
 
     /// Writes the newest first. The sender answers the last request first.
-    pub fn write_requests(&mut self, datagram: &mut Writer) {
+    pub(crate) fn write_requests(&mut self, datagram: &mut Writer) {
         while let Some(request) = self.requests.pop_if(|_| datagram.fits_request()) {
             datagram.request(&request);
         }

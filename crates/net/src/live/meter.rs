@@ -72,7 +72,7 @@ fn micros(count: i32) -> Duration {
 }
 
 impl Meter {
-    pub fn new(now: Instant) -> Self {
+    pub(crate) fn new(now: Instant) -> Self {
         Self {
             began: now,
             ours: Measures::default(),
@@ -90,28 +90,28 @@ impl Meter {
         }
     }
 
-    pub fn stamp(&self, now: Instant) -> u32 {
+    pub(crate) fn stamp(&self, now: Instant) -> u32 {
         now.saturating_duration_since(self.began).as_micros() as u32
     }
 
-    pub fn round_trip(&self) -> Duration {
+    pub(crate) fn round_trip(&self) -> Duration {
         self.round_trip
     }
 
     /// Whether the path is local and has never lost a packet. A long one is expected to lose some.
-    pub fn is_flawless(&self) -> bool {
+    pub(crate) fn is_flawless(&self) -> bool {
         self.local && !self.lossy
     }
 
-    pub fn answered(&self) -> Instant {
+    pub(crate) fn answered(&self) -> Instant {
         self.answered
     }
 
-    pub fn unreported_packets(&self) -> u32 {
+    pub(crate) fn unreported_packets(&self) -> u32 {
         self.unreported
     }
 
-    pub fn count_sent(&mut self, now: Instant) {
+    pub(crate) fn count_sent(&mut self, now: Instant) {
         let stamp = self.stamp(now);
         if self.unechoed.back().is_none_or(|(last, _)| *last != stamp) {
             self.unechoed.push_back((stamp, self.ours.sent));
@@ -120,20 +120,20 @@ impl Meter {
         self.unreported += 1;
     }
 
-    pub fn count_received(&mut self, bytes: usize, marked: bool) {
+    pub(crate) fn count_received(&mut self, bytes: usize, marked: bool) {
         self.ours.received = self.ours.received.wrapping_add(1);
         self.ours.marked = self.ours.marked.wrapping_add(marked.into());
         self.ours.bytes = self.ours.bytes.wrapping_add(bytes as u32);
         self.unreported += 1;
     }
 
-    pub fn heard(&mut self, stamp: u32, arrived: Instant) {
+    pub(crate) fn heard(&mut self, stamp: u32, arrived: Instant) {
         let transit = self.stamp(arrived).wrapping_sub(stamp);
         let first = self.heard.replace((stamp, arrived)).is_none();
         self.ours.transit = if first { transit } else { least(transit, self.ours.transit) };
     }
 
-    pub fn write(&mut self, now: Instant) -> Measures {
+    pub(crate) fn write(&mut self, now: Instant) -> Measures {
         self.unreported = 0;
         (self.ours.echo, self.ours.held) = self.heard.take().map_or((0, NOTHING_HEARD), |heard| {
             (heard.0, now.saturating_duration_since(heard.1).as_micros() as u32)
@@ -142,7 +142,12 @@ impl Meter {
     }
 
     /// Reads the peer's report. One that was overtaken, or tells of no new datagram, says nothing.
-    pub fn read(&mut self, report: &Measures, stamp: u32, arrived: Instant) -> Option<Feedback> {
+    pub(crate) fn read(
+        &mut self,
+        report: &Measures,
+        stamp: u32,
+        arrived: Instant,
+    ) -> Option<Feedback> {
         if self.theirs.as_ref().is_some_and(|(_, last)| ahead(stamp, *last) <= 0) {
             return None;
         }

@@ -63,7 +63,7 @@ pub(super) struct Outgoing {
 impl Outgoing {
     /// Adds to the datagram what is due of this class, but never two shards of one parcel. New
     /// parcels are protected against `loss`, if any, and take further frames up to `parcel_bytes`.
-    pub fn fill(
+    pub(crate) fn fill(
         &mut self,
         class: Class,
         datagram: &mut Writer,
@@ -151,7 +151,7 @@ impl Outgoing {
     }
 
     /// When this class next has a shard to send.
-    pub fn due(&self, class: Class, outbox: &Outbox, now: Instant) -> Option<Instant> {
+    pub(crate) fn due(&self, class: Class, outbox: &Outbox, now: Instant) -> Option<Instant> {
         let plan = &self.plans[class as usize];
         if plan.data.is_some() {
             return Some(now);
@@ -159,7 +159,7 @@ impl Outgoing {
         plan.repairs.front().map(|run| run.due).into_iter().chain(outbox.due(class)).min()
     }
 
-    pub fn send_again(&mut self, request: Request, now: Instant) {
+    pub(crate) fn send_again(&mut self, request: Request, now: Instant) {
         let Some(parcel) = self.parcel(request.parcel) else { return };
         let shards = request.shards.start..request.shards.end.min(parcel.shape.data());
         if let Some(left) = parcel.resends_left.checked_sub(shards.len() as u32)
@@ -173,7 +173,7 @@ impl Outgoing {
     }
 
     /// Forgets stale parcels, and returns the first ones that are kept and have been sent in full.
-    pub fn review(&mut self, now: Instant) -> Range<u32> {
+    pub(crate) fn review(&mut self, now: Instant) -> Range<u32> {
         let finished = || self.parcels.iter().map_while(|parcel| parcel.finished);
         let end = self.first + finished().count() as u32;
         let stale = finished().take_while(|finished| *finished + STALE_AFTER < now).count();
@@ -181,18 +181,18 @@ impl Outgoing {
         self.first..end
     }
 
-    pub fn forget_below(&mut self, number: u32) {
+    pub(crate) fn forget_below(&mut self, number: u32) {
         while self.first < number && self.parcels.pop_front().is_some() {
             self.first += 1;
         }
     }
 
-    pub fn abandon(&mut self) {
+    pub(crate) fn abandon(&mut self) {
         self.forget_below(self.end());
         self.plans = Default::default();
     }
 
-    pub fn is_exhausted(&self) -> bool {
+    pub(crate) fn is_exhausted(&self) -> bool {
         self.first > u32::MAX / 2
     }
 

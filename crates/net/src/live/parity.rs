@@ -29,7 +29,7 @@ pub(super) struct Shape {
 
 impl Shape {
     /// For a parcel that is not empty, on a path that loses the share `loss` of its packets.
-    pub fn choose(length: usize, longest_shard: usize, urgent: bool, loss: f64) -> Self {
+    pub(crate) fn choose(length: usize, longest_shard: usize, urgent: bool, loss: f64) -> Self {
         let data = length.div_ceil(longest_shard & !1);
         let shard_bytes = length.div_ceil(data).next_multiple_of(2);
         // The losses to expect, and four standard deviations.
@@ -44,33 +44,33 @@ impl Shape {
     }
 
     /// A shape that a peer named, if the code supports it.
-    pub fn checked(length: u32, shard_bytes: u16, parity: u16) -> Option<Self> {
+    pub(crate) fn checked(length: u32, shard_bytes: u16, parity: u16) -> Option<Self> {
         let data = (shard_bytes > 0).then(|| length.div_ceil(shard_bytes.into()))?;
         (shard_bytes.is_multiple_of(2) && (1..MOST_SHARDS).contains(&data) && data >= parity.into())
             .then_some(Self { length, shard_bytes, parity })
     }
 
-    pub fn data(self) -> u16 {
+    pub(crate) fn data(self) -> u16 {
         self.length.div_ceil(self.shard_bytes.into()) as u16
     }
 
     /// The shards that follow the data: its parity, or the data again.
-    pub fn protection(self) -> Range<u16> {
+    pub(crate) fn protection(self) -> Range<u16> {
         if self.parity == 0 { 0..self.data() } else { self.data()..self.data() + self.parity }
     }
 
     /// Where a shard lies in a buffer that holds them all.
-    pub fn place(self, index: u16) -> Range<usize> {
+    pub(crate) fn place(self, index: u16) -> Range<usize> {
         let (index, bytes) = (usize::from(index), usize::from(self.shard_bytes));
         index * bytes..(index + 1) * bytes
     }
 
-    pub fn buffer_bytes(self) -> usize {
+    pub(crate) fn buffer_bytes(self) -> usize {
         usize::from(self.data() + self.parity) * usize::from(self.shard_bytes)
     }
 
     /// Extends a parcel's bytes to all of its shards.
-    pub fn encode(self, buffer: &mut Vec<u8>) {
+    pub(crate) fn encode(self, buffer: &mut Vec<u8>) {
         let size = usize::from(self.shard_bytes);
         buffer.resize(self.buffer_bytes(), 0);
         let (data, parity) = buffer.split_at_mut(self.place(self.data()).start);
@@ -94,7 +94,7 @@ impl Shape {
 
     /// Rebuilds the data shards that are not `present`, and whose places hold zeros. At least as
     /// many shards must be present as there are data shards.
-    pub fn repair(self, buffer: &mut [u8], present: &[bool]) {
+    pub(crate) fn repair(self, buffer: &mut [u8], present: &[bool]) {
         let (size, data) = (usize::from(self.shard_bytes), usize::from(self.data()));
         if self.parity == 1 {
             let mut sum = vec![0; size];

@@ -74,7 +74,7 @@ pub(super) struct Rate {
 }
 
 impl Rate {
-    pub fn new(validators: usize, now: Instant) -> Self {
+    pub(crate) fn new(validators: usize, now: Instant) -> Self {
         let first = (FIRST_RATE_OF_ALL / validators as f64).min(FIRST_RATE_OF_ONE);
         let nanoseconds = NonZeroU64::new(1_000_000_000).expect("it is not zero");
         Self {
@@ -94,35 +94,35 @@ impl Rate {
         }
     }
 
-    pub fn bytes_per_second(&self) -> u64 {
+    pub(crate) fn bytes_per_second(&self) -> u64 {
         self.bytes_per_second as u64
     }
 
-    pub fn burst_bytes(&self) -> usize {
+    pub(crate) fn burst_bytes(&self) -> usize {
         ((self.bytes_per_second * BURST.as_secs_f64()) as usize).max(2 << 10)
     }
 
     /// How long a parcel of several frames may be. A short one needs much parity for its bytes.
-    pub fn parcel_bytes(&self) -> usize {
+    pub(crate) fn parcel_bytes(&self) -> usize {
         (self.bytes_per_second * PARCEL_TIME.as_secs_f64()) as usize
     }
 
     /// The share of packets that the path loses while it has no queue. Parity follows this and not
     /// the losses of a full path, which more parity would only add to.
-    pub fn random_loss(&self) -> f64 {
+    pub(crate) fn random_loss(&self) -> f64 {
         self.random_loss
     }
 
-    pub fn charge(&mut self, bytes: usize, now: Instant) {
+    pub(crate) fn charge(&mut self, bytes: usize, now: Instant) {
         self.pacer.charge((1e9 * bytes as f64 / self.bytes_per_second) as u64, now);
     }
 
-    pub fn debt(&self, now: Instant) -> Option<Duration> {
+    pub(crate) fn debt(&self, now: Instant) -> Option<Duration> {
         self.pacer.debt(now)
     }
 
     /// Follows a report, and returns the reason if that slows the link down.
-    pub fn adjust(&mut self, feedback: &Feedback, now: Instant) -> Option<Slowdown> {
+    pub(crate) fn adjust(&mut self, feedback: &Feedback, now: Instant) -> Option<Slowdown> {
         if self.deliveries.len() == DELIVERY_REPORTS {
             self.deliveries.pop_front();
         }

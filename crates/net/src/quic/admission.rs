@@ -38,11 +38,11 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn new(half: usize, now: Instant) -> Self {
+    pub(crate) fn new(half: usize, now: Instant) -> Self {
         Self { half, second_began: now, total: 0, by_place: HashMap::new() }
     }
 
-    pub fn judge(&mut self, place: Place, proven: bool, now: Instant) -> Verdict {
+    pub(crate) fn judge(&mut self, place: Place, proven: bool, now: Instant) -> Verdict {
         if now >= self.second_began + Duration::from_secs(1) {
             *self = Self::new(self.half, now);
         }

@@ -20,7 +20,12 @@ pub(super) struct BulkWriter {
 impl BulkWriter {
     /// Gives QUIC at most `limit` bytes, and returns whether it took any. All else stays in the
     /// outbox, since QUIC would use it to fill up the packets of votes.
-    pub fn write(&mut self, quic: &mut Connection, outbox: &mut Outbox, limit: usize) -> bool {
+    pub(crate) fn write(
+        &mut self,
+        quic: &mut Connection,
+        outbox: &mut Outbox,
+        limit: usize,
+    ) -> bool {
         let mut written = 0;
         while written < limit {
             if self.rest.is_empty() {
@@ -39,7 +44,7 @@ impl BulkWriter {
         written > 0
     }
 
-    pub fn has_more(&self, outbox: &Outbox) -> bool {
+    pub(crate) fn has_more(&self, outbox: &Outbox) -> bool {
         !self.rest.is_empty() || outbox.due(Class::Bulk).is_some()
     }
 }
@@ -53,11 +58,15 @@ pub(super) struct BulkReader {
 }
 
 impl BulkReader {
-    pub fn new(max_frame_bytes: usize) -> Self {
+    pub(crate) fn new(max_frame_bytes: usize) -> Self {
         Self { max_frame_bytes, stream: None, length: None, bytes: Vec::new() }
     }
 
-    pub fn read(&mut self, quic: &mut Connection, intake: &mut Intake) -> Result<(), Malformed> {
+    pub(crate) fn read(
+        &mut self,
+        quic: &mut Connection,
+        intake: &mut Intake,
+    ) -> Result<(), Malformed> {
         self.stream = self.stream.or_else(|| quic.streams().accept(Dir::Uni));
         let Some(stream) = self.stream else { return Ok(()) };
         let mut stream = quic.recv_stream(stream);

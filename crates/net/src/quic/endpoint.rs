@@ -38,7 +38,7 @@ pub(crate) struct Endpoint {
 
 impl Endpoint {
     /// `seed` decides QUIC's own random choices, none of which is a key.
-    pub fn new(
+    pub(crate) fn new(
         config: &Config,
         me: ValidatorId,
         key: &SecretKey,
@@ -52,7 +52,7 @@ impl Endpoint {
         Self { me, max_frame_bytes, quic, handshakes, contacts, owners: Vec::new() }
     }
 
-    pub fn update(
+    pub(crate) fn update(
         &mut self,
         config: &Config,
         key: &SecretKey,
@@ -68,12 +68,12 @@ impl Endpoint {
     }
 
     /// Whether it is for us to make the connection to this peer.
-    pub fn dials(&self, peer: ValidatorId) -> bool {
+    pub(crate) fn dials(&self, peer: ValidatorId) -> bool {
         greeting::dials(self.me, peer)
     }
 
     /// Tells where a peer that we dial can be found.
-    pub fn locate(
+    pub(crate) fn locate(
         &mut self,
         peer: ValidatorId,
         addresses: Vec<SocketAddr>,
@@ -87,18 +87,18 @@ impl Endpoint {
         self.contacts[peer.index()].addresses = addresses;
     }
 
-    pub fn route(&self, peer: ValidatorId) -> Option<Route> {
+    pub(crate) fn route(&self, peer: ValidatorId) -> Option<Route> {
         self.contacts[peer.index()].link.as_ref().map(|link| link.route)
     }
 
     /// The packets of handshakes, refusals and farewells that wait to be sent.
-    pub fn letters(&mut self) -> impl Iterator<Item = Letter> {
+    pub(crate) fn letters(&mut self) -> impl Iterator<Item = Letter> {
         self.handshakes.letters.drain(..)
     }
 
     /// Takes any packet from anybody. Returns the peer whose frames it added to `intake`, if it
     /// belongs to an established connection.
-    pub fn receive(
+    pub(crate) fn receive(
         &mut self,
         Arrival { route, at, ecn, bytes }: Arrival,
         exchange: &mut Exchange,
@@ -156,7 +156,7 @@ impl Endpoint {
     }
 
     /// Gives a peer's link its turn to send, and schedules the next.
-    pub fn transmit(
+    pub(crate) fn transmit(
         &mut self,
         peer: ValidatorId,
         exchange: &mut Exchange,
@@ -180,7 +180,7 @@ impl Endpoint {
     }
 
     /// Dials the peers that have no connection. It is to be called several times a second.
-    pub fn inspect(&mut self, exchange: &mut Exchange, now: Instant) {
+    pub(crate) fn inspect(&mut self, exchange: &mut Exchange, now: Instant) {
         self.handshakes.inspect(&mut self.quic, now);
         for (peer, contact) in (0..).map(ValidatorId).zip(&self.contacts) {
             if contact.link.is_some() || peer == self.me || exchange.peer(peer).vacant {
@@ -196,7 +196,7 @@ impl Endpoint {
     }
 
     /// Tells every peer that we are leaving.
-    pub fn close(&mut self, exchange: &mut Exchange, now: Instant) {
+    pub(crate) fn close(&mut self, exchange: &mut Exchange, now: Instant) {
         for peer in (0..self.contacts.len() as u16).map(ValidatorId) {
             self.end(peer, &End::Stopping, exchange, now);
         }

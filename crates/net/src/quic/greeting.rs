@@ -40,18 +40,18 @@ pub(super) struct Greeter {
 }
 
 impl Greeter {
-    pub fn protocol_name(&self) -> Vec<u8> {
+    pub(crate) fn protocol_name(&self) -> Vec<u8> {
         [&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &self.network.0].concat()
     }
 
     /// It ends with the eight unpredictable bytes that QUIC asks for.
-    pub fn write(&self) -> ConnectionId {
+    pub(crate) fn write(&self) -> ConnectionId {
         let (name, random) = (self.protocol_name(), rand::random::<[u8; 8]>());
         ConnectionId::new(&[&name[..10], &self.me.0.to_le_bytes(), &random].concat())
     }
 
     /// Whom the dialler claims to be.
-    pub fn read(&self, greeting: &[u8]) -> Result<ValidatorId, Refusal> {
+    pub(crate) fn read(&self, greeting: &[u8]) -> Result<ValidatorId, Refusal> {
         if greeting.len() != 20 || !greeting.starts_with(&MAGIC) {
             return Err(Refusal::Stranger);
         }

@@ -66,7 +66,7 @@ pub(super) struct Handshakes {
 }
 
 impl Handshakes {
-    pub fn new(
+    pub(crate) fn new(
         config: &Config,
         me: ValidatorId,
         key: &SecretKey,
@@ -96,7 +96,7 @@ impl Handshakes {
     }
 
     /// Returns the peers whose links were made with a key that no longer counts, theirs or ours.
-    pub fn update(
+    pub(crate) fn update(
         &mut self,
         endpoint: &mut Endpoint,
         keys: Vec<Option<PublicKey>>,
@@ -118,7 +118,7 @@ impl Handshakes {
     }
 
     /// Starts an attempt if it is time for one, trying the peer's addresses in turn.
-    pub fn dial(
+    pub(crate) fn dial(
         &mut self,
         endpoint: &mut Endpoint,
         peer: ValidatorId,
@@ -152,7 +152,12 @@ impl Handshakes {
     }
 
     /// Decides on a dialler's first packet, and returns whether it began a handshake.
-    pub fn answer(&mut self, endpoint: &mut Endpoint, incoming: Incoming, now: Instant) -> bool {
+    pub(crate) fn answer(
+        &mut self,
+        endpoint: &mut Endpoint,
+        incoming: Incoming,
+        now: Instant,
+    ) -> bool {
         let (from, mut reply) = (incoming.remote_address(), Vec::new());
         let seated = |peer: ValidatorId| {
             Ok((peer, self.keys[peer.index()].ok_or(Refusal::Expelled(peer.0))?))
@@ -221,7 +226,7 @@ impl Handshakes {
     }
 
     /// Takes a later packet of a handshake.
-    pub fn advance(
+    pub(crate) fn advance(
         &mut self,
         endpoint: &mut Endpoint,
         handle: ConnectionHandle,
@@ -260,7 +265,7 @@ impl Handshakes {
     }
 
     /// Sends again what seems lost, and gives up what has taken too long.
-    pub fn inspect(&mut self, endpoint: &mut Endpoint, now: Instant) {
+    pub(crate) fn inspect(&mut self, endpoint: &mut Endpoint, now: Instant) {
         self.drop_if(endpoint, |it| {
             let unanswered = it.role == Role::Dialling { answered: false };
             now >= it.began + if unanswered { ANSWER_TIMEOUT } else { HANDSHAKE_TIMEOUT }

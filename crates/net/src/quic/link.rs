@@ -68,7 +68,7 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(
+    pub(crate) fn new(
         (peer, handle, quic): (ValidatorId, ConnectionHandle, Connection),
         validators: usize,
         max_frame_bytes: usize,
@@ -86,14 +86,14 @@ impl Link {
         }
     }
 
-    pub fn count_received(&mut self, bytes: usize, marked: bool, status: &mut LinkStatus) {
+    pub(crate) fn count_received(&mut self, bytes: usize, marked: bool, status: &mut LinkStatus) {
         self.live.count_received(bytes, marked);
         status.packets_received += 1;
         status.bytes_received += bytes as u64;
     }
 
     /// Takes what QUIC has found in the packets that it was given.
-    pub fn receive(
+    pub(crate) fn receive(
         &mut self,
         arrived: Instant,
         intake: &mut Intake,
@@ -119,7 +119,7 @@ impl Link {
     }
 
     /// Takes a turn to send, and returns when it needs the next.
-    pub fn transmit(
+    pub(crate) fn transmit(
         &mut self,
         peer: &mut Peer,
         packets: &mut Packets,
@@ -229,7 +229,7 @@ impl Link {
         Ok(())
     }
 
-    pub fn come_up(&self, status: &mut LinkStatus, outbox: &mut Outbox, now: Instant) {
+    pub(crate) fn come_up(&self, status: &mut LinkStatus, outbox: &mut Outbox, now: Instant) {
         status.connected = true;
         status.connections += 1;
         outbox.drop_stale(false, now);

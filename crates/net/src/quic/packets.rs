@@ -32,7 +32,7 @@ pub(crate) struct Letter {
 }
 
 impl Letter {
-    pub fn new(peer: Option<ValidatorId>, transmit: &Transmit, bytes: Vec<u8>) -> Self {
+    pub(crate) fn new(peer: Option<ValidatorId>, transmit: &Transmit, bytes: Vec<u8>) -> Self {
         Self { peer, route: Route { remote: transmit.destination, local: transmit.src_ip }, bytes }
     }
 }
@@ -47,17 +47,20 @@ pub(crate) struct Packets {
 }
 
 impl Packets {
-    pub fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.bytes.clear();
         self.lengths.clear();
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.lengths.len()
     }
 
     /// Appends the packet that `write` makes, if it makes one, and returns its length.
-    pub fn add(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Option<Transmit>) -> Option<usize> {
+    pub(crate) fn add(
+        &mut self,
+        write: impl FnOnce(&mut Vec<u8>) -> Option<Transmit>,
+    ) -> Option<usize> {
         self.scratch.clear();
         let length = write(&mut self.scratch)?.size;
         self.bytes.extend_from_slice(&self.scratch[..length]);
@@ -67,7 +70,7 @@ impl Packets {
 
     /// The packets in runs that the system can take in one call: at most `longest` packets of the
     /// given length, of which the last may be shorter.
-    pub fn runs(&self, longest: usize) -> impl Iterator<Item = (usize, &[u8])> {
+    pub(crate) fn runs(&self, longest: usize) -> impl Iterator<Item = (usize, &[u8])> {
         let (mut lengths, mut bytes) = (&self.lengths[..], &self.bytes[..]);
         std::iter::from_fn(move || {
             let length = *lengths.first()?;

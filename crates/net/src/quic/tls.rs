@@ -30,7 +30,7 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub fn new(key: &SecretKey, protocol: Vec<u8>) -> Self {
+    pub(crate) fn new(key: &SecretKey, protocol: Vec<u8>) -> Self {
         let pkcs8 = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &key.seed()].concat());
         let signer = ring::sign::any_eddsa_type(&pkcs8).expect("any 32 bytes are an Ed25519 key");
         #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
@@ -46,7 +46,7 @@ impl Identity {
     }
 
     /// Dials only the holder of `peer`.
-    pub fn connector(&self, peer: &PublicKey) -> QuicClientConfig {
+    pub(crate) fn connector(&self, peer: &PublicKey) -> QuicClientConfig {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&version::TLS13])
             .expect("ring has TLS 1.3")
@@ -61,7 +61,7 @@ impl Identity {
     }
 
     /// Accepts only the holder of `peer`.
-    pub fn acceptor(&self, peer: &PublicKey) -> QuicServerConfig {
+    pub(crate) fn acceptor(&self, peer: &PublicKey) -> QuicServerConfig {
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&version::TLS13])
             .expect("ring has TLS 1.3")

@@ -16,15 +16,15 @@ use crate::intake::Intake;
 use crate::quic::{Arrival, Endpoint, Packets, Route};
 use crate::{Config, Delays, LinkStatus, Tuning};
 
-pub const MS: Duration = Duration::from_millis(1);
-pub const SECOND: Duration = Duration::from_secs(1);
+pub(crate) const MS: Duration = Duration::from_millis(1);
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
 /// Of every path, one way.
-pub const DELAY: Duration = Duration::from_millis(100);
-pub const SENDER: ValidatorId = ValidatorId(0);
-pub const PEER: ValidatorId = ValidatorId(1);
+pub(crate) const DELAY: Duration = Duration::from_millis(100);
+pub(crate) const SENDER: ValidatorId = ValidatorId(0);
+pub(crate) const PEER: ValidatorId = ValidatorId(1);
 
 #[derive(Clone, Copy, Default)]
-pub struct Conditions {
+pub(crate) struct Conditions {
     /// The share of packets that are lost, each by itself.
     pub loss: f64,
     /// Nothing gets through for the first of these times, once in each of the second.
@@ -42,7 +42,7 @@ pub struct Conditions {
 }
 
 #[derive(Clone, Copy)]
-pub struct Uplink {
+pub(crate) struct Uplink {
     pub bytes_per_second: f64,
     /// A packet that would wait longer is dropped.
     pub queue: Duration,
@@ -51,14 +51,14 @@ pub struct Uplink {
 }
 
 #[derive(Clone)]
-pub struct Packet {
+pub(crate) struct Packet {
     pub from: SocketAddr,
     pub to: SocketAddr,
     pub bytes: Vec<u8>,
     marked: bool,
 }
 
-pub struct Delivery {
+pub(crate) struct Delivery {
     pub urgency: Urgency,
     pub bytes: usize,
     /// How much longer than the path's delay it took.
@@ -70,7 +70,7 @@ struct Node {
     exchange: Exchange,
 }
 
-pub struct World {
+pub(crate) struct World {
     pub conditions: Conditions,
     pub deliveries: Vec<Delivery>,
     /// Every packet that was sent, while this is `Some`.
@@ -90,7 +90,7 @@ pub struct World {
     rng: StdRng,
 }
 
-pub fn address(id: ValidatorId) -> SocketAddr {
+pub(crate) fn address(id: ValidatorId) -> SocketAddr {
     ([10, 0, 0, id.0 as u8], 7000).into()
 }
 
@@ -100,7 +100,7 @@ fn key(id: ValidatorId) -> SecretKey {
 
 impl World {
     /// Validators that have only just started.
-    pub fn new(validators: u16, conditions: Conditions) -> Self {
+    pub(crate) fn new(validators: u16, conditions: Conditions) -> Self {
         let ids = (0..validators).map(ValidatorId);
         let config = Config {
             network: Digest::ZERO,
@@ -130,32 +130,32 @@ impl World {
     }
 
     /// Validators whose links have just come up.
-    pub fn connected(validators: u16, conditions: Conditions) -> Self {
+    pub(crate) fn connected(validators: u16, conditions: Conditions) -> Self {
         let mut world = Self::new(validators, conditions);
         world.time_until(World::is_connected);
         world
     }
 
     /// Whether the sender's links are up at both ends.
-    pub fn is_connected(&self) -> bool {
+    pub(crate) fn is_connected(&self) -> bool {
         let mut peers = (1..self.nodes.len() as u16).map(ValidatorId);
         peers.all(|peer| self.link(SENDER, peer).connected && self.link(peer, SENDER).connected)
     }
 
-    pub fn link(&self, from: ValidatorId, to: ValidatorId) -> LinkStatus {
+    pub(crate) fn link(&self, from: ValidatorId, to: ValidatorId) -> LinkStatus {
         self.nodes[from.index()].exchange.peers[to.index()].status
     }
 
-    pub fn stray_packets(&self, id: ValidatorId) -> u64 {
+    pub(crate) fn stray_packets(&self, id: ValidatorId) -> u64 {
         self.nodes[id.index()].exchange.stray_packets
     }
 
     /// As after a loss of power: it says no farewell, and remembers nothing.
-    pub fn restart(&mut self, id: ValidatorId) {
+    pub(crate) fn restart(&mut self, id: ValidatorId) {
         self.nodes[id.index()] = Node::start(&self.config, id, self.now);
     }
 
-    pub fn broadcast(&mut self, bytes: usize, urgency: Urgency) {
+    pub(crate) fn broadcast(&mut self, bytes: usize, urgency: Urgency) {
         let frame = bytes::Bytes::from(frame(self.sent.len(), bytes));
         self.sent.push((self.now, urgency, bytes));
         for to in (1..self.nodes.len() as u16).map(ValidatorId) {
@@ -164,24 +164,24 @@ impl World {
     }
 
     /// How many frames of this urgency have not arrived, counted once for each peer.
-    pub fn undelivered(&self, urgency: Urgency) -> usize {
+    pub(crate) fn undelivered(&self, urgency: Urgency) -> usize {
         let sent = self.sent.iter().filter(|(_, other, _)| *other == urgency).count();
         sent * (self.nodes.len() - 1) - self.delivered(urgency).count()
     }
 
-    pub fn delivered(&self, urgency: Urgency) -> impl Iterator<Item = &Delivery> {
+    pub(crate) fn delivered(&self, urgency: Urgency) -> impl Iterator<Item = &Delivery> {
         self.deliveries.iter().filter(move |delivery| delivery.urgency == urgency)
     }
 
     /// How late the frames of this urgency were, at the quantile `share`.
-    pub fn lateness(&self, urgency: Urgency, share: f64) -> Duration {
+    pub(crate) fn lateness(&self, urgency: Urgency, share: f64) -> Duration {
         let mut all: Vec<_> = self.delivered(urgency).map(|delivery| delivery.late).collect();
         all.sort();
         all[((all.len() - 1) as f64 * share) as usize]
     }
 
     /// A validator's traffic: ten votes a second, and twenty batches of this size.
-    pub fn work(&mut self, length: Duration, batch_bytes: usize) {
+    pub(crate) fn work(&mut self, length: Duration, batch_bytes: usize) {
         for _ in 0..length.as_millis() / 100 {
             self.broadcast(200, Urgency::Urgent);
             for pause in [47 * MS, 53 * MS] {
@@ -191,11 +191,11 @@ impl World {
         }
     }
 
-    pub fn run(&mut self, length: Duration) {
+    pub(crate) fn run(&mut self, length: Duration) {
         (0..length.as_millis()).for_each(|_| self.step());
     }
 
-    pub fn time_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+    pub(crate) fn time_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
         let start = self.now;
         while !condition(self) {
             assert!(self.now < start + 120 * SECOND, "waited in vain");
@@ -205,7 +205,7 @@ impl World {
     }
 
     /// Delivers a packet in the next step, whoever made it.
-    pub fn inject(&mut self, packet: Packet) {
+    pub(crate) fn inject(&mut self, packet: Packet) {
         self.schedule(self.now, packet);
     }
 

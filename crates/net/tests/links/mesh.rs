@@ -12,19 +12,19 @@ use tallyrun_protocol::{Digest, SecretKey, ValidatorId};
 use tokio::time::{sleep, timeout};
 
 /// Validator 0 dials validator 1.
-pub const DIALLER: ValidatorId = ValidatorId(0);
-pub const ACCEPTOR: ValidatorId = ValidatorId(1);
+pub(crate) const DIALLER: ValidatorId = ValidatorId(0);
+pub(crate) const ACCEPTOR: ValidatorId = ValidatorId(1);
 
 /// Reached only by a test that is failing.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub fn key(id: u16) -> SecretKey {
+pub(crate) fn key(id: u16) -> SecretKey {
     SecretKey::from_seed([id as u8; 32])
 }
 
 /// The same port stays bound for TCP for good, so that no other test is given it while this one
 /// restarts its node.
-pub fn any_port() -> Network {
+pub(crate) fn any_port() -> Network {
     loop {
         let keeper = TcpListener::bind("127.0.0.1:0").unwrap();
         if let Ok(port) = Network::bind(keeper.local_addr().unwrap()) {
@@ -35,7 +35,7 @@ pub fn any_port() -> Network {
 }
 
 /// Bound ports and a config that names them.
-pub fn plan<const N: usize>() -> ([Network; N], Config) {
+pub(crate) fn plan<const N: usize>() -> ([Network; N], Config) {
     let ports = std::array::from_fn(|_| any_port());
     let validators =
         (0..).zip(&ports).map(|(id, port)| (key(id).public(), port.local_addr().to_string()));
@@ -50,7 +50,7 @@ pub fn plan<const N: usize>() -> ([Network; N], Config) {
 }
 
 /// A network in which every link is up.
-pub async fn connected<const N: usize>(adjust: impl FnOnce(&mut Config)) -> [Node; N] {
+pub(crate) async fn connected<const N: usize>(adjust: impl FnOnce(&mut Config)) -> [Node; N] {
     let (ports, mut config) = plan::<N>();
     adjust(&mut config);
     let mut ids = 0..;
@@ -60,11 +60,11 @@ pub async fn connected<const N: usize>(adjust: impl FnOnce(&mut Config)) -> [Nod
     nodes
 }
 
-pub async fn eventually<T>(future: impl Future<Output = T>) -> T {
+pub(crate) async fn eventually<T>(future: impl Future<Output = T>) -> T {
     timeout(PATIENCE, future).await.expect("waited in vain")
 }
 
-pub async fn until(mut condition: impl FnMut() -> bool) {
+pub(crate) async fn until(mut condition: impl FnMut() -> bool) {
     eventually(async {
         while !condition() {
             sleep(Duration::from_millis(5)).await;
@@ -73,7 +73,7 @@ pub async fn until(mut condition: impl FnMut() -> bool) {
     .await;
 }
 
-pub struct Node {
+pub(crate) struct Node {
     pub sender: Sender,
     pub receiver: Receiver,
     pub address: SocketAddr,
@@ -81,17 +81,17 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn start(port: Network, config: &Config, key: &SecretKey) -> Self {
+    pub(crate) fn start(port: Network, config: &Config, key: &SecretKey) -> Self {
         let address = port.local_addr();
         let (sender, receiver) = port.start(config.clone(), key).unwrap();
         Self { sender, receiver, address, arrived: VecDeque::new() }
     }
 
-    pub fn link(&self, peer: ValidatorId) -> LinkStatus {
+    pub(crate) fn link(&self, peer: ValidatorId) -> LinkStatus {
         self.sender.links().into_iter().find(|(id, _)| *id == peer).unwrap().1
     }
 
-    pub async fn next(&mut self) -> (ValidatorId, Bytes) {
+    pub(crate) async fn next(&mut self) -> (ValidatorId, Bytes) {
         if self.arrived.is_empty() {
             let mut frames = Vec::new();
             eventually(self.receiver.recv(&mut frames)).await;

@@ -30,7 +30,7 @@ const RESERVE_PART: u64 = 1;
 const PAYER_REFILL_MS: u64 = 2 * REFILL_MS;
 const LARGEST_WORK: u64 = Envelope::MAX_BYTES as u64 + BatchBody::BASE_WORK;
 
-pub struct Credits {
+pub(crate) struct Credits {
     /// The lane's first credit, and the most that it can save up.
     lane: (u64, u64),
     payers: HashMap<Holder, Credit>,
@@ -42,19 +42,19 @@ struct Credit {
 }
 
 impl Credits {
-    pub fn new(parameters: &Parameters, validators: usize) -> Self {
+    pub(crate) fn new(parameters: &Parameters, validators: usize) -> Self {
         let mut credits = Self { lane: (0, 0), payers: HashMap::new() };
         credits.follow(parameters, validators);
         credits
     }
 
     /// A lane's credit depends on these, and an epoch may change them.
-    pub fn follow(&mut self, parameters: &Parameters, validators: usize) {
+    pub(crate) fn follow(&mut self, parameters: &Parameters, validators: usize) {
         let first = first_credit(parameters, validators);
         self.lane = (first, most_credit(parameters, first));
     }
 
-    pub fn check(
+    pub(crate) fn check(
         &mut self,
         payer: Holder,
         work: u64,
@@ -74,13 +74,13 @@ impl Credits {
     }
 
     /// The payer's envelope has gone into the own lane.
-    pub fn spend(&mut self, payer: Holder, work: u64, now: Instant) {
+    pub(crate) fn spend(&mut self, payer: Holder, work: u64, now: Instant) {
         let credit = self.of(payer, now);
         credit.work = credit.work.saturating_sub(work);
     }
 
     /// The payer has paid for an envelope that the own lane carried.
-    pub fn earn(&mut self, payer: Holder, work: u64, now: Instant) {
+    pub(crate) fn earn(&mut self, payer: Holder, work: u64, now: Instant) {
         let most = self.part(payer, self.lane.1);
         let credit = self.of(payer, now);
         credit.work = most.min(credit.work + EARNED_PER_BYTE * work);

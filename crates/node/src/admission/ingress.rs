@@ -41,7 +41,7 @@ const SIGNATURE_TIME: Duration = Duration::from_micros(50);
 const BURST: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
-pub struct Ingress {
+pub(crate) struct Ingress {
     shared: Arc<Shared>,
     queue: mpsc::Sender<Submission>,
 }
@@ -60,14 +60,14 @@ struct Submission {
 
 impl Ingress {
     /// Starts the ingress's task on the current runtime.
-    pub fn open(shared: Arc<Shared>) -> Self {
+    pub(crate) fn open(shared: Arc<Shared>) -> Self {
         let (queue, waiting) = mpsc::channel(MAX_WAITING);
         tokio::spawn(keep(shared.clone(), waiting));
         Self { shared, queue }
     }
 
     /// Puts the envelope into the lane unless it is already there, or says why not.
-    pub async fn admit(
+    pub(crate) async fn admit(
         &self,
         envelope: Envelope,
         purpose: Purpose,
@@ -90,7 +90,7 @@ impl Ingress {
     }
 
     /// The checks that cost nothing. The payer is also whose share of the lane the envelope uses.
-    pub fn inspect(&self, envelope: &Envelope) -> Result<Holder, Problem> {
+    pub(crate) fn inspect(&self, envelope: &Envelope) -> Result<Holder, Problem> {
         let (Shared { genesis, registry, .. }, committee) =
             (&*self.shared, self.shared.committee());
         let (content, now, horizon_ms) =

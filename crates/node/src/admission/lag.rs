@@ -9,14 +9,14 @@ const MAX_COMMITS: usize = 4_096;
 
 /// Work is the chain's running total, and times are in `Now::ms`.
 #[derive(Default)]
-pub struct Lag {
+pub(crate) struct Lag {
     executed_work: u64,
     /// When the unexecuted work was committed, and up to where.
     commits: VecDeque<(u64, u64)>,
 }
 
 impl Lag {
-    pub fn committed(&mut self, work: u64, now_ms: u64) {
+    pub(crate) fn committed(&mut self, work: u64, now_ms: u64) {
         let full = self.commits.len() >= MAX_COMMITS;
         match self.commits.back_mut() {
             _ if work <= self.executed_work => {}
@@ -25,16 +25,16 @@ impl Lag {
         }
     }
 
-    pub fn executed(&mut self, work: u64) {
+    pub(crate) fn executed(&mut self, work: u64) {
         self.executed_work = work;
         while self.commits.pop_front_if(|(_, committed)| *committed <= work).is_some() {}
     }
 
-    pub fn work(&self) -> u64 {
+    pub(crate) fn work(&self) -> u64 {
         self.commits.back().map_or(0, |(_, committed)| committed - self.executed_work)
     }
 
-    pub fn ms(&self, now_ms: u64) -> u64 {
+    pub(crate) fn ms(&self, now_ms: u64) -> u64 {
         self.commits.front().map_or(0, |(at_ms, _)| now_ms - at_ms)
     }
 }

@@ -1,13 +1,13 @@
 //! The first stage of a trade: the validator takes the envelope, or refuses it with a reason.
 
-pub mod credits;
-pub mod holds;
-pub mod ingress;
-pub mod lag;
-pub mod overload;
-pub mod payers;
-pub mod purpose;
-pub mod rescues;
-pub mod rules;
-pub mod tickets;
-pub mod uplink;
+pub(crate) mod credits;
+pub(crate) mod holds;
+pub(crate) mod ingress;
+pub(crate) mod lag;
+pub(crate) mod overload;
+pub(crate) mod payers;
+pub(crate) mod purpose;
+pub(crate) mod rescues;
+pub(crate) mod rules;
+pub(crate) mod tickets;
+pub(crate) mod uplink;

@@ -11,7 +11,7 @@ const AFTERMATH: Duration = Duration::from_secs(5);
 
 /// The committed work that has not been executed.
 #[derive(Clone, Copy)]
-pub struct Queue {
+pub(crate) struct Queue {
     pub work: u64,
     /// How long it took to come in, by the blocks' times.
     pub span_ms: u64,
@@ -20,7 +20,7 @@ pub struct Queue {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct OverloadDetector {
+pub(crate) struct OverloadDetector {
     work: f64,
     transactions: f64,
     seconds: f64,
@@ -31,7 +31,7 @@ pub struct OverloadDetector {
 impl OverloadDetector {
     /// `kept` is the share of the block's envelopes, by size, that passed the filter. The time that
     /// went on the rest is left out, or liars could make execution look slow.
-    pub fn executed(&mut self, work: u64, kept: f64, transactions: usize, took: Duration) {
+    pub(crate) fn executed(&mut self, work: u64, kept: f64, transactions: usize, took: Duration) {
         if work > 0 {
             self.work = MEMORY * self.work + work as f64;
             self.transactions = MEMORY * self.transactions + transactions as f64;
@@ -44,7 +44,7 @@ impl OverloadDetector {
     ///
     /// How long the queue takes is a forecast from earlier blocks, and a block of junk, or one that was
     /// executed ahead of its commit, is done far sooner. So some of it must really have `waited_ms`.
-    pub fn judge(&mut self, queue: Queue, max_lag_ms: u64, now: Instant) {
+    pub(crate) fn judge(&mut self, queue: Queue, max_lag_ms: u64, now: Instant) {
         let Queue { work: lag_work, span_ms, waited_ms } = queue;
         let outlasts = |ms| self.at_pace(self.work, ms).is_some_and(|done| lag_work > done);
         let onset_ms = max_lag_ms / ONSET;
@@ -56,7 +56,7 @@ impl OverloadDetector {
 
     /// Under strain, how many transactions can be executed within the allowed lag. Bytes would
     /// flatter a heavy party, whose large envelopes have few of them for each transaction.
-    pub fn capacity(&self, max_lag_ms: u64, now: Instant) -> Option<u64> {
+    pub(crate) fn capacity(&self, max_lag_ms: u64, now: Instant) -> Option<u64> {
         self.at_pace(self.transactions, max_lag_ms).filter(|_| self.is_felt(now))
     }
 

@@ -9,7 +9,7 @@ use tallyrun_protocol::{
 use crate::api::problem::refuse;
 
 /// Refuses unless, by the latest state, the envelope is within its payer's bytes for the day.
-pub fn payer_of(
+pub(crate) fn payer_of(
     envelope: &Envelope,
     registry: &Registry,
     now: Timestamp,

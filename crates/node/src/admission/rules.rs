@@ -29,7 +29,7 @@ const FAIR_SHARE: u64 = 4;
 
 /// What the ordering thread last knew.
 #[derive(Clone, Debug, Default)]
-pub struct NodeStatus {
+pub(crate) struct NodeStatus {
     pub status: Status,
     /// Of each validator. There are none before the ordering thread's first turn.
     pub standings: Arc<[Standing]>,
@@ -55,7 +55,7 @@ pub struct NodeStatus {
 
 impl NodeStatus {
     /// Refuses until the start-up rule is met, and for good after a divergence.
-    pub fn answering(&self, progress: &Progress) -> Result<(), Problem> {
+    pub(crate) fn answering(&self, progress: &Progress) -> Result<(), Problem> {
         if progress.diverged {
             let message = "this validator's state differs from the certified one; ask another";
             return Err(retry(Code::Diverged, message, 60_000));
@@ -72,7 +72,7 @@ impl NodeStatus {
 
     /// The height to answer from, if all that it lacks are blocks not yet proven to have committed.
     /// After all have restarted that proof takes some views, whose blocks can carry new envelopes.
-    pub fn nearly_answering(&self, progress: &Progress) -> Option<Height> {
+    pub(crate) fn nearly_answering(&self, progress: &Progress) -> Option<Height> {
         let Progress { loaded, diverged, executed, .. } = *progress;
         let current = loaded && !diverged && executed >= self.status.committed;
         self.status.answer_from.filter(|&height| current && executed < height)
@@ -80,7 +80,7 @@ impl NodeStatus {
 
     /// Enters the backlog above either bound, and leaves it at half of both. The bound on work limits
     /// memory; at a low rate it would allow a wait of minutes, which the bound on time does not.
-    pub fn judge_backlog(&mut self, limits: &config::Admission) {
+    pub(crate) fn judge_backlog(&mut self, limits: &config::Admission) {
         let share = if self.backlogged { 2 } else { 1 };
         self.backlogged = self.worst_lag() > limits.max_lag_work / share
             || self.lag_ms > limits.max_lag_ms / share;
@@ -91,7 +91,7 @@ impl NodeStatus {
 
     /// Refuses whenever new work would only wait. Clients stay away for as long as they are told,
     /// and any of these can end at once, so they are told to come back soon.
-    pub fn accepting(&self, limits: &config::Admission) -> Result<(), Problem> {
+    pub(crate) fn accepting(&self, limits: &config::Admission) -> Result<(), Problem> {
         let max_gap = Duration::from_millis(limits.max_commit_gap_ms);
         if self.disk_full {
             Err(retry(Code::DiskFull, "this validator's disk is nearly full", 250))
@@ -115,7 +115,7 @@ impl NodeStatus {
 
     /// Refuses to be a standby, also while execution is only strained. Then envelopes are overdue
     /// because their leads have refused them, and each would get in through several standbys.
-    pub fn standing_by(&self, limits: &config::Admission) -> Result<(), Problem> {
+    pub(crate) fn standing_by(&self, limits: &config::Admission) -> Result<(), Problem> {
         self.uplink.check_unstrained(Instant::now())?;
         let strained = self.overload.capacity(limits.max_lag_ms, Instant::now()).is_some();
         let refusal = match self.accepting(limits) {
@@ -130,7 +130,7 @@ impl NodeStatus {
     /// Refuses an envelope of `work` that does not fit in the lane, or in its party's share of it.
     /// The room also shrinks as the lag nears its bound, so the heaviest parties are slowed before
     /// everybody has to be refused.
-    pub fn check_lane_room(
+    pub(crate) fn check_lane_room(
         &self,
         limits: &config::Admission,
         admitted_work: u64,
@@ -153,7 +153,7 @@ impl NodeStatus {
     /// Lag shows a second after the work was taken, too late to stop a flood. So under strain each
     /// validator keeps to its part of what can be executed in time, and a party to half of what
     /// the others leave of that. All is counted in transactions.
-    pub fn check_execution_capacity(
+    pub(crate) fn check_execution_capacity(
         &self,
         limits: &config::Admission,
         validators: usize,

@@ -18,7 +18,7 @@ use crate::execution::certification::{ExecutedBlock, Place};
 const LINGER_MS: u64 = 2_000;
 
 #[derive(Clone, Default)]
-pub struct Tickets(Arc<Mutex<Table>>);
+pub(crate) struct Tickets(Arc<Mutex<Table>>);
 
 #[derive(Default)]
 struct Table {
@@ -38,27 +38,27 @@ struct Entry {
 
 /// An envelope that was admitted here and is not yet executed.
 #[derive(Clone, Copy)]
-pub struct Pending {
+pub(crate) struct Pending {
     pub party: PublicKey,
     pub load: Load,
     pub expiry: Timestamp,
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct Load {
+pub(crate) struct Load {
     pub work: u64,
     pub transactions: u64,
 }
 
 /// An interest in one envelope.
-pub struct Ticket {
+pub(crate) struct Ticket {
     tickets: Tickets,
     id: Digest,
     pub place: Arc<SetOnce<Place>>,
 }
 
 impl Tickets {
-    pub fn take(&self, id: Digest) -> Ticket {
+    pub(crate) fn take(&self, id: Digest) -> Ticket {
         let mut table = self.0.lock();
         let entry = table.entries.entry(id).or_default();
         entry.tickets += 1;
@@ -66,13 +66,13 @@ impl Tickets {
     }
 
     /// What the party has pending, and how many transactions all parties have.
-    pub fn pending(&self, party: &PublicKey) -> (Load, u64) {
+    pub(crate) fn pending(&self, party: &PublicKey) -> (Load, u64) {
         let table = self.0.lock();
         (table.loads.get(party).copied().unwrap_or_default(), table.pending_transactions)
     }
 
     /// Tells those who wait for the block's envelopes, and forgets the envelopes that it outlived.
-    pub fn resolve(&self, block: &Arc<ExecutedBlock>) {
+    pub(crate) fn resolve(&self, block: &Arc<ExecutedBlock>) {
         let mut table = self.0.lock();
         let Table { entries, loads, pending_transactions, next_sweep } = &mut *table;
         let mut release = |Pending { party, load, .. }| {
@@ -117,12 +117,12 @@ impl Table {
 }
 
 impl Ticket {
-    pub fn is_pending(&self) -> bool {
+    pub(crate) fn is_pending(&self) -> bool {
         self.tickets.0.lock().entry(self).pending.is_some()
     }
 
     /// Returns whether the envelope is to go into the lane, which it does only once.
-    pub fn admit(&self, pending: Pending) -> bool {
+    pub(crate) fn admit(&self, pending: Pending) -> bool {
         let mut table = self.tickets.0.lock();
         let entry = table.entry(self);
         if entry.pending.is_some() || entry.place.initialized() {

@@ -16,7 +16,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(200);
 const AFTERMATH: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Uplink {
+pub(crate) struct Uplink {
     links: Backlog,
     submitted_work: u64,
     /// When all the work that has been submitted will have left.
@@ -27,7 +27,7 @@ pub struct Uplink {
 impl Uplink {
     /// The links see work only once it is in a batch, and are measured only now and then. Clients
     /// that were refused come back faster than that, so new work is counted here as it comes.
-    pub fn update(&mut self, links: Backlog, submitted_work: u64, now: Instant) {
+    pub(crate) fn update(&mut self, links: Backlog, submitted_work: u64, now: Instant) {
         let new_work = submitted_work - std::mem::replace(&mut self.submitted_work, submitted_work);
         let wait = (self.wait(now) + links.time_for(new_work)).max(links.wait);
         (self.links, self.clear_at) = (links, Some(now + wait));
@@ -37,7 +37,7 @@ impl Uplink {
     }
 
     /// `on_its_way` is the work that has been admitted since the last update.
-    pub fn check_room(&self, on_its_way: u64, now: Instant) -> Result<(), Problem> {
+    pub(crate) fn check_room(&self, on_its_way: u64, now: Instant) -> Result<(), Problem> {
         let wait = self.wait(now) + self.links.time_for(on_its_way);
         if wait <= LONGEST_WAIT {
             return Ok(());
@@ -48,7 +48,7 @@ impl Uplink {
     }
 
     /// A standby's answers take about as many bytes as the envelopes, which a full uplink cannot spare.
-    pub fn check_unstrained(&self, now: Instant) -> Result<(), Problem> {
+    pub(crate) fn check_unstrained(&self, now: Instant) -> Result<(), Problem> {
         if self.last_full.is_some_and(|at| now < at + AFTERMATH) {
             let reason = "this validator's uplink has lately been full, so it is no standby";
             return Err(retry(Code::Backlog, reason, AFTERMATH.as_millis() as u64));

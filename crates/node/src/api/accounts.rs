@@ -18,12 +18,12 @@ use crate::api::{address::Address, problem::retry, shared::Shared};
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub struct Params {
+pub(crate) struct Params {
     min_height: Height,
     timeout_ms: TimeoutMs,
 }
 
-pub async fn read(
+pub(crate) async fn read(
     State(shared): State<Arc<Shared>>,
     Path(id): Path<AccountId>,
     Query(Params { min_height, timeout_ms }): Query<Params>,

@@ -36,14 +36,14 @@ use super::{
 };
 
 /// The threads that read history for clients.
-pub const HISTORY_THREADS: usize = 8;
+pub(crate) const HISTORY_THREADS: usize = 8;
 /// An idle address saves up this much of its rate. It is short, because everybody else may have to
 /// wait while those savings are spent at once.
 const BURST: Duration = Duration::from_millis(100);
 /// Every result waits for the one execution thread, so an address gets only this part of its rate there.
 const PROVING_PART: u64 = 5;
 
-pub struct Address {
+pub(crate) struct Address {
     pub memory: Arc<Share>,
     serving: Arc<Time>,
     reading: Arc<Time>,
@@ -63,7 +63,11 @@ struct Time {
 
 impl Address {
     /// `waits` counts how often it is made to wait.
-    pub fn new(memory: Arc<Share>, cpu_ms_per_second: Option<NonZeroU64>, waits: &Counter) -> Self {
+    pub(crate) fn new(
+        memory: Arc<Share>,
+        cpu_ms_per_second: Option<NonZeroU64>,
+        waits: &Counter,
+    ) -> Self {
         let time = |part: u64| {
             let rate = cpu_ms_per_second
                 .map(|ms| ms.saturating_mul(NonZeroU64::new(1_000_000 / part).unwrap()));
@@ -78,7 +82,7 @@ impl Address {
 
     /// Runs a task step by step. Each step is timed and charged, and none begins while the address
     /// is in debt. It must be a whole task: one paced future inside another could wait for itself.
-    pub async fn pace<F: Future>(&self, task: F) -> F::Output {
+    pub(crate) async fn pace<F: Future>(&self, task: F) -> F::Output {
         let mut task = pin!(task);
         loop {
             self.serving.wait_until_solvent().await;
@@ -93,13 +97,13 @@ impl Address {
     }
 
     /// Charges time that another task spends, or is about to spend, for this address.
-    pub fn charge(&self, time: Duration) {
+    pub(crate) fn charge(&self, time: Duration) {
         self.serving.charge(time);
     }
 
     /// Runs `job` on a history thread. A job that has begun cannot be stopped, so it keeps its place
     /// and is charged even if its request is cancelled. One that is still waiting goes with its request.
-    pub async fn read_history<T: Send + 'static>(
+    pub(crate) async fn read_history<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
@@ -112,22 +116,22 @@ impl Address {
         result
     }
 
-    pub async fn wait_until_it_may_prove(&self) {
+    pub(crate) async fn wait_until_it_may_prove(&self) {
         self.proving.wait_until_solvent().await;
     }
 
     /// Runs `proof` on the caller's thread, which must not wait. So if the address is in debt, the
     /// proof is dropped instead. Either way the time is charged.
-    pub fn prove<T>(&self, proof: impl FnOnce() -> T) -> Option<T> {
+    pub(crate) fn prove<T>(&self, proof: impl FnOnce() -> T) -> Option<T> {
         self.proving.spend(move || self.proving.debt().is_none().then(proof))
     }
 
-    pub fn hold(&self, bytes: usize) -> Result<Held, Problem> {
+    pub(crate) fn hold(&self, bytes: usize) -> Result<Held, Problem> {
         self.memory.hold(bytes)
     }
 
     /// An address that owes anything is remembered, or reconnecting would clear its debt.
-    pub fn owes_anything(&self, now: Instant) -> bool {
+    pub(crate) fn owes_anything(&self, now: Instant) -> bool {
         // Whatever holds memory or runs a job has a reference of its own.
         Arc::strong_count(&self.memory) > 1
             || Arc::strong_count(&self.reading) > 1
@@ -172,14 +176,14 @@ impl Time {
 }
 
 /// By the thread's own clock, so that nobody is charged for the time that other programs take.
-pub fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+pub(crate) fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
     let before = clock();
     (work(), clock().saturating_sub(before))
 }
 
 /// One host has a whole /64 of IPv6 addresses to choose from.
-pub fn host_of(address: IpAddr) -> IpAddr {
+pub(crate) fn host_of(address: IpAddr) -> IpAddr {
     match address {
         IpAddr::V4(_) => address,
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),

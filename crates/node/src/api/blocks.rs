@@ -24,7 +24,7 @@ const PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(default)]
-pub struct Params {
+pub(crate) struct Params {
     height: Height,
     index: u32,
     /// In blocks.
@@ -39,7 +39,7 @@ impl Default for Params {
 }
 
 /// The page is empty if the first block is not certified in time.
-pub async fn page(
+pub(crate) async fn page(
     State(shared): State<Arc<Shared>>,
     Query(params): Query<Params>,
     format: Format,
@@ -52,7 +52,7 @@ pub async fn page(
 }
 
 /// The stream breaks off rather than skip a block.
-pub async fn stream(
+pub(crate) async fn stream(
     State(shared): State<Arc<Shared>>,
     Query(params): Query<Params>,
     format: Format,

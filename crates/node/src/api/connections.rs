@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Belongs to the task that accepts. A connection ends when the last reference to it is dropped.
-pub struct Connections {
+pub(crate) struct Connections {
     limits: Arc<Limits>,
     pub memory: Arc<Memory>,
     limited: Limited,
@@ -37,7 +37,7 @@ struct Host {
     count: Arc<()>,
 }
 
-pub struct Connection {
+pub(crate) struct Connection {
     pub limits: Arc<Limits>,
     /// Each connection from a shared address has one to itself, with no limit on time.
     pub address: Arc<Address>,
@@ -54,16 +54,16 @@ struct Activity {
 }
 
 /// While this lives, the client is waiting for the validator and is not idle.
-pub struct Owed<'a>(&'a Connection);
+pub(crate) struct Owed<'a>(&'a Connection);
 
 impl Connections {
-    pub fn new(limits: Limits, limited: Limited) -> Self {
+    pub(crate) fn new(limits: Limits, limited: Limited) -> Self {
         let memory = Memory::new(limits.memory_mib.get().saturating_mul(1 << 20));
         let (open, hosts) = Default::default();
         Self { limits: limits.into(), memory, limited, open, hosts, sweep_at: 0 }
     }
 
-    pub fn admit(&mut self, from: IpAddr) -> Option<Arc<Connection>> {
+    pub(crate) fn admit(&mut self, from: IpAddr) -> Option<Arc<Connection>> {
         let (from, limits) = (from.to_canonical(), self.limits.clone());
         let (address, counted) = if limits.shared_addresses.contains(&from) {
             (self.new_address(None), None)
@@ -103,14 +103,14 @@ impl Connections {
         &self.hosts[&host]
     }
 
-    pub fn new_address(&self, cpu_ms_per_second: Option<NonZeroU64>) -> Arc<Address> {
+    pub(crate) fn new_address(&self, cpu_ms_per_second: Option<NonZeroU64>) -> Arc<Address> {
         let waits = self.limited.counter("time_waited");
         Address::new(self.memory.share(), cpu_ms_per_second, &waits).into()
     }
 
     /// Those who filled their shares of memory while it was plentiful give way, so that coming first
     /// locks nobody out.
-    pub fn cut_off_the_overdrawn(&self) {
+    pub(crate) fn cut_off_the_overdrawn(&self) {
         let open = self.open.iter().filter_map(Weak::upgrade);
         open.filter(|it| it.address.memory.is_overdrawn()).for_each(|it| it.cut_off());
     }
@@ -132,13 +132,13 @@ impl Connections {
 }
 
 impl Connection {
-    pub fn owe(&self) -> Owed<'_> {
+    pub(crate) fn owe(&self) -> Owed<'_> {
         self.activity.lock().owed += 1;
         Owed(self)
     }
 
     /// Holds memory that cannot be refused, or else closes the connection.
-    pub fn overdraw(&self, bytes: usize) -> Result<Held, Overdrawn> {
+    pub(crate) fn overdraw(&self, bytes: usize) -> Result<Held, Overdrawn> {
         self.address.memory.overdraw(bytes).inspect_err(|_| self.cut_off())
     }
 
@@ -148,22 +148,22 @@ impl Connection {
         }
     }
 
-    pub fn is_evicted(&self) -> bool {
+    pub(crate) fn is_evicted(&self) -> bool {
         self.evicted.initialized()
     }
 
-    pub fn count(&self, reason: &'static str) {
+    pub(crate) fn count(&self, reason: &'static str) {
         self.limited.counter(reason).inc();
     }
 
     /// The client has taken a part of a long answer.
-    pub fn touch(&self) {
+    pub(crate) fn touch(&self) {
         self.activity.lock().last = Instant::now();
     }
 
     /// Ends when the connection is to be closed. One rule covers a handshake, a request and an
     /// answer that drag on: the validator has had nothing to do for this client for too long.
-    pub async fn outstayed(&self) {
+    pub(crate) async fn outstayed(&self) {
         let patience = self.limits.patience();
         let idle = async {
             while let Some(end) = self.patience_ends(patience) {

@@ -12,7 +12,7 @@ macro_rules! files {
     };
 }
 
-pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+pub(crate) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = files! {
         "/index.html" "text/html; charset=utf-8",
         "/console.css" "text/css; charset=utf-8",

@@ -29,14 +29,14 @@ use crate::{
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub struct Params {
+pub(crate) struct Params {
     wait: Wait,
     timeout_ms: TimeoutMs,
     expiry: Option<Timestamp>,
     hold: bool,
 }
 
-pub async fn submit(
+pub(crate) async fn submit(
     State((shared, ingress)): State<(Arc<Shared>, Ingress)>,
     Query(params): Query<Params>,
     format: Format,
@@ -54,7 +54,7 @@ pub async fn submit(
     Ok(format.reply(&fate.inspect_err(|problem| shared.metrics.refused(problem.code))?))
 }
 
-pub async fn fate(
+pub(crate) async fn fate(
     State(shared): State<Arc<Shared>>,
     Path(id): Path<Digest>,
     Query(params): Query<Params>,

@@ -19,12 +19,12 @@ use crate::api::problem::refuse;
 
 /// How long a request may wait for its answer.
 #[derive(Clone, Copy, Deserialize)]
-pub struct TimeoutMs(u64);
+pub(crate) struct TimeoutMs(u64);
 
 impl TimeoutMs {
     const MAX: u64 = 60_000;
 
-    pub fn deadline(self) -> Instant {
+    pub(crate) fn deadline(self) -> Instant {
         Instant::now() + Duration::from_millis(self.0.min(Self::MAX))
     }
 }
@@ -35,7 +35,7 @@ impl Default for TimeoutMs {
     }
 }
 
-pub struct Path<T>(pub T);
+pub(crate) struct Path<T>(pub T);
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
     type Rejection = Refusal;
@@ -46,7 +46,7 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T>
     }
 }
 
-pub struct Query<T>(pub T);
+pub(crate) struct Query<T>(pub T);
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = Refusal;
@@ -58,7 +58,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 }
 
 /// A well-formed envelope from the body, in the format that its `Content-Type` names.
-pub struct Submitted(pub Envelope);
+pub(crate) struct Submitted(pub Envelope);
 
 impl<S: Send + Sync> FromRequest<S> for Submitted {
     type Rejection = Refusal;

@@ -22,13 +22,13 @@ use super::{
 };
 
 /// What an open request takes apart from its head and body: a task, a stream and a timer.
-pub const REQUEST_BYTES: usize = 8 << 10;
+pub(crate) const REQUEST_BYTES: usize = 8 << 10;
 /// What a header takes in a map apart from its text. HTTP/2 can send one in a single byte.
 const HEADER_BYTES: usize = 256;
 
 /// The request is charged by this call, and not only once the future gets its turn to run. An error
 /// means that there will be no answer at all, which a client does not take for a refusal.
-pub fn serve(
+pub(crate) fn serve(
     router: Router,
     connection: Arc<Connection>,
     request: Request,

@@ -22,7 +22,7 @@ use crate::{
     runtime::clock,
 };
 
-pub enum Search {
+pub(crate) enum Search {
     Found(Place),
     /// Not executed yet, but on its way.
     Coming,
@@ -31,7 +31,7 @@ pub enum Search {
 }
 
 /// Looks through the envelope's window or, without its expiry, through all history.
-pub async fn search(
+pub(crate) async fn search(
     shared: &Arc<Shared>,
     address: &Address,
     id: Digest,
@@ -60,7 +60,7 @@ pub async fn search(
 }
 
 /// Looks through all history for a notice that is filed under `id`, and that `look` finds in a block.
-pub async fn search_notices(
+pub(crate) async fn search_notices(
     shared: &Arc<Shared>,
     address: &Address,
     id: Digest,
@@ -83,7 +83,7 @@ pub async fn search_notices(
 
 /// Whether this validator holds the results of every block that could have committed the envelope,
 /// and it is in none of them.
-pub async fn is_absent(
+pub(crate) async fn is_absent(
     shared: &Arc<Shared>,
     address: &Address,
     id: Digest,
@@ -121,7 +121,7 @@ async fn executed_block(
     off_thread(shared, address, load).await
 }
 
-pub async fn off_thread<T: Send + 'static>(
+pub(crate) async fn off_thread<T: Send + 'static>(
     shared: &Arc<Shared>,
     address: &Address,
     read: impl FnOnce(&Shared) -> Result<T, Problem> + Send + 'static,
@@ -131,7 +131,7 @@ pub async fn off_thread<T: Send + 'static>(
 }
 
 /// A certified height, with the envelopes that reach `index` or beyond.
-pub fn certified_block(
+pub(crate) fn certified_block(
     shared: &Shared,
     height: Height,
     index: u32,
@@ -159,12 +159,12 @@ pub fn certified_block(
 }
 
 /// The lowest height from which blocks and results are held without a gap.
-pub fn oldest(shared: &Shared) -> Height {
+pub(crate) fn oldest(shared: &Shared) -> Height {
     let history = &shared.history;
     *history.committed_heights().start().max(history.executed_heights().start())
 }
 
-pub fn check_held(shared: &Shared, height: Height) -> Result<(), Problem> {
+pub(crate) fn check_held(shared: &Shared, height: Height) -> Result<(), Problem> {
     let held = shared.history.whole_heights();
     if height < oldest(shared) && !held.contains(height) {
         let message = format!("of the chain's heights this validator holds {held}; ask another");

@@ -30,7 +30,7 @@ const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(default)]
-pub struct Params {
+pub(crate) struct Params {
     from: u64,
     whose: Whose,
     height: Height,
@@ -40,7 +40,7 @@ pub struct Params {
 }
 
 /// This validator's word, but only ever on a committed state.
-pub async fn pending(
+pub(crate) async fn pending(
     State(shared): State<Arc<Shared>>,
     Path(member): Path<PartyId>,
     Query(Params { whose, height, index, min_height, timeout_ms, .. }): Query<Params>,
@@ -64,7 +64,7 @@ pub async fn pending(
 }
 
 /// There is none if the instruction does not end in time.
-pub async fn ending(
+pub(crate) async fn ending(
     State(shared): State<Arc<Shared>>,
     Path(id): Path<Digest>,
     Query(Params { timeout_ms, .. }): Query<Params>,
@@ -103,7 +103,7 @@ async fn ended(
 }
 
 /// The page is empty if the first notice is not certified in time.
-pub async fn notices(
+pub(crate) async fn notices(
     State(shared): State<Arc<Shared>>,
     Path(member): Path<PartyId>,
     Query(Params { from, timeout_ms, .. }): Query<Params>,

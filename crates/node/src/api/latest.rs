@@ -10,11 +10,11 @@ use tallyrun_state::Executed;
 const KEPT: usize = 12;
 
 #[derive(Default)]
-pub struct Latest(VecDeque<Item>);
+pub(crate) struct Latest(VecDeque<Item>);
 
 #[derive(Clone, Serialize, JsonSchema)]
 #[schemars(rename = "LatestTransaction")]
-pub struct Item {
+pub(crate) struct Item {
     height: Height,
     index: u32,
     envelope: Digest,
@@ -24,7 +24,7 @@ pub struct Item {
 
 impl Latest {
     /// `envelopes` are those that were given to be executed.
-    pub fn record(&mut self, executed: &Executed, envelopes: &[Envelope]) {
+    pub(crate) fn record(&mut self, executed: &Executed, envelopes: &[Envelope]) {
         let height = executed.checkpoint.height;
         let items = executed.results.iter().zip(&executed.kept).flat_map(|(result, &at)| {
             let entries = envelopes[at].content().entries.iter().zip(&result.outcomes);
@@ -41,7 +41,7 @@ impl Latest {
         self.0 = newest;
     }
 
-    pub fn newest_first(&self) -> VecDeque<Item> {
+    pub(crate) fn newest_first(&self) -> VecDeque<Item> {
         self.0.clone()
     }
 }

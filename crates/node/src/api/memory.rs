@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 
 use super::problem::retry;
 
-pub struct Memory {
+pub(crate) struct Memory {
     capacity: usize,
     held: AtomicUsize,
     /// Signalled whenever somebody is denied memory.
@@ -28,13 +28,13 @@ pub struct Memory {
 }
 
 /// What one address holds of the pool.
-pub struct Share {
+pub(crate) struct Share {
     pool: Arc<Memory>,
     held: AtomicUsize,
 }
 
 /// Bytes that are charged to an address until this is dropped.
-pub struct Held {
+pub(crate) struct Held {
     share: Arc<Share>,
     bytes: usize,
 }
@@ -42,33 +42,33 @@ pub struct Held {
 /// The address holds too much even to be answered.
 #[derive(Debug, thiserror::Error)]
 #[error("the client does not take its replies")]
-pub struct Overdrawn;
+pub(crate) struct Overdrawn;
 
 impl Memory {
-    pub fn new(capacity: usize) -> Arc<Self> {
+    pub(crate) fn new(capacity: usize) -> Arc<Self> {
         Arc::new(Self { capacity, held: 0.into(), shortage: Notify::new() })
     }
 
-    pub fn share(self: &Arc<Self>) -> Arc<Share> {
+    pub(crate) fn share(self: &Arc<Self>) -> Arc<Share> {
         Arc::new(Share { pool: self.clone(), held: 0.into() })
     }
 }
 
 impl Share {
     /// For new work.
-    pub fn hold(self: &Arc<Self>, bytes: usize) -> Result<Held, Problem> {
+    pub(crate) fn hold(self: &Arc<Self>, bytes: usize) -> Result<Held, Problem> {
         let mut held = Held { share: self.clone(), bytes: 0 };
         held.grow(bytes).map(|()| held)
     }
 
     /// For a request that has already arrived, or a reply that must be given.
-    pub fn overdraw(self: &Arc<Self>, bytes: usize) -> Result<Held, Overdrawn> {
+    pub(crate) fn overdraw(self: &Arc<Self>, bytes: usize) -> Result<Held, Overdrawn> {
         let mut held = Held { share: self.clone(), bytes: 0 };
         if held.take(bytes, 2) { Ok(held) } else { Err(Overdrawn) }
     }
 
     /// It comes to this when others take their own shares after it has taken its.
-    pub fn is_overdrawn(&self) -> bool {
+    pub(crate) fn is_overdrawn(&self) -> bool {
         !self.fits(0, 2)
     }
 
@@ -79,7 +79,7 @@ impl Share {
 }
 
 impl Held {
-    pub fn grow(&mut self, bytes: usize) -> Result<(), Problem> {
+    pub(crate) fn grow(&mut self, bytes: usize) -> Result<(), Problem> {
         if self.take(bytes, 1) {
             return Ok(());
         }

@@ -17,9 +17,9 @@ use tallyrun_protocol::{Release, ValidatorId, ed25519};
 
 use crate::{api::shared::Shared, metrics::Label, upgrade::readiness};
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn render(shared: &Shared) -> String {
+pub(crate) fn render(shared: &Shared) -> String {
     let mut page = Registry::with_prefix("tallyrun");
     shared.metrics.register(&mut page);
     register_chain(shared, &mut page);

@@ -1,7 +1,7 @@
 //! The HTTP API, over HTTP/1.1 and HTTP/2. Its bodies are described in [`tallyrun_protocol::api`].
 
 mod accounts;
-pub mod address;
+pub(crate) mod address;
 mod blocks;
 mod connections;
 mod console;
@@ -10,19 +10,19 @@ mod extract;
 mod guard;
 mod history;
 mod instructions;
-pub mod latest;
-pub mod memory;
+pub(crate) mod latest;
+pub(crate) mod memory;
 mod metrics;
 mod network;
-pub mod old_blocks;
+pub(crate) mod old_blocks;
 mod openapi;
-pub mod problem;
+pub(crate) mod problem;
 mod readers;
 mod reply;
 mod server;
-pub mod shared;
+pub(crate) mod shared;
 mod socket;
-pub mod tls;
+pub(crate) mod tls;
 
 use std::sync::Arc;
 
@@ -34,7 +34,7 @@ use axum::{
 };
 use tallyrun_protocol::api::Code;
 
-pub use self::server::{bind, serve};
+pub(crate) use self::server::{bind, serve};
 use self::{problem::refuse, readers::Gate, reply::Refusal, shared::Shared};
 use crate::{admission::ingress::Ingress, setup::config::Readers};
 

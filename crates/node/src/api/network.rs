@@ -27,7 +27,7 @@ use crate::{
 
 const RECENT_SLOWDOWN: Duration = Duration::from_secs(10);
 
-pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Response {
+pub(crate) async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Response {
     let progress = shared.certification.progress();
     let node_status = shared.node_status.lock().clone();
     let registry = shared.registry.lock().clone();
@@ -53,24 +53,24 @@ pub async fn status(State(shared): State<Arc<Shared>>, format: Format) -> Respon
     })
 }
 
-pub async fn health(State(shared): State<Arc<Shared>>, format: Format) -> impl IntoResponse {
+pub(crate) async fn health(State(shared): State<Arc<Shared>>, format: Format) -> impl IntoResponse {
     let health = shared.health();
     let status = if health.healthy { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     (status, format.reply(&health))
 }
 
-pub async fn genesis(State(shared): State<Arc<Shared>>, format: Format) -> Response {
+pub(crate) async fn genesis(State(shared): State<Arc<Shared>>, format: Format) -> Response {
     format.reply(&shared.genesis)
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub struct After {
+pub(crate) struct After {
     after: Epoch,
 }
 
 /// The one page here that proves itself.
-pub async fn epochs(
+pub(crate) async fn epochs(
     State(shared): State<Arc<Shared>>,
     Query(After { after }): Query<After>,
     format: Format,
@@ -79,30 +79,30 @@ pub async fn epochs(
     format.reply(&epochs.page_after(after))
 }
 
-pub async fn parties(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+pub(crate) async fn parties(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     shared.answering()?;
     let registry = shared.registry.lock().clone();
     Ok(format.reply(&Vec::from_iter(registry.parties(clock::wall()))))
 }
 
-pub async fn motions(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+pub(crate) async fn motions(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     shared.answering()?;
     let registry = shared.registry.lock().clone();
     Ok(format.reply(&Vec::from_iter(registry.motions())))
 }
 
-pub async fn assets(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+pub(crate) async fn assets(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     shared.answering()?;
     let registry = shared.registry.lock().clone();
     Ok(format.reply(&Vec::from_iter(registry.assets())))
 }
 
-pub async fn latest(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+pub(crate) async fn latest(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     shared.answering()?;
     Ok(format.reply(&shared.latest.lock().newest_first()))
 }
 
-pub async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+pub(crate) async fn validators(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
     let standings = shared.node_status.lock().standings.clone();
     let links = shared.links.links();
     let mut releases = shared.releases.lock().clone();
@@ -146,10 +146,10 @@ fn describe_link(link: &LinkStatus) -> PeerLink {
     }
 }
 
-pub async fn evidence(State(shared): State<Arc<Shared>>, format: Format) -> Response {
+pub(crate) async fn evidence(State(shared): State<Arc<Shared>>, format: Format) -> Response {
     format.reply(&shared.history.evidence())
 }
 
-pub async fn metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
+pub(crate) async fn metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(&shared))
 }

@@ -11,7 +11,7 @@ use crate::execution::certification::ExecutedBlock;
 /// How many results and endings the old blocks in memory may hold together, at some 200 bytes each.
 const MAX_CACHED_RESULTS: u64 = 1 << 17;
 
-pub struct OldBlocks(Cache<Height, Arc<ExecutedBlock>, ByResults>);
+pub(crate) struct OldBlocks(Cache<Height, Arc<ExecutedBlock>, ByResults>);
 
 #[derive(Clone)]
 struct ByResults;
@@ -31,13 +31,13 @@ impl Default for OldBlocks {
 }
 
 impl OldBlocks {
-    pub fn get(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
+    pub(crate) fn get(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
         self.0.get(&height)
     }
 
     /// Of all who ask for one height at once, one loads it. This blocks a history thread and not a
     /// task, or everybody would wait for a loader whose address is made to wait.
-    pub fn get_or_load(
+    pub(crate) fn get_or_load(
         &self,
         height: Height,
         load: impl FnOnce() -> Result<Arc<ExecutedBlock>, Problem>,

@@ -46,7 +46,7 @@ const REFUSALS: [(&str, &str); 8] = [
     ("503", "`backlog`, `no_quorum`, `catching_up`, `disk_full`, `diverged` or `not_a_validator`"),
 ];
 
-pub async fn serve() -> impl IntoResponse {
+pub(crate) async fn serve() -> impl IntoResponse {
     static TEXT: LazyLock<String> = LazyLock::new(|| format!("{:#}", document()));
     ([(header::CONTENT_TYPE, "application/json")], TEXT.as_str())
 }

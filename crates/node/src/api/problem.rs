@@ -6,18 +6,18 @@ use tallyrun_protocol::api::{Code, Problem};
 const MAX_MESSAGE_CHARS: usize = 400;
 
 /// The same request will not succeed here.
-pub fn refuse(code: Code, message: impl ToString) -> Problem {
+pub(crate) fn refuse(code: Code, message: impl ToString) -> Problem {
     let message = message.to_string().chars().take(MAX_MESSAGE_CHARS).collect();
     Problem { code, message, retry_after_ms: None }
 }
 
 /// The same request may succeed here later, or elsewhere now.
-pub fn retry(code: Code, message: impl ToString, after_ms: u64) -> Problem {
+pub(crate) fn retry(code: Code, message: impl ToString, after_ms: u64) -> Problem {
     Problem { retry_after_ms: Some(after_ms), ..refuse(code, message) }
 }
 
 /// The details are for the operator, not for the client.
-pub fn internal(error: impl std::fmt::Display) -> Problem {
+pub(crate) fn internal(error: impl std::fmt::Display) -> Problem {
     tracing::error!(%error, "a request failed");
     retry(Code::Internal, "this validator failed to answer; ask another", 1_000)
 }

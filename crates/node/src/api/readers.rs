@@ -21,19 +21,19 @@ use crate::{
 
 const REMEMBERED_PASSES: usize = 4_096;
 
-pub struct Gate {
+pub(crate) struct Gate {
     shared: Arc<Shared>,
     /// A client shows the same pass thousands of times, and its signature is checked once.
     authentic: Mutex<HashSet<ReadPass>>,
 }
 
-pub async fn restrict(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Reply {
+pub(crate) async fn restrict(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Reply {
     gate.check(request.headers())?;
     Ok(next.run(request).await)
 }
 
 impl Gate {
-    pub fn new(shared: Arc<Shared>) -> Arc<Self> {
+    pub(crate) fn new(shared: Arc<Shared>) -> Arc<Self> {
         Arc::new(Self { shared, authentic: Mutex::default() })
     }
 

@@ -16,22 +16,22 @@ use tallyrun_protocol::{
 
 use crate::api::problem::refuse;
 
-pub type Reply = Result<Response, Refusal>;
+pub(crate) type Reply = Result<Response, Refusal>;
 
 /// JSON, unless the client's `Accept` asks for the canonical bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Format {
+pub(crate) enum Format {
     Json,
     Binary,
 }
 
 impl Format {
-    pub fn named_in(headers: &HeaderMap, name: HeaderName) -> Self {
+    pub(crate) fn named_in(headers: &HeaderMap, name: HeaderName) -> Self {
         let value = headers.get(name).and_then(|value| value.to_str().ok());
         if value.is_some_and(|value| value.starts_with(BINARY)) { Self::Binary } else { Self::Json }
     }
 
-    pub fn reply(self, body: &impl Serialize) -> Response {
+    pub(crate) fn reply(self, body: &impl Serialize) -> Response {
         match self {
             Self::Json => Json(body).into_response(),
             Self::Binary => codec::encode(body).into_response(),
@@ -47,7 +47,7 @@ impl<S: Sync> FromRequestParts<S> for Format {
     }
 }
 
-pub struct Refusal(pub Problem);
+pub(crate) struct Refusal(pub Problem);
 
 impl From<Problem> for Refusal {
     fn from(problem: Problem) -> Self {
@@ -63,7 +63,7 @@ impl IntoResponse for Refusal {
     }
 }
 
-pub async fn wrong_method() -> impl IntoResponse {
+pub(crate) async fn wrong_method() -> impl IntoResponse {
     let problem = refuse(Code::BadRequest, "this path does not take this method");
     (StatusCode::METHOD_NOT_ALLOWED, Json(problem))
 }

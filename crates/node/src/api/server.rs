@@ -39,7 +39,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Looking for those who hold too much memory visits every connection, so it is not done more often.
 const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
 
-pub struct Listener {
+pub(crate) struct Listener {
     socket: TcpListener,
     tls: Reader<Option<TlsAcceptor>>,
 }
@@ -49,7 +49,7 @@ struct Server {
     router: Router,
 }
 
-pub fn bind(config: &config::Api, tls: Reader<Option<TlsAcceptor>>) -> Result<Listener> {
+pub(crate) fn bind(config: &config::Api, tls: Reader<Option<TlsAcceptor>>) -> Result<Listener> {
     let address = config.listen;
     let socket = TcpListener::bind(address).map_err(|error| match error.kind() {
         ErrorKind::AddrInUse => anyhow!(
@@ -62,7 +62,7 @@ pub fn bind(config: &config::Api, tls: Reader<Option<TlsAcceptor>>) -> Result<Li
 }
 
 /// Runs until the validator stops.
-pub fn serve(
+pub(crate) fn serve(
     shared: &Arc<Shared>,
     Listener { socket, tls }: Listener,
     wrap: Hook<dyn FnOnce(Router) -> Router + Send>,

@@ -27,7 +27,7 @@ use crate::{
 /// A certificate normally follows execution within a fraction of a second.
 const MAX_CERTIFICATE_WAIT: Duration = Duration::from_secs(5);
 
-pub struct Shared {
+pub(crate) struct Shared {
     pub config: Arc<Config>,
     pub genesis: Arc<Genesis>,
     pub epochs: Reader<Epochs>,
@@ -55,12 +55,12 @@ pub struct Shared {
 
 impl Shared {
     /// That of the latest epoch which is proven here.
-    pub fn committee(&self) -> Arc<Committee> {
+    pub(crate) fn committee(&self) -> Arc<Committee> {
         self.epochs.lock().latest().clone()
     }
 
     /// Refuses from the moment that the ledger says we are to leave, so that our lane drains in time.
-    pub fn has_a_lane(&self) -> Result<(), Problem> {
+    pub(crate) fn has_a_lane(&self) -> Result<(), Problem> {
         let registry = self.registry.lock().clone();
         let mut records = [&**registry.epoch()].into_iter().chain(registry.draft_epoch());
         match records.all(|it| {
@@ -75,18 +75,18 @@ impl Shared {
         }
     }
 
-    pub fn answering(&self) -> Result<(), Problem> {
+    pub(crate) fn answering(&self) -> Result<(), Problem> {
         let progress = self.certification.progress();
         self.node_status.lock().answering(&progress)
     }
 
-    pub fn nearly_answering(&self) -> Option<Height> {
+    pub(crate) fn nearly_answering(&self) -> Option<Height> {
         let progress = self.certification.progress();
         self.node_status.lock().nearly_answering(&progress)
     }
 
     /// The reason says what the validator is waiting for. The log and the console repeat it.
-    pub fn health(&self) -> Health {
+    pub(crate) fn health(&self) -> Health {
         let node_status = self.node_status.lock().clone();
         let (committee, links) = (self.committee(), self.links.links());
         if let Some(trouble) = self.identity.trouble(committee.record()) {

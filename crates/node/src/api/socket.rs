@@ -23,7 +23,7 @@ use tokio::{
 /// After this much the task yields, and what was read is handed over and paid for.
 const STEP_BYTES: usize = 16 << 10;
 
-pub struct Socket {
+pub(crate) struct Socket {
     stream: TcpStream,
     read_in_this_step: Arc<AtomicUsize>,
     /// Nothing is read from a client that is not reading itself.
@@ -33,7 +33,10 @@ pub struct Socket {
 impl Socket {
     /// Lets `serve` use the stream. The count of bytes begins anew with each step of the task, which
     /// the socket itself cannot see: within one step, the library tries again after every request.
-    pub async fn lend<F: Future>(stream: TcpStream, serve: impl FnOnce(Self) -> F) -> F::Output {
+    pub(crate) async fn lend<F: Future>(
+        stream: TcpStream,
+        serve: impl FnOnce(Self) -> F,
+    ) -> F::Output {
         let read = Arc::new(AtomicUsize::new(0));
         let socket = Self { stream, read_in_this_step: read.clone(), is_write_blocked: false };
         let mut serving = pin!(serve(socket));

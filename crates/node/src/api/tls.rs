@@ -11,7 +11,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::setup::config::Tls;
 
-pub fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor> {
+pub(crate) fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor> {
     let (certificate_name, key_name) = (certificate.display(), key.display());
     let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
     let chain = chain.map_err(|error| {

@@ -20,7 +20,7 @@ const KEPT_BLOCKS: usize = 32;
 const MAX_AHEAD: usize = 1024;
 
 /// What executing one block came to.
-pub struct ExecutedBlock {
+pub(crate) struct ExecutedBlock {
     pub checkpoint: Checkpoint,
     pub results: Vec<EnvelopeResult>,
     /// By member, and then by number.
@@ -34,34 +34,34 @@ pub struct ExecutedBlock {
 }
 
 impl ExecutedBlock {
-    pub fn new(checkpoint: Checkpoint, results: BlockResults, tree: merkle::Tree) -> Self {
+    pub(crate) fn new(checkpoint: Checkpoint, results: BlockResults, tree: merkle::Tree) -> Self {
         let BlockResults { envelopes: results, notices } = results;
         let (endings, executed_at, proof) = (OnceLock::new(), Instant::now(), SetOnce::new());
         Self { checkpoint, results, notices, endings, tree, executed_at, proof }
     }
 
     /// Stands for the block after which a state was loaded, if its results are not held.
-    pub fn loaded(checkpoint: Checkpoint) -> Self {
+    pub(crate) fn loaded(checkpoint: Checkpoint) -> Self {
         Self::new(checkpoint, BlockResults::default(), merkle::Tree::new(Vec::new()))
     }
 
-    pub fn proven(proof: CheckpointProof, results: BlockResults) -> Self {
+    pub(crate) fn proven(proof: CheckpointProof, results: BlockResults) -> Self {
         let tree = results.tree();
         let block = Self::new(*proof.checkpoint(), results, tree);
         Self { proof: SetOnce::new_with(Some(Arc::new(proof))), ..block }
     }
 
-    pub fn has_results(&self) -> bool {
+    pub(crate) fn has_results(&self) -> bool {
         !self.results.is_empty() || !self.notices.is_empty()
     }
 
     /// The position among its notices of the member's with that number.
-    pub fn notice(&self, member: PartyId, number: u64) -> Option<usize> {
+    pub(crate) fn notice(&self, member: PartyId, number: u64) -> Option<usize> {
         self.notices.binary_search_by_key(&(member, number), |it| (it.member, it.number)).ok()
     }
 
     /// The position of the notice that says how the instruction with this id ended.
-    pub fn ending(&self, instruction: Digest) -> Option<usize> {
+    pub(crate) fn ending(&self, instruction: Digest) -> Option<usize> {
         let endings = self.endings.get_or_init(|| {
             let notices = self.notices.iter().enumerate();
             notices
@@ -71,18 +71,18 @@ impl ExecutedBlock {
         endings.get(&instruction).copied()
     }
 
-    pub async fn certified_notice(&self, position: usize) -> CertifiedNotice {
+    pub(crate) async fn certified_notice(&self, position: usize) -> CertifiedNotice {
         let proof = self.proof().await;
         let path = self.tree.path(self.results.len() + position);
         CertifiedNotice { notice: self.notices[position].clone(), path, proof }
     }
 
-    pub fn is_certified(&self) -> bool {
+    pub(crate) fn is_certified(&self) -> bool {
         self.proof.initialized()
     }
 
     /// Waits until this block is certified, which it never is if this validator has diverged.
-    pub async fn proof(&self) -> CheckpointProof {
+    pub(crate) async fn proof(&self) -> CheckpointProof {
         let CheckpointProof { links, certificate } = &**self.proof.wait().await;
         let skipped = links.partition_point(|link| link.height < self.checkpoint.height);
         CheckpointProof { links: links[skipped..].to_vec(), certificate: certificate.clone() }
@@ -91,18 +91,18 @@ impl ExecutedBlock {
 
 /// Where an envelope stands in the chain.
 #[derive(Clone)]
-pub struct Place {
+pub(crate) struct Place {
     pub block: Arc<ExecutedBlock>,
     pub position: usize,
 }
 
 impl Place {
-    pub fn receipt(&self) -> Receipt {
+    pub(crate) fn receipt(&self) -> Receipt {
         let first_index = self.block.results[self.position].first_index;
         Receipt { height: self.block.checkpoint.height, first_index }
     }
 
-    pub async fn certified(&self) -> CertifiedResult {
+    pub(crate) async fn certified(&self) -> CertifiedResult {
         let proof = self.block.proof().await;
         let result = self.block.results[self.position].clone();
         CertifiedResult { result, path: self.block.tree.path(self.position), proof }
@@ -111,7 +111,7 @@ impl Place {
 
 /// How far this validator's own results go. The store has all that are executed.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Progress {
+pub(crate) struct Progress {
     /// Whether there is a state yet. A large one takes seconds to load.
     pub loaded: bool,
     pub executed: Height,
@@ -122,12 +122,12 @@ pub struct Progress {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Divergence {
+pub(crate) struct Divergence {
     pub computed: Checkpoint,
     pub certified: Checkpoint,
 }
 
-pub struct Certification {
+pub(crate) struct Certification {
     window: Mutex<Window>,
     progress: watch::Sender<Progress>,
     wait_seconds: Histogram,
@@ -143,12 +143,12 @@ struct Window {
 }
 
 impl Certification {
-    pub fn new(wait_seconds: Histogram) -> Self {
+    pub(crate) fn new(wait_seconds: Histogram) -> Self {
         Self { window: Mutex::default(), progress: watch::Sender::default(), wait_seconds }
     }
 
     /// Adds the next executed block, or the one at which a state was loaded.
-    pub fn executed(&self, block: Arc<ExecutedBlock>) {
+    pub(crate) fn executed(&self, block: Arc<ExecutedBlock>) {
         let Checkpoint { height, previous, .. } = block.checkpoint;
         let mut window = self.window.lock();
         if window.blocks.back().is_some_and(|last| last.checkpoint.id() != previous) {
@@ -167,7 +167,7 @@ impl Certification {
     }
 
     /// Takes a verified certificate for any height.
-    pub fn certified(&self, certificate: StateCertificate) {
+    pub(crate) fn certified(&self, certificate: StateCertificate) {
         let height = certificate.checkpoint.height;
         let mut window = self.window.lock();
         if window.blocks.back().is_some_and(|last| last.checkpoint.height >= height) {
@@ -179,27 +179,30 @@ impl Certification {
         window.ahead.insert(height, certificate);
     }
 
-    pub fn block(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
+    pub(crate) fn block(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
         let window = self.window.lock();
         window.position(height).map(|at| window.blocks[at].clone())
     }
 
     /// The first that `look` finds in the blocks that are in memory, from the newest back.
-    pub fn find_recent<T>(&self, look: impl Fn(&Arc<ExecutedBlock>) -> Option<T>) -> Option<T> {
+    pub(crate) fn find_recent<T>(
+        &self,
+        look: impl Fn(&Arc<ExecutedBlock>) -> Option<T>,
+    ) -> Option<T> {
         self.window.lock().blocks.iter().rev().find_map(look)
     }
 
-    pub fn last_executed(&self) -> Option<Checkpoint> {
+    pub(crate) fn last_executed(&self) -> Option<Checkpoint> {
         self.window.lock().blocks.back().map(|block| block.checkpoint)
     }
 
     /// The highest certified checkpoint, if execution has yet to reach it.
-    pub fn furthest_ahead(&self) -> Option<Checkpoint> {
+    pub(crate) fn furthest_ahead(&self) -> Option<Checkpoint> {
         self.window.lock().ahead.last_key_value().map(|(_, certificate)| certificate.checkpoint)
     }
 
     /// The lowest uncertified height, if blocks have waited longer than `patience` for a certificate.
-    pub fn waiting_for(&self, patience: Duration) -> Option<Height> {
+    pub(crate) fn waiting_for(&self, patience: Duration) -> Option<Height> {
         let window = self.window.lock();
         // The first may stand for a loaded state, and have waited for the network to start.
         let second = window.blocks.get(window.proven + 1)?;
@@ -207,15 +210,15 @@ impl Certification {
         (second.executed_at.elapsed() > patience).then_some(first)
     }
 
-    pub fn divergence(&self) -> Option<Divergence> {
+    pub(crate) fn divergence(&self) -> Option<Divergence> {
         self.window.lock().divergence
     }
 
-    pub fn progress(&self) -> Progress {
+    pub(crate) fn progress(&self) -> Progress {
         *self.progress.borrow()
     }
 
-    pub async fn wait_for(&self, reached: impl FnMut(&Progress) -> bool) -> Progress {
+    pub(crate) async fn wait_for(&self, reached: impl FnMut(&Progress) -> bool) -> Progress {
         *self.progress.subscribe().wait_for(reached).await.expect("the sender is in self")
     }
 

@@ -46,7 +46,7 @@ const SNAPSHOT_POLL: Duration = Duration::from_millis(50);
 const CERTIFICATE_STRIDE: u64 = 32;
 
 /// What this thread shares with others.
-pub struct Handles {
+pub(crate) struct Handles {
     pub config: Arc<Config>,
     pub genesis: Arc<Genesis>,
     pub epochs: Reader<Epochs>,
@@ -66,7 +66,7 @@ pub struct Handles {
     pub metrics: Arc<Metrics>,
 }
 
-pub struct Execution {
+pub(crate) struct Execution {
     shared: Handles,
     results: Results,
     before_block: Hook<BeforeBlock>,
@@ -81,7 +81,7 @@ pub struct Execution {
 
 impl Execution {
     /// Loads the first state, which takes seconds for a large one. Ordering need not wait for it.
-    pub fn start(
+    pub(crate) fn start(
         shared: Handles,
         results: Results,
         snapshots: mpsc::Sender<Job>,
@@ -114,7 +114,7 @@ impl Execution {
         })
     }
 
-    pub fn run(mut self) -> Result<()> {
+    pub(crate) fn run(mut self) -> Result<()> {
         let mut may_read = true;
         while let Some(task) =
             self.shared.execution_queue.next(&self.last.checkpoint, &self.state.blocks(), may_read)

@@ -1,9 +1,9 @@
 //! The third stage of a trade: signatures are checked, blocks are executed, and results certified.
 
-pub mod audit;
-pub mod certification;
-pub mod driver;
-pub mod queue;
-pub mod replay;
-pub mod sigverify;
-pub mod tentative;
+pub(crate) mod audit;
+pub(crate) mod certification;
+pub(crate) mod driver;
+pub(crate) mod queue;
+pub(crate) mod replay;
+pub(crate) mod sigverify;
+pub(crate) mod tentative;

@@ -30,7 +30,7 @@ const READ_BYTES: usize = 2 << 10;
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A read that is dropped unanswered is asked again, if its client is still there.
-pub struct Read {
+pub(crate) struct Read {
     /// Whether tentative blocks must be undone for it.
     pub committed_only: bool,
     pub answer: Box<Answer>,
@@ -43,13 +43,13 @@ type Answer = dyn FnOnce(&State, Shown) -> usize + Send;
 type Shown = watch::Receiver<Option<Arc<ExecutedBlock>>>;
 
 /// A state from peers, which has been saved with its seal.
-pub struct Restoration {
+pub(crate) struct Restoration {
     pub state: State,
     pub seal: Seal,
 }
 
 #[derive(Default)]
-pub struct ExecutionQueue {
+pub(crate) struct ExecutionQueue {
     items: Mutex<Items>,
     changed: Condvar,
 }
@@ -69,7 +69,7 @@ struct Items {
     closed: bool,
 }
 
-pub enum Task {
+pub(crate) enum Task {
     Prove(Vec<Read>),
     Execute(CommittedBlock, Instant),
     ExecuteTentatively(Block, Vec<Batch>),
@@ -79,14 +79,14 @@ pub enum Task {
 
 impl ExecutionQueue {
     /// Announces that the store holds the chain up to `height`.
-    pub fn stored(&self, height: Height) {
+    pub(crate) fn stored(&self, height: Height) {
         let mut items = self.items.lock();
         items.committed = items.committed.max(height);
         self.changed.notify_one();
     }
 
     /// Hands over a block that has been appended to the store.
-    pub fn commit(&self, committed: CommittedBlock) {
+    pub(crate) fn commit(&self, committed: CommittedBlock) {
         let mut items = self.items.lock();
         items.committed = committed.block.height;
         items.candidates.retain(|(block, _)| block.height > committed.block.height);
@@ -100,7 +100,7 @@ impl ExecutionQueue {
     }
 
     /// Hands over a block that may yet be abandoned, in place of any at its height or above.
-    pub fn offer(&self, block: Block, batches: Vec<Batch>) {
+    pub(crate) fn offer(&self, block: Block, batches: Vec<Batch>) {
         let mut items = self.items.lock();
         items.candidates.retain(|(earlier, _)| earlier.height < block.height);
         items.candidates.push((block, batches));
@@ -109,7 +109,7 @@ impl ExecutionQueue {
     }
 
     /// Hands over a certified state, to go on from if it is ahead.
-    pub fn restore(&self, restoration: Restoration) {
+    pub(crate) fn restore(&self, restoration: Restoration) {
         self.items.lock().restoration = Some(restoration.into());
         self.changed.notify_one();
     }
@@ -119,7 +119,7 @@ impl ExecutionQueue {
     ///
     /// It looks at the state as it is, and what it finds stays here until that block has committed. If
     /// the block is undone or takes too long, it looks again without tentative blocks.
-    pub async fn read<T: Send + 'static>(
+    pub(crate) async fn read<T: Send + 'static>(
         &self,
         address: &Arc<Address>,
         look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
@@ -159,7 +159,7 @@ impl ExecutionQueue {
         self.changed.notify_one();
     }
 
-    pub fn close(&self) {
+    pub(crate) fn close(&self) {
         self.items.lock().closed = true;
         self.changed.notify_all();
     }
@@ -167,7 +167,12 @@ impl ExecutionQueue {
     /// Reads and blocks take turns, so that neither can starve the other.
     ///
     /// The state holds the committed chain up to `last`, and then the `tentative` blocks.
-    pub fn next(&self, last: &Checkpoint, tentative: &[Digest], may_read: bool) -> Option<Task> {
+    pub(crate) fn next(
+        &self,
+        last: &Checkpoint,
+        tentative: &[Digest],
+        may_read: bool,
+    ) -> Option<Task> {
         let (mut items, height) = (self.items.lock(), last.height + 1);
         while !items.closed {
             if let Some(restoration) = items.restoration.take() {
@@ -193,12 +198,12 @@ impl ExecutionQueue {
     }
 
     /// Returns after a second at most, since the missing block may have been filled in instead.
-    pub fn wait_for_restoration(&self) {
+    pub(crate) fn wait_for_restoration(&self) {
         let waiting = |items: &mut Items| items.restoration.is_none() && !items.closed;
         self.changed.wait_while_for(&mut self.items.lock(), waiting, Duration::from_secs(1));
     }
 
-    pub fn wait_until_closed(&self) {
+    pub(crate) fn wait_until_closed(&self) {
         self.changed.wait_while(&mut self.items.lock(), |items| !items.closed);
     }
 }

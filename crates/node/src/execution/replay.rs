@@ -11,14 +11,14 @@ use tallyrun_store::{Reader, Result};
 
 use crate::execution::sigverify;
 
-pub struct Replay {
+pub(crate) struct Replay {
     history: Reader,
     certified: Option<RangeInclusive<Height>>,
 }
 
 impl Replay {
     /// Of the heights above `loaded`.
-    pub fn new(history: Reader, loaded: Height) -> Self {
+    pub(crate) fn new(history: Reader, loaded: Height) -> Self {
         let (first, last) = history.executed_heights().into_inner();
         let first = first.max(loaded + 1);
         // It only saves time, so it can do without what it cannot read.
@@ -27,7 +27,7 @@ impl Replay {
     }
 
     /// The envelopes that the block executed before, in order, if that is known for certain.
-    pub fn envelopes(&self, block: &Block, batches: &[Batch]) -> Option<Vec<Envelope>> {
+    pub(crate) fn envelopes(&self, block: &Block, batches: &[Batch]) -> Option<Vec<Envelope>> {
         self.certified.as_ref().filter(|heights| heights.contains(&block.height))?;
         let (checkpoint, results) = self.history.results(block.height).ok()??;
         let ordered = batches.iter().flat_map(sigverify::parse);

@@ -22,7 +22,7 @@ use tallyrun_protocol::{Batch, Envelope, Genesis, Tip, ValidatorId, ed25519};
 /// The fewest envelopes that are worth another thread, and the most that are checked as one.
 const SHARE: std::ops::RangeInclusive<usize> = 64..=2048;
 
-pub struct SigVerify {
+pub(crate) struct SigVerify {
     table: Mutex<Table>,
     arrived: Condvar,
     checked: Condvar,
@@ -54,7 +54,7 @@ enum Stage {
 }
 
 impl SigVerify {
-    pub fn new(genesis: &Genesis, threads: NonZeroUsize) -> Result<Self> {
+    pub(crate) fn new(genesis: &Genesis, threads: NonZeroUsize) -> Result<Self> {
         let pool = ThreadPoolBuilder::new().num_threads(threads.get());
         let helpers = (threads.get() > 1)
             .then(|| pool.thread_name(|number| format!("signatures-{number}")).build());
@@ -71,7 +71,7 @@ impl SigVerify {
 
     /// Takes note of a batch that may commit. `admitted` is its envelopes, if the ingress has already
     /// checked them.
-    pub fn offer(&self, batch: &Batch, admitted: Option<Vec<Envelope>>) {
+    pub(crate) fn offer(&self, batch: &Batch, admitted: Option<Vec<Envelope>>) {
         let (sequence, work) = (batch.tip().sequence, batch.work());
         let mut table = self.table.lock();
         let lane = table.lane(batch.lane);
@@ -88,7 +88,7 @@ impl SigVerify {
     }
 
     /// Sets the batches offered so far on their way, as one group.
-    pub fn flush(&self) {
+    pub(crate) fn flush(&self) {
         let mut table = self.table.lock();
         if std::mem::take(&mut table.offered) {
             table.waiting = true;
@@ -97,7 +97,7 @@ impl SigVerify {
     }
 
     /// Checks group after group until [`close`](Self::close).
-    pub fn run(&self) {
+    pub(crate) fn run(&self) {
         while let Some(group) = self.next_group() {
             let screened = self.screen(&group);
             let mut table = self.table.lock();
@@ -108,13 +108,13 @@ impl SigVerify {
         }
     }
 
-    pub fn close(&self) {
+    pub(crate) fn close(&self) {
         self.table.lock().closed = true;
         self.arrived.notify_all();
     }
 
     /// The well-formed envelopes of those of a block's batches that hold no forgery, in order.
-    pub fn envelopes(&self, batches: &[Batch]) -> Vec<Envelope> {
+    pub(crate) fn envelopes(&self, batches: &[Batch]) -> Vec<Envelope> {
         let mut table = self.table.lock();
         let claimed: Vec<bool> = batches.iter().map(|batch| table.claim(batch)).collect();
         drop(table);
@@ -143,7 +143,7 @@ impl SigVerify {
     }
 
     /// Drops the verdicts up to a committed cut. Only the thread that asks for envelopes may.
-    pub fn forget(&self, cut: &[Tip]) {
+    pub(crate) fn forget(&self, cut: &[Tip]) {
         for (lane, tip) in self.table.lock().lanes.iter_mut().zip(cut) {
             lane.forget_up_to(tip.sequence);
         }
@@ -242,7 +242,7 @@ impl Lane {
 }
 
 /// The well-formed envelopes of a batch, whose signatures may still be bad.
-pub fn parse(batch: &Batch) -> Vec<Envelope> {
+pub(crate) fn parse(batch: &Batch) -> Vec<Envelope> {
     batch.envelopes.iter().filter_map(|bytes| Envelope::parse(bytes.clone()).ok()).collect()
 }
 

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use crate::execution::certification::ExecutedBlock;
 
 /// What executing a block came to.
-pub struct Attempt {
+pub(crate) struct Attempt {
     pub executed: Executed,
     /// Those that were given to be executed.
     pub envelopes: Vec<Envelope>,
@@ -30,7 +30,7 @@ pub struct Attempt {
 
 /// Why blocks that were executed ahead are taken back.
 #[derive(Clone, Copy, Debug)]
-pub enum UndoReason {
+pub(crate) enum UndoReason {
     /// Another block has taken their place.
     Replaced,
     /// A read has waited too long for them to commit.
@@ -40,7 +40,7 @@ pub enum UndoReason {
 }
 
 impl UndoReason {
-    pub fn name(self) -> &'static str {
+    pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Replaced => "replaced",
             Self::Read => "read",
@@ -50,39 +50,39 @@ impl UndoReason {
 }
 
 /// A state, with an attempt for each of its last blocks that is still tentative.
-pub struct Tentative {
+pub(crate) struct Tentative {
     state: State,
     attempts: VecDeque<Attempt>,
 }
 
 impl Tentative {
-    pub fn new(state: State) -> Self {
+    pub(crate) fn new(state: State) -> Self {
         Self { state, attempts: VecDeque::new() }
     }
 
     /// The state after the last tentative block.
-    pub fn tip(&self) -> &State {
+    pub(crate) fn tip(&self) -> &State {
         &self.state
     }
 
     /// The state, if it holds committed blocks alone.
-    pub fn committed(&mut self) -> Option<&mut State> {
+    pub(crate) fn committed(&mut self) -> Option<&mut State> {
         self.attempts.is_empty().then_some(&mut self.state)
     }
 
     /// The ids of the tentative blocks, the oldest first.
-    pub fn blocks(&self) -> Vec<Digest> {
+    pub(crate) fn blocks(&self) -> Vec<Digest> {
         self.attempts.iter().map(|attempt| attempt.executed.checkpoint.block).collect()
     }
 
     /// The oldest tentative block after which the state was what it is now.
-    pub fn first_with_this_state(&self) -> Option<&Attempt> {
+    pub(crate) fn first_with_this_state(&self) -> Option<&Attempt> {
         let root = self.state.checkpoint().state_root;
         self.attempts.iter().find(|attempt| attempt.executed.checkpoint.state_root == root)
     }
 
     /// `screening` is how long it took to get the envelopes.
-    pub fn execute(
+    pub(crate) fn execute(
         &mut self,
         block: &Block,
         batches: &[Batch],
@@ -98,13 +98,13 @@ impl Tentative {
     }
 
     /// The oldest tentative block has committed.
-    pub fn confirm(&mut self) -> Attempt {
+    pub(crate) fn confirm(&mut self) -> Attempt {
         self.state.confirm();
         self.attempts.pop_front().expect("the state had a tentative block")
     }
 
     /// Undoes all but the first `kept` tentative blocks, and returns how many that were.
-    pub fn undo_beyond(&mut self, kept: usize, executor: &Executor) -> usize {
+    pub(crate) fn undo_beyond(&mut self, kept: usize, executor: &Executor) -> usize {
         let undone = self.attempts.split_off(kept.min(self.attempts.len()));
         for attempt in undone.iter().rev() {
             self.state.undo(executor.team(attempt.executed.transactions));

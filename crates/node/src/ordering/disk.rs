@@ -21,14 +21,14 @@ use crate::{
 const PERIOD: Duration = Duration::from_millis(250);
 
 /// What this thread shares with others.
-pub struct Handles {
+pub(crate) struct Handles {
     pub min_free_mib: u64,
     pub ordering: Mailbox,
     pub metrics: Arc<Metrics>,
 }
 
 /// Serves all waiting requests with one sync, until the ordering thread has gone.
-pub fn serve(shared: &Handles, disk: &Disk, requests: Receiver<SyncId>) -> Result<()> {
+pub(crate) fn serve(shared: &Handles, disk: &Disk, requests: Receiver<SyncId>) -> Result<()> {
     let (mut wanted, mut next_measurement, mut free_bytes, mut was_full) =
         (None, Instant::now(), u64::MAX, false);
     loop {

@@ -44,7 +44,7 @@ const MEASURE_PERIOD_MS: u64 = 1_000;
 const STANDINGS_PERIOD_MS: u64 = 100;
 
 /// What this thread shares with others.
-pub struct Handles {
+pub(crate) struct Handles {
     pub config: Arc<Config>,
     pub genesis: Arc<Genesis>,
     pub identity: Arc<Identity>,
@@ -61,14 +61,14 @@ pub struct Handles {
 }
 
 /// The ends of the queues to the threads that work for this one.
-pub struct Helpers {
+pub(crate) struct Helpers {
     pub syncs: std_mpsc::Sender<SyncId>,
     pub queries: Asker,
     pub transfer: std_mpsc::SyncSender<(ValidatorId, Reply)>,
     pub backfill: std_mpsc::SyncSender<(ValidatorId, backfill::message::Reply)>,
 }
 
-pub struct Ordering {
+pub(crate) struct Ordering {
     shared: Handles,
     core: Replica,
     store: Store,
@@ -92,7 +92,7 @@ pub struct Ordering {
 }
 
 impl Ordering {
-    pub fn new(
+    pub(crate) fn new(
         shared: Handles,
 
         (store, recovered): (Store, Recovered),
@@ -142,7 +142,7 @@ impl Ordering {
     }
 
     /// Runs until it fails or is dropped.
-    pub async fn run(
+    pub(crate) async fn run(
         mut self,
         mut receiver: Receiver,
         mut inputs: mpsc::UnboundedReceiver<Input>,

@@ -14,21 +14,21 @@ use crate::Config;
 /// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more than
 /// the lane has room for.
 #[derive(Clone)]
-pub struct Mailbox(mpsc::UnboundedSender<Input>);
+pub(crate) struct Mailbox(mpsc::UnboundedSender<Input>);
 
 impl Mailbox {
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<Input>) {
+    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Input>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self(sender), receiver)
     }
 
-    pub fn tell(&self, input: Input) {
+    pub(crate) fn tell(&self, input: Input) {
         // The ordering thread is gone only when the validator is stopping.
         let _ = self.0.send(input);
     }
 }
 
-pub enum Input {
+pub(crate) enum Input {
     /// Envelopes that the ingress admitted, and when.
     Submit(Vec<Envelope>, Instant),
     Synced(SyncId),

@@ -20,7 +20,7 @@ const REMEMBERED_VIEWS: usize = 8;
 type ByReason = Family<[(&'static str, &'static str); 1], Counter>;
 
 #[derive(Clone, Default)]
-pub struct Notices {
+pub(crate) struct Notices {
     timeouts: ByReason,
     misbehaviours: ByReason,
     skipped_leaders: ByReason,
@@ -30,7 +30,7 @@ pub struct Notices {
 }
 
 impl Notices {
-    pub fn record(&self, notice: Notice) {
+    pub(crate) fn record(&self, notice: Notice) {
         let count = |family: &ByReason, reason| {
             family.get_or_create(&[("reason", reason)]).inc();
             reason
@@ -64,11 +64,11 @@ impl Notices {
     }
 
     /// The last few, newest first.
-    pub fn views_given_up(&self) -> Vec<ViewGivenUp> {
+    pub(crate) fn views_given_up(&self) -> Vec<ViewGivenUp> {
         self.given_up.lock().iter().cloned().collect()
     }
 
-    pub fn register(&self, page: &mut Registry) {
+    pub(crate) fn register(&self, page: &mut Registry) {
         // Prometheus sees a rise only in a series that was there before it rose.
         for (family, reasons) in [
             (&self.timeouts, TimeoutReason::VARIANTS),

@@ -7,7 +7,7 @@ use tallyrun_protocol::{Batch, Envelope, Tip};
 
 use crate::metrics::Stages;
 
-pub struct OwnLane {
+pub(crate) struct OwnLane {
     stages: Stages,
     /// With the time of their admission.
     unsealed: VecDeque<(Envelope, Instant)>,
@@ -17,18 +17,18 @@ pub struct OwnLane {
 }
 
 impl OwnLane {
-    pub fn new(stages: Stages) -> Self {
+    pub(crate) fn new(stages: Stages) -> Self {
         let (unsealed, unproposed, uncommitted) = Default::default();
         Self { stages, unsealed, unproposed, uncommitted }
     }
 
-    pub fn admitted(&mut self, envelope: Envelope, at: Instant) {
+    pub(crate) fn admitted(&mut self, envelope: Envelope, at: Instant) {
         self.unsealed.push_back((envelope, at));
     }
 
     /// The batch's envelopes, if they are byte for byte what the ingress admitted. One that was
     /// sealed before this start is not.
-    pub fn sealed(&mut self, batch: &Batch, now: Instant) -> Option<Vec<Envelope>> {
+    pub(crate) fn sealed(&mut self, batch: &Batch, now: Instant) -> Option<Vec<Envelope>> {
         let first = batch.envelopes.first()?;
         let start = self.unsealed.iter().position(|(envelope, _)| envelope.bytes() == first)?;
         let admitted = self.unsealed.range(start..).take(batch.envelopes.len());
@@ -41,14 +41,14 @@ impl OwnLane {
         Some(timed.map(|(envelope, _)| envelope).collect())
     }
 
-    pub fn proposed(&mut self, tip: Tip, now: Instant) {
+    pub(crate) fn proposed(&mut self, tip: Tip, now: Instant) {
         while let Some((sequence, at)) = self.unproposed.pop_front_if(|it| it.0 <= tip.sequence) {
             self.stages.proposal.observe((now - at).as_secs_f64());
             self.uncommitted.push_back((sequence, now));
         }
     }
 
-    pub fn committed(&mut self, tip: Tip, now: Instant) {
+    pub(crate) fn committed(&mut self, tip: Tip, now: Instant) {
         self.proposed(tip, now);
         while let Some((_, at)) = self.uncommitted.pop_front_if(|it| it.0 <= tip.sequence) {
             self.stages.commit.observe((now - at).as_secs_f64());

@@ -24,24 +24,24 @@ const TURN: Duration = Duration::from_millis(5);
 /// A link is read again only this long after its peer's turn, so that a backlog cannot grow.
 const PAUSE_MARGIN: Duration = Duration::from_millis(50);
 
-pub struct PeerFrames {
+pub(crate) struct PeerFrames {
     queue: FairQueue<Bytes>,
     pairings: PairingTime,
 }
 
 impl PeerFrames {
-    pub fn new(peers: usize, pairings: PairingTime) -> Self {
+    pub(crate) fn new(peers: usize, pairings: PairingTime) -> Self {
         Self { queue: FairQueue::new(peers, Instant::now()), pairings }
     }
 
-    pub fn extend(&mut self, frames: impl Iterator<Item = (ValidatorId, Bytes)>) {
+    pub(crate) fn extend(&mut self, frames: impl Iterator<Item = (ValidatorId, Bytes)>) {
         for (from, frame) in frames {
             self.queue.push(from, frame, usize::MAX);
         }
     }
 
     /// Hands over the frames whose turn it is, and says until when a peer's link should not be read.
-    pub fn take_turn(
+    pub(crate) fn take_turn(
         &mut self,
         mut handle: impl FnMut(ValidatorId, &Bytes),
         mut pause: impl FnMut(ValidatorId, Instant),
@@ -61,7 +61,7 @@ impl PeerFrames {
         }
     }
 
-    pub fn next_turn(&self) -> Option<Instant> {
+    pub(crate) fn next_turn(&self) -> Option<Instant> {
         self.queue.next_turn(Instant::now())
     }
 
@@ -75,7 +75,7 @@ impl PeerFrames {
 
 /// How long this thread has spent on adding up and verifying signatures, in nanoseconds.
 #[derive(Clone, Default)]
-pub struct PairingTime(Arc<AtomicU64>);
+pub(crate) struct PairingTime(Arc<AtomicU64>);
 
 impl PairingTime {
     fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -85,7 +85,7 @@ impl PairingTime {
     }
 }
 
-pub struct TimedBls(pub Bls, pub PairingTime);
+pub(crate) struct TimedBls(pub Bls, pub PairingTime);
 
 impl SignatureScheme for TimedBls {
     fn sign(&self, digest: &Digest) -> bls::Signature {

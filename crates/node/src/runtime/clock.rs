@@ -10,7 +10,7 @@ use tallyrun_protocol::Timestamp;
 
 static AHEAD_MS: AtomicU64 = AtomicU64::new(0);
 
-pub fn wall() -> Timestamp {
+pub(crate) fn wall() -> Timestamp {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Timestamp(now.as_millis() as u64) + AHEAD_MS.load(Relaxed)
 }
@@ -23,7 +23,7 @@ pub fn set_clock_ahead(ms: u64) {
 
 /// Never jumps, and unlike an `Instant` goes on while the machine sleeps. The wall clock does too, and
 /// waking must not look like a jump of it.
-pub fn uptime() -> Duration {
+pub(crate) fn uptime() -> Duration {
     #[cfg(target_os = "linux")]
     let clock = ClockId::Boottime;
     #[cfg(not(target_os = "linux"))]
@@ -32,6 +32,6 @@ pub fn uptime() -> Duration {
 }
 
 /// How long this thread has run, which a pause or a busy machine does not add to.
-pub fn thread_cpu() -> Duration {
+pub(crate) fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

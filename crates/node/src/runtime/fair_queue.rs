@@ -13,7 +13,7 @@ use tallyrun_protocol::ValidatorId;
 /// How far ahead of its share a peer may get.
 const BURST: Duration = Duration::from_millis(500);
 
-pub struct FairQueue<T> {
+pub(crate) struct FairQueue<T> {
     queues: Vec<VecDeque<T>>,
     /// For each peer, when its share will have covered what it has used.
     paid_until: Vec<Instant>,
@@ -22,13 +22,13 @@ pub struct FairQueue<T> {
 }
 
 impl<T> FairQueue<T> {
-    pub fn new(peers: usize, now: Instant) -> Self {
+    pub(crate) fn new(peers: usize, now: Instant) -> Self {
         let queues = (0..peers).map(|_| VecDeque::new()).collect();
         Self { queues, paid_until: vec![now; peers], turns: VecDeque::new() }
     }
 
     /// Returns the peer's oldest item, if it now has more than `depth`.
-    pub fn push(&mut self, peer: ValidatorId, item: T, depth: usize) -> Option<T> {
+    pub(crate) fn push(&mut self, peer: ValidatorId, item: T, depth: usize) -> Option<T> {
         // A new epoch can add seats.
         if peer.index() >= self.queues.len() {
             self.queues.resize_with(peer.index() + 1, VecDeque::new);
@@ -43,7 +43,7 @@ impl<T> FairQueue<T> {
     }
 
     /// The next item of the next peer that is within its share.
-    pub fn pop(&mut self, now: Instant) -> Option<(ValidatorId, T)> {
+    pub(crate) fn pop(&mut self, now: Instant) -> Option<(ValidatorId, T)> {
         let place = self.turns.iter().position(|&peer| self.held_until(peer, now).is_none())?;
         self.turns.rotate_left(place);
         let peer = self.turns.pop_front()?;
@@ -56,20 +56,20 @@ impl<T> FairQueue<T> {
     }
 
     /// `cost` is how long the whole budget takes to cover the work. It is known only afterwards.
-    pub fn charge(&mut self, peer: ValidatorId, cost: Duration, now: Instant) {
+    pub(crate) fn charge(&mut self, peer: ValidatorId, cost: Duration, now: Instant) {
         let from = now.max(std::mem::replace(&mut self.paid_until[peer.index()], now));
         let others = self.paid_until.iter().filter(|&&until| until > now).count();
         self.paid_until[peer.index()] = from + cost * (1 + others as u32);
     }
 
     /// When the peer will be within its share again, if it is not now.
-    pub fn held_until(&self, peer: ValidatorId, now: Instant) -> Option<Instant> {
+    pub(crate) fn held_until(&self, peer: ValidatorId, now: Instant) -> Option<Instant> {
         let wait = self.paid_until[peer.index()].saturating_duration_since(now + BURST);
         (!wait.is_zero()).then(|| now + wait)
     }
 
     /// When there will next be something to pop, unless all queues are empty.
-    pub fn next_turn(&self, now: Instant) -> Option<Instant> {
+    pub(crate) fn next_turn(&self, now: Instant) -> Option<Instant> {
         self.turns.iter().map(|&peer| self.held_until(peer, now).unwrap_or(now)).min()
     }
 }

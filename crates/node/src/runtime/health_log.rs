@@ -13,7 +13,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 const FIRST_WARNING: Duration = Duration::from_secs(5);
 const LATER_WARNINGS: Duration = Duration::from_secs(30);
 
-pub async fn run(health: impl Fn() -> Health) -> Infallible {
+pub(crate) async fn run(health: impl Fn() -> Health) -> Infallible {
     let (mut healthy_at, mut warned_at) = (Instant::now(), None::<Instant>);
     loop {
         sleep(PERIOD).await;

@@ -1,8 +1,8 @@
 //! The process around a validator: its clock, its signals, and how its threads end.
 
-pub mod clock;
-pub mod fair_queue;
-pub mod health_log;
-pub mod process;
-pub mod published;
-pub mod stop;
+pub(crate) mod clock;
+pub(crate) mod fair_queue;
+pub(crate) mod health_log;
+pub(crate) mod process;
+pub(crate) mod published;
+pub(crate) mod stop;

@@ -6,28 +6,28 @@ use parking_lot::{Mutex, MutexGuard};
 
 /// It cannot be cloned.
 #[derive(Default)]
-pub struct Writer<T>(Arc<Mutex<T>>);
+pub(crate) struct Writer<T>(Arc<Mutex<T>>);
 
 #[derive(Clone)]
-pub struct Reader<T>(Arc<Mutex<T>>);
+pub(crate) struct Reader<T>(Arc<Mutex<T>>);
 
 impl<T> Writer<T> {
-    pub fn new(value: T) -> Self {
+    pub(crate) fn new(value: T) -> Self {
         Self(Arc::new(Mutex::new(value)))
     }
 
-    pub fn reader(&self) -> Reader<T> {
+    pub(crate) fn reader(&self) -> Reader<T> {
         Reader(self.0.clone())
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, T> {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, T> {
         self.0.lock()
     }
 }
 
 impl<T> Reader<T> {
     /// The writer waits until the result is dropped.
-    pub fn lock(&self) -> impl Deref<Target = T> + '_ {
+    pub(crate) fn lock(&self) -> impl Deref<Target = T> + '_ {
         self.0.lock()
     }
 }

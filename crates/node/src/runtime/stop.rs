@@ -9,29 +9,29 @@ use anyhow::{Context, Result, anyhow};
 use tokio::sync::SetOnce;
 
 #[derive(Clone, Default)]
-pub struct Stop(Arc<SetOnce<()>>);
+pub(crate) struct Stop(Arc<SetOnce<()>>);
 
 impl Stop {
-    pub fn request(&self) {
+    pub(crate) fn request(&self) {
         // Only the first request changes anything.
         let _ = self.0.set(());
     }
 
-    pub async fn requested(&self) {
+    pub(crate) async fn requested(&self) {
         self.0.wait().await;
     }
 }
 
 /// Threads of which none may outlive another.
 #[derive(Default)]
-pub struct Threads {
+pub(crate) struct Threads {
     pub stop: Stop,
     handles: Vec<JoinHandle<Result<()>>>,
 }
 
 impl Threads {
     /// The name is also the label of the thread's CPU time.
-    pub fn spawn(
+    pub(crate) fn spawn(
         &mut self,
         name: &str,
         work: impl FnOnce() -> Result<()> + Send + 'static,
@@ -45,7 +45,7 @@ impl Threads {
         Ok(())
     }
 
-    pub fn spawn_infallible(
+    pub(crate) fn spawn_infallible(
         &mut self,
         name: &str,
         work: impl FnOnce() + Send + 'static,
@@ -57,7 +57,7 @@ impl Threads {
     }
 
     /// Waits for every thread, and returns the first failure.
-    pub fn join(&mut self) -> Result<()> {
+    pub(crate) fn join(&mut self) -> Result<()> {
         let join = |handle: JoinHandle<_>| {
             handle.join().unwrap_or_else(|_| Err(anyhow!("a thread panicked; please report it")))
         };

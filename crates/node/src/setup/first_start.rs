@@ -17,7 +17,7 @@ use crate::ordering::peer_message::PeerMessage;
 const PATIENCE: Duration = Duration::from_secs(4);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
-pub enum Finding {
+pub(crate) enum Finding {
     /// A quorum has voted or timed out in this view. That is proven, so a liar cannot keep anybody from
     /// starting.
     Started(View),
@@ -26,7 +26,7 @@ pub enum Finding {
 }
 
 /// Links up with the peers for a moment, and asks them what any starting validator asks.
-pub fn ask_peers(
+pub(crate) fn ask_peers(
     port: Network,
     links: tallyrun_net::Config,
     keys: ValidatorKeys,

@@ -14,7 +14,7 @@ use tallyrun_store::Reader;
 
 use crate::{Config, KeyFile, setup::genesis_file, sync::epochs};
 
-pub struct Identity {
+pub(crate) struct Identity {
     pub genesis: Arc<Genesis>,
     pub me: ValidatorId,
     /// The key file, and the same path with `.next` added, for the key that is to replace it.
@@ -26,7 +26,7 @@ pub struct Identity {
 impl Identity {
     /// Also returns the epochs that had to be learnt to find the seat. That is none for a key of the
     /// genesis. Any other is looked for in the data folder's epochs, and then in those of the peers.
-    pub fn load(config: &Config) -> Result<(Self, Epochs)> {
+    pub(crate) fn load(config: &Config) -> Result<(Self, Epochs)> {
         let (genesis, key) = (genesis_file::read(&config.genesis)?, KeyFile::read(&config.key)?);
         key.check_fit_for(&genesis)?;
         let mut epochs = Epochs::new(Arc::new(Committee::new(&genesis)?));
@@ -56,14 +56,14 @@ impl Identity {
     }
 
     /// The keys that our seat has in this epoch, if we hold them.
-    pub fn held_for(&self, epoch: &EpochRecord) -> Option<ValidatorKeys> {
+    pub(crate) fn held_for(&self, epoch: &EpochRecord) -> Option<ValidatorKeys> {
         let seat = epoch.seats.get(self.me.index())?;
         self.keys.lock().iter().find(|it| it.identity.public() == seat.identity_key).cloned()
     }
 
     /// The same after another look at the files, so that a new key needs no restart. Without the
     /// right keys it gives the first, with which the node can only observe.
-    pub fn keys_for(&self, epoch: &EpochRecord) -> ValidatorKeys {
+    pub(crate) fn keys_for(&self, epoch: &EpochRecord) -> ValidatorKeys {
         if self.held_for(epoch).is_none() {
             self.read_keys();
         }
@@ -71,7 +71,11 @@ impl Identity {
     }
 
     /// The links of an epoch. An address in its record takes the place of the config's.
-    pub fn links(&self, config: &Config, epoch: &EpochRecord) -> Result<tallyrun_net::Config> {
+    pub(crate) fn links(
+        &self,
+        config: &Config,
+        epoch: &EpochRecord,
+    ) -> Result<tallyrun_net::Config> {
         let (addresses, founders) = (&config.peers.addresses, self.genesis.validators.len());
         ensure!(
             addresses.len() >= founders,
@@ -107,7 +111,7 @@ impl Identity {
     }
 
     /// What keeps this node from taking its seat in the epoch, if anything does.
-    pub fn trouble(&self, epoch: &EpochRecord) -> Option<String> {
+    pub(crate) fn trouble(&self, epoch: &EpochRecord) -> Option<String> {
         let (seat, next) = (epoch.seats.get(self.me.index())?, self.paths[1].display());
         match seat.status {
             SeatStatus::Vacant => Some("the governors have expelled this node; stop it".into()),
@@ -139,7 +143,7 @@ impl Identity {
 }
 
 /// For the changes that a data folder holds.
-pub fn extend(epochs: &mut Epochs, stored: Vec<Arc<EpochChange>>) -> Result<()> {
+pub(crate) fn extend(epochs: &mut Epochs, stored: Vec<Arc<EpochChange>>) -> Result<()> {
     for change in stored {
         let epoch = change.next.epoch;
         epochs.extend(change).with_context(|| {
@@ -150,7 +154,7 @@ pub fn extend(epochs: &mut Epochs, stored: Vec<Arc<EpochChange>>) -> Result<()> 
 }
 
 /// A node that does not know an epoch's rules must sign nothing in it.
-pub fn check_protocol(&EpochRecord { epoch, protocol, .. }: &EpochRecord) -> Result<()> {
+pub(crate) fn check_protocol(&EpochRecord { epoch, protocol, .. }: &EpochRecord) -> Result<()> {
     if protocol > NEWEST_PROTOCOL {
         bail!(
             "the network uses protocol version {protocol} in epoch {epoch}, and this software supports \

@@ -13,7 +13,7 @@ use crate::{
     setup::config::Config,
 };
 
-pub struct Reloader {
+pub(crate) struct Reloader {
     /// What is in effect.
     config: Writer<Arc<Config>>,
     ordering: Mailbox,
@@ -22,21 +22,21 @@ pub struct Reloader {
 }
 
 impl Reloader {
-    pub fn new(config: Config, ordering: Mailbox) -> Result<Self> {
+    pub(crate) fn new(config: Config, ordering: Mailbox) -> Result<Self> {
         let tls = Writer::new(config.api.tls.as_ref().map(tls::acceptor).transpose()?);
         Ok(Self { config: Writer::new(config.into()), ordering, tls })
     }
 
-    pub fn config(&self) -> Reader<Arc<Config>> {
+    pub(crate) fn config(&self) -> Reader<Arc<Config>> {
         self.config.reader()
     }
 
-    pub fn tls(&self) -> Reader<Option<TlsAcceptor>> {
+    pub(crate) fn tls(&self) -> Reader<Option<TlsAcceptor>> {
         self.tls.reader()
     }
 
     /// Takes all that can be reloaded from `wanted`, or fails and changes nothing.
-    pub fn reload(&mut self, wanted: &Config) -> Result<()> {
+    pub(crate) fn reload(&mut self, wanted: &Config) -> Result<()> {
         let mut next = Config::clone(&self.config.lock());
         let (addresses, count) = (&wanted.peers.addresses, next.peers.addresses.len());
         ensure!(addresses.len() == count, "`peers.addresses` must keep its {count} entries");

@@ -47,7 +47,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
 
 /// What this thread shares with others.
-pub struct Handles {
+pub(crate) struct Handles {
     pub config: Reader<Arc<Config>>,
     pub epochs: Reader<Epochs>,
     pub node_status: Reader<NodeStatus>,
@@ -55,7 +55,7 @@ pub struct Handles {
     pub stop: Stop,
 }
 
-pub fn bind(address: SocketAddr) -> Result<net::TcpListener> {
+pub(crate) fn bind(address: SocketAddr) -> Result<net::TcpListener> {
     let listener = net::TcpListener::bind(address).map_err(|error| {
         anyhow!("cannot listen on TCP port {address} ({error}); stop the program that uses it")
     })?;
@@ -64,7 +64,7 @@ pub fn bind(address: SocketAddr) -> Result<net::TcpListener> {
 }
 
 /// Answers and asks until the node stops.
-pub fn run(shared: &Handles, listener: net::TcpListener) -> Result<()> {
+pub(crate) fn run(shared: &Handles, listener: net::TcpListener) -> Result<()> {
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let ended = runtime.block_on(async {
         let listener = TcpListener::from_std(listener)?;
@@ -81,7 +81,7 @@ pub fn run(shared: &Handles, listener: net::TcpListener) -> Result<()> {
 }
 
 /// Asks every known peer, again and again until none can prove a later epoch.
-pub fn learn_from_peers(config: &Config, epochs: &mut Epochs) -> Result<()> {
+pub(crate) fn learn_from_peers(config: &Config, epochs: &mut Epochs) -> Result<()> {
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let learn = async {
         loop {

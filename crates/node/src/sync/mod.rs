@@ -1,7 +1,7 @@
 //! Helping peers that are behind, and catching up from them: old blocks, snapshots of the state,
 //! and the history that a snapshot skips.
 
-pub mod backfill;
-pub mod epochs;
-pub mod queries;
-pub mod snapshots;
+pub(crate) mod backfill;
+pub(crate) mod epochs;
+pub(crate) mod queries;
+pub(crate) mod snapshots;

@@ -34,7 +34,7 @@ const MAX_UNSENT_BYTES: u64 = 8 << 20;
 const MAX_LINK_WAIT: Duration = Duration::from_millis(250);
 
 /// What this thread shares with others.
-pub struct Handles {
+pub(crate) struct Handles {
     pub config: Arc<Config>,
     pub links: tallyrun_net::Sender,
     pub history: tallyrun_store::Reader,
@@ -42,7 +42,7 @@ pub struct Handles {
     pub metrics: Arc<Metrics>,
 }
 
-pub enum Query {
+pub(crate) enum Query {
     History(tallyrun_consensus::Query),
     Snapshot(ValidatorId, Request),
     Backfill(ValidatorId, backfill::message::Request),
@@ -77,16 +77,16 @@ impl Query {
     }
 }
 
-pub struct Queries {
+pub(crate) struct Queries {
     /// `None` once the ordering thread has gone.
     waiting: Mutex<Option<FairQueue<(Query, Instant)>>>,
     changed: Condvar,
 }
 
 /// The ordering thread's end of the queue.
-pub struct Asker(Arc<Queries>);
+pub(crate) struct Asker(Arc<Queries>);
 
-pub fn queue(validators: usize) -> (Asker, Arc<Queries>) {
+pub(crate) fn queue(validators: usize) -> (Asker, Arc<Queries>) {
     let waiting = Mutex::new(Some(FairQueue::new(validators, Instant::now())));
     let queries = Arc::new(Queries { waiting, changed: Condvar::new() });
     (Asker(queries.clone()), queries)
@@ -94,7 +94,7 @@ pub fn queue(validators: usize) -> (Asker, Arc<Queries>) {
 
 impl Asker {
     /// Returns an older query of the same peer, if this one has displaced it.
-    pub fn ask(&self, query: Query) -> Option<Query> {
+    pub(crate) fn ask(&self, query: Query) -> Option<Query> {
         let mut waiting = self.0.waiting.lock();
         self.0.changed.notify_one();
         waiting.as_mut()?.push(query.asker(), (query, Instant::now()), DEPTH).map(|(it, _)| it)
@@ -125,7 +125,7 @@ impl Queries {
 }
 
 /// Runs until the ordering thread has gone.
-pub fn serve(shared: &Handles, queries: Arc<Queries>) {
+pub(crate) fn serve(shared: &Handles, queries: Arc<Queries>) {
     let bytes_per_second = (shared.config.history.serve_mib_per_second.get() << 20) as f64;
     while let Some((peer, (query, asked))) = queries.next() {
         let is_backed_up = || {

@@ -21,7 +21,7 @@ const PERIOD: Duration = Duration::from_millis(250);
 const LIFETIME_MS: u64 = 20_000;
 
 /// `address` pays for the checks at the ingress.
-pub async fn keep(shared: &Shared, ingress: &Ingress, address: Arc<Address>) -> Infallible {
+pub(crate) async fn keep(shared: &Shared, ingress: &Ingress, address: Arc<Address>) -> Infallible {
     let mut pending_until = Timestamp(0);
     loop {
         sleep(PERIOD).await;

@@ -5,7 +5,7 @@
 //! network's [readiness] for the next version, to which the governors can then raise it.
 
 #[cfg(feature = "next-protocol")]
-pub mod compact_batch;
-pub mod declaration;
-pub mod readiness;
-pub mod releases;
+pub(crate) mod compact_batch;
+pub(crate) mod declaration;
+pub(crate) mod readiness;
+pub(crate) mod releases;

@@ -11,7 +11,7 @@ use crate::runtime::published::Reader;
 const LOG_PERIOD: Duration = Duration::from_secs(5);
 
 /// Absent until some validator has declared a version beyond the active one.
-pub fn of(registry: &Registry) -> Option<NextProtocol> {
+pub(crate) fn of(registry: &Registry) -> Option<NextProtocol> {
     let (epoch, declared) = (registry.epoch(), Vec::from_iter(registry.declared_protocols()));
     let (ready, not_ready): (Vec<_>, Vec<_>) =
         epoch.validators().map(|(id, _)| id).partition(|id| declared[id.index()] > epoch.protocol);
@@ -23,12 +23,12 @@ pub fn of(registry: &Registry) -> Option<NextProtocol> {
 }
 
 /// Whether the governors could now raise the protocol to a version that would halt this validator.
-pub fn is_upgrade_due(next: &NextProtocol) -> bool {
+pub(crate) fn is_upgrade_due(next: &NextProtocol) -> bool {
     next.has_quorum && next.protocol > NEWEST_PROTOCOL
 }
 
 /// Logs each change.
-pub async fn log(registry: &Reader<Arc<Registry>>) -> Infallible {
+pub(crate) async fn log(registry: &Reader<Arc<Registry>>) -> Infallible {
     let mut logged = None;
     loop {
         sleep(LOG_PERIOD).await;

@@ -11,25 +11,25 @@ use crate::{
 };
 
 #[derive(Default)]
-pub struct Releases {
+pub(crate) struct Releases {
     /// For each peer, how often its link had come up when it was last told.
     told: BTreeMap<ValidatorId, u64>,
     heard: Writer<BTreeMap<ValidatorId, Release>>,
 }
 
 impl Releases {
-    pub fn reader(&self) -> Reader<BTreeMap<ValidatorId, Release>> {
+    pub(crate) fn reader(&self) -> Reader<BTreeMap<ValidatorId, Release>> {
         self.heard.reader()
     }
 
     /// Once each time that the link comes up. A bulk frame is lost only together with its link.
-    pub fn tell(&mut self, peer: ValidatorId, link: &LinkStatus, links: &Sender) {
+    pub(crate) fn tell(&mut self, peer: ValidatorId, link: &LinkStatus, links: &Sender) {
         if link.connected && self.told.insert(peer, link.connections) != Some(link.connections) {
             links.send(peer, PeerMessage::Release(Release::current()).frame(), Urgency::Bulk);
         }
     }
 
-    pub fn hear(&mut self, peer: ValidatorId, release: Release) {
+    pub(crate) fn hear(&mut self, peer: ValidatorId, release: Release) {
         if release.is_well_formed() {
             self.heard.lock().insert(peer, release);
         }

@@ -62,7 +62,7 @@ impl Interceptor for Frames {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn record(folder: &Path) {
+pub(crate) async fn record(folder: &Path) {
     let _ = fs::remove_dir_all(folder);
     ["answers", "frames"].iter().for_each(|it| fs::create_dir_all(folder.join(it)).unwrap());
     let (mut network, frames) = (Network::lay_out(VALIDATORS as u16), Frames::default());

@@ -24,7 +24,7 @@ use crate::{
 /// Starts a validator that asks for no blocks until it has a peer's snapshot above `beyond`, as if
 /// it had been away for too long. Returns the first height that it executes from there, and the
 /// newest snapshot that was on its disk at that moment.
-pub async fn start_by_snapshot(
+pub(crate) async fn start_by_snapshot(
     network: &mut Network,
     validator: usize,
     beyond: Height,

@@ -22,19 +22,19 @@ use tokio::{
 };
 
 /// Only a failing test waits this long.
-pub const PATIENCE: Duration = Duration::from_secs(60);
-pub const PAYER: AccountId = AccountId(100);
-pub const PAYEE: AccountId = AccountId(101);
-pub const OPENING_CASH: u64 = 100_000_000;
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const PAYER: AccountId = AccountId(100);
+pub(crate) const PAYEE: AccountId = AccountId(101);
+pub(crate) const OPENING_CASH: u64 = 100_000_000;
 
-pub struct Network {
+pub(crate) struct Network {
     nodes: Vec<Option<Node>>,
     pub layout: Layout,
     _folder: TempDir,
 }
 
 impl Network {
-    pub fn lay_out(validators: u16) -> Self {
+    pub(crate) fn lay_out(validators: u16) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let plan =
             Plan { validators, accounts: 1_000, delays: DelayProfile::None, first_port: None };
@@ -42,22 +42,22 @@ impl Network {
         Self { nodes: (0..validators).map(|_| None).collect(), layout, _folder: folder }
     }
 
-    pub async fn running(validators: u16) -> Self {
+    pub(crate) async fn running(validators: u16) -> Self {
         let mut network = Self::lay_out(validators);
         network.start_the_rest().await;
         network
     }
 
-    pub fn config(&mut self, validator: usize) -> &mut Config {
+    pub(crate) fn config(&mut self, validator: usize) -> &mut Config {
         &mut self.layout.validators[validator].config
     }
 
-    pub fn start(&mut self, validator: usize, hooks: Hooks) {
+    pub(crate) fn start(&mut self, validator: usize, hooks: Hooks) {
         self.nodes[validator] = Some(Node::start(self.config(validator).clone(), hooks).unwrap());
     }
 
     /// Also waits until every validator is healthy.
-    pub async fn start_the_rest(&mut self) {
+    pub(crate) async fn start_the_rest(&mut self) {
         for validator in 0..self.nodes.len() {
             if self.nodes[validator].is_none() {
                 self.start(validator, Hooks::default());
@@ -68,21 +68,21 @@ impl Network {
         }
     }
 
-    pub fn reload(&mut self, validator: usize) -> anyhow::Result<()> {
+    pub(crate) fn reload(&mut self, validator: usize) -> anyhow::Result<()> {
         self.nodes[validator].as_mut().unwrap().reload(&self.layout.validators[validator].config)
     }
 
-    pub fn stop(&mut self, validator: usize) {
+    pub(crate) fn stop(&mut self, validator: usize) {
         self.nodes[validator].take().unwrap().stop().unwrap();
     }
 
     /// A client that knows of one validator only.
-    pub fn client(&self, validator: usize) -> Client {
+    pub(crate) fn client(&self, validator: usize) -> Client {
         let config = client::Config::new([self.layout.validators[validator].api_url()]);
         Client::new(Verifier::new(&self.layout.genesis).unwrap(), config).unwrap()
     }
 
-    pub fn payment(&self, quantity: u64, lifetime_ms: u64) -> Envelope {
+    pub(crate) fn payment(&self, quantity: u64, lifetime_ms: u64) -> Envelope {
         let transaction =
             Transaction::Transfer { from: PAYER, to: PAYEE, asset: AssetId::CASH, quantity };
         let entries = vec![Entry::new(transaction)];
@@ -91,7 +91,7 @@ impl Network {
         Envelope::sign(network, expiry, rand::random(), entries, &[&key]).unwrap()
     }
 
-    pub fn sign(
+    pub(crate) fn sign(
         &self,
         transactions: impl IntoIterator<Item = Transaction>,
         key: &SecretKey,
@@ -102,27 +102,36 @@ impl Network {
         Envelope::sign(network, expiry, rand::random(), entries, &[key]).unwrap()
     }
 
-    pub async fn settle(&self, validator: usize, envelope: &Envelope) -> CertifiedResult {
+    pub(crate) async fn settle(&self, validator: usize, envelope: &Envelope) -> CertifiedResult {
         match self.client(validator).submit(envelope, PATIENCE).await {
             Verdict::Certified(result) => *result,
             other => panic!("not certified: {other:?}"),
         }
     }
 
-    pub async fn until(&self, validator: usize, holds: impl Fn(&Status) -> bool) -> Status {
+    pub(crate) async fn until(&self, validator: usize, holds: impl Fn(&Status) -> bool) -> Status {
         eventually(async || self.get(validator, "/v1/status").await.ok().filter(&holds)).await
     }
 
-    pub async fn submit(&self, validator: usize, wait: &str, bytes: &[u8]) -> Result<Fate, Code> {
+    pub(crate) async fn submit(
+        &self,
+        validator: usize,
+        wait: &str,
+        bytes: &[u8],
+    ) -> Result<Fate, Code> {
         let head = format!("POST /v1/envelopes?wait={wait} HTTP/1.0\r\ncontent-type: {BINARY}");
         parse(self.exchange(validator, &head, bytes).await)
     }
 
-    pub async fn get<T: DeserializeOwned>(&self, validator: usize, path: &str) -> Result<T, Code> {
+    pub(crate) async fn get<T: DeserializeOwned>(
+        &self,
+        validator: usize,
+        path: &str,
+    ) -> Result<T, Code> {
         parse(self.exchange(validator, &format!("GET {path} HTTP/1.0"), &[]).await)
     }
 
-    pub async fn send(&self, validator: usize, head: &str, body: &[u8]) -> TcpStream {
+    pub(crate) async fn send(&self, validator: usize, head: &str, body: &[u8]) -> TcpStream {
         let address = self.layout.validators[validator].config.api.listen;
         let mut socket = TcpStream::connect(address).await.unwrap();
         let head = format!("{head}\r\ncontent-length: {}\r\n\r\n", body.len());
@@ -131,7 +140,12 @@ impl Network {
     }
 
     /// Whether the request succeeded, and the body of the answer.
-    pub async fn exchange(&self, validator: usize, head: &str, body: &[u8]) -> (bool, String) {
+    pub(crate) async fn exchange(
+        &self,
+        validator: usize,
+        head: &str,
+        body: &[u8],
+    ) -> (bool, String) {
         let mut answer = String::new();
         self.send(validator, head, body).await.read_to_string(&mut answer).await.unwrap();
         let (head, body) = answer.split_once("\r\n\r\n").unwrap();
@@ -139,14 +153,14 @@ impl Network {
     }
 }
 
-pub fn parse<T: DeserializeOwned>((succeeded, body): (bool, String)) -> Result<T, Code> {
+pub(crate) fn parse<T: DeserializeOwned>((succeeded, body): (bool, String)) -> Result<T, Code> {
     match succeeded {
         true => Ok(serde_json::from_str(&body).unwrap()),
         false => Err(serde_json::from_str::<Problem>(&body).unwrap().code),
     }
 }
 
-pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+pub(crate) async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     let attempts = async {
         loop {
             match attempt().await {

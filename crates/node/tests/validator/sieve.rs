@@ -7,7 +7,7 @@ use tallyrun_protocol::ValidatorId;
 struct Sieve<F>(F);
 
 /// Hooks with which a message reaches a peer only if `passes`.
-pub fn sieve(passes: impl FnMut(&Message, ValidatorId) -> bool + Send + 'static) -> Hooks {
+pub(crate) fn sieve(passes: impl FnMut(&Message, ValidatorId) -> bool + Send + 'static) -> Hooks {
     Hooks { messages: Some(Box::new(Sieve(passes))), ..Hooks::default() }
 }
 

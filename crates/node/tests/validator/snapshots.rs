@@ -18,12 +18,12 @@ use tokio::net::TcpStream;
 
 use crate::network::{Network, OPENING_CASH, PATIENCE, PAYER, eventually};
 
-pub fn frequent() -> History {
+pub(crate) fn frequent() -> History {
     let snapshot_period_ms = 500.try_into().unwrap();
     History { snapshot_period_ms, snapshot_min_mib: 0, ..History::default() }
 }
 
-pub async fn running(history: History) -> Network {
+pub(crate) async fn running(history: History) -> Network {
     let mut network = Network::lay_out(4);
     (0..4).for_each(|validator| network.config(validator).history = history);
     network.start_the_rest().await;
@@ -31,7 +31,7 @@ pub async fn running(history: History) -> Network {
 }
 
 /// Oldest first, each with its height.
-pub fn snapshots(data: &Path) -> Vec<(Height, PathBuf)> {
+pub(crate) fn snapshots(data: &Path) -> Vec<(Height, PathBuf)> {
     let entries = fs::read_dir(data.join("snapshots")).into_iter().flatten();
     let paths = entries.map(|entry| entry.unwrap().path());
     let height = |path: &Path| path.file_stem()?.to_str()?.parse().ok();
@@ -41,7 +41,7 @@ pub fn snapshots(data: &Path) -> Vec<(Height, PathBuf)> {
     all
 }
 
-pub async fn snapshot_above(network: &mut Network, validator: usize, height: Height) {
+pub(crate) async fn snapshot_above(network: &mut Network, validator: usize, height: Height) {
     let data = network.config(validator).data.clone();
     eventually(async || snapshots(&data).pop().filter(|newest| newest.0 > height)).await;
 }
@@ -64,7 +64,7 @@ async fn restart(network: &mut Network, validator: usize) -> Height {
     eventually(async || Some(Height(first.load(Relaxed))).filter(|it| it.0 < u64::MAX)).await
 }
 
-pub async fn cash(network: &Network, validator: usize) -> u64 {
+pub(crate) async fn cash(network: &Network, validator: usize) -> u64 {
     let read = network.client(validator).account(PAYER, PATIENCE).await.unwrap();
     read.state.account.unwrap().balance(AssetId::CASH)
 }
@@ -209,7 +209,7 @@ async fn damage_in_an_old_segment_fails_what_needs_it_and_nothing_else() {
 }
 
 /// Payments that fail make the chain grow and leave the balances alone.
-pub async fn pruned_past(network: &Network, validator: usize, height: Height) {
+pub(crate) async fn pruned_past(network: &Network, validator: usize, height: Height) {
     eventually(async || {
         network.settle(validator, &network.payment(u64::MAX, 100_000)).await;
         (network.until(validator, |_| true).await.oldest > height + 1).then_some(())

@@ -12,19 +12,19 @@ use super::Claim;
 const SMALLEST_BATCH: usize = 5;
 
 /// The library is about three times as fast as the default with AVX-512 IFMA, and slower without.
-pub fn is_faster() -> bool {
+pub(crate) fn is_faster() -> bool {
     #[cfg(target_arch = "x86_64")]
     return is_x86_feature_detected!("avx512ifma");
     #[cfg(not(target_arch = "x86_64"))]
     false
 }
 
-pub fn holds(claim: &Claim, namespace: &[u8]) -> bool {
+pub(crate) fn holds(claim: &Claim, namespace: &[u8]) -> bool {
     let (key, signature) = decoded(claim);
     key.verify(namespace, claim.message, &signature)
 }
 
-pub fn all_hold(claims: &[Claim], namespace: &[u8], rng: &mut ChaCha20Rng) -> bool {
+pub(crate) fn all_hold(claims: &[Claim], namespace: &[u8], rng: &mut ChaCha20Rng) -> bool {
     if claims.len() < SMALLEST_BATCH {
         return claims.iter().all(|claim| holds(claim, namespace));
     }

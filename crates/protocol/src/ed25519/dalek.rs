@@ -42,7 +42,7 @@ fn point(bytes: [u8; 32]) -> Option<EdwardsPoint> {
     CompressedEdwardsY(bytes).decompress()
 }
 
-pub fn holds(claim: &Claim, namespace: &[u8]) -> bool {
+pub(crate) fn holds(claim: &Claim, namespace: &[u8]) -> bool {
     let (Some(Terms { r, s, k }), Some(key)) = (Terms::of(claim, namespace), point(claim.key.0))
     else {
         return false;
@@ -53,7 +53,7 @@ pub fn holds(claim: &Claim, namespace: &[u8]) -> bool {
 
 /// Whether `8 Σ z (R + k A - s B)` is zero, with a random `z` of 128 bits for each signature. A key
 /// that signs many times is decoded and multiplied once.
-pub fn all_hold(claims: &[Claim], namespace: &[u8], rng: &mut ChaCha20Rng) -> bool {
+pub(crate) fn all_hold(claims: &[Claim], namespace: &[u8], rng: &mut ChaCha20Rng) -> bool {
     let mut products = Vec::with_capacity(2 * claims.len() + 1);
     let (mut of_base, mut of_keys) = (Scalar::ZERO, BTreeMap::new());
     for claim in claims {

@@ -42,7 +42,7 @@ impl Page {
     }
 
     /// From the canonical bytes of its lines. Only a page that has a certified root should be used.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
         // An empty slot takes one byte here and many in memory, so the count comes first.
         postcard::from_bytes(bytes).ok().filter(|&count: &usize| count == LINES)?;
         let mut page = Self::unhashed(codec::decode(bytes).ok()?);
@@ -89,7 +89,7 @@ impl Page {
         }
     }
 
-    pub fn root(&self) -> Digest {
+    pub(crate) fn root(&self) -> Digest {
         Digest(self.levels[HEIGHT][0])
     }
 

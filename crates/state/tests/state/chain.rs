@@ -10,19 +10,19 @@ use tallyrun_protocol::development::{self, VENUE};
 use tallyrun_protocol::*;
 use tallyrun_state::{Executed, State};
 
-pub const START: Timestamp = Timestamp(1_000_000);
+pub(crate) const START: Timestamp = Timestamp(1_000_000);
 
 static GENESIS: LazyLock<Genesis> = LazyLock::new(|| development::genesis(1, 0, START));
 
-pub fn genesis(accounts: u64) -> Genesis {
+pub(crate) fn genesis(accounts: u64) -> Genesis {
     Genesis { opening: Opening::Development { accounts }, ..GENESIS.clone() }
 }
 
-pub fn key(party: u64) -> PublicKey {
+pub(crate) fn key(party: u64) -> PublicKey {
     GENESIS.parties[party as usize].key
 }
 
-pub fn transfer(from: u64, to: u64, asset: u64, quantity: u64) -> Transaction {
+pub(crate) fn transfer(from: u64, to: u64, asset: u64, quantity: u64) -> Transaction {
     Transaction::Transfer {
         from: AccountId(from),
         to: AccountId(to),
@@ -31,7 +31,7 @@ pub fn transfer(from: u64, to: u64, asset: u64, quantity: u64) -> Transaction {
     }
 }
 
-pub fn trade(from: u64, to: u64, asset: u64, quantity: u64, cash: u64) -> Transaction {
+pub(crate) fn trade(from: u64, to: u64, asset: u64, quantity: u64, cash: u64) -> Transaction {
     Transaction::Trade {
         from: AccountId(from),
         to: AccountId(to),
@@ -41,20 +41,20 @@ pub fn trade(from: u64, to: u64, asset: u64, quantity: u64, cash: u64) -> Transa
     }
 }
 
-pub fn sweep(from: u64, to: u64, asset: u64) -> Transaction {
+pub(crate) fn sweep(from: u64, to: u64, asset: u64) -> Transaction {
     Transaction::Sweep { from: AccountId(from), to: AccountId(to), asset: AssetId(asset) }
 }
 
-pub fn open(member: u64) -> Transaction {
+pub(crate) fn open(member: u64) -> Transaction {
     Transaction::OpenAccount { member: PartyId(member) }
 }
 
 /// A key that nobody has at first.
-pub fn new_key(number: u8) -> PublicKey {
+pub(crate) fn new_key(number: u8) -> PublicKey {
     SecretKey::from_seed([number; 32]).public()
 }
 
-pub fn governor() -> PublicKey {
+pub(crate) fn governor() -> PublicKey {
     GENESIS.governors.keys[0]
 }
 
@@ -63,23 +63,23 @@ fn unproven(key: PublicKey) -> ProvenKey {
     ProvenKey { key, proof: Signature([0; 64]) }
 }
 
-pub fn rotate(party: u64, key: PublicKey) -> Transaction {
+pub(crate) fn rotate(party: u64, key: PublicKey) -> Transaction {
     Transaction::RotateKey { party: PartyId(party), key: unproven(key).into() }
 }
 
-pub fn name_recovery_key(party: u64, key: PublicKey) -> Transaction {
+pub(crate) fn name_recovery_key(party: u64, key: PublicKey) -> Transaction {
     Transaction::SetRecoveryKey { party: PartyId(party), key: unproven(key).into() }
 }
 
-pub fn propose(decision: Decision) -> Transaction {
+pub(crate) fn propose(decision: Decision) -> Transaction {
     Transaction::Propose { decision: decision.into() }
 }
 
-pub fn admit(role: Role, key: PublicKey) -> Transaction {
+pub(crate) fn admit(role: Role, key: PublicKey) -> Transaction {
     propose(Decision::AdmitParty { role, key: unproven(key) })
 }
 
-pub struct Chain {
+pub(crate) struct Chain {
     pub genesis: Genesis,
     pub state: State,
     pub executor: Executor,
@@ -88,21 +88,21 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(accounts: u64, threads: usize) -> Self {
+    pub(crate) fn new(accounts: u64, threads: usize) -> Self {
         Self::begin(genesis(accounts), threads)
     }
 
-    pub fn begin(genesis: Genesis, threads: usize) -> Self {
+    pub(crate) fn begin(genesis: Genesis, threads: usize) -> Self {
         Self::resume(State::genesis(&genesis, None).unwrap(), genesis, threads)
     }
 
-    pub fn resume(state: State, genesis: Genesis, threads: usize) -> Self {
+    pub(crate) fn resume(state: State, genesis: Genesis, threads: usize) -> Self {
         let executor = Executor::new(threads).with_grain(NonZeroUsize::MIN);
         Self { network: genesis.network(), genesis, state, executor, nonce: 0 }
     }
 
     /// The transactions form one linked group, or none.
-    pub fn content(
+    pub(crate) fn content(
         &mut self,
         signers: &[PublicKey],
         transactions: &[Transaction],
@@ -122,7 +122,7 @@ impl Chain {
         }
     }
 
-    pub fn envelope(
+    pub(crate) fn envelope(
         &mut self,
         signers: &[PublicKey],
         transactions: &[Transaction],
@@ -132,31 +132,35 @@ impl Chain {
     }
 
     /// Executes a block made one second after the last.
-    pub fn execute(&mut self, envelopes: &[Envelope]) -> Executed {
+    pub(crate) fn execute(&mut self, envelopes: &[Envelope]) -> Executed {
         self.state.execute(&self.block_after(1_000), &[], envelopes, &self.executor)
     }
 
     /// Executes a block of one envelope, whose transactions are not linked.
-    pub fn run(&mut self, signers: &[PublicKey], transactions: &[Transaction]) -> EnvelopeResult {
+    pub(crate) fn run(
+        &mut self,
+        signers: &[PublicKey],
+        transactions: &[Transaction],
+    ) -> EnvelopeResult {
         let envelope = self.envelope(signers, transactions, false);
         self.execute(&[envelope]).results.remove(0)
     }
 
     /// Executes an empty block, made this long after the last.
-    pub fn wait(&mut self, ms: u64) -> Executed {
+    pub(crate) fn wait(&mut self, ms: u64) -> Executed {
         self.state.execute(&self.block_after(ms), &[], [], &self.executor)
     }
 
     /// Executes a block that can be undone, made this long after the last.
-    pub fn attempt(&mut self, after_ms: u64, envelopes: &[Envelope]) -> Executed {
+    pub(crate) fn attempt(&mut self, after_ms: u64, envelopes: &[Envelope]) -> Executed {
         self.state.execute_tentatively(&self.block_after(after_ms), &[], envelopes, &self.executor)
     }
 
-    pub fn undo(&mut self) {
+    pub(crate) fn undo(&mut self) {
         self.state.undo(self.executor.team(usize::MAX));
     }
 
-    pub fn block_after(&self, ms: u64) -> Block {
+    pub(crate) fn block_after(&self, ms: u64) -> Block {
         let last = self.state.checkpoint();
         Block::new(BlockBody {
             epoch: self.state.registry().epoch().epoch,
@@ -172,12 +176,12 @@ impl Chain {
         })
     }
 
-    pub fn balance(&self, account: u64, asset: u64) -> u64 {
+    pub(crate) fn balance(&self, account: u64, asset: u64) -> u64 {
         self.state.account(AccountId(account)).unwrap().balance(AssetId(asset))
     }
 
     /// Traffic among a few accounts spread over the whole state, whose portfolios grow and shrink.
-    pub fn traffic(&mut self, rng: &mut ChaCha8Rng, envelopes: usize) -> Vec<Envelope> {
+    pub(crate) fn traffic(&mut self, rng: &mut ChaCha8Rng, envelopes: usize) -> Vec<Envelope> {
         let accounts = self.state.summary().accounts;
         let envelope = |_| {
             let from = 16 + rng.random_range(0..20) * 7919 % 30_000 % (accounts - 16);
@@ -195,7 +199,7 @@ impl Chain {
 }
 
 /// Signatures are checked before execution, so these need not be real.
-pub fn seal(content: Content) -> Envelope {
+pub(crate) fn seal(content: Content) -> Envelope {
     let signatures = vec![Signature([0; 64]); content.signers.len()];
     Envelope::new(content, signatures).unwrap()
 }

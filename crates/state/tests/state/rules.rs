@@ -13,17 +13,17 @@ const VENUE: u64 = development::VENUE.0;
 const ISSUER: u64 = development::ISSUER.0;
 
 /// The signers, one linked group, and its outcomes.
-pub type Row<'a> = (&'a [PublicKey], &'a [Transaction], &'a [Outcome]);
+pub(crate) type Row<'a> = (&'a [PublicKey], &'a [Transaction], &'a [Outcome]);
 
 /// Accounts 0 to 199 exist. Account 20 belongs to member 20 and holds 1,000 of security 21.
 #[track_caller]
-pub fn check(rows: &[Row]) -> (Chain, Vec<u64>) {
+pub(crate) fn check(rows: &[Row]) -> (Chain, Vec<u64>) {
     check_on(genesis(200), rows)
 }
 
 /// A row's first signer pays for it, and so must have held its key when the block began.
 #[track_caller]
-pub fn check_on(genesis: Genesis, rows: &[Row]) -> (Chain, Vec<u64>) {
+pub(crate) fn check_on(genesis: Genesis, rows: &[Row]) -> (Chain, Vec<u64>) {
     let (mut slow, mut fast) = (Chain::begin(genesis.clone(), 1), Chain::begin(genesis, 4));
     let mut envelopes = Vec::new();
     for (number, &(signers, group, outcomes)) in rows.iter().enumerate() {

@@ -15,7 +15,7 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use tallyrun_protocol::{BlockResults, Checkpoint, CommittedBlock, Height};
 
-pub use self::stretch::Stretch;
+pub(crate) use self::stretch::Stretch;
 use crate::{Config, Error, Result, error::At, folder, heights::Range};
 
 /// All that a validator keeps of one height.
@@ -27,7 +27,7 @@ pub struct WholeHeight {
 }
 
 #[derive(Debug)]
-pub struct Backfill {
+pub(crate) struct Backfill {
     dir: PathBuf,
     stretches: RwLock<Vec<Arc<Stretch>>>,
     /// Held while heights are added or a stretch is removed.
@@ -37,7 +37,7 @@ pub struct Backfill {
 impl Backfill {
     /// Deletes what an interruption has left, and stretches that are damaged: peers can supply
     /// those again.
-    pub fn open(dir: &Path, config: &Config) -> Result<Self> {
+    pub(crate) fn open(dir: &Path, config: &Config) -> Result<Self> {
         let mut stretches = Vec::new();
         for (path, top) in entries(dir)? {
             match top.map(|top| Stretch::open(&path, top, config.segment_bytes)) {
@@ -54,7 +54,7 @@ impl Backfill {
         Ok(Self::new(dir, stretches))
     }
 
-    pub fn inspect(dir: &Path) -> Result<Self> {
+    pub(crate) fn inspect(dir: &Path) -> Result<Self> {
         let stretch = |(path, top): (PathBuf, Option<Height>)| Some(Stretch::inspect(&path, top?));
         Ok(Self::new(dir, entries(dir)?.into_iter().filter_map(stretch).collect::<Result<_>>()?))
     }
@@ -64,26 +64,26 @@ impl Backfill {
         Self { dir: dir.into(), stretches, changing: Mutex::default() }
     }
 
-    pub fn stretches(&self) -> Vec<Arc<Stretch>> {
+    pub(crate) fn stretches(&self) -> Vec<Arc<Stretch>> {
         self.stretches.read().clone()
     }
 
-    pub fn holding(&self, height: Height) -> Option<Arc<Stretch>> {
+    pub(crate) fn holding(&self, height: Height) -> Option<Arc<Stretch>> {
         self.stretches.read().iter().find(|stretch| stretch.heights().contains(&height)).cloned()
     }
 
-    pub fn ranges(&self) -> Vec<Range> {
+    pub(crate) fn ranges(&self) -> Vec<Range> {
         self.stretches.read().iter().map(|stretch| stretch.heights()).collect()
     }
 
     /// Of the stretches that reach `height` or beyond.
-    pub fn bytes_from(&self, height: Height) -> u64 {
+    pub(crate) fn bytes_from(&self, height: Height) -> u64 {
         let stretches = self.stretches.read();
         stretches.iter().filter(|it| it.top() >= height).map(|it| it.bytes()).sum()
     }
 
     /// Adds consecutive heights, the highest first, durably. Returns the stretch that took them.
-    pub fn add(&self, heights: &[WholeHeight], config: &Config) -> Result<Arc<Stretch>> {
+    pub(crate) fn add(&self, heights: &[WholeHeight], config: &Config) -> Result<Arc<Stretch>> {
         let _alone = self.changing.lock();
         let top = heights[0].checkpoint.height;
         let goes_on = |stretch: &Arc<Stretch>| {
@@ -108,11 +108,11 @@ impl Backfill {
         Ok(stretch)
     }
 
-    pub fn lowest(&self) -> Option<Arc<Stretch>> {
+    pub(crate) fn lowest(&self) -> Option<Arc<Stretch>> {
         self.stretches.read().iter().min_by_key(|stretch| stretch.top()).cloned()
     }
 
-    pub fn remove(&self, stretch: &Arc<Stretch>) -> Result<()> {
+    pub(crate) fn remove(&self, stretch: &Arc<Stretch>) -> Result<()> {
         let _alone = self.changing.lock();
         self.stretches.write().retain(|other| !Arc::ptr_eq(other, stretch));
         stretch.remove()

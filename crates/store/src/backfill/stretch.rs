@@ -42,7 +42,7 @@ struct Heading {
 }
 
 #[derive(Debug)]
-pub struct Stretch {
+pub(crate) struct Stretch {
     top: Height,
     log: Log,
     /// Absent in a folder that is only being inspected.
@@ -94,15 +94,15 @@ impl Stretch {
         self.deepest.lock().map_or(Height(0), |(depth, _)| depth)
     }
 
-    pub fn top(&self) -> Height {
+    pub(crate) fn top(&self) -> Height {
         self.top
     }
 
-    pub fn heights(&self) -> Range {
+    pub(crate) fn heights(&self) -> Range {
         self.mirror(self.depth())..=self.top
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.log.bytes() + self.ids.as_ref().map_or(0, Ids::bytes)
     }
 
@@ -134,7 +134,7 @@ impl Stretch {
     }
 
     /// Does the merges that are due in its index. See [`Ids::merge`].
-    pub fn merge(
+    pub(crate) fn merge(
         &self,
         has_room: impl Fn(u64) -> bool,
         mut pause: impl FnMut() -> bool,
@@ -154,28 +154,28 @@ impl Stretch {
 
     // What follows is for heights that the stretch holds.
 
-    pub fn checkpoint(&self, height: Height) -> Result<Checkpoint> {
+    pub(crate) fn checkpoint(&self, height: Height) -> Result<Checkpoint> {
         self.heading(height)
     }
 
-    pub fn results(&self, height: Height) -> Result<(Checkpoint, BlockResults)> {
+    pub(crate) fn results(&self, height: Height) -> Result<(Checkpoint, BlockResults)> {
         let (checkpoint, results) = self.heading(height)?;
         Ok((checkpoint, self.read(results)?))
     }
 
-    pub fn block(&self, height: Height) -> Result<(Block, Option<Qc>)> {
+    pub(crate) fn block(&self, height: Height) -> Result<(Block, Option<Qc>)> {
         let Heading { block, qc, .. } = self.heading(height)?;
         Ok((block, qc))
     }
 
-    pub fn committed(&self, height: Height) -> Result<CommittedBlock> {
+    pub(crate) fn committed(&self, height: Height) -> Result<CommittedBlock> {
         let Heading { block, qc, batches, .. } = self.heading(height)?;
         let batches = batches.into_iter().map(|(_, _, place)| self.read(place));
         Ok(CommittedBlock { block, qc, batches: batches.collect::<Result<_>>()? })
     }
 
     /// Finds the lowest block whose cut has reached the batch, which is the one that ordered it.
-    pub fn batch(&self, lane: ValidatorId, sequence: u64) -> Result<Option<Batch>> {
+    pub(crate) fn batch(&self, lane: ValidatorId, sequence: u64) -> Result<Option<Batch>> {
         let (Height(mut low), Height(mut high)) = self.heights().into_inner();
         while low <= high {
             let middle = low.midpoint(high);
@@ -192,7 +192,7 @@ impl Stretch {
         Ok(None)
     }
 
-    pub fn candidates(&self, id: &Digest, since: Timestamp) -> Result<Vec<Height>> {
+    pub(crate) fn candidates(&self, id: &Digest, since: Timestamp) -> Result<Vec<Height>> {
         let depths = self.ids.as_ref().map_or(Ok(Vec::new()), |ids| ids.candidates(id, since))?;
         Ok(depths.into_iter().map(|depth| self.mirror(depth)).collect())
     }

@@ -24,7 +24,7 @@ const CACHED_COMMITS: usize = 128;
 const RECENT_CERTIFICATES: usize = 256;
 
 #[derive(Debug)]
-pub struct History {
+pub(crate) struct History {
     log: Arc<Log>,
     /// The height from which there is no gap, and the last.
     span: Mutex<(Height, Height)>,
@@ -62,7 +62,7 @@ impl History {
     }
 
     /// The first and the last of the heights that are all held with their batches.
-    pub fn span(&self) -> (Height, Height) {
+    pub(crate) fn span(&self) -> (Height, Height) {
         let (unbroken_from, last) = *self.span.lock();
         (unbroken_from.max(self.log.floor()), last)
     }
@@ -74,18 +74,18 @@ impl History {
     }
 
     /// All heights that are held with their batches, the latest range first. Some may be empty.
-    pub fn ranges(&self) -> Vec<Range> {
+    pub(crate) fn ranges(&self) -> Vec<Range> {
         let ((first, last), floor) = (self.span(), self.log.floor());
         let earlier = self.earlier.lock();
         let earlier = earlier.iter().map(|range| floor.max(*range.start())..=*range.end());
         [first..=last].into_iter().chain(earlier).collect()
     }
 
-    pub fn block(&self, height: Height) -> Result<Option<(Block, Option<Qc>)>> {
+    pub(crate) fn block(&self, height: Height) -> Result<Option<(Block, Option<Qc>)>> {
         Ok(self.record(height)?.map(|(_, block, qc)| (block, qc)))
     }
 
-    pub fn committed(&self, height: Height) -> Result<Option<CommittedBlock>> {
+    pub(crate) fn committed(&self, height: Height) -> Result<Option<CommittedBlock>> {
         let Some((commit, block, qc)) = self.record(height)? else { return Ok(None) };
         if height < commit.unbroken_from {
             return Err(Error::Pruned);
@@ -94,7 +94,7 @@ impl History {
         Ok(Some(CommittedBlock { block, qc, batches: batches.collect::<Result<_>>()? }))
     }
 
-    pub fn batch(&self, lane: ValidatorId, sequence: u64) -> Result<Option<Batch>> {
+    pub(crate) fn batch(&self, lane: ValidatorId, sequence: u64) -> Result<Option<Batch>> {
         let (_, Height(last)) = self.span();
         if last == 0 || sequence == 0 || sequence > self.commit(last)?.reached(lane) {
             return Ok(None);
@@ -140,7 +140,7 @@ impl History {
         Ok(None)
     }
 
-    pub fn certify(&self, certificate: &StateCertificate) {
+    pub(crate) fn certify(&self, certificate: &StateCertificate) {
         let mut recent = self.certificates.lock();
         recent.entry(certificate.checkpoint.height).or_insert_with(|| certificate.clone());
         if recent.len() > RECENT_CERTIFICATES {
@@ -149,7 +149,7 @@ impl History {
     }
 
     /// The lowest of the recent certificates that is for `height` or above.
-    pub fn recent_certificate(&self, height: Height) -> Option<StateCertificate> {
+    pub(crate) fn recent_certificate(&self, height: Height) -> Option<StateCertificate> {
         self.certificates.lock().range(height..).next().map(|(_, it)| it.clone())
     }
 

@@ -8,7 +8,7 @@ mod writer;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Epoch, Height, ValidatorId};
 
-pub use self::{history::History, writer::Chain};
+pub(crate) use self::{history::History, writer::Chain};
 use crate::log::Place;
 
 /// A record is a label and then a body. The label is all that a search or a scan has to decode.

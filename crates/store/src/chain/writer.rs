@@ -15,7 +15,7 @@ use crate::{
 const MAX_EVIDENCE_PER_CULPRIT: usize = 4;
 
 #[derive(Debug)]
-pub struct Chain {
+pub(crate) struct Chain {
     log: Arc<Log>,
     history: Arc<History>,
     root: Option<Root>,
@@ -41,27 +41,27 @@ impl Root {
 }
 
 impl Chain {
-    pub fn open(dir: &Path, segment_bytes: u32) -> Result<(Self, Recovered)> {
+    pub(crate) fn open(dir: &Path, segment_bytes: u32) -> Result<(Self, Recovered)> {
         let mut scan = Scan::default();
         let log = Log::open(dir, segment_bytes, |place, record| scan.see(place, record))?;
         scan.finish(log)
     }
 
-    pub fn inspect(dir: &Path) -> Result<(Arc<History>, Recovered)> {
+    pub(crate) fn inspect(dir: &Path) -> Result<(Arc<History>, Recovered)> {
         let mut scan = Scan::default();
         let log = Log::inspect(dir, |place, record| scan.see(place, record))?;
         scan.finish(log).map(|(chain, recovered)| (chain.history, recovered))
     }
 
-    pub fn log(&self) -> &Arc<Log> {
+    pub(crate) fn log(&self) -> &Arc<Log> {
         &self.log
     }
 
-    pub fn history(&self) -> &Arc<History> {
+    pub(crate) fn history(&self) -> &Arc<History> {
         &self.history
     }
 
-    pub fn append(&mut self, record: &Record) -> Result<()> {
+    pub(crate) fn append(&mut self, record: &Record) -> Result<()> {
         match record {
             Record::Safety(safety) => {
                 self.safety = Some(self.log.append(None, &(Label::Safety, safety)));

@@ -26,7 +26,7 @@ const HEIGHT_WEIGHT: u64 = 16;
 
 /// Any thread may search it, one may add to it, and one may do its upkeep.
 #[derive(Debug)]
-pub struct Ids {
+pub(crate) struct Ids {
     dir: PathBuf,
     ids_per_run: u64,
     parts: RwLock<Parts>,
@@ -47,7 +47,7 @@ struct Parts {
 impl Ids {
     /// Takes the runs that cover the heights from `floor` without a gap and without passing `last`.
     /// The caller must add the heights from the returned one on.
-    pub fn open(
+    pub(crate) fn open(
         dir: &Path,
         ids_per_run: u64,
         floor: Height,
@@ -83,7 +83,7 @@ impl Ids {
         Ok((Self { dir: dir.into(), ids_per_run, parts: parts.into() }, next))
     }
 
-    pub fn add(&self, height: Height, time: Timestamp, results: &BlockResults) {
+    pub(crate) fn add(&self, height: Height, time: Timestamp, results: &BlockResults) {
         let entries = Vec::from_iter(results.ids().map(|id| (prefix(&id), height)));
         let mut parts = self.parts.write();
         parts.recent.extend(&entries);
@@ -93,7 +93,7 @@ impl Ids {
     }
 
     /// Every height with a time at or after `since` that holds `id`, and perhaps others.
-    pub fn candidates(&self, id: &Digest, since: Timestamp) -> Result<Vec<Height>> {
+    pub(crate) fn candidates(&self, id: &Digest, since: Timestamp) -> Result<Vec<Height>> {
         let prefix = prefix(id);
         let (mut heights, runs): (Vec<_>, Vec<_>) = {
             let parts = self.parts.read();
@@ -109,7 +109,7 @@ impl Ids {
         Ok(heights)
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.parts.read().runs.iter().map(|run| run.bytes()).sum()
     }
 
@@ -117,7 +117,7 @@ impl Ids {
     ///
     /// A run vouches for its whole span, so `sync_results` must first make those heights durable.
     /// Otherwise a crash could undo a jump over some, and leave the run claiming them as empty.
-    pub fn flush(&self, sync_results: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub(crate) fn flush(&self, sync_results: impl FnOnce() -> Result<()>) -> Result<()> {
         let Some(frozen) = self.freeze() else { return Ok(()) };
         sync_results()?;
         let (span, entries) = &*frozen;
@@ -148,7 +148,7 @@ impl Ids {
     ///
     /// The inputs stay until the output is whole, so a merge needs their size again. It is put off
     /// unless `has_room` for that many bytes; searches then just read more runs.
-    pub fn merge(
+    pub(crate) fn merge(
         &self,
         floor: Height,
         has_room: impl Fn(u64) -> bool,
@@ -192,7 +192,7 @@ impl Ids {
     }
 
     /// Drops the runs that lie wholly below `floor`.
-    pub fn prune(&self, floor: Height) -> Result<()> {
+    pub(crate) fn prune(&self, floor: Height) -> Result<()> {
         let old: Vec<_> =
             self.parts.write().runs.extract_if(.., |run| run.span.last < floor).collect();
         old.iter().try_for_each(|run| folder::remove(&run.path).map(drop))

@@ -14,7 +14,7 @@ use tallyrun_protocol::{Height, Timestamp, codec};
 use crate::{Error, Result, error::At, folder};
 
 /// The first eight bytes of an envelope's id, and a height that holds an envelope with them.
-pub type Entry = (u64, Height);
+pub(crate) type Entry = (u64, Height);
 
 const PAGE_BYTES: usize = 4096;
 const BODY_BYTES: usize = PAGE_BYTES - 4;
@@ -28,7 +28,7 @@ const GUESSES: u32 = 4;
 
 /// The heights whose envelopes a run lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Span {
+pub(crate) struct Span {
     pub first: Height,
     pub last: Height,
     /// The latest time of any of these heights.
@@ -39,7 +39,7 @@ pub struct Span {
 
 /// Page 0 holds the span and the number of entries.
 #[derive(Debug)]
-pub struct Run {
+pub(crate) struct Run {
     pub path: PathBuf,
     pub span: Span,
     entries: u64,
@@ -47,20 +47,20 @@ pub struct Run {
 }
 
 impl Run {
-    pub const EXTENSION: &str = "run";
+    pub(crate) const EXTENSION: &str = "run";
 
-    pub fn open(path: &Path) -> Result<Self> {
+    pub(crate) fn open(path: &Path) -> Result<Self> {
         let file = File::open(path).at(path)?;
         let (span, entries) = postcard::from_bytes(&read_page(&file, path, 0, 0)?)
             .map_err(|_| Error::damaged(path, 0u64))?;
         Ok(Self { path: path.into(), span, entries, file })
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         (1 + self.pages()) * PAGE_BYTES as u64
     }
 
-    pub fn find(&self, prefix: u64, heights: &mut Vec<Height>) -> Result<()> {
+    pub(crate) fn find(&self, prefix: u64, heights: &mut Vec<Height>) -> Result<()> {
         // The first entry at or above the prefix is in a page from `low` to `high`, if anywhere.
         let (mut low, mut high) = (0, self.pages());
         let (mut low_prefix, mut high_prefix) = (0, u64::MAX);
@@ -92,7 +92,7 @@ impl Run {
     }
 
     /// All entries, in order.
-    pub fn entries(&self) -> impl Iterator<Item = Result<Entry>> {
+    pub(crate) fn entries(&self) -> impl Iterator<Item = Result<Entry>> {
         (0..self.pages()).flat_map(|number| {
             let (page, error) = match self.page(number) {
                 Ok(page) => (page, None),
@@ -116,7 +116,7 @@ impl Run {
 }
 
 /// A run being written. Unless it is finished, it leaves nothing behind.
-pub struct Draft {
+pub(crate) struct Draft {
     path: PathBuf,
     file: File,
     span: Span,
@@ -126,14 +126,14 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn new(dir: &Path, span: Span) -> Result<Self> {
+    pub(crate) fn new(dir: &Path, span: Span) -> Result<Self> {
         let path = dir.join(format!("{:012}-{:012}.new", span.first.0, span.last.0));
         let file = File::create(&path).at(&path)?;
         Ok(Self { path, file, span, entries: 0, body: Vec::new(), stride: vec![0; PAGE_BYTES] })
     }
 
     /// Entries must come in order. Says whether this one made it wait for the disk.
-    pub fn push(&mut self, (prefix, height): Entry) -> Result<bool> {
+    pub(crate) fn push(&mut self, (prefix, height): Entry) -> Result<bool> {
         self.body.extend(prefix.to_be_bytes().into_iter().chain(height.0.to_be_bytes()));
         self.entries += 1;
         if self.entries.is_multiple_of(PAGE_ENTRIES) {
@@ -147,7 +147,7 @@ impl Draft {
         Ok(full)
     }
 
-    pub fn finish(mut self) -> Result<Run> {
+    pub(crate) fn finish(mut self) -> Result<Run> {
         if !self.body.is_empty() {
             self.end_page();
         }

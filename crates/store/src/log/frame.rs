@@ -6,20 +6,20 @@
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::codec;
 
-pub const HEADER: usize = 8;
+pub(crate) const HEADER: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position {
+pub(crate) struct Position {
     pub segment: u32,
     pub offset: u32,
 }
 
 impl Position {
-    pub fn start_of(segment: u32) -> Self {
+    pub(crate) fn start_of(segment: u32) -> Self {
         Self { segment, offset: 0 }
     }
 
-    pub fn after(self, bytes: usize) -> Self {
+    pub(crate) fn after(self, bytes: usize) -> Self {
         let offset = u32::try_from(self.offset as usize + bytes);
         Self { offset: offset.expect("a segment is rolled long before 4 GiB"), ..self }
     }
@@ -27,19 +27,23 @@ impl Position {
 
 /// Where a frame is, header included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Place {
+pub(crate) struct Place {
     pub start: Position,
     pub len: u32,
 }
 
 impl Place {
-    pub fn end(self) -> Position {
+    pub(crate) fn end(self) -> Position {
         self.start.after(self.len as usize)
     }
 }
 
 /// Adds a frame that is destined for `start` to the end of `buffer`.
-pub fn push(buffer: &mut Vec<u8>, start: Position, write: impl FnOnce(&mut Vec<u8>)) -> Place {
+pub(crate) fn push(
+    buffer: &mut Vec<u8>,
+    start: Position,
+    write: impl FnOnce(&mut Vec<u8>),
+) -> Place {
     let at = buffer.len();
     buffer.extend([0; HEADER]);
     write(buffer);
@@ -51,17 +55,17 @@ pub fn push(buffer: &mut Vec<u8>, start: Position, write: impl FnOnce(&mut Vec<u
 }
 
 /// What [`push`] takes to write a value.
-pub fn encoding(value: &impl Serialize) -> impl FnOnce(&mut Vec<u8>) {
+pub(crate) fn encoding(value: &impl Serialize) -> impl FnOnce(&mut Vec<u8>) {
     move |buffer| *buffer = codec::encode_into(std::mem::take(buffer), value)
 }
 
 /// The length that a header claims for its frame.
-pub fn claimed_len(header: &[u8; HEADER]) -> u32 {
+pub(crate) fn claimed_len(header: &[u8; HEADER]) -> u32 {
     u32::from_le_bytes([header[0], header[1], header[2], header[3]])
 }
 
 /// The payload, if `frame` is exactly what was pushed for `start`.
-pub fn payload(frame: &[u8], start: Position) -> Option<&[u8]> {
+pub(crate) fn payload(frame: &[u8], start: Position) -> Option<&[u8]> {
     let (header, payload) = frame.split_first_chunk()?;
     let whole = claimed_len(header) as usize == frame.len();
     (whole && header[4..] == checksum(start, payload)).then_some(payload)

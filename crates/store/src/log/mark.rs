@@ -20,14 +20,14 @@ use crate::{Error, Result, error::At};
 const FILE_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub(crate) struct Mark {
     pub synced: Position,
     pub beginning: Beginning,
 }
 
 /// What retention has left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Beginning {
+pub(crate) struct Beginning {
     pub segment: u32,
     pub bytes_before: u64,
     /// No record from this height on refers to a segment that is gone.
@@ -35,11 +35,11 @@ pub struct Beginning {
 }
 
 impl Mark {
-    pub fn path(dir: &Path) -> PathBuf {
+    pub(crate) fn path(dir: &Path) -> PathBuf {
         dir.join("MARK")
     }
 
-    pub fn read(dir: &Path) -> Result<Self> {
+    pub(crate) fn read(dir: &Path) -> Result<Self> {
         // One who reads beside a running validator may catch it writing.
         Self::read_once(dir).or_else(|_| Self::read_once(dir))
     }
@@ -52,7 +52,7 @@ impl Mark {
             .ok_or_else(|| Error::damaged(path, 0u64))
     }
 
-    pub fn write(&self, file: &File) -> io::Result<()> {
+    pub(crate) fn write(&self, file: &File) -> io::Result<()> {
         let mut bytes = Vec::with_capacity(FILE_BYTES);
         frame::push(&mut bytes, Position::start_of(0), |bytes| {
             frame::encoding(self)(bytes);

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyrun_protocol::Height;
 
-pub use self::frame::Place;
+pub(crate) use self::frame::Place;
 use self::{
     frame::{HEADER, Position},
     mark::Beginning,
@@ -38,7 +38,7 @@ const BYTES_PER_CARRIED: usize = 64;
 const CACHED_SEGMENTS: usize = 8;
 
 #[derive(Debug)]
-pub struct Log {
+pub(crate) struct Log {
     dir: PathBuf,
     segment_bytes: u32,
     /// Never held while waiting for the disk.
@@ -62,12 +62,12 @@ impl Log {
         }
     }
 
-    pub fn dir(&self) -> &Path {
+    pub(crate) fn dir(&self) -> &Path {
         &self.dir
     }
 
     /// Adds a record, which [`Self::find`] finds if it has a height. Heights must rise.
-    pub fn append(&self, height: Option<Height>, record: &impl Serialize) -> Place {
+    pub(crate) fn append(&self, height: Option<Height>, record: &impl Serialize) -> Place {
         let mut tail = self.tail.lock();
         let place = tail.push(frame::encoding(record));
         if let Some(height) = height {
@@ -78,20 +78,20 @@ impl Log {
     }
 
     /// Appends a copy of a record that has no height.
-    pub fn copy(&self, place: Place) -> Result<Place> {
+    pub(crate) fn copy(&self, place: Place) -> Result<Place> {
         let payload = self.payload(place)?;
         Ok(self.tail.lock().push(|buffer| buffer.extend(payload)))
     }
 
-    pub fn segment_bytes(&self) -> u32 {
+    pub(crate) fn segment_bytes(&self) -> u32 {
         self.segment_bytes
     }
 
-    pub fn last_segment(&self) -> u32 {
+    pub(crate) fn last_segment(&self) -> u32 {
         self.segment_range().1
     }
 
-    pub fn should_roll(&self) -> bool {
+    pub(crate) fn should_roll(&self) -> bool {
         let tail = self.tail.lock();
         tail.end().offset as usize
             >= (self.segment_bytes as usize).max(tail.carried * BYTES_PER_CARRIED)
@@ -99,13 +99,13 @@ impl Log {
 
     /// Begins a segment. The `alive` records are all that it may refer to outside itself, and all
     /// that will be replayed from before it.
-    pub fn roll(&self, mut alive: Vec<Place>) {
+    pub(crate) fn roll(&self, mut alive: Vec<Place>) {
         alive.sort_unstable();
         self.tail.lock().roll(alive);
     }
 
     /// Keeps memory bounded when nobody asks for a sync, or the disk falls behind.
-    pub fn spill(&self) -> Result<()> {
+    pub(crate) fn spill(&self) -> Result<()> {
         if self.tail.lock().unwritten_bytes() < MAX_UNWRITTEN_BYTES {
             return Ok(());
         }
@@ -113,7 +113,7 @@ impl Log {
     }
 
     /// Makes all that was appended before the call durable.
-    pub fn sync(&self) -> Result<()> {
+    pub(crate) fn sync(&self) -> Result<()> {
         let mut writer = self.writer().lock();
         self.write(&mut writer)?;
         writer.sync()
@@ -133,7 +133,7 @@ impl Log {
     }
 
     /// Decodes as much of the start of a record as `T` takes.
-    pub fn read<T: DeserializeOwned>(&self, place: Place) -> Result<T> {
+    pub(crate) fn read<T: DeserializeOwned>(&self, place: Place) -> Result<T> {
         postcard::from_bytes(&self.payload(place)?).map_err(|_| self.damaged(place.start))
     }
 
@@ -149,13 +149,13 @@ impl Log {
     }
 
     /// The lowest height that retention has left.
-    pub fn floor(&self) -> Height {
+    pub(crate) fn floor(&self) -> Height {
         self.tail.lock().beginning.height
     }
 
     /// The record at `height`: `None` if the log has not got there, [`Error::Pruned`] if it has
     /// dropped or skipped it.
-    pub fn find(&self, height: Height) -> Result<Option<Place>> {
+    pub(crate) fn find(&self, height: Height) -> Result<Option<Place>> {
         match self.next_held(height)? {
             Some((held, _)) if held != height => Err(Error::Pruned),
             found => Ok(found.map(|(_, place)| place)),
@@ -163,7 +163,7 @@ impl Log {
     }
 
     /// The first record at or above `height`, unless retention has passed that.
-    pub fn next_held(&self, height: Height) -> Result<Option<(Height, Place)>> {
+    pub(crate) fn next_held(&self, height: Height) -> Result<Option<(Height, Place)>> {
         let search = |contents: &[(Height, Place)]| {
             contents.get(contents.partition_point(|&(held, _)| held < height)).copied()
         };
@@ -189,7 +189,7 @@ impl Log {
 
     /// The ranges of heights that were appended without a gap, and end below `height`. `begins` says
     /// where the range of a record begins. Whatever lies beyond damage is left out.
-    pub fn ranges_below(
+    pub(crate) fn ranges_below(
         &self,
         mut height: Height,
         begins: impl Fn(Place) -> Result<Height>,
@@ -259,12 +259,12 @@ impl Log {
         Error::damaged(Segment::path(&self.dir, at.segment), at.offset)
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.tail.lock().log_bytes()
     }
 
     /// What would be left if retention kept only what `height` and later ones need.
-    pub fn bytes_from(&self, height: Height) -> Result<u64> {
+    pub(crate) fn bytes_from(&self, height: Height) -> Result<u64> {
         let opening = self.opening(self.segment_of(height)?)?;
         let tail = self.tail.lock();
         let older = opening.bytes_before.saturating_sub(tail.beginning.bytes_before);
@@ -273,7 +273,7 @@ impl Log {
 
     /// Drops the oldest segments until `bytes` are freed, but none that `keep` or a later height
     /// needs. It takes no space, so it works on a full disk.
-    pub fn prune(&self, bytes: u64, keep: Height) -> Result<()> {
+    pub(crate) fn prune(&self, bytes: u64, keep: Height) -> Result<()> {
         let old = self.tail.lock().beginning;
         let mut beginning = old;
         // Recovery starts from the last synced segment.

@@ -20,12 +20,12 @@ use crate::{Error, Result, error::At, folder};
 
 /// Is shown each record that was alive when the last segment began, and each since. Answers with
 /// the height that the record was appended under, or `None` if it makes no sense.
-pub trait Replay: FnMut(Place, &[u8]) -> Option<Option<Height>> {}
+pub(crate) trait Replay: FnMut(Place, &[u8]) -> Option<Option<Height>> {}
 impl<F: FnMut(Place, &[u8]) -> Option<Option<Height>>> Replay for F {}
 
 impl Log {
     /// Creates the log if there is none, and repairs a torn tail.
-    pub fn open(dir: &Path, segment_bytes: u32, replay: impl Replay) -> Result<Self> {
+    pub(crate) fn open(dir: &Path, segment_bytes: u32, replay: impl Replay) -> Result<Self> {
         if !folder::exists(dir)? {
             create(dir)?;
         }
@@ -43,7 +43,7 @@ impl Log {
     }
 
     /// The log as it is now, for reading. Changes nothing, so it may be in use.
-    pub fn inspect(dir: &Path, replay: impl Replay) -> Result<Self> {
+    pub(crate) fn inspect(dir: &Path, replay: impl Replay) -> Result<Self> {
         Self::load(dir, Mark::read(dir)?, replay)
     }
 

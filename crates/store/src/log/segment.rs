@@ -15,7 +15,7 @@ use crate::{Error, Result, error::At};
 
 /// The first frame of a segment. With it, nothing before the segment need be scanned.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Opening {
+pub(crate) struct Opening {
     /// Every height in an earlier segment is below this.
     pub first_height: Height,
     /// The size of all earlier segments, dropped or not.
@@ -27,34 +27,34 @@ pub struct Opening {
 }
 
 #[derive(Debug)]
-pub struct Segment {
+pub(crate) struct Segment {
     pub number: u32,
     pub path: PathBuf,
     pub file: File,
 }
 
 impl Segment {
-    pub fn path(dir: &Path, number: u32) -> PathBuf {
+    pub(crate) fn path(dir: &Path, number: u32) -> PathBuf {
         dir.join(format!("{number:010}.log"))
     }
 
-    pub fn open(dir: &Path, number: u32) -> Result<Self> {
+    pub(crate) fn open(dir: &Path, number: u32) -> Result<Self> {
         let path = Self::path(dir, number);
         Ok(Self { number, file: File::open(&path).expected_at(&path, 0)?, path })
     }
 
-    pub fn len(&self) -> Result<u64> {
+    pub(crate) fn len(&self) -> Result<u64> {
         Ok(self.file.metadata().at(&self.path)?.len())
     }
 
     /// The bytes at `place`, unchecked.
-    pub fn read(&self, place: Place) -> Result<Vec<u8>> {
+    pub(crate) fn read(&self, place: Place) -> Result<Vec<u8>> {
         let (mut bytes, offset) = (vec![0; place.len as usize], place.start.offset.into());
         self.file.read_exact_at(&mut bytes, offset).expected_at(&self.path, offset)?;
         Ok(bytes)
     }
 
-    pub fn opening(&self) -> Result<Opening> {
+    pub(crate) fn opening(&self) -> Result<Opening> {
         let (start, mut header) = (Position::start_of(self.number), [0; HEADER]);
         self.file.read_exact_at(&mut header, 0).expected_at(&self.path, 0)?;
         let len = u64::from(frame::claimed_len(&header)).min(self.len()?) as u32;
@@ -64,7 +64,10 @@ impl Segment {
     }
 
     /// Visits the frames after the opening, and returns where the last good one ends.
-    pub fn scan(&self, mut visit: impl FnMut(Place, &[u8]) -> Result<()>) -> Result<Position> {
+    pub(crate) fn scan(
+        &self,
+        mut visit: impl FnMut(Place, &[u8]) -> Result<()>,
+    ) -> Result<Position> {
         let file_len = self.len()?;
         let mut file = BufReader::with_capacity(256 << 10, &self.file);
         file.rewind().at(&self.path)?;

@@ -12,13 +12,13 @@ use super::{
 
 /// Whole frames of one segment.
 #[derive(Debug)]
-pub struct Chunk {
+pub(crate) struct Chunk {
     pub start: Position,
     pub bytes: Vec<u8>,
 }
 
 impl Chunk {
-    pub fn end(&self) -> Position {
+    pub(crate) fn end(&self) -> Position {
         self.start.after(self.bytes.len())
     }
 
@@ -31,7 +31,7 @@ impl Chunk {
 }
 
 #[derive(Debug)]
-pub struct Tail {
+pub(crate) struct Tail {
     pub beginning: Beginning,
     /// Waiting for the disk or on their way to it, oldest first.
     sealed: VecDeque<Arc<Chunk>>,
@@ -46,7 +46,7 @@ pub struct Tail {
 }
 
 impl Tail {
-    pub fn new(beginning: Beginning, opening: &Opening, end: Position) -> Self {
+    pub(crate) fn new(beginning: Beginning, opening: &Opening, end: Position) -> Self {
         let Opening { first_height, bytes_before, .. } = *opening;
         let growing = Chunk { start: end, bytes: Vec::new() };
         Self {
@@ -60,24 +60,24 @@ impl Tail {
         }
     }
 
-    pub fn end(&self) -> Position {
+    pub(crate) fn end(&self) -> Position {
         self.growing.end()
     }
 
-    pub fn log_bytes(&self) -> u64 {
+    pub(crate) fn log_bytes(&self) -> u64 {
         self.bytes_before + u64::from(self.end().offset) - self.beginning.bytes_before
     }
 
-    pub fn next_height(&self) -> Height {
+    pub(crate) fn next_height(&self) -> Height {
         self.contents.last().map_or(self.first_height, |&(height, _)| height + 1)
     }
 
-    pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Place {
+    pub(crate) fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Place {
         let start = self.end();
         frame::push(&mut self.growing.bytes, start, write)
     }
 
-    pub fn roll(&mut self, alive: Vec<Place>) {
+    pub(crate) fn roll(&mut self, alive: Vec<Place>) {
         self.seal();
         self.bytes_before += u64::from(self.end().offset);
         self.growing.start = Position::start_of(self.growing.start.segment + 1);
@@ -88,7 +88,7 @@ impl Tail {
     }
 
     /// All that is unwritten. Readers find each chunk here until it is reported [`Self::written`].
-    pub fn unwritten(&mut self) -> Vec<Arc<Chunk>> {
+    pub(crate) fn unwritten(&mut self) -> Vec<Arc<Chunk>> {
         self.seal();
         self.sealed.iter().cloned().collect()
     }
@@ -100,20 +100,20 @@ impl Tail {
         }
     }
 
-    pub fn written(&mut self) {
+    pub(crate) fn written(&mut self) {
         self.sealed.pop_front();
     }
 
-    pub fn unwritten_bytes(&self) -> usize {
+    pub(crate) fn unwritten_bytes(&self) -> usize {
         self.chunks().map(|chunk| chunk.bytes.len()).sum()
     }
 
-    pub fn get(&self, place: Place) -> Option<&[u8]> {
+    pub(crate) fn get(&self, place: Place) -> Option<&[u8]> {
         self.chunks().find_map(|chunk| chunk.get(place))
     }
 
     /// The frame of a segment's opening, if that is not written yet.
-    pub fn opening(&self, segment: u32) -> Option<Place> {
+    pub(crate) fn opening(&self, segment: u32) -> Option<Place> {
         let start = Position::start_of(segment);
         let chunk = self.chunks().find(|chunk| chunk.start == start)?;
         Some(Place { start, len: frame::claimed_len(chunk.bytes.first_chunk()?) })

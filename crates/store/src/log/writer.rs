@@ -21,7 +21,7 @@ use crate::{Error, Result, error::At};
 const MARK_SYNC_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
-pub struct Writer {
+pub(crate) struct Writer {
     dir: PathBuf,
     /// The segment in which `written` is.
     file: File,
@@ -35,7 +35,7 @@ pub struct Writer {
 impl Writer {
     /// Cuts off whatever follows `end`, and syncs the rest: a killed process leaves data that can
     /// be read but is not on the disk, and the caller is about to rely on it.
-    pub fn resume(dir: &Path, mark: Mark, end: Position) -> Result<Self> {
+    pub(crate) fn resume(dir: &Path, mark: Mark, end: Position) -> Result<Self> {
         let open = |path: PathBuf| File::options().write(true).open(&path).at(&path);
         let mut writer = Self {
             dir: dir.into(),
@@ -54,7 +54,7 @@ impl Writer {
     }
 
     /// After an error the same chunk may be written again.
-    pub fn write(&mut self, chunk: &Chunk) -> Result<()> {
+    pub(crate) fn write(&mut self, chunk: &Chunk) -> Result<()> {
         let path = Segment::path(&self.dir, chunk.start.segment);
         if chunk.start.segment == self.written.segment {
             self.file.write_all_at(&chunk.bytes, chunk.start.offset.into()).at(&path)?;
@@ -70,7 +70,7 @@ impl Writer {
         Ok(())
     }
 
-    pub fn sync(&mut self) -> Result<()> {
+    pub(crate) fn sync(&mut self) -> Result<()> {
         self.must(|writer| {
             if writer.mark.synced == writer.written {
                 return Ok(());
@@ -86,11 +86,11 @@ impl Writer {
         })
     }
 
-    pub fn synced(&self) -> Position {
+    pub(crate) fn synced(&self) -> Position {
         self.mark.synced
     }
 
-    pub fn begin_at(&mut self, beginning: Beginning) -> Result<()> {
+    pub(crate) fn begin_at(&mut self, beginning: Beginning) -> Result<()> {
         self.mark.beginning = beginning;
         self.must(|writer| writer.mark.write(&writer.mark_file))?;
         self.must(|writer| writer.mark_file.sync_data())

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, StateCertificate, Timestamp};
 
-pub use self::upkeep::Upkeep;
+pub(crate) use self::upkeep::Upkeep;
 use crate::{
     Config, Error, Result,
     chain::History,
@@ -57,7 +57,7 @@ struct Heading {
 }
 
 #[derive(Debug)]
-pub struct Executed {
+pub(crate) struct Executed {
     log: Log,
     /// Absent in a folder that is only being inspected.
     ids: Option<Ids>,
@@ -70,7 +70,7 @@ pub struct Executed {
 
 impl Executed {
     /// Carries on without results that it finds damaged: they then count as pruned.
-    pub fn open(dir: &Path, config: &Config) -> Result<Self> {
+    pub(crate) fn open(dir: &Path, config: &Config) -> Result<Self> {
         Self::load(dir, config).or_else(|error| {
             let Error::Damaged { path, .. } = &error else { return Err(error) };
             let aside = dir.with_extension("damaged");
@@ -105,7 +105,7 @@ impl Executed {
         Ok(executed)
     }
 
-    pub fn inspect(dir: &Path) -> Result<Self> {
+    pub(crate) fn inspect(dir: &Path) -> Result<Self> {
         let mut last = None;
         let log = Log::inspect(dir, replay(&mut last))?;
         Ok(Self::new(log, last))
@@ -167,13 +167,13 @@ impl Executed {
     }
 
     /// The first and the last of the heights that are all held.
-    pub fn span(&self) -> (Height, Height) {
+    pub(crate) fn span(&self) -> (Height, Height) {
         let last = *self.last.lock();
         last.map_or((Height(1), Height(0)), |last| (self.first(&last), last.checkpoint.height))
     }
 
     /// All heights that are held. Some of the ranges may be empty.
-    pub fn ranges(&self) -> Vec<Range> {
+    pub(crate) fn ranges(&self) -> Vec<Range> {
         let ((first, last), floor) = (self.span(), self.log.floor());
         let earlier = self.earlier.lock();
         let earlier = earlier.iter().map(|range| floor.max(*range.start())..=*range.end());
@@ -184,11 +184,11 @@ impl Executed {
         last.unbroken_from.max(self.log.floor())
     }
 
-    pub fn checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
+    pub(crate) fn checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
         Ok(self.record::<Heading>(height)?.map(|heading| heading.checkpoint))
     }
 
-    pub fn results(&self, height: Height) -> Result<Option<(Checkpoint, BlockResults)>> {
+    pub(crate) fn results(&self, height: Height) -> Result<Option<(Checkpoint, BlockResults)>> {
         let record = self.record::<(Heading, _)>(height)?;
         Ok(record.map(|(heading, results)| (heading.checkpoint, results)))
     }
@@ -197,25 +197,25 @@ impl Executed {
         self.log.find(height)?.map(|place| self.log.read(place)).transpose()
     }
 
-    pub fn candidates(&self, id: &Digest, since: Timestamp) -> Result<Vec<Height>> {
+    pub(crate) fn candidates(&self, id: &Digest, since: Timestamp) -> Result<Vec<Height>> {
         self.ids.as_ref().map_or(Ok(Vec::new()), |ids| ids.candidates(id, since))
     }
 
-    pub fn is_indexed(&self) -> bool {
+    pub(crate) fn is_indexed(&self) -> bool {
         self.ids.is_some()
     }
 
     /// The index is counted whole.
-    pub fn bytes_from(&self, height: Height) -> Result<u64> {
+    pub(crate) fn bytes_from(&self, height: Height) -> Result<u64> {
         Ok(self.log.bytes_from(height)? + self.ids.as_ref().map_or(0, Ids::bytes))
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.log.bytes() + self.ids.as_ref().map_or(0, Ids::bytes)
     }
 
     /// The index follows in its next upkeep.
-    pub fn prune(&self, keep: Height) -> Result<()> {
+    pub(crate) fn prune(&self, keep: Height) -> Result<()> {
         self.log.prune(u64::MAX, keep)
     }
 }

@@ -19,13 +19,13 @@ const MERGE_PAUSE: Duration = Duration::from_millis(20);
 
 /// Dropping it stops the thread, after a last round.
 #[derive(Debug)]
-pub struct Upkeep {
+pub(crate) struct Upkeep {
     stop: Option<Sender<()>>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Upkeep {
-    pub fn start(executed: Arc<Executed>, folder: Arc<Folder>) -> Result<Self> {
+    pub(crate) fn start(executed: Arc<Executed>, folder: Arc<Folder>) -> Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let dir = executed.log.dir().to_owned();
         let thread = thread::Builder::new().name("results".into()).spawn(move || {

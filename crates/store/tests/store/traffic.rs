@@ -16,21 +16,21 @@ use tallyrun_protocol::{
 use tallyrun_store::{Config, Error, Reader, Store};
 use tempfile::TempDir;
 
-pub const LANES: u16 = 3;
+pub(crate) const LANES: u16 = 3;
 /// A block carries the certificate for the height this far below it, if that is even.
-pub const CERTIFICATE_LAG: u64 = 3;
+pub(crate) const CERTIFICATE_LAG: u64 = 3;
 
-pub fn config(segment_bytes: u32) -> Config {
+pub(crate) fn config(segment_bytes: u32) -> Config {
     Config { segment_bytes, ids_per_run: 200, ..Config::new(Digest::ZERO, ValidatorId(0)) }
 }
 
 /// In memory where that is possible: the tests make their own crashes, and sync a great deal.
-pub fn scratch() -> TempDir {
+pub(crate) fn scratch() -> TempDir {
     tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
 }
 
 /// All files under a folder, in order of name.
-pub fn files(dir: &Path) -> Vec<PathBuf> {
+pub(crate) fn files(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     let mut all =
         Vec::from_iter(paths.flat_map(|it| if it.is_dir() { files(&it) } else { vec![it] }));
@@ -38,21 +38,21 @@ pub fn files(dir: &Path) -> Vec<PathBuf> {
     all
 }
 
-pub fn segments(dir: &Path) -> Vec<PathBuf> {
+pub(crate) fn segments(dir: &Path) -> Vec<PathBuf> {
     files(dir).into_iter().filter(|path| path.extension().is_some_and(|it| it == "log")).collect()
 }
 
-pub fn flip(path: &Path, offset: usize) {
+pub(crate) fn flip(path: &Path, offset: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 1 << (offset % 8);
     fs::write(path, bytes).unwrap();
 }
 
-pub fn envelope(height: u64, index: u32) -> Digest {
+pub(crate) fn envelope(height: u64, index: u32) -> Digest {
     Digest::of("envelope", &(height, index))
 }
 
-pub fn results(height: u64, count: u32) -> BlockResults {
+pub(crate) fn results(height: u64, count: u32) -> BlockResults {
     let result = |index| EnvelopeResult {
         envelope: envelope(height, index),
         first_index: index,
@@ -63,7 +63,7 @@ pub fn results(height: u64, count: u32) -> BlockResults {
     BlockResults { envelopes: (0..count).map(result).collect(), notices: Vec::new() }
 }
 
-pub fn checkpoint(height: u64) -> Checkpoint {
+pub(crate) fn checkpoint(height: u64) -> Checkpoint {
     Checkpoint {
         height: Height(height),
         block: Digest::ZERO,
@@ -76,7 +76,7 @@ pub fn checkpoint(height: u64) -> Checkpoint {
     }
 }
 
-pub fn certificate(height: u64) -> StateCertificate {
+pub(crate) fn certificate(height: u64) -> StateCertificate {
     StateCertificate { checkpoint: checkpoint(height), quorum: quorum() }
 }
 
@@ -85,7 +85,7 @@ fn quorum() -> Aggregate {
 }
 
 /// Records as a consensus core might hand them over, with forks, repeats and dead ends.
-pub struct Traffic {
+pub(crate) struct Traffic {
     pub random: ChaCha8Rng,
     height: u64,
     cut: Vec<Tip>,
@@ -94,19 +94,19 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64) -> Self {
         let (cut, lanes) = (vec![Tip::START; LANES.into()], vec![Vec::new(); LANES.into()]);
         Self { random: ChaCha8Rng::seed_from_u64(seed), height: 0, cut, lanes }
     }
 
     /// Carries on from what survived a crash.
-    pub fn resume(&mut self, root: Option<&Block>) {
+    pub(crate) fn resume(&mut self, root: Option<&Block>) {
         self.height = root.map_or(0, |root| root.height.0);
         self.cut = root.map_or(vec![Tip::START; LANES.into()], |root| root.cut.clone());
         self.lanes.iter_mut().for_each(Vec::clear);
     }
 
-    pub fn record(&mut self) -> Record {
+    pub(crate) fn record(&mut self) -> Record {
         let lane = self.random.random_range(0..LANES);
         let waiting = &self.lanes[usize::from(lane)];
         let tip = waiting.last().map_or(self.cut[usize::from(lane)], Batch::tip);
@@ -144,7 +144,7 @@ impl Traffic {
         }
     }
 
-    pub fn commit(&mut self) -> Record {
+    pub(crate) fn commit(&mut self) -> Record {
         let mut ordered = Vec::new();
         for (waiting, tip) in self.lanes.iter_mut().zip(&mut self.cut) {
             let taken =
@@ -163,14 +163,14 @@ impl Traffic {
         })
     }
 
-    pub fn restore(&mut self) -> Record {
+    pub(crate) fn restore(&mut self) -> Record {
         self.height += self.random.random_range(1..20);
         self.cut.iter_mut().for_each(|tip| tip.sequence += self.random.random_range(0..20));
         self.lanes.iter_mut().for_each(Vec::clear);
         Record::Restore(self.block(self.height))
     }
 
-    pub fn batch(&mut self, lane: u16, parent: Tip) -> Batch {
+    pub(crate) fn batch(&mut self, lane: u16, parent: Tip) -> Batch {
         let bytes =
             Vec::from_iter((0..self.random.random_range(8..200)).map(|_| self.random.random()));
         let (lane, signature) = (ValidatorId(lane), Signature([1; 64]));
@@ -202,7 +202,7 @@ impl Traffic {
 
 /// A [`Recovered`] that can be compared.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub struct Summary {
+pub(crate) struct Summary {
     safety: Option<Safety>,
     root: Option<Block>,
     blocks: Vec<Digest>,
@@ -210,7 +210,7 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn of(recovered: &Recovered) -> Self {
+    pub(crate) fn of(recovered: &Recovered) -> Self {
         let mut blocks = Vec::from_iter(recovered.blocks.iter().map(Block::id));
         let mut batches = Vec::from_iter(recovered.batches.iter().map(Batch::id));
         blocks.sort();
@@ -219,7 +219,7 @@ impl Summary {
     }
 
     /// What a store that was given exactly these records must recover.
-    pub fn expected(records: &[Record]) -> Self {
+    pub(crate) fn expected(records: &[Record]) -> Self {
         let mut all = Recovered::default();
         for record in records.iter().cloned() {
             match record {
@@ -244,13 +244,13 @@ impl Summary {
 }
 
 /// Appends `count` records, and returns them.
-pub fn fill(store: &mut Store, traffic: &mut Traffic, count: usize) -> Vec<Record> {
+pub(crate) fn fill(store: &mut Store, traffic: &mut Traffic, count: usize) -> Vec<Record> {
     let records = Vec::from_iter((0..count).map(|_| traffic.record()));
     records.iter().for_each(|record| store.append(record).unwrap());
     records
 }
 
-pub fn commits(records: &[Record]) -> impl Iterator<Item = &CommittedBlock> {
+pub(crate) fn commits(records: &[Record]) -> impl Iterator<Item = &CommittedBlock> {
     records.iter().filter_map(|record| match record {
         Record::Commit(committed) => Some(committed),
         _ => None,
@@ -258,7 +258,7 @@ pub fn commits(records: &[Record]) -> impl Iterator<Item = &CommittedBlock> {
 }
 
 /// Checks that all the reader claims to hold is right, and that the rest is right or pruned.
-pub fn check_history(reader: &Reader, records: &[Record]) {
+pub(crate) fn check_history(reader: &Reader, records: &[Record]) {
     let held = reader.committed_heights();
     for committed in commits(records) {
         let height = committed.block.height;

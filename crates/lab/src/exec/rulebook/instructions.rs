@@ -34,11 +34,11 @@ pub(super) struct Instructions {
 }
 
 impl Instructions {
-    pub fn savepoint(&self) -> (usize, usize) {
+    pub(crate) fn savepoint(&self) -> (usize, usize) {
         (self.log.len(), self.endings.len())
     }
 
-    pub fn roll_back(&mut self, (log, endings): (usize, usize)) {
+    pub(crate) fn roll_back(&mut self, (log, endings): (usize, usize)) {
         self.endings.truncate(endings);
         for (key, before) in self.log.drain(log..).rev() {
             match before {
@@ -183,7 +183,10 @@ impl Rulebook {
 
     /// The first balance on which the last block took or released a hold, and that differs in what can
     /// be spent or in what is held.
-    pub fn first_wrong_hold(&self, account: impl Fn(Place) -> Option<Account>) -> Option<Place> {
+    pub(crate) fn first_wrong_hold(
+        &self,
+        account: impl Fn(Place) -> Option<Account>,
+    ) -> Option<Place> {
         let mut held = BTreeMap::from_iter(self.instructions.touched.iter().map(|&it| (it, 0)));
         for kept in self.instructions.kept.values().filter(|it| it.pending && it.instruction.hold) {
             let (place, amount) = leg(&kept.instruction);
@@ -199,7 +202,7 @@ impl Rulebook {
     }
 
     /// In the order of their members, and then of their arrival.
-    pub fn pending_instructions(&self) -> Vec<Instruction> {
+    pub(crate) fn pending_instructions(&self) -> Vec<Instruction> {
         let mut pending = Vec::from_iter(self.instructions.kept.values().filter(|it| it.pending));
         pending.sort_by_key(|it| (it.instruction.member, it.arrival));
         pending.into_iter().map(|it| it.instruction).collect()

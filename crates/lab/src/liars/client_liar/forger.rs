@@ -13,7 +13,7 @@ use crate::liars::Rogue;
 
 const READS_KEPT: usize = 256;
 
-pub struct Forger {
+pub(crate) struct Forger {
     pub rogue: Rogue,
     /// True answers to earlier questions, to be passed off as answers to later ones.
     result: Option<Box<CertifiedResult>>,
@@ -23,11 +23,11 @@ pub struct Forger {
 }
 
 impl Forger {
-    pub fn new(rogue: Rogue) -> Self {
+    pub(crate) fn new(rogue: Rogue) -> Self {
         Self { rogue, result: None, reads: Vec::new(), block: None, notice: None }
     }
 
-    pub fn fate(&mut self, truth: Fate, (envelope, expiry): (Digest, Timestamp)) -> Fate {
+    pub(crate) fn fate(&mut self, truth: Fate, (envelope, expiry): (Digest, Timestamp)) -> Fate {
         let Rogue { committee, identity, me, dice, .. } = &mut self.rogue;
         let expired = |validator| {
             Fate::Expired(ExpiryStatement::sign(committee, identity, validator, envelope, expiry))
@@ -63,7 +63,7 @@ impl Forger {
         forged
     }
 
-    pub fn read(&mut self, mut forged: CertifiedAccount) -> CertifiedAccount {
+    pub(crate) fn read(&mut self, mut forged: CertifiedAccount) -> CertifiedAccount {
         let id = forged.state.id;
         let stale = self.reads.iter().find(|read| read.state.id == id).cloned();
         let unrelated = self.reads.iter().find(|read| read.state.id != id).cloned();
@@ -87,7 +87,7 @@ impl Forger {
         forged
     }
 
-    pub fn page(&mut self, mut page: Vec<CertifiedBlock>) -> Vec<CertifiedBlock> {
+    pub(crate) fn page(&mut self, mut page: Vec<CertifiedBlock>) -> Vec<CertifiedBlock> {
         let busy = page.iter().position(|block| !block.envelopes.is_empty()).unwrap_or(0);
         let Some(forged) = page.get_mut(busy) else { return page };
         let earlier = self.block.replace(forged.clone());
@@ -114,7 +114,7 @@ impl Forger {
         page
     }
 
-    pub fn notices(&mut self, mut page: Vec<CertifiedNotice>) -> Vec<CertifiedNotice> {
+    pub(crate) fn notices(&mut self, mut page: Vec<CertifiedNotice>) -> Vec<CertifiedNotice> {
         // With nothing to tell, it tells of an earlier one: perhaps another member's.
         let Some(forged) = page.first_mut() else { return Vec::from_iter(self.notice.clone()) };
         let earlier = self.notice.replace(forged.clone());

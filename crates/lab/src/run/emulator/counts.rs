@@ -5,12 +5,12 @@ use std::{fmt, fs, time::Duration};
 use serde::{Deserialize, Serialize};
 
 /// A packet that the emulator holds this much longer than it should counts as late.
-pub const LATE: Duration = Duration::from_millis(5);
+pub(crate) const LATE: Duration = Duration::from_millis(5);
 /// With more packets late than this, the emulator could be what a p99 measures.
 const TOLERABLE_LATE_SHARE: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Counts {
+pub(crate) struct Counts {
     pub packets: u64,
     pub bytes: u64,
     /// By chance, alone or in a burst.
@@ -30,7 +30,7 @@ pub struct Counts {
 }
 
 impl Counts {
-    pub fn add(&mut self, other: Self) {
+    pub(crate) fn add(&mut self, other: Self) {
         self.packets += other.packets;
         self.bytes += other.bytes;
         self.lost += other.lost;
@@ -43,7 +43,7 @@ impl Counts {
         self.cpu_us += other.cpu_us;
     }
 
-    pub fn kept_up(&self) -> bool {
+    pub(crate) fn kept_up(&self) -> bool {
         self.kernel_drops == 0 && self.late as f64 <= TOLERABLE_LATE_SHARE * self.packets as f64
     }
 }
@@ -73,13 +73,13 @@ impl fmt::Display for Counts {
 
 /// What the kernel has dropped in this network namespace since it was made.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct KernelDrops {
+pub(crate) struct KernelDrops {
     pub at_devices: u64,
     pub at_sockets: u64,
 }
 
 impl KernelDrops {
-    pub fn read() -> Self {
+    pub(crate) fn read() -> Self {
         let read = |name| fs::read_to_string(format!("/proc/self/net/{name}")).unwrap_or_default();
         Self::parse(&read("dev"), &read("snmp"))
     }

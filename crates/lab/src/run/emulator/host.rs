@@ -11,14 +11,14 @@ use std::net::Ipv4Addr;
 
 use tallyrun_protocol::{Genesis, ValidatorId};
 
-pub const NEAR: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
-pub const FAR: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
+pub(crate) const NEAR: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
+pub(crate) const FAR: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
 
 /// The lower half of an address holds the shard, the role and the machine, from the top down.
 const MACHINE_BITS: u32 = 11;
 const ROLE_BITS: u32 = 2;
-pub const SHARD_PREFIX_BITS: u32 = 32 - ROLE_BITS - MACHINE_BITS;
-pub const MOST_SHARDS: usize = 1 << (SHARD_PREFIX_BITS - 16);
+pub(crate) const SHARD_PREFIX_BITS: u32 = 32 - ROLE_BITS - MACHINE_BITS;
+pub(crate) const MOST_SHARDS: usize = 1 << (SHARD_PREFIX_BITS - 16);
 const _: () = assert!(Genesis::MAX_VALIDATORS < 1 << MACHINE_BITS);
 
 const ICMP: u8 = 1;
@@ -27,14 +27,14 @@ const ICMP_HEADER_BYTES: usize = 8;
 const IP_HEADER_BYTES: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Host {
+pub(crate) struct Host {
     /// A machine is named after the validator that it runs.
     pub machine: ValidatorId,
     pub role: Role,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Role {
+pub(crate) enum Role {
     Validator,
     /// The members whose home the machine is.
     Members,
@@ -47,22 +47,22 @@ pub enum Role {
 /// A shard is a share of the machines, whose outgoing packets one thread handles. It is part of the
 /// address, so that one routing rule for each shard is enough.
 #[derive(Clone, Copy, Debug)]
-pub struct Addresses {
+pub(crate) struct Addresses {
     pub machines: usize,
     pub shards: usize,
 }
 
 impl Addresses {
-    pub fn near(self, host: Host) -> Ipv4Addr {
+    pub(crate) fn near(self, host: Host) -> Ipv4Addr {
         Ipv4Addr::from_bits(NEAR.to_bits() | self.number(host))
     }
 
-    pub fn far(self, host: Host) -> Ipv4Addr {
+    pub(crate) fn far(self, host: Host) -> Ipv4Addr {
         Ipv4Addr::from_bits(FAR.to_bits() | self.number(host))
     }
 
     /// The first of a shard's near addresses.
-    pub fn prefix(shard: usize) -> Ipv4Addr {
+    pub(crate) fn prefix(shard: usize) -> Ipv4Addr {
         Ipv4Addr::from_bits(NEAR.to_bits() | (shard as u32) << (ROLE_BITS + MACHINE_BITS))
     }
 
@@ -82,7 +82,7 @@ impl Addresses {
 
     /// Readdresses a packet that was sent so that it can be received. Tells its sender and receiver,
     /// or nothing if it is not an IPv4 packet between two hosts.
-    pub fn turn_around(self, packet: &mut [u8]) -> Option<(Host, Host)> {
+    pub(crate) fn turn_around(self, packet: &mut [u8]) -> Option<(Host, Host)> {
         let header = packet.get(..IP_HEADER_BYTES).filter(|header| header[0] >> 4 == 4)?;
         let ends = (self.host(&header[12..16], NEAR)?, self.host(&header[16..20], FAR)?);
         let (protocol, body) = (header[9], 4 * usize::from(header[0] & 0xf));

@@ -17,7 +17,7 @@ use tallyrun_protocol::ValidatorId;
 use tokio::net::{TcpSocket, TcpStream};
 use tun_rs::DeviceBuilder;
 
-pub use self::{
+pub(crate) use self::{
     counts::Counts,
     host::{Addresses, Host, Role},
     paths::{Conditions, Packets},
@@ -37,7 +37,7 @@ const CORES_PER_SHARD: usize = 4;
 const MACHINES_PER_SHARD: usize = 8;
 
 /// Its threads and devices last as long as the process.
-pub struct Emulator {
+pub(crate) struct Emulator {
     pub addresses: Addresses,
     conditions: Arc<RwLock<Conditions>>,
     counts: Arc<Mutex<Counts>>,
@@ -45,7 +45,7 @@ pub struct Emulator {
 }
 
 impl Emulator {
-    pub fn start(sandbox: Sandbox, conditions: Conditions, seed: u64) -> Result<Self> {
+    pub(crate) fn start(sandbox: Sandbox, conditions: Conditions, seed: u64) -> Result<Self> {
         let machines = conditions.uplink_mbit.len();
         let shards = thread::available_parallelism()?.get() / CORES_PER_SHARD;
         let shards = shards.min(machines.div_ceil(MACHINES_PER_SHARD));
@@ -89,12 +89,12 @@ impl Emulator {
     }
 
     /// It applies to what is sent from now on.
-    pub fn change(&self, change: impl FnOnce(&mut Conditions)) {
+    pub(crate) fn change(&self, change: impl FnOnce(&mut Conditions)) {
         change(&mut self.conditions.write());
     }
 
     /// Since the last call.
-    pub fn take_counts(&self) -> Counts {
+    pub(crate) fn take_counts(&self) -> Counts {
         let drops = KernelDrops::read();
         let before = mem::replace(&mut *self.counted_drops.lock(), drops);
         let mut counts = mem::take(&mut *self.counts.lock());
@@ -105,14 +105,14 @@ impl Emulator {
 }
 
 impl Host {
-    pub fn validator(machine: ValidatorId) -> Self {
+    pub(crate) fn validator(machine: ValidatorId) -> Self {
         Self { machine, role: Role::Validator }
     }
 }
 
 impl Addresses {
     /// Connects two hosts through the emulator.
-    pub async fn connect(self, from: Host, to: Host, port: u16) -> io::Result<TcpStream> {
+    pub(crate) async fn connect(self, from: Host, to: Host, port: u16) -> io::Result<TcpStream> {
         let socket = TcpSocket::new_v4()?;
         socket.bind(SocketAddr::from((self.near(from), 0)))?;
         socket.connect(SocketAddr::from((self.far(to), port))).await

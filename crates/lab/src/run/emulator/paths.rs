@@ -15,12 +15,12 @@ use tallyrun_protocol::ValidatorId;
 
 use super::host::{Host, Role};
 
-pub const PACKET_BYTES: usize = 1_500;
+pub(crate) const PACKET_BYTES: usize = 1_500;
 
 /// A scenario's `[network.packets]`. The defaults are the `internet` conditions.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Packets {
+pub(crate) struct Packets {
     /// In each direction.
     pub loss_percent: f64,
     /// The mean length of a burst, during which a path loses everything. Bursts fill `loss_percent`
@@ -47,7 +47,7 @@ impl Default for Packets {
 
 /// The state of the network, which faults change.
 #[derive(Clone, Debug)]
-pub struct Conditions {
+pub(crate) struct Conditions {
     pub delays: Delays,
     pub usual: Packets,
     /// By machine. A path loses as much as the worse of its ends.
@@ -61,7 +61,7 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    pub fn new(delays: Delays, usual: Packets, machines: usize) -> Self {
+    pub(crate) fn new(delays: Delays, usual: Packets, machines: usize) -> Self {
         Self {
             delays,
             usual,
@@ -81,7 +81,7 @@ impl Conditions {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+pub(crate) enum Fate {
     Arrives(Instant),
     /// The uplink's queue was full.
     Overflowed,
@@ -90,7 +90,7 @@ pub enum Fate {
     Lost,
 }
 
-pub struct Paths {
+pub(crate) struct Paths {
     /// By machine, when its uplink will have sent all that it has queued.
     uplinks_free: Vec<Instant>,
     paths: HashMap<(Host, Host), Path>,
@@ -105,12 +105,12 @@ struct Path {
 }
 
 impl Paths {
-    pub fn new(machines: usize, seed: u64, now: Instant) -> Self {
+    pub(crate) fn new(machines: usize, seed: u64, now: Instant) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
         Self { uplinks_free: vec![now; machines], paths: HashMap::default(), rng }
     }
 
-    pub fn send(
+    pub(crate) fn send(
         &mut self,
         conditions: &Conditions,
         (from, to): (Host, Host),

@@ -32,7 +32,7 @@ const TICK: Duration = Duration::from_millis(1);
 /// How many packets are read, or written, before the other direction gets its turn.
 const TURN: usize = 256;
 
-pub struct Shard {
+pub(crate) struct Shard {
     device: SyncDevice,
     addresses: Addresses,
     conditions: Arc<RwLock<Conditions>>,
@@ -56,7 +56,7 @@ struct Held {
 }
 
 impl Shard {
-    pub fn new(
+    pub(crate) fn new(
         device: SyncDevice,
         addresses: Addresses,
         conditions: Arc<RwLock<Conditions>>,
@@ -69,7 +69,7 @@ impl Shard {
     }
 
     /// Adds to `total` as it goes, and returns only if the device fails.
-    pub fn run(mut self, total: &Mutex<Counts>) -> io::Result<()> {
+    pub(crate) fn run(mut self, total: &Mutex<Counts>) -> io::Result<()> {
         run_before_others();
         let mut reported_cpu_us = 0;
         loop {

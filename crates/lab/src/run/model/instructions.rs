@@ -65,7 +65,7 @@ impl Instructions {
 
 impl Model {
     /// Begins a block that has `steps` instructions and cancellations.
-    pub fn begin_block(&mut self, now: Timestamp, steps: usize) {
+    pub(crate) fn begin_block(&mut self, now: Timestamp, steps: usize) {
         let book = &mut self.instructions;
         book.now = now;
         for _ in 0..16_384 + steps {
@@ -77,7 +77,7 @@ impl Model {
     }
 
     /// What the block has ended, by member.
-    pub fn end_block(&mut self) -> Vec<Ending> {
+    pub(crate) fn end_block(&mut self) -> Vec<Ending> {
         let mut endings = std::mem::take(&mut self.instructions.endings);
         endings.sort_by_key(|ending| ending.instruction.member);
         endings
@@ -146,13 +146,13 @@ impl Model {
     }
 
     /// For one who takes the chain's word: the instruction is pending.
-    pub fn follow_pending(&mut self, it: Instruction) {
+    pub(crate) fn follow_pending(&mut self, it: Instruction) {
         self.instructions.kept.insert(key_of(&it), (it, true));
         self.instructions.change_hold(&it, u64::wrapping_add);
     }
 
     /// The same for an ending. Each side's posts what that side gave.
-    pub fn follow_ending(&mut self, Ending { instruction, end }: Ending) {
+    pub(crate) fn follow_ending(&mut self, Ending { instruction, end }: Ending) {
         if self.instructions.kept.remove(&key_of(&instruction)).is_some() {
             self.instructions.change_hold(&instruction, u64::wrapping_sub);
         }

@@ -12,14 +12,14 @@ use tallyrun_protocol::{
 };
 
 /// One liar's keys.
-pub struct Keys {
+pub(crate) struct Keys {
     pub me: ValidatorId,
     pub identity: SecretKey,
     pub scheme: Box<dyn SignatureScheme>,
 }
 
 impl Keys {
-    pub fn sign(&self, committee: &Committee, message: &mut Message) {
+    pub(crate) fn sign(&self, committee: &Committee, message: &mut Message) {
         let sign = |statement| self.scheme.sign(&committee.digest(statement));
         match message {
             Message::Proposal(proposal) => {
@@ -46,7 +46,7 @@ impl Keys {
 
 /// Every block and batch that anybody has sent.
 #[derive(Default)]
-pub struct Memory {
+pub(crate) struct Memory {
     blocks: HashMap<Digest, Block>,
     /// Those that a core has proposed or voted for. The others may be of any shape.
     lawful: HashSet<Digest>,
@@ -58,7 +58,7 @@ pub struct Memory {
 
 impl Memory {
     /// Returns the message's block, if it proposes a new one.
-    pub fn note(&mut self, message: &Message) -> Option<Block> {
+    pub(crate) fn note(&mut self, message: &Message) -> Option<Block> {
         match message {
             Message::Proposal(proposal) => {
                 let block = &proposal.block;
@@ -77,7 +77,7 @@ impl Memory {
         None
     }
 
-    pub fn note_genuine(&mut self, message: &Message) {
+    pub(crate) fn note_genuine(&mut self, message: &Message) {
         match message {
             Message::Proposal(proposal) => drop(self.lawful.insert(proposal.block.id())),
             Message::Vote(vote) => drop(self.lawful.insert(vote.block)),
@@ -85,19 +85,19 @@ impl Memory {
         }
     }
 
-    pub fn note_stand_in(&mut self, original: &Message, forgery: &Message) {
+    pub(crate) fn note_stand_in(&mut self, original: &Message, forgery: &Message) {
         self.stand_ins.extend(subject(original).zip(subject(forgery)));
     }
 
     /// The same vote, for the forgery that stands in for its block.
-    pub fn redirected_vote(&self, message: &Message) -> Option<Message> {
+    pub(crate) fn redirected_vote(&self, message: &Message) -> Option<Message> {
         let Message::Vote(mut vote) = *message else { return None };
         vote.block = *self.stand_ins.get(&vote.block)?;
         Some(Message::Vote(vote))
     }
 
     /// Makes `me` the author, and sets what follows from the parent.
-    pub fn mend(&self, committee: &Committee, me: ValidatorId, message: &mut Message) {
+    pub(crate) fn mend(&self, committee: &Committee, me: ValidatorId, message: &mut Message) {
         match message {
             Message::Proposal(proposal) => {
                 let body = BlockBody { author: me, ..BlockBody::clone(&proposal.block) };
@@ -159,7 +159,7 @@ impl Memory {
 }
 
 /// The view that a message is about, if it says.
-pub fn view_of(message: &Message) -> Option<View> {
+pub(crate) fn view_of(message: &Message) -> Option<View> {
     match message {
         Message::Proposal(proposal) => Some(proposal.block.view),
         Message::Vote(vote) => Some(vote.view),

@@ -6,8 +6,8 @@
 
 mod edit;
 mod forger;
-pub mod strategy;
-pub mod value;
+pub(crate) mod strategy;
+pub(crate) mod value;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
@@ -22,13 +22,13 @@ use tallyrun_protocol::{Block, Committee, ValidatorId, View, codec};
 
 use super::{Dice, cast::Cast, time::START};
 use edit::Setting;
-pub use forger::view_of;
+pub(crate) use forger::view_of;
 use forger::{Keys, Memory};
 use strategy::{Act, Forgery, Rule, Strategy, Timing, When, Who};
 use value::Value;
 
 /// How many blocks, and messages of each kind, an edit can look back on.
-pub const HISTORY: usize = 8;
+pub(crate) const HISTORY: usize = 8;
 /// How fast each liar can forge, which is what the simulator's own hashing can bear.
 const FORGED_BYTES_PER_MS: u64 = 2 << 10;
 const FORGED_BYTES_AT_ONCE: u64 = 2 << 20;

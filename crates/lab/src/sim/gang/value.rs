@@ -12,7 +12,7 @@ use serde::{
 use tallyrun_protocol::codec;
 
 /// In a path, this stands for the items of a list.
-pub const ITEM: &str = "[]";
+pub(crate) const ITEM: &str = "[]";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Value {

@@ -23,17 +23,17 @@ const OVERSTAY_MS: u64 = 30_000;
 const SILENCE_MS: u64 = 3_500;
 
 #[derive(Clone, Copy)]
-pub struct Request {
+pub(crate) struct Request {
     pub envelope: usize,
     pub attempt: Attempt,
 }
 
-pub enum Answer {
+pub(crate) enum Answer {
     Certified(Height),
     Other(Reply),
 }
 
-pub struct Desk {
+pub(crate) struct Desk {
     validators: usize,
     open: Vec<Open>,
     // The rest is in the memory of this run of the process.
@@ -57,7 +57,7 @@ struct Open {
 }
 
 impl Desk {
-    pub fn new(life: Life, validators: usize, now_ms: u64) -> Self {
+    pub(crate) fn new(life: Life, validators: usize, now_ms: u64) -> Self {
         Self {
             validators,
             open: Vec::new(),
@@ -71,7 +71,7 @@ impl Desk {
         }
     }
 
-    pub fn observe(&mut self, now_ms: u64, life: Life, record: &Record) {
+    pub(crate) fn observe(&mut self, now_ms: u64, life: Life, record: &Record) {
         self.follow(life, now_ms);
         self.holds.observe(record, self.wall(now_ms));
         if let Record::Commit(_) = record {
@@ -79,14 +79,18 @@ impl Desk {
         }
     }
 
-    pub fn receive(&mut self, world: &World, request: Request) {
+    pub(crate) fn receive(&mut self, world: &World, request: Request) {
         let machine = &world.machines[self.life.machine];
         let life = machine.process.as_ref().map(|_| machine.life);
         self.open.push(Open { request, since: world.now, life, alive_ms: world.now, hold: None });
     }
 
     /// The requests that end now.
-    pub fn serve(&mut self, world: &mut World, all: &mut [Envelope]) -> Vec<(Request, Answer)> {
+    pub(crate) fn serve(
+        &mut self,
+        world: &mut World,
+        all: &mut [Envelope],
+    ) -> Vec<(Request, Answer)> {
         let machine = &world.machines[self.life.machine];
         self.follow(machine.life, world.now);
         self.skew_ms = machine.skew_ms;

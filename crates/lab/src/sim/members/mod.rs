@@ -13,7 +13,7 @@ use tallyrun_consensus::Record;
 use tallyrun_protocol::Height;
 
 use self::desk::{Answer, Desk, Request};
-pub use self::waits::Waits;
+pub(crate) use self::waits::Waits;
 use super::{
     Dice,
     chain::Life,

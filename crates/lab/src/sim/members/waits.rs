@@ -6,7 +6,7 @@ use super::{End, Envelope, Members};
 
 /// In ms. An envelope without a result counts as `u64::MAX`.
 #[derive(Clone, Copy, Debug)]
-pub struct Waits {
+pub(crate) struct Waits {
     pub p50: u64,
     pub worst_member_p99: u64,
     /// The same for what was sent in the second half of the time.
@@ -19,7 +19,11 @@ pub struct Waits {
 }
 
 impl Waits {
-    pub fn of(members: &Members, sent: Range<u64>, is_sound: impl Fn(usize) -> bool) -> Self {
+    pub(crate) fn of(
+        members: &Members,
+        sent: Range<u64>,
+        is_sound: impl Fn(usize) -> bool,
+    ) -> Self {
         let all = Vec::from_iter(members.envelopes.iter().filter(|it| sent.contains(&it.sent)));
         let half = sent.start.midpoint(sent.end);
         let copies: u64 = all.iter().map(|it| it.admissions.saturating_sub(1)).sum();

@@ -44,7 +44,7 @@ struct Judge<'a> {
     harm: Harm,
 }
 
-pub fn judge(world: &World, delta_ms: u64, first: View) -> Harm {
+pub(crate) fn judge(world: &World, delta_ms: u64, first: View) -> Harm {
     let (witness, links) = (world.witness.as_ref().expect("a trial has one"), &world.chain.links);
     let links = &links[links.partition_point(|link| link.block.view < first) - 1..];
     let mut judge =

@@ -23,19 +23,19 @@ const FIRST_SECONDS: u64 = 4;
 const MOST_SECONDS: u64 = 16;
 const MOST_RULES: usize = 12;
 
-pub struct Breeder {
+pub(crate) struct Breeder {
     pub dice: Dice,
     pub delta_ms: u64,
 }
 
 impl Breeder {
-    pub fn strategy(&mut self) -> Strategy {
+    pub(crate) fn strategy(&mut self) -> Strategy {
         let rules = (0..self.dice.random_range(2..=5)).map(|_| self.rule()).collect();
         Strategy { seconds: FIRST_SECONDS, timing: self.timing(), idle: self.dice.random(), rules }
     }
 
     /// A few changes at once, because a trial is dear and most changes make no difference.
-    pub fn vary(&mut self, parent: &Strategy) -> Strategy {
+    pub(crate) fn vary(&mut self, parent: &Strategy) -> Strategy {
         let mut child = parent.clone();
         while child == *parent || self.dice.random_ratio(1, 2) {
             let any = self.dice.random_range(0..child.rules.len().max(1));

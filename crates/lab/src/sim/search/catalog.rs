@@ -18,15 +18,15 @@ use crate::sim::{
     world::{Load, World},
 };
 
-pub static CATALOG: LazyLock<Catalog> = LazyLock::new(Catalog::learn);
+pub(crate) static CATALOG: LazyLock<Catalog> = LazyLock::new(Catalog::learn);
 
-pub struct Catalog {
+pub(crate) struct Catalog {
     pub kinds: Vec<Kind>,
     /// One of each kind. They are of another network, so their signatures are worth nothing.
     pub specimens: Vec<Message>,
 }
 
-pub struct Kind {
+pub(crate) struct Kind {
     pub name: &'static str,
     /// Each with its path and an example.
     pub fields: Vec<(Vec<String>, Value)>,
@@ -71,7 +71,7 @@ impl Catalog {
         Self { kinds, specimens }
     }
 
-    pub fn kind(&self, name: &str) -> Option<&Kind> {
+    pub(crate) fn kind(&self, name: &str) -> Option<&Kind> {
         self.kinds.iter().find(|kind| kind.name == name)
     }
 }

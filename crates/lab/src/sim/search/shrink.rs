@@ -2,7 +2,10 @@
 
 use crate::sim::gang::strategy::{Act, Rule, Strategy, Timing, When, Who};
 
-pub fn shrink(mut strategy: Strategy, mut still_works: impl FnMut(&Strategy) -> bool) -> Strategy {
+pub(crate) fn shrink(
+    mut strategy: Strategy,
+    mut still_works: impl FnMut(&Strategy) -> bool,
+) -> Strategy {
     while let Some(simpler) = simplifications(&strategy).into_iter().find(&mut still_works) {
         strategy = simpler;
     }

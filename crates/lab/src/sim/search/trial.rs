@@ -32,7 +32,7 @@ const BUSY_BLOCKS_PER_SECOND: f64 = 0.5;
 
 /// What a search fixes, and no strategy can change.
 #[derive(Clone, Copy, Debug)]
-pub struct Arena {
+pub(crate) struct Arena {
     pub seed: u64,
     pub validators: u16,
     pub delta_ms: u64,
@@ -42,7 +42,7 @@ pub struct Arena {
 }
 
 impl Arena {
-    pub fn draw(seed: u64, validators: Option<u16>, delta_ms: u64, dice: &mut Dice) -> Self {
+    pub(crate) fn draw(seed: u64, validators: Option<u16>, delta_ms: u64, dice: &mut Dice) -> Self {
         // A trial's cost grows with the square of the size.
         let sizes = [(4, 20), (5, 2), (7, 6), (10, 4)];
         let &(size, _) = sizes.choose_weighted(dice, |size| size.1).expect("sizes are listed");
@@ -51,7 +51,7 @@ impl Arena {
     }
 
     /// Returns the harm, and how long the trial lasted. An error is a broken promise of safety.
-    pub fn try_out(&self, strategy: &Strategy, verbose: bool) -> Checked<(Harm, u64)> {
+    pub(crate) fn try_out(&self, strategy: &Strategy, verbose: bool) -> Checked<(Harm, u64)> {
         let mut world = self.build(strategy);
         world.verbose = verbose;
         Ok((self.play(&mut world, strategy)?, world.now))

@@ -18,21 +18,21 @@ use crate::api::problem::retry;
 const VECTORS: &str = include_str!("../../../../protocol/tests/vectors.json");
 
 /// Collects the schema of every type that the document refers to.
-pub struct Components(SchemaGenerator);
+pub(crate) struct Components(SchemaGenerator);
 
 impl Components {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let settings = SchemaSettings::draft2020_12().for_serialize().with(|settings| {
             settings.definitions_path = "/components/schemas".into();
         });
         Self(settings.with_transform(RecursiveTransform(signed_format)).into_generator())
     }
 
-    pub fn of<T: JsonSchema>(&mut self) -> Value {
+    pub(crate) fn of<T: JsonSchema>(&mut self) -> Value {
         self.0.subschema_for::<T>().into()
     }
 
-    pub fn into_schemas(mut self) -> Map<String, Value> {
+    pub(crate) fn into_schemas(mut self) -> Map<String, Value> {
         let mut schemas = self.0.take_definitions(true);
         for (name, examples) in examples() {
             schemas[name]["examples"] = examples;

@@ -31,11 +31,11 @@ const MAX_PAGE_TIME: Duration = Duration::from_secs(30);
 const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 const MERGE_PAUSE: Duration = Duration::from_millis(20);
 
-pub type Replies = Receiver<(ValidatorId, Reply)>;
+pub(crate) type Replies = Receiver<(ValidatorId, Reply)>;
 type Gap = RangeInclusive<Height>;
 
 /// A reply that finds the queue full is dropped, and its page is asked for again.
-pub fn queue() -> (SyncSender<(ValidatorId, Reply)>, Replies) {
+pub(crate) fn queue() -> (SyncSender<(ValidatorId, Reply)>, Replies) {
     mpsc::sync_channel(128)
 }
 
@@ -59,7 +59,7 @@ enum Failure {
 /// The ordering thread has gone.
 struct Stopped;
 
-pub struct Filler {
+pub(crate) struct Filler {
     pub epochs: published::Reader<Epochs>,
     pub links: tallyrun_net::Sender,
     pub replies: Replies,
@@ -73,7 +73,7 @@ pub struct Filler {
 
 impl Filler {
     /// Runs until the ordering thread has gone.
-    pub fn run(self) {
+    pub(crate) fn run(self) {
         let (mut period, mut reported) = (PERIOD, None);
         let mut idle = (Instant::now(), Vec::new());
         while self.rest(PERIOD).is_ok() {

@@ -6,6 +6,6 @@
 //! The `filler` decides what to ask for, and of whom. Peers answer by `message`s, with a page of
 //! heights, the highest first. A `page` is verified as it arrives, so a liar can only waste time.
 
-pub mod filler;
+pub(crate) mod filler;
 pub mod message;
 mod page;

@@ -16,7 +16,7 @@ use super::message::{Heading, PAGE_BYTES, PAGE_HEIGHTS, Part};
 
 /// What a peer sent cannot be the history that was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Falsehood {
+pub(crate) enum Falsehood {
     Undecodable,
     OutOfOrder,
     Checkpoint,
@@ -26,7 +26,7 @@ pub enum Falsehood {
     Results,
 }
 
-pub struct Page<'a> {
+pub(crate) struct Page<'a> {
     epochs: &'a Epochs,
     /// Results cannot be checked until a height ends. A transaction's are shorter than twice the
     /// transaction, which bounds what a source can make us hold meanwhile.
@@ -54,7 +54,7 @@ struct Partial {
 }
 
 impl<'a> Page<'a> {
-    pub fn new(epochs: &'a Epochs, top: Digest) -> Self {
+    pub(crate) fn new(epochs: &'a Epochs, top: Digest) -> Self {
         Self {
             epochs,
             max_result_bytes: 0,
@@ -67,16 +67,16 @@ impl<'a> Page<'a> {
     }
 
     /// Whether it holds as much as an honest peer would send.
-    pub fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.heights.len() >= PAGE_HEIGHTS || self.bytes() >= PAGE_BYTES as u64
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.heights.iter().map(|(_, bytes)| bytes).sum()
     }
 
     /// Takes the next parts. The heights that were complete before a falsehood are still true.
-    pub fn receive(&mut self, mut parts: &[u8]) -> Result<(), Falsehood> {
+    pub(crate) fn receive(&mut self, mut parts: &[u8]) -> Result<(), Falsehood> {
         while !parts.is_empty() {
             let (part, rest) =
                 postcard::take_from_bytes(parts).map_err(|_| Falsehood::Undecodable)?;

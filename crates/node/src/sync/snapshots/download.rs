@@ -29,7 +29,7 @@ const _: () = assert!(2 * ASK_AGAIN_AFTER.as_millis() < DROP_AFTER.as_millis());
 /// The size of an ordinary snapshot of 25 million accounts.
 const USUAL_BYTES: f64 = 300e6;
 
-pub struct Download<'a> {
+pub(crate) struct Download<'a> {
     genesis: &'a Genesis,
     checkpoint: Checkpoint,
     /// Absent until chunk 0 has come.
@@ -65,7 +65,7 @@ struct Partial {
 
 impl<'a> Download<'a> {
     /// The checkpoint must be certified.
-    pub fn new(
+    pub(crate) fn new(
         genesis: &'a Genesis,
         checkpoint: Checkpoint,
         sources: &[ValidatorId],
@@ -83,7 +83,7 @@ impl<'a> Download<'a> {
     }
 
     /// What to ask now, and of whom.
-    pub fn poll(&mut self, now: Instant) -> Vec<(ValidatorId, PieceId)> {
+    pub(crate) fn poll(&mut self, now: Instant) -> Vec<(ValidatorId, PieceId)> {
         self.sources.retain(|_, source| now < source.heard_at + DROP_AFTER);
         let missing = self.missing();
         let begun = self.sources.values().flat_map(|source| &source.begun);
@@ -105,7 +105,7 @@ impl<'a> Download<'a> {
         requests
     }
 
-    pub fn receive(&mut self, from: ValidatorId, piece: Piece, now: Instant) {
+    pub(crate) fn receive(&mut self, from: ValidatorId, piece: Piece, now: Instant) {
         let Some(source) = self.sources.get_mut(&from) else { return };
         let Some(at) = source.asked.iter().position(|&asked| asked == piece.id) else { return };
         // Whatever was asked before it has been lost, and is free to be asked again.
@@ -151,22 +151,22 @@ impl<'a> Download<'a> {
     }
 
     /// The share of the chunks that has come.
-    pub fn progress(&self) -> f64 {
+    pub(crate) fn progress(&self) -> f64 {
         let lacking = |it: &Rebuild| it.missing().count() as f64 / it.chunk_count() as f64;
         1.0 - self.rebuild.as_ref().map_or(1.0, lacking)
     }
 
     /// How much has been done, where an ordinary snapshot is 1. Long chunks count on top of that.
-    pub fn achievement(&self) -> f64 {
+    pub(crate) fn achievement(&self) -> f64 {
         self.progress() + self.unusual_bytes as f64 / USUAL_BYTES
     }
 
     /// Whether it has all chunks, or nobody left to ask.
-    pub fn has_ended(&self) -> bool {
+    pub(crate) fn has_ended(&self) -> bool {
         self.sources.is_empty() || self.missing().is_empty()
     }
 
-    pub fn finish(self) -> Option<State> {
+    pub(crate) fn finish(self) -> Option<State> {
         self.rebuild?.finish().ok()
     }
 

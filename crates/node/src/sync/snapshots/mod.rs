@@ -8,8 +8,8 @@ mod download;
 pub mod message;
 mod schedule;
 mod search;
-pub mod state_sync;
+pub(crate) mod state_sync;
 mod store;
-pub mod writer;
+pub(crate) mod writer;
 
-pub use self::{schedule::Schedule, search::Search, store::SnapshotStore};
+pub(crate) use self::{schedule::Schedule, search::Search, store::SnapshotStore};

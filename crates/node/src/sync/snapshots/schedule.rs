@@ -14,7 +14,7 @@ const MAX_COHORTS: u64 = 15;
 /// Replaying an empty block from the disk takes about as long as this much work.
 const BLOCK_WORK: u64 = 4 << 10;
 
-pub struct Schedule {
+pub(crate) struct Schedule {
     period_ms: u64,
     phase_ms: u64,
     min_work: u64,
@@ -26,7 +26,7 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(
+    pub(crate) fn new(
         settings: &History,
         (me, validators): (ValidatorId, usize),
         start: &Checkpoint,
@@ -47,7 +47,7 @@ impl Schedule {
     }
 
     /// To be asked after every block.
-    pub fn is_due(&mut self, checkpoint: &Checkpoint, now: Instant) -> bool {
+    pub(crate) fn is_due(&mut self, checkpoint: &Checkpoint, now: Instant) -> bool {
         let (period, done) = self.place(checkpoint);
         if period == std::mem::replace(&mut self.period, period) || done == self.done {
             return false;

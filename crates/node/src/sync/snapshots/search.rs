@@ -5,7 +5,7 @@ use std::fmt;
 use tallyrun_protocol::Height;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Search {
+pub(crate) enum Search {
     /// Execution needs this block, and no peer has a snapshot that would let it skip the block.
     NoOffer {
         next: Height,

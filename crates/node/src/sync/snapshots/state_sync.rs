@@ -47,15 +47,15 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(60);
 /// Fetching an empty block from peers takes about as long as replaying this much work.
 const BLOCK_WORK: u64 = 32 << 10;
 
-pub type Replies = Receiver<(ValidatorId, Reply)>;
+pub(crate) type Replies = Receiver<(ValidatorId, Reply)>;
 
 /// A reply that finds the queue full is dropped, and asked for again.
-pub fn queue(validators: usize) -> (SyncSender<(ValidatorId, Reply)>, Replies) {
+pub(crate) fn queue(validators: usize) -> (SyncSender<(ValidatorId, Reply)>, Replies) {
     mpsc::sync_channel(256 + validators)
 }
 
 /// What this thread shares with others.
-pub struct Handles {
+pub(crate) struct Handles {
     pub config: Arc<Config>,
     pub genesis: Arc<Genesis>,
     pub epochs: Reader<Epochs>,
@@ -81,7 +81,7 @@ struct Transfer<'a> {
 }
 
 /// Runs until the ordering thread has gone.
-pub fn run(shared: &Handles, disk: &Disk, replies: Replies) {
+pub(crate) fn run(shared: &Handles, disk: &Disk, replies: Replies) {
     let mut transfer =
         Transfer { shared, disk, replies, distrusted: BTreeSet::new(), patience: FIRST_PATIENCE };
     let mut before = None;

@@ -21,7 +21,7 @@ const EXTENSION: &str = "snapshot";
 const LEASE: Duration = Duration::from_secs(10);
 const MAX_LOANS: usize = 2;
 
-pub struct SnapshotStore {
+pub(crate) struct SnapshotStore {
     dir: PathBuf,
     files: Mutex<Files>,
     /// Held while snapshots are named or deleted, which waits for the disk.
@@ -30,7 +30,7 @@ pub struct SnapshotStore {
 
 /// Where a snapshot that is being written comes from. There can be one draft of each kind.
 #[derive(Clone, Copy)]
-pub enum Origin {
+pub(crate) enum Origin {
     Own,
     Fetched,
 }
@@ -45,13 +45,13 @@ struct Files {
 
 impl SnapshotStore {
     /// It is empty until it is [loaded](Self::load).
-    pub fn new(data: &Path) -> Self {
+    pub(crate) fn new(data: &Path) -> Self {
         Self { dir: data.join("snapshots"), files: Mutex::default(), changing: Mutex::default() }
     }
 
     /// The state from the newest snapshot that is sound. Deletes drafts, and the snapshots that it
     /// finds damaged. Those that it keeps are durable.
-    pub fn load(&self, genesis: &Genesis) -> Result<Option<(State, Seal)>> {
+    pub(crate) fn load(&self, genesis: &Genesis) -> Result<Option<(State, Seal)>> {
         let (mut loaded, mut kept) = (None, Vec::new());
         for path in self.paths()?.iter().rev() {
             let discard = |error| tracing::warn!("{error}; deleting it");
@@ -78,7 +78,11 @@ impl SnapshotStore {
     }
 
     /// The earliest state from which the blocks from `first` on can be replayed. Changes nothing.
-    pub fn oldest_reaching(&self, first: Height, genesis: &Genesis) -> Result<Option<State>> {
+    pub(crate) fn oldest_reaching(
+        &self,
+        first: Height,
+        genesis: &Genesis,
+    ) -> Result<Option<State>> {
         let finished = self.paths()?.into_iter().filter(|path| is_finished(path));
         // A running validator may delete one at any moment.
         let mut files = finished.filter_map(|path| SnapshotFile::open(&path).ok());
@@ -87,7 +91,7 @@ impl SnapshotStore {
     }
 
     /// Deletes all snapshots but the newest, and says where to write the draft of the next.
-    pub fn make_room(&self, origin: Origin) -> Result<PathBuf> {
+    pub(crate) fn make_room(&self, origin: Origin) -> Result<PathBuf> {
         let _alone = self.changing.lock();
         fs::create_dir_all(&self.dir)?;
         self.keep_only_the_newest()?;
@@ -98,7 +102,7 @@ impl SnapshotStore {
     }
 
     /// Seals the draft and names it, durably. The draft is gone afterwards, even if that fails.
-    pub fn add(&self, draft: &Path, seal: Seal) -> Result<()> {
+    pub(crate) fn add(&self, draft: &Path, seal: Seal) -> Result<()> {
         let added = self.seal_and_name(draft, seal);
         if draft.exists() {
             fs::remove_file(draft)?;
@@ -136,16 +140,16 @@ impl SnapshotStore {
         old.iter().try_for_each(|file| fs::remove_file(self.path(height(file))))
     }
 
-    pub fn oldest(&self) -> Option<Height> {
+    pub(crate) fn oldest(&self) -> Option<Height> {
         self.files.lock().kept.first().map(|file| height(file))
     }
 
-    pub fn newest(&self) -> Option<Height> {
+    pub(crate) fn newest(&self) -> Option<Height> {
         self.files.lock().kept.last().map(|file| height(file))
     }
 
     /// The snapshot at `wanted`, for a peer.
-    pub fn lend(&self, wanted: Height) -> Option<Arc<SnapshotFile>> {
+    pub(crate) fn lend(&self, wanted: Height) -> Option<Arc<SnapshotFile>> {
         let Files { kept, lent } = &mut *self.files.lock();
         let is_wanted = |file: &&Arc<SnapshotFile>| height(file) == wanted;
         let file = kept.iter().chain(lent.iter().map(|(file, _)| file)).find(is_wanted)?.clone();
@@ -155,7 +159,7 @@ impl SnapshotStore {
         Some(file)
     }
 
-    pub fn end_idle_loans(&self) {
+    pub(crate) fn end_idle_loans(&self) {
         self.files.lock().lent.retain(|(_, asked_at)| asked_at.elapsed() <= LEASE);
     }
 

@@ -30,16 +30,16 @@ const _: () = assert!(
 );
 
 /// A snapshot, and the block after which it was begun.
-pub type Job = (Snapshot, Arc<ExecutedBlock>);
+pub(crate) type Job = (Snapshot, Arc<ExecutedBlock>);
 
 /// What this thread shares with others.
-pub struct Handles {
+pub(crate) struct Handles {
     pub config: Arc<Config>,
     pub history: tallyrun_store::Reader,
     pub snapshot_store: Arc<SnapshotStore>,
 }
 
-pub struct SnapshotWriter {
+pub(crate) struct SnapshotWriter {
     shared: Handles,
     disk: Disk,
     results: Results,
@@ -49,12 +49,12 @@ pub struct SnapshotWriter {
 }
 
 impl SnapshotWriter {
-    pub fn new(shared: Handles, disk: Disk, results: Results, jobs: Receiver<Job>) -> Self {
+    pub(crate) fn new(shared: Handles, disk: Disk, results: Results, jobs: Receiver<Job>) -> Self {
         Self { shared, disk, results, jobs, next: None, stopping: false }
     }
 
     /// Runs until the execution thread has gone.
-    pub fn run(mut self) {
+    pub(crate) fn run(mut self) {
         let mut pruning_fails = false;
         while !self.stopping {
             match self.next.take().map(|job| self.keep(job)) {
