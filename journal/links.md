@@ -151,3 +151,16 @@ are slow.
 Protection nearly doubles the packets of small writes. On loopback, where 100 validators must share 32 cores,
 it buys nothing. So a path with a round trip under 3 ms gets none until it has lost a packet. This makes a
 development network cheaper than a real one. `--loss 0` gives the true cost.
+
+It was not enough to keep `quayline-local` under 2 s on a 32-core Xeon that had other work. The builds had LTO, and
+the new one the `commonware` feature. Each run lasted 15 s.
+
+| | Other runnable threads | Result | Blocks/s | Cores: ordering, execution, signatures, API |
+|---|---|---|---|---|
+| 14c52b3 | about 11 | 1,488 | 4.8 | 0.104, 0.045, 0.045, 0.014 |
+| 1745422 | about 4 | 2,400 | 3.3 | 0.110, 0.078, 0.039, 0.022 |
+| 1745422 | about 6 | 4,800 | 2.9 | 0.092, 0.070, 0.041, 0.018 |
+| 1745422 | about 18 | 13,376 | 2.3 | 0.081, 0.059, 0.040, 0.014 |
+
+Execution has grown most, and ordering costs half as much again for each block. Once the machine is short of
+CPU, standbys admit copies, which makes it worse.
