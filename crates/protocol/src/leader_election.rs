@@ -116,10 +116,13 @@ fn draw(committee: &Committee, schedule: &mut Schedule, view: View) -> Validator
     // A leader that votes but never proposes shows only by failing. So that such failures do not come
     // in a row, two proven leaders, who are enough for a commit, go between any two that are not.
     let is_proven = |id: &ValidatorId| schedule.proven.contains(*id);
+    // While few are proven they may all be liars, so none is put in twice within three views.
+    let may_space = |id: &ValidatorId| {
+        is_proven(id) && skipped[id.index()].is_none() && !schedule.next.contains(id)
+    };
     if !is_proven(&next)
         && !schedule.next.iter().all(is_proven)
-        && let Some(spacer) =
-            after(schedule.spacer).find(|id| is_proven(id) && skipped[id.index()].is_none())
+        && let Some(spacer) = after(schedule.spacer).find(may_space)
     {
         schedule.spacer = spacer;
         return spacer;

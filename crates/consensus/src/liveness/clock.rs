@@ -31,8 +31,11 @@ impl Clock {
     /// Corrects `now`. Returns the size of a jump when that is first ignored.
     pub(crate) fn correct(&mut self, now: &mut Now, max_skew_ms: u64) -> Option<i64> {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
+        // A time by which we would refuse the chain's own blocks is not worth keeping.
         let chain_is_with_us = self.chain.is_some_and(|(chain, at_ms)| {
-            now.ms <= at_ms + STALL_MS && chain.abs_diff(self.offset) < chain.abs_diff(system)
+            now.ms <= at_ms + STALL_MS
+                && chain.abs_diff(self.offset) < chain.abs_diff(system)
+                && chain <= self.offset.saturating_add_unsigned(max_skew_ms)
         });
         let has_lasted = self.jumped_ms.is_some_and(|since_ms| now.ms > since_ms + DISBELIEF_MS);
         if system.abs_diff(self.offset) <= max_skew_ms || !chain_is_with_us || has_lasted {
