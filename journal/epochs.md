@@ -48,7 +48,7 @@ These were weighed on paper. Only the last of each kind was built.
 
 ## Measurements
 
-All are from builds without LTO, on one 32-core machine. All but the last were taken while it was busy with other work.
+All are from builds without LTO, on one 32-core machine. It was busy with other work, unless it is said to be quiet.
 
 `tallyrun-lab run scenarios/reconfigure.toml --validators N` at a8c5ce6, one run each. It makes eight changes in 60 s at 5,000
 transactions a second, with the delays between continents. Every transaction was certified, and no view timed out.
@@ -57,6 +57,9 @@ transactions a second, with the delays between continents. Every transaction was
 |---|---|---|---|
 | 4 | 0 | 714 ms | 2,160 ms |
 | 16 | 4 | 658 ms | 2,336 ms |
+
+With 40 validators and `--rate 2000` the two figures were 636 and 1,872 ms on the quiet machine. On the busy one they were 1,063
+and 3,312 ms, with one view timed out, which misses the scenario's limit of 3 s.
 
 A client with only the genesis verified 100 changes of 100 validators, 1.5 MB, and a certificate in 448 ms
 (`cargo test -p tallyrun-protocol --test epochs -- --nocapture`, at a1c3ac5). The size grows with every epoch, since each
