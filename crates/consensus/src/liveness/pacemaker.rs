@@ -2,7 +2,9 @@
 //! is expected to take, and is just long enough that an honest leader's turn cannot be made to fail.
 //! `docs/protocol.md` derives them.
 
-use tallyrun_protocol::{Digest, View};
+use std::collections::BTreeSet;
+
+use tallyrun_protocol::{Digest, ValidatorId, View};
 
 /// Δ is never less than the shortest of this many rounds of votes. Liars can drag out their own
 /// views, but seldom all of these.
@@ -27,6 +29,8 @@ pub(crate) struct Pacemaker {
     /// Views since the last commit that timed out although proposals were coming, which suggests
     /// that Δ is too short. An outage brings none, and so leaves the timers alone.
     fruitless: u64,
+    /// The validators whose return has shortened the timers since the last commit.
+    returned: BTreeSet<ValidatorId>,
 }
 
 /// How far the current view has got.
@@ -67,7 +71,15 @@ impl Pacemaker {
     }
 
     pub(crate) fn saw_commit(&mut self) {
-        self.fruitless = 0;
+        (self.fruitless, self.returned) = (0, BTreeSet::new());
+    }
+
+    /// While an honest validator is away, liars can drag out or fail every view, as a slow network would.
+    /// So its return shortens the timers again. Each can do that once, or liars could keep them short.
+    pub(crate) fn saw_return(&mut self, validator: ValidatorId) {
+        if self.delay_ms() > self.configured_delay_ms && self.returned.insert(validator) {
+            (self.fruitless, self.rounds_ms) = (0, [0; ROUNDS]);
+        }
     }
 
     /// The median time from our vote to the QC.

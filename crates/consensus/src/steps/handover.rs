@@ -31,7 +31,8 @@ impl Consensus {
     /// A peer of any epoch is alive, and one that says it is ahead is worth asking for history.
     pub(crate) fn hear(&mut self, from: ValidatorId, epoch: Epoch, now: Now) {
         self.peers.make_room(from.index() + 1, now.ms);
-        (self.peers[from].heard_ms, self.peers[from].epoch) = (now.ms, epoch);
+        self.peers[from].epoch = epoch;
+        self.note_heard(from, now);
     }
 
     pub(crate) fn is_suspect(&self, peer: ValidatorId) -> bool {

@@ -288,8 +288,8 @@ impl Consensus {
     }
 
     fn receive(&mut self, from: ValidatorId, mut message: Message) {
+        self.note_heard(from, self.now);
         let peer = &mut self.peers[from];
-        peer.heard_ms = self.now.ms;
         if !self.committee.is_validator(from) && !message.is_open_to_observers() {
             return;
         }
@@ -310,6 +310,14 @@ impl Consensus {
         if let Err(misbehaviour) = self.dispatch(from, message) {
             self.suspect(from, misbehaviour);
         }
+    }
+
+    fn note_heard(&mut self, from: ValidatorId, now: Now) {
+        let was_away = self.peers.is_silent(from) && self.committee.is_validator(from);
+        if was_away && self.active_count() >= self.committee.quorum() {
+            self.pacemaker.saw_return(from);
+        }
+        self.peers[from].heard_ms = now.ms;
     }
 
     fn dispatch(&mut self, from: ValidatorId, message: Message) -> Result<(), Misbehaviour> {

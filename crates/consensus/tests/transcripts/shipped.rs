@@ -198,6 +198,23 @@ fn leaders_depend_on_neither_settings_nor_restarts_nor_snapshots() {
     assert_eq!(newcomer.status().leaders, leaders);
 }
 
+#[test]
+fn timers_that_grew_while_a_validator_was_away_are_short_again_when_it_returns() {
+    let mut s = Stage::new();
+    let before_ms = s.status().timeout_ms;
+    for view in 10..30 {
+        let block = altered(&s.block(&s.tip, view), |block| block.time = block.time + view);
+        s.hear(1, s.proposal(&block, Certificates::default()));
+        s.wait(200);
+        for from in [1, 2] {
+            s.show(from, s.certificates(&s.tip, Some(view)));
+        }
+    }
+    assert!(s.status().timeout_ms > 2 * before_ms);
+    s.hear(3, Message::Probe { nonce: 1 });
+    assert_eq!(s.status().timeout_ms, before_ms);
+}
+
 /// polygon-edge#261.
 #[test]
 fn an_outage_of_an_hour_leaves_the_timers_short() {

@@ -105,8 +105,7 @@ fn play(world: &mut World, options: Options) -> Checked<Summary> {
     check_bounds(world)?;
     heal(world);
     demand_last_epoch(world)?;
-    let lost_disk_ms =
-        if options.early_absence || options.epochs { absence::CATCH_UP_MS } else { RECOVERY_MS };
+    let lost_disk_ms = if options.early_absence { absence::CATCH_UP_MS } else { RECOVERY_MS };
     let recovery_ms = demand_progress(world, lost_disk_ms)?;
     if options.absence {
         absence::play(world)?;
@@ -274,7 +273,7 @@ fn demand_last_epoch(world: &mut World) -> Checked {
         world.run_until(DUE_MS, |world| {
             reached(world) > epoch || world.chain.head().checkpoint.ending
         })?;
-        world.run_until(2 * RECOVERY_MS, |world| reached(world) > epoch)?;
+        world.run_until(RECOVERY_MS, |world| reached(world) > epoch)?;
         require!(reached(world) > epoch, Progress, "nothing commits after epoch {epoch}");
     }
     Ok(())
