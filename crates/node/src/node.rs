@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use anyhow::{Result, bail};
 use tallyrun_consensus::Record;
 use tallyrun_net::Network;
-use tallyrun_protocol::{Genesis, Release, ValidatorId};
+use tallyrun_protocol::{Epochs, Genesis, Release, ValidatorId};
 use tallyrun_store::{self as store, Store};
 use tokio::runtime;
 
@@ -92,7 +92,16 @@ pub struct Node {
 impl Node {
     /// Returns once the ports are open.
     pub fn start(config: Config, hooks: Hooks) -> Result<Self> {
-        let (identity, mut epochs) = Identity::load(&config)?;
+        let (identity, epochs) = Identity::load(&config)?;
+        Self::start_as(identity, epochs, config, hooks)
+    }
+
+    pub(crate) fn start_as(
+        identity: Identity,
+        mut epochs: Epochs,
+        config: Config,
+        hooks: Hooks,
+    ) -> Result<Self> {
         let (genesis, me) = (identity.genesis.clone(), identity.me);
         let mut opened = Store::open(&config.data, store_config(&config, &genesis, me))?;
         let stored = std::mem::take(&mut opened.1.epochs);

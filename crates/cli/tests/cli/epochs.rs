@@ -131,3 +131,25 @@ fn the_runbooks_work_as_they_are_written() {
         world.machines[name].ok("audit");
     }
 }
+
+#[test]
+fn a_new_key_on_an_empty_disk_waits_for_peers_that_are_down() {
+    let shell = Shell::new();
+    let devnet = shell.devnet("");
+    let key = "net/validator-1/validator.key";
+    shell.ok(&format!("keys new {key}.next --validator"));
+    shell.write("next.json", &shell.ok(&format!("keys credentials {key}.next --seat 1")));
+    shell.ok(&format!("upkeep replace-credentials 1 next.json --key {key}"));
+    shell.ok("epoch --wait-for 1");
+    fs::rename(shell.path(&format!("{key}.next")), shell.path(key)).unwrap();
+    assert!(devnet.stop(Signal::TERM));
+    fs::remove_dir_all(shell.path("net/validator-1/data")).unwrap();
+
+    let node = |seat: u16| format!("node --config net/validator-{seat}/config.toml");
+    assert!(shell.spawn_until(&node(1), "has no seat").stop(Signal::TERM));
+    let _waiting = shell.spawn_until(&node(1), "has no seat");
+    let _peers = [0, 2, 3].map(|seat| shell.spawn(&node(seat)));
+    wait_for(|| {
+        String::from_utf8_lossy(&shell.run("status").stdout).contains("4 of 4 are healthy")
+    });
+}

@@ -79,6 +79,14 @@ impl Shell {
         Job(self.command(line).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
     }
 
+    /// Returns once the command has logged `words`.
+    pub(crate) fn spawn_until(&self, line: &str, words: &str) -> Job {
+        let log = fs::File::create(self.path("job.log")).unwrap();
+        let job = Job(self.command(line).stderr(log).spawn().unwrap());
+        wait_for(|| self.read("job.log").contains(words));
+        job
+    }
+
     /// Returns once the sample trade has settled.
     pub(crate) fn devnet(&self, options: &str) -> Job {
         // Reserved here, so that the ports stay this test's while its devnet is stopped.

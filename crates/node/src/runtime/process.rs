@@ -1,19 +1,31 @@
 //! A validator that has a process to itself.
 
-use std::io::IsTerminal;
+use std::{io::IsTerminal, time::Duration};
 
 use anyhow::{Result, anyhow};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::sleep,
+};
 use tracing_subscriber::EnvFilter;
 
-use crate::{Config, Hooks, Node, setup::config::Log};
+use crate::{
+    Config, Hooks, Node,
+    setup::{
+        config::Log,
+        identity::{Identity, NoSeat},
+    },
+};
+
+/// How long a node that has not found its seat waits before it asks its peers again.
+const SEAT_RETRY: Duration = Duration::from_millis(500);
 
 /// Runs a validator until SIGTERM or SIGINT, or until it fails. It calls `read_config` at the start,
 /// and again to [reload](Node::reload) on each SIGHUP. It sets up the process's log, and it blocks,
-/// so call it outside any async runtime.
+/// so call it outside any async runtime. If its key has no seat yet, it waits for one.
 pub fn run(read_config: impl Fn() -> Result<Config>, hooks: Hooks) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut terminate, mut interrupt, mut hangup) = {
         let _context = runtime.enter();
         let (terminate, interrupt) = (SignalKind::terminate(), SignalKind::interrupt());
@@ -23,7 +35,28 @@ pub fn run(read_config: impl Fn() -> Result<Config>, hooks: Hooks) -> Result<()>
     start_logging(&config.log)?;
     abort_on_panic();
     raise_file_limit();
-    let mut node = Node::start(config, hooks)?;
+    let mut logged = String::new();
+    let (identity, epochs) = loop {
+        let reason = match Identity::load(&config) {
+            Err(error) if error.is::<NoSeat>() => error.to_string(),
+            loaded => break loaded?,
+        };
+        if reason != logged {
+            tracing::warn!("waiting for a seat: {reason}");
+            logged = reason;
+        }
+        let is_stopped = runtime.block_on(async {
+            tokio::select! {
+                _ = terminate.recv() => true,
+                _ = interrupt.recv() => true,
+                () = sleep(SEAT_RETRY) => false,
+            }
+        });
+        if is_stopped {
+            return Ok(());
+        }
+    };
+    let mut node = Node::start_as(identity, epochs, config, hooks)?;
     let stop = node.stopper();
     runtime.block_on(async {
         loop {

@@ -1,6 +1,6 @@
 //! Who this node is: its seat, its keys in each epoch, and whom it links with.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{fmt, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
@@ -21,6 +21,17 @@ pub(crate) struct Identity {
     paths: [PathBuf; 2],
     /// All that those files have held since the start, the first key first.
     keys: Mutex<Vec<ValidatorKeys>>,
+}
+
+/// The key has no seat in any epoch that is known so far. It may be the wrong key. But it may also be
+/// that of a validator which has lost its disk, while the peers that could prove its seat are down.
+#[derive(Debug)]
+pub(crate) struct NoSeat(String);
+
+impl fmt::Display for NoSeat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
 }
 
 impl Identity {
@@ -47,10 +58,10 @@ impl Identity {
         let (key, genesis, epoch) =
             (config.key.display(), config.genesis.display(), epochs.latest().epoch());
         identity.me = identity.find_seat(&epochs).with_context(|| {
-            format!(
+            NoSeat(format!(
                 "the key {key} is no validator's in {genesis}, and has no seat up to epoch {epoch}, the \
                  last that a peer could prove; check both files, or have the governors admit it"
-            )
+            ))
         })?;
         Ok((identity, epochs))
     }
