@@ -66,7 +66,9 @@ fuzz_target!(|input: (u8, Vec<Edit>)| {
             let mut pieces = chunks[id.chunk as usize].chunks(PIECE_BYTES);
             assert_eq!(piece.bytes, pieces.nth(id.piece as usize).unwrap_or_default());
         }
-        PeerMessage::SnapshotReply(Reply::Offer(offer)) if offer.is_genuine(epochs) => {
+        PeerMessage::SnapshotReply(Reply::Offer(offer) | Reply::OfferBesideBlocks(offer))
+            if offer.is_genuine(epochs) =>
+        {
             assert_eq!(offer.block.id(), true_offer.block.id());
             let certified = &true_offer.proof.certificate.checkpoint;
             assert!([true_offer.checkpoint(), certified].contains(&offer.checkpoint()));

@@ -65,10 +65,12 @@ impl Query {
                 .map(|reply| (Urgency::Bulk, PeerMessage::BackfillReply(reply)))
                 .collect(),
             Self::Snapshot(_, request) => {
-                let reply = request.answer(&shared.snapshot_store).unwrap_or_else(|error| {
-                    tracing::debug!("cannot give a peer a snapshot: {error:#}");
-                    None
-                });
+                let reply = request.answer(&shared.snapshot_store, &shared.history).unwrap_or_else(
+                    |error| {
+                        tracing::debug!("cannot give a peer a snapshot: {error:#}");
+                        None
+                    },
+                );
                 Vec::from_iter(
                     reply.map(|reply| (Urgency::Bulk, PeerMessage::SnapshotReply(reply))),
                 )

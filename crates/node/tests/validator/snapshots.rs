@@ -6,7 +6,9 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
     },
+    time::{Duration, Instant},
 };
 
 use tallyrun_node::{Hooks, Node, audit, config::History};
@@ -16,7 +18,10 @@ use tallyrun_protocol::{
 };
 use tokio::net::TcpStream;
 
-use crate::network::{Network, OPENING_CASH, PATIENCE, PAYER, eventually};
+use crate::{
+    network::{Network, OPENING_CASH, PATIENCE, PAYER, eventually},
+    sieve::sieve,
+};
 
 pub(crate) fn frequent() -> History {
     let snapshot_period_ms = 500.try_into().unwrap();
@@ -160,6 +165,22 @@ async fn a_validator_replays_what_it_missed_unless_that_is_more_than_it_is_willi
         network.until(3, |status| status.oldest == Height(1)).await;
         assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);
     }
+}
+
+#[tokio::test]
+async fn a_validator_whose_first_blocks_are_slow_to_come_still_replays() {
+    let mut network = running(frequent()).await;
+    let height = network.settle(3, &network.payment(25, 100_000)).await.height();
+    network.stop(3);
+    fs::remove_dir_all(&network.config(3).data).unwrap();
+    for peer in 0..3 {
+        snapshot_above(&mut network, peer, height).await;
+    }
+    let ((note, executed), started) = (mpsc::channel(), Instant::now());
+    let note = move |block: &Block, _: &mut Vec<Envelope>| _ = note.send(block.height);
+    let slow = sieve(move |_, _| started.elapsed() > Duration::from_secs(3));
+    network.start(3, Hooks { before_block: Some(Box::new(note)), ..slow });
+    assert_eq!(eventually(async || executed.try_recv().ok()).await, Height(1));
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::Height;
 use tallyrun_state::{Seal, SnapshotFile};
+use tallyrun_store::Reader;
 
 use super::store::SnapshotStore;
 
@@ -27,6 +28,8 @@ pub enum Reply {
     /// The seal of the peer's newest snapshot.
     Offer(Box<Seal>),
     Piece(Piece),
+    /// An offer from a peer that also holds the asker's next block, so that the asker could replay.
+    OfferBesideBlocks(Box<Seal>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,12 +49,21 @@ pub struct Piece {
 }
 
 impl Request {
-    pub(crate) fn answer(self, snapshot_store: &SnapshotStore) -> Result<Option<Reply>> {
+    pub(crate) fn answer(
+        self,
+        snapshot_store: &SnapshotStore,
+        history: &Reader,
+    ) -> Result<Option<Reply>> {
         match self {
             Self::Offer { above } => {
                 let newest = snapshot_store.newest().filter(|&newest| newest > above);
                 let file = newest.and_then(|height| snapshot_store.lend(height));
-                Ok(file.and_then(|file| file.seal().cloned()).map(|seal| Reply::Offer(seal.into())))
+                let seal = file.and_then(|file| file.seal().cloned());
+                // A snapshot lies above that height, so there is a next one.
+                Ok(seal.map(|seal| match history.committed_heights().contains(&(above + 1)) {
+                    true => Reply::OfferBesideBlocks(seal.into()),
+                    false => Reply::Offer(seal.into()),
+                }))
             }
             Self::Piece(id) => match snapshot_store.lend(id.snapshot) {
                 Some(file) => Ok(Piece::read(&file, id)?.map(Reply::Piece)),

@@ -38,6 +38,9 @@ use crate::{
 
 /// How long to gather offers, and how often to consider asking for them.
 const ROUND: Duration = Duration::from_secs(1);
+/// A peer that holds the next block is given this many rounds to supply it. After a start, or on a
+/// busy line, that takes a while. But the peer may lie, so the wait must end.
+const ROUNDS_FOR_A_BLOCK: u32 = 10;
 const POLL: Duration = Duration::from_millis(20);
 const MAX_SOURCES: usize = 8;
 /// A download is given up if it is not on course to end within the patience, or would not be if it
@@ -78,12 +81,20 @@ struct Transfer<'a> {
     distrusted: BTreeSet<ValidatorId>,
     /// It doubles whenever it runs out, since it may be our own link that is slow.
     patience: Duration,
+    /// In how many rounds, since execution last moved, a peer has said that it holds the next block.
+    rounds_waited: u32,
 }
 
 /// Runs until the ordering thread has gone.
 pub(crate) fn run(shared: &Handles, disk: &Disk, replies: Replies) {
-    let mut transfer =
-        Transfer { shared, disk, replies, distrusted: BTreeSet::new(), patience: FIRST_PATIENCE };
+    let mut transfer = Transfer {
+        shared,
+        disk,
+        replies,
+        distrusted: BTreeSet::new(),
+        patience: FIRST_PATIENCE,
+        rounds_waited: 0,
+    };
     let mut before = None;
     while transfer.round(&mut before).is_ok() {}
 }
@@ -103,16 +114,28 @@ impl Transfer<'_> {
         }
 
         let (mut offers, deadline) = (BTreeMap::new(), Instant::now() + ROUND);
+        let mut suppliers = BTreeSet::new();
         while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-            if let Some((from, Reply::Offer(offer))) = self.receive(left)? {
+            let Some((from, reply)) = self.receive(left)? else { continue };
+            if matches!(reply, Reply::OfferBesideBlocks(_)) {
+                suppliers.insert(from);
+            }
+            if let Reply::Offer(offer) | Reply::OfferBesideBlocks(offer) = reply {
                 offers.insert(from, *offer);
             }
         }
         // Execution may have moved on meanwhile.
         let latest = certification.last_executed().unwrap_or(executed);
-        // Why no peer supplies the next block does not matter, and only they could tell.
-        let next = latest.height + 1;
-        let starved = stuck && latest == executed && !history.committed_heights().contains(&next);
+        let (next, held) = (latest.height + 1, history.committed_heights());
+        let starved = stuck && latest == executed && !held.contains(&next);
+        let waited = self.rounds_waited.saturating_add((!suppliers.is_empty()).into());
+        self.rounds_waited = if starved { waited } else { 0 };
+        // Consensus fetches only what follows the blocks that this validator holds.
+        if next > *held.end() && self.rounds_waited <= ROUNDS_FOR_A_BLOCK {
+            offers.retain(|peer, it| {
+                !suppliers.contains(peer) || self.is_far(&latest, it.checkpoint())
+            });
+        }
         match asking.then(|| self.choose(&latest, starved, offers)).flatten() {
             Some((seal, sources)) => self.take(seal, sources),
             None => {
