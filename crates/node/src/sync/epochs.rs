@@ -30,6 +30,7 @@ use tokio::{
 use crate::{
     Config,
     admission::rules::NodeStatus,
+    api::address::host_of,
     ordering::input::{Input, Mailbox},
     runtime::{published::Reader, stop::Stop},
 };
@@ -39,7 +40,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// While nothing has committed for a period, a few peers are asked in each.
 const PERIOD: Duration = Duration::from_secs(1);
 const SOURCES: usize = 4;
-/// Strangers can make a node hold this many connections, one for each address, and each answer is
+/// Strangers can make a node hold this many connections, one for each host, and each answer is
 /// followed by a pause. That is at most 16 MiB a second.
 const MAX_ASKERS: usize = 16;
 const PAUSE: Duration = Duration::from_millis(250);
@@ -109,9 +110,7 @@ async fn serve(shared: &Handles, listener: TcpListener) {
                 askers.swap_remove(askers.iter().position(|&it| it == done).expect("it was added"));
             }
             accepted = listener.accept() => match accepted {
-                // The nodes of a development network share an address.
-                Ok((_, from)) if askers.contains(&from.ip()) && !from.ip().is_loopback() => {}
-                Ok((socket, from)) if askers.len() < MAX_ASKERS => {
+                Ok((socket, from)) if has_room(&askers, from.ip()) => {
                     askers.push(from.ip());
                     answers.push(async move {
                         // The asker will try another, or again.
@@ -125,6 +124,14 @@ async fn serve(shared: &Handles, listener: TcpListener) {
             },
         }
     }
+}
+
+fn has_room(askers: &[IpAddr], from: IpAddr) -> bool {
+    let host = |address: &IpAddr| host_of(address.to_canonical());
+    // The nodes of a development network share an address.
+    let may_ask =
+        from.to_canonical().is_loopback() || askers.iter().all(|it| host(it) != host(&from));
+    may_ask && askers.len() < MAX_ASKERS
 }
 
 async fn answer(shared: &Handles, mut socket: TcpStream) -> io::Result<()> {
@@ -192,4 +199,17 @@ async fn connect(own: IpAddr, address: &str) -> io::Result<TcpStream> {
     let socket = if own.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.bind((own, 0).into())?;
     socket.connect(peer.ok_or(io::ErrorKind::AddrNotAvailable)?).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_host_gets_one_place_however_many_addresses_it_has() {
+        let askers = ["2001:db8::1", "::ffff:192.0.2.1"].map(|it| it.parse().unwrap());
+        let askers_too = ["2001:db8::2", "192.0.2.1", "2001:db8:0:1::1", "::ffff:192.0.2.2"];
+        let admitted = askers_too.map(|it| has_room(&askers, it.parse().unwrap()));
+        assert_eq!(admitted, [false, false, true, true]);
+    }
 }
