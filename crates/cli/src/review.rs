@@ -5,7 +5,7 @@
 //! shown. Each entry is shown twice: as a sentence, and whole as it is serialised, which no field
 //! can miss, because the same serialisation is what gets signed.
 
-use tallyrun_protocol::{Content, Signature, Timestamp};
+use tallyrun_protocol::{Content, Signature, Timestamp, Transaction};
 
 use crate::{assets::Assets, report::describe};
 
@@ -27,6 +27,10 @@ pub(crate) fn review(
             let exactly = serde_json::to_string(entry).expect("an entry has a JSON form");
             lines.push(format!("  {}", describe(&entry.transaction, assets)));
             lines.push(format!("    exactly {exactly}"));
+            let caveat = caveat(&entry.transaction).filter(|_| group.len() > 1);
+            lines.extend(
+                caveat.map(|it| format!("    WARNING: {it}, and the others still settle.")),
+            );
         }
     }
     if groups.len() > 1 {
@@ -48,6 +52,24 @@ pub(crate) fn review(
     });
     lines.push(format!("network {network}, nonce {nonce}"));
     Vec::from_iter(lines.iter().map(|line| printable(line))).join("\n")
+}
+
+/// A link only promises that no transaction of its group *fails*. These can succeed and yet give
+/// nothing, so a signer must not take them for the other side of a bargain. There is no `_` here, so
+/// that whoever adds a kind of transaction has to decide.
+fn caveat(transaction: &Transaction) -> Option<&'static str> {
+    use Transaction::*;
+    match transaction {
+        Instruct(_) => Some("this instruction may only become pending, and then be cancelled"),
+        Sweep { .. } => Some("this sweep moves nothing if its account has been emptied first"),
+        Propose { .. } | Approve { .. } => Some("this motion may only stay open, and never pass"),
+        Transfer { .. } | Trade { .. } | Cancel(_) | Issue { .. } | Redeem { .. } => None,
+        OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } | CreateAsset { .. } => None,
+        RotateKey { .. } | SetRecoveryKey { .. } | GrantMandate { .. } | RevokeMandate { .. } => {
+            None
+        }
+        Withdraw { .. } | ReplaceCredentials { .. } | DeclareProtocol { .. } => None,
+    }
 }
 
 /// The draft's author must not be able to move the cursor, begin a line or turn text around.
@@ -102,6 +124,28 @@ mod tests {
         let original = shown(every_kind).unwrap();
         let altered = Vec::from_iter(alterations(every_kind).iter().filter_map(shown));
         assert!(altered.len() > 50 && !altered.contains(&original));
+    }
+
+    #[test]
+    fn a_linked_transaction_that_can_succeed_and_give_nothing_is_pointed_out() {
+        let genesis = development::genesis(1, 100, Timestamp(0));
+        let warns = |other_side: Value| {
+            let payment =
+                json!({ "transfer": { "from": 1, "to": 2, "asset": 0, "quantity": "9" } });
+            let entries = [(payment, true), (other_side, false)].map(
+                |(it, linked)| json!({ "reference": "", "linked": linked, "transaction": it }),
+            );
+            let entries = serde_json::from_value(json!(entries)).unwrap();
+            let (network, expiry) = (genesis.network(), Timestamp(1));
+            let content = Content { network, expiry, nonce: 0, signers: Vec::new(), entries };
+            review(&content, &[], &Assets::of_genesis(&genesis), Timestamp(0)).contains("WARNING")
+        };
+        assert!(!warns(json!({ "transfer": { "from": 2, "to": 1, "asset": 1, "quantity": "5" } })));
+        assert!(warns(json!({ "sweep": { "from": 2, "to": 1, "asset": 1 } })));
+        assert!(warns(json!({ "instruct": {
+            "member": 2, "side": "deliver", "account": 2, "counterparty": 1, "asset": 1,
+            "quantity": "5", "cash": "0", "trade": "T", "valid_until": 9, "hold": true,
+        } })));
     }
 
     #[test]
