@@ -3,7 +3,7 @@ use std::{fs, os::unix::fs::PermissionsExt};
 use rustix::process::Signal;
 use tallyrun_node::ports;
 
-use crate::shell::{Job, Shell, wait_for};
+use crate::shell::{JOB_LOG, Job, Shell, wait_for};
 
 pub(crate) const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 const ASSEMBLE: &str = "genesis assemble --name harbour --time 2024-01-02T08:00:00Z \
@@ -107,7 +107,7 @@ fn four_strangers_found_a_network_and_settle_on_it() {
     shell.ok("upkeep open-account 4 --key new.key");
 
     for (validator, machine) in validators {
-        assert!(validator.stop(Signal::TERM));
+        assert!(validator.stop(Signal::TERM), "{}", machine.read(JOB_LOG));
         machine.ok("audit");
         let mode = fs::metadata(machine.path("validator.key")).unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600);

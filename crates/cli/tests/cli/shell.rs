@@ -16,6 +16,9 @@ use tempfile::TempDir;
 /// What every ordinary development account opens with.
 pub(crate) const OPENING_CASH: u64 = 100_000_000;
 
+/// Where the latest job that was spawned in a folder writes its errors.
+pub(crate) const JOB_LOG: &str = "job.log";
+
 pub(crate) struct Shell(TempDir);
 
 /// Killed when dropped.
@@ -76,7 +79,8 @@ impl Shell {
     }
 
     pub(crate) fn spawn(&self, line: &str) -> Job {
-        Job(self.command(line).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+        let log = fs::File::create(self.path(JOB_LOG)).unwrap();
+        Job(self.command(line).stdout(Stdio::piped()).stderr(log).spawn().unwrap())
     }
 
     /// Returns once the command has logged `words`.
