@@ -50,7 +50,26 @@ twice what it pays for, and a trickle, whatever the number of validators. This r
 It has two costs. A party that is new to one of 100 validators can have 256 KiB on its way there, and three
 times as much with each round of results. And a lying validator that sees a member's envelopes first can
 spend the member's credit elsewhere with copies, which is why a little is kept back for a standby's rescues.
-A liar can also do that with the envelopes of many members, and so still close honest lanes.
+
+## What is still open: a liar's copies of many members' envelopes
+
+Each party's credit is less than the lane's, but the credits of two parties are more. A validator or an observer
+sees every batch before it commits, so one liar can hand the envelopes of all members to an honest validator's API.
+A stranger cannot, because the API shows an envelope only once it has a result, and then a copy is not admitted.
+
+`python tests/copying_liar.py` does this with four validators and eight members. After 9.5 MB of copies, none of 30
+envelopes of a ninth member got a result from that validator within 5 s, and 20 were refused as `queue_full`. The
+same load without copies left all 30 under 0.5 s. The validator served again 15 s later, the liar having stopped.
+Nothing is lost or settled twice. By the rules of the lanes' limits, no more than f lanes can be closed at once. With
+100 validators a lane has a 25th of the first credit that it has with four; we have not run the attack there.
+
+We have built none of these cures:
+
+| Cure | Why it is not enough, or not small |
+|---|---|
+| A credit for each client address too | Two addresses again have more than the lane, and a gateway for many members has too little. |
+| One common first credit for all parties | It protects the lane's own members, but the liar then keeps out all who move there after a failure. |
+| The payer signs which validator it is asking, and only then is its credit spent | It removes the cause, since a copy can no longer pass for the payer's own request. It changes the API and every SDK. |
 
 ## One member at its worst
 
