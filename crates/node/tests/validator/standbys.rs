@@ -1,10 +1,13 @@
 //! Each way in which a hold ends.
 
+use std::time::Duration;
+
 use futures::future::{join, join_all};
 use tallyrun_protocol::{
     Content, Envelope, Signature,
     api::{Code, Fate},
 };
+use tokio::time::sleep;
 
 use crate::network::{Network, eventually};
 
@@ -73,9 +76,20 @@ async fn a_hold_that_has_ended_in_a_refusal_orders_nothing() {
 
 #[tokio::test]
 async fn a_stalled_chain_gets_no_copies() {
-    let mut network = Network::running(4).await;
+    let mut network = Network::lay_out(4);
+    network.config(1).admission.max_commit_gap_ms = 6_000;
+    network.start_the_rest().await;
     network.stop(2);
     network.stop(3);
+    // The two that are left may still propose a block each, and those rightly overtake an envelope
+    // that no lane has. The chain has stalled only once they have done so.
+    eventually(async || {
+        let before = network.until(1, |_| true).await.proposed;
+        sleep(Duration::from_secs(1)).await;
+        (network.until(1, |_| true).await.proposed == before).then_some(())
+    })
+    .await;
+    assert_eq!(hold(&network, &network.payment(1, 100_000), 1_000).await, Err(Code::HoldEnded));
     let refused = async || {
         let answer = hold(&network, &network.payment(1, 100_000), 1_000).await;
         (answer == Err(Code::NoQuorum)).then_some(())
