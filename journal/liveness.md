@@ -126,3 +126,14 @@ That is within the bounds, and far over the 2.5 s that we wanted. We looked for 
 Any rotation with a timeout has this limit: k liars in a row cost k timeouts. What would remove it is a protocol in which
 a slow leader does not hold up the others' data, or one that keeps a fast leader for long. The first is a new proof of
 safety, and the second hands the order to a few firms.
+
+Two more attacks are known and not answered. Both were run at b4ece6f, with liars that are not part of the lab.
+
+- **Large forks.** Each liar gives each honest validator, once, a fork of its lane that nobody else has, as large as its
+  first credit. Every honest leader orders its own, and must then send 8 MB to each voter. With 16 real validators,
+  5 such liars and uplinks of 150 Mbit/s, eight honest turns failed and the worst member's p99 was 21,504 ms, against
+  2,144 without the forks. A leader would have to order only a little of each lane on trust, and the rest as far as a
+  quorum has acknowledged it, which makes heavy honest lanes slower.
+- **Slow leaders that also sit on their members' envelopes.** In a forecast with 100 validators the worst member's p99 was
+  13,016 ms, and 6,168 among members with an honest home. Liars who led promptly, but withheld batches and filled most of two regions,
+  gave 12,108 (2,356 with an honest home). A client takes its standbys from the twelve validators nearest to it, and these can all be liars.

@@ -398,8 +398,8 @@ impl Consensus {
         voted.or_else(|| self.high_block()).unwrap_or(self.chain.root())
     }
 
-    /// Whether we are in a position to vote for whatever an honest leader proposes next. We may lack
-    /// the batches of as many blocks in a row as liars can be expected to make, and no more.
+    /// Whether we are near enough to the end of the chain to hold a leader to its timers. One that is
+    /// further behind still votes for any block whose batches it has, or its vote could be starved out.
     fn is_voting(&self) -> bool {
         self.startup.has_recovered()
             && self.high_block().is_some()

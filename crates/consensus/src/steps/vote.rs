@@ -173,7 +173,7 @@ impl Consensus {
     /// validators have those, and waiting for them would let one leader make the next one's turn fail.
     pub(super) fn vote(&mut self) {
         let view = self.rules.view();
-        if !self.rules.is_open() || !self.is_voting() || !self.may_take_part(view) {
+        if !self.rules.is_open() || !self.startup.has_recovered() || !self.may_take_part(view) {
             return;
         }
         let own_tc = self.rules.tc();

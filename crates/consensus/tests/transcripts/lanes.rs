@@ -235,3 +235,17 @@ fn an_answer_that_helps_but_falls_short_is_followed_by_the_next_question_at_once
     s.hear(1, Message::Blocks { qc: Some(s.qc(&b11)), blocks: vec![b11] });
     assert!(s.sent().any(|(_, message)| matches!(message, Message::FetchBlocks { .. })));
 }
+
+/// Liars who are our nearest peers can keep a batch from us for seconds, and meanwhile help the chain on.
+#[test]
+fn one_withheld_batch_does_not_cost_later_leaders_our_vote() {
+    let mut s = Stage::new();
+    s.tip = s.block_ordering(&s.tip, 10, &[s.batch(2, Tip::START, "withheld")]);
+    s.propose(&s.tip.clone());
+    for view in 11..=40 {
+        s.certify(&s.tip.clone());
+        s.tip = s.block(&s.tip, view);
+        s.propose(&s.tip.clone());
+        assert!(s.transcript().contains(&format!("vote {view}")), "view {view}");
+    }
+}
