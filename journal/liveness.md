@@ -98,6 +98,22 @@ every envelope counted as expired for that hour. Letting clients date their enve
 kept trades going, but with every deadline on the ledger an hour early. Instead a validator disbelieves a jump of
 its own clock while the chain goes on without it.
 
+## Three faults that ordinary seeds found later
+
+With the lab's liars adapted to this design, 6 of 20,000 seeds of the simulator missed the 5 s within which the chain must
+recover, and a seventh turned up in a test. They had three causes that could be removed.
+
+- **A liar as the only proven leader.** Early in a network's life it was the only spacer, got two turns in three, and failed
+  them all. No validator is now put in twice within three views (a2642d5).
+- **Several clocks, each disbelieved.** Slow clocks that were put right each kept their own old time, and refused each other's
+  blocks. A validator now gives up a time by which it would refuse the chain's own blocks (a2642d5).
+- **Timers stretched in an absence.** We had written that an outage cannot make Δ grow. But while one honest validator of four
+  is away, every QC needs the liar, who can pose as a slow network for as long as it likes. One view then outlasted the
+  validator's return by many seconds. Now a return shortens the timers again (bc2a09b).
+
+The rest are slow leaders in a row, as described below, and one validator with an empty disk that needed over 5 s to fetch 250
+blocks while two of its six peers lied.
+
 ## Wrong guesses
 
 We expected to replace the exclusion of suspects by checking each of their signatures singly. With 33 of them
