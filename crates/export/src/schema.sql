@@ -46,6 +46,7 @@ CREATE TABLE keys (
 );
 
 CREATE INDEX ON keys (key, height, index);
+CREATE INDEX ON keys (party, purpose, height, index);
 
 CREATE TABLE assets (
     id       bigint   PRIMARY KEY,

@@ -106,13 +106,27 @@ CREATE VIEW pending_instructions AS
     SELECT open.*, time, reference
     FROM open_instructions AS open LEFT JOIN written_transactions USING (height, index);
 
+-- Anybody can send an instruction in another's name, and it may fail for some other reason before
+-- its signers are looked at. So one that failed is its member's only if the key that the member had
+-- at the time signed it. The others are in `transactions` alone.
+CREATE VIEW authentic_instructions AS
+    SELECT * FROM transactions AS sent
+    WHERE kind = 'instruct' AND (outcome IN ('settled', 'pending') OR (
+        SELECT decode(key, 'hex') IN (
+            SELECT unnest(signers) FROM written_envelopes
+            WHERE (height, first_index) = (sent.height, sent.first_index))
+        FROM keys
+        WHERE (party, purpose) = (sent.member, 'signing')
+          AND (height, index) < (sent.height, sent.index)
+        ORDER BY height DESC, index DESC LIMIT 1));
+
 -- Instructions that came to nothing, with the moment at which they did. `status` is 'cancelled',
 -- 'expired', or the outcome of one that was not kept, such as 'mismatch_cash'.
 CREATE VIEW failed_instructions AS
     SELECT trade, member, counterparty, valid_until, side, hold,
            coalesce(from_account, to_account) AS account, asset, quantity, cash,
            height, index, time, outcome AS status, reference
-    FROM transactions WHERE kind = 'instruct' AND outcome NOT IN ('settled', 'pending')
+    FROM authentic_instructions WHERE outcome NOT IN ('settled', 'pending')
 UNION ALL
     SELECT lapsed.*, (
         SELECT reference FROM written_transactions
@@ -120,8 +134,8 @@ UNION ALL
             = (lapsed.trade, lapsed.member, lapsed.counterparty, lapsed.valid_until, 'pending'))
     FROM lapsed_instructions AS lapsed;
 
--- Every instruction that was sent, with what has become of it: 'pending', 'settled', or a status
--- of `failed_instructions`. Select by trade or by reference.
+-- Every instruction that its member sent, with what has become of it: 'pending', 'settled', or a
+-- status of `failed_instructions`. Select by trade or by reference.
 CREATE VIEW instructions AS
     SELECT trade, member, counterparty, valid_until, sent.side, sent.hold,
            CASE sent.side WHEN 'deliver' THEN from_account ELSE to_account END AS account,
@@ -130,10 +144,9 @@ CREATE VIEW instructions AS
                 WHEN open.height IS NOT NULL THEN 'pending'
                 ELSE coalesce(lapsed.status, 'settled') END AS status,
            reference
-    FROM transactions AS sent
+    FROM authentic_instructions AS sent
     LEFT JOIN open_instructions AS open USING (trade, member, counterparty, valid_until)
-    LEFT JOIN lapsed_instructions AS lapsed USING (trade, member, counterparty, valid_until)
-    WHERE kind = 'instruct';
+    LEFT JOIN lapsed_instructions AS lapsed USING (trade, member, counterparty, valid_until);
 
 -- Every step that the governors took. A decision was carried out where the outcome is 'settled' and
 -- the kind is not 'withdraw'. One that needed no second envelope has no motion.

@@ -80,6 +80,30 @@ fn each_instruction_shows_what_became_of_it_and_each_side_its_own_reference() {
 }
 
 #[test]
+fn nobody_can_put_an_instruction_into_another_members_books() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("");
+    shell.ok(&side("deliver", "A", "--reference ORDER-1"));
+    shell.write(
+        "forged.csv",
+        "kind,member,account,counterparty,trade,asset,quantity,valid_until,reference\n\
+         deliver,1,101,2,A,S102,10,2999-01-01T00:00:00Z,ORDER-1\n\
+         deliver,1,777777,2,A,S102,10,2999-01-01T00:00:00Z,ORDER-1\n",
+    );
+    shell.ok("keys new stranger.key --development 3");
+    shell.expect(3, "submit forged.csv --key stranger.key");
+    export_all(&shell, &postgres, "--member 1");
+
+    let query = |sql| postgres.query(sql).unwrap();
+    assert_eq!(
+        query("SELECT outcome FROM transactions ORDER BY height, index"),
+        "pending\nunauthorized\nunknown_account"
+    );
+    assert_eq!(query("SELECT status FROM instructions WHERE member = 1"), "pending");
+    assert_eq!(query("SELECT count(*) FROM failed_instructions"), "0");
+}
+
+#[test]
 fn a_signature_counts_for_the_party_that_had_the_key() {
     let (shell, postgres) = (Shell::new(), Postgres::new());
     let _devnet = shell.devnet("");
