@@ -101,6 +101,7 @@ impl Row {
             }
             Kind::Cancel => Transaction::Cancel(self.trade_and_members()?.into()),
         };
+        let is_cancel = self.kind == Kind::Cancel;
         let unused = [
             ("from", self.from.is_some()),
             ("to", self.to.is_some()),
@@ -110,6 +111,10 @@ impl Row {
             ("trade", self.trade.is_some()),
             ("valid_until", self.valid_until.is_some()),
             ("hold", self.hold == Some(true)),
+            // A cancellation is of the whole instruction, whatever its terms.
+            ("asset", is_cancel && self.asset.is_some()),
+            ("quantity", is_cancel && self.quantity.is_some()),
+            ("cash", is_cancel && self.cash.is_some()),
         ];
         for (column, is_given) in unused {
             ensure!(!is_given, "this kind of row has no `{column}`");
@@ -201,6 +206,8 @@ mod tests {
         assert!(parse("deliver,0,100,1,007,S1,5,2027-03-01T16:00:00Z,").is_ok());
         assert!(parse("deliver,0,100,1,007,S1,5,,").unwrap_err().ends_with("needs `valid_until`"));
         assert!(parse("cancel,0,,1,007,,,,101").unwrap_err().ends_with("has no `to`"));
+        assert!(parse("cancel,0,,1,007,,,,").is_ok());
+        assert!(parse("cancel,0,,1,007,,2,,").unwrap_err().ends_with("has no `quantity`"));
     }
 
     #[test]
