@@ -152,4 +152,11 @@ class OfflineTest {
       }
     };
   }
+
+  @Test
+  void theProofOfAnAccountWithSomeOfEveryAssetCanBeRead() {
+    String holding = "{\"asset\":524287,\"amount\":\"18446744073709551615\"},";
+    var view = Json.object("proof", holding.repeat(1 << 19));
+    assertEquals(view, Json.parse(Json.bytes(view), 0));
+  }
 }
