@@ -5,6 +5,7 @@ mod divergence;
 mod epochs;
 mod extremes;
 mod governance;
+mod holds;
 mod instructions;
 mod mandates;
 mod opening;
