@@ -158,13 +158,15 @@ pub(crate) async fn list(member: PartyId, session: &Session, output: Output) -> 
     Ok(())
 }
 
+/// The instruction is known not to have ended before the height `since`.
 pub(crate) async fn wait(
     id: Digest,
+    since: Height,
     session: &Session,
     assets: &Assets,
     output: Output,
 ) -> Result<Exit> {
-    match session.client.ending_by_id(id, session.timeout).await {
+    match session.client.ending_by_id(id, since, session.timeout).await {
         Ok(certified) => {
             let report =
                 EndingReport::of(Some(id), certified).expect("the client has checked this");
@@ -176,7 +178,8 @@ pub(crate) async fn wait(
             })
         }
         Err(ReadError::TimedOut(_)) => {
-            let text = format!("no end is known yet. To go on waiting:\n  tallyrun ending {id}");
+            let again = format!("tallyrun ending {id} --since {since}");
+            let text = format!("no end is known yet. To go on waiting:\n  {again}");
             output.print(&json!({ "id": id, "end": null }), text);
             Ok(Exit::NotKnown)
         }

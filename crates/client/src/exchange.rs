@@ -231,11 +231,12 @@ impl Client {
         &self,
         validator: usize,
         instruction: Digest,
+        since: Height,
     ) -> Result<Vec<CertifiedNotice>, Failure> {
         let exchange = self.exchange(validator, Question::Ending { instruction });
         let mut notice: Option<CertifiedNotice> = exchange.fetch().await?;
         let checked = match &mut notice {
-            Some(notice) => self.0.verifier.ending(notice, instruction).await,
+            Some(notice) => self.0.verifier.ending(notice, instruction, since).await,
             None => Ok(()),
         };
         let reached = notice.as_ref().map(CertifiedNotice::height);

@@ -82,7 +82,9 @@ impl Verifier {
         &self,
         certified: &mut CertifiedNotice,
         instruction: Digest,
+        since: Height,
     ) -> Result<(), ProofError> {
+        about(certified.height() >= since)?;
         about(certified.notice.endings.iter().any(|it| it.instruction.id() == instruction))?;
         certified.verify_inclusion()?;
         self.certificate(&mut certified.proof.certificate).await

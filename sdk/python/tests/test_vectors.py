@@ -154,6 +154,9 @@ def test_notices_verify_for_their_own_instructions_and_numbers_only():
     assert first.end_of(instruction) == t.Settled(300, 201)
     with pytest.raises(t.ForgeryError):
         VERIFIER.ending(second, instruction.id)
+    VERIFIER.ending(first, instruction.id, since=first.height)
+    with pytest.raises(t.ForgeryError):
+        VERIFIER.ending(first, instruction.id, since=first.height + 1)
     for page, member, number in [([second], 0, 41), ([first], 1, 41), ([first, first], 0, 41)]:
         with pytest.raises(t.ForgeryError):
             VERIFIER.notices(page, member, number)

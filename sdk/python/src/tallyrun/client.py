@@ -248,11 +248,13 @@ class Client:
         return await self._read(ask, timeout)
 
     async def ending(
-        self, instruction: Instruction | bytes, *, timeout: float = DEFAULT_TIMEOUT
+        self, instruction: Instruction | bytes, *, since: int = 0, timeout: float = DEFAULT_TIMEOUT
     ) -> CertifiedNotice:
         """The notice that says how the instruction, or the one with this id, ended or will end.
 
         ``DeadlineError`` proves nothing. An instruction whose outcome was a failure has no end.
+        Give the height of the instruction's result as ``since``: validators who were retired before
+        that height can then not invent an end for it.
         Each call keeps a request open, so to wait for hundreds at once, follow the ``notices``.
         """
         id_ = instruction.id if isinstance(instruction, Instruction) else instruction
@@ -260,7 +262,7 @@ class Client:
         def check(answer: bytes) -> CertifiedNotice | None:
             certified: CertifiedNotice | None = decode_as(CertifiedNotice | None, answer)
             if certified:
-                self.verifier.ending(certified, id_)
+                self.verifier.ending(certified, id_, since)
             return certified
 
         async def ask(validator: int) -> CertifiedNotice | None:

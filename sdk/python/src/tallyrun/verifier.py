@@ -84,10 +84,10 @@ class Verifier:
         _require(read.id == account and read.height >= min_height, _OTHER_SUBJECT)
         _require(read.state_root() == self._checkpoint(read.proof).state_root, _OTHER_ROOT)
 
-    def ending(self, certified: CertifiedNotice, instruction: bytes) -> None:
-        """``instruction`` is its id."""
+    def ending(self, certified: CertifiedNotice, instruction: bytes, since: int = 0) -> None:
+        """``instruction`` is its id. It is known not to have ended before the height ``since``."""
         ids = (ending.instruction.id for ending in certified.notice.endings)
-        _require(instruction in ids, _OTHER_SUBJECT)
+        _require(instruction in ids and certified.height >= since, _OTHER_SUBJECT)
         self._notice(certified)
 
     def notices(self, notices: Sequence[CertifiedNotice], member: int, first: int) -> None:

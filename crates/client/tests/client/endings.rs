@@ -1,0 +1,83 @@
+//! False ends of an instruction, from a home validator that answers before the honest ones do.
+
+use std::sync::Arc;
+
+use axum::{Router, routing::get};
+use tallyrun_client::{Client, Config, Verifier, now};
+use tallyrun_protocol::*;
+
+use crate::{
+    chain::Chain,
+    stage::{AMPLE, listen},
+};
+
+/// The first epoch ends at this height, and the instruction is sent after it.
+const LAST_OF_EPOCH: Height = Height(10);
+const SENT: Height = Height(20);
+
+fn sale() -> Instruction {
+    Instruction {
+        member: PartyId(0),
+        side: Side::Deliver,
+        account: AccountId(100),
+        counterparty: PartyId(1),
+        asset: AssetId(101),
+        quantity: 10,
+        cash: 500,
+        trade: "T-1".parse().unwrap(),
+        valid_until: Timestamp(u64::MAX),
+        hold: true,
+    }
+}
+
+/// A block that has nothing but this ending, certified by a quorum of the chain's committee.
+fn notice(chain: &Chain, height: Height, ending: Ending) -> CertifiedNotice {
+    let notices = [Notice { member: PartyId(0), number: 0, endings: vec![ending] }];
+    let (tree, epoch) = (results_tree(&[], &notices), chain.committee.epoch());
+    let checkpoint =
+        Checkpoint { epoch, height, time: now(), results_root: tree.root(), ..Default::default() };
+    let [notice] = notices;
+    CertifiedNotice { notice, path: tree.path(0), proof: chain.certify(checkpoint, 3) }
+}
+
+/// Ends the first epoch. Its successor has the same keys, but signs under its own number.
+fn retire(chain: &mut Chain) -> Arc<EpochChange> {
+    let next = EpochRecord { epoch: Epoch(1), ..chain.committee.record().clone() };
+    let next_epoch = Some(next.identify());
+    let last = Checkpoint { height: LAST_OF_EPOCH, ending: true, next_epoch, ..Default::default() };
+    let certificate = chain.certify(last, 3).certificate;
+    chain.committee = chain.committee.followed_by(next.clone()).unwrap();
+    Arc::new(EpochChange { certificate, next })
+}
+
+async fn serve(answer: &CertifiedNotice) -> String {
+    let (bytes, (listener, url)) = (codec::encode(&Some(answer)), listen().await);
+    let router = Router::new().route("/v1/endings/{id}", get(async move || bytes));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+#[tokio::test]
+async fn no_false_end_is_believed_even_from_a_retired_quorum() {
+    let genesis = development::genesis(4, 100, Timestamp(0));
+    let (mut chain, instruction) = (Chain::new(&genesis), sale());
+    let settled = End::Settled { index: 0, other_account: AccountId(101) };
+
+    let by_the_retired = notice(&chain, LAST_OF_EPOCH, Ending { instruction, end: settled });
+    let past_their_epoch = notice(&chain, SENT, Ending { instruction, end: settled });
+    let change = retire(&mut chain);
+    let truth = notice(&chain, SENT, Ending { instruction, end: End::Cancelled { index: 0 } });
+    let mut edited = truth.clone();
+    edited.notice.endings[0].end = settled;
+    let another = Instruction { cash: 1, ..instruction };
+    let of_another = notice(&chain, SENT, Ending { instruction: another, end: settled });
+
+    let honest = serve(&truth).await;
+    for forgery in [by_the_retired, past_their_epoch, edited, of_another] {
+        let verifier = Verifier::new(&genesis).unwrap();
+        verifier.follow([change.clone()]).unwrap();
+        let urls = vec![serve(&forgery).await, honest.clone(), honest.clone(), honest.clone()];
+        let client = Client::new(verifier, Config::new(urls)).unwrap();
+        assert_eq!(client.ending(&instruction, SENT, AMPLE).await.unwrap(), truth);
+    }
+}
