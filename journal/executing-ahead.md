@@ -96,3 +96,14 @@ A healthy forecast of 100 validators gave [1,032 ms](liveness.md#what-the-liars-
 the new liveness, where the first version's gave [about 1,170](block-rate.md#proposing-before-the-own-vote). Those two
 differ in more than this change. This page has no comparison of the three settings at one commit, and no figure for how
 often blocks are undone or what that costs.
+
+With real processes, `tallyrun-lab run scenarios/regional.toml --seconds 30` (16 validators, 40,000 tx/s) ran three times at
+14c52b3 and at cec580c in turn, on an EPYC of 32 cores without IFMA, where both check signatures with the same library.
+
+| Commit | p50, ms | Worst member's p99, ms | CPU for each transaction, µs |
+|---|---|---|---|
+| 14c52b3 | 936; 936; 940 | 1,168; 1,168; 1,184 | 11.0; 9.8; 10.6 |
+| cec580c | 780; 784; 788 | 1,004; 1,012; 1,020 | 13.2; 13.2; 14.5 |
+
+So a result comes about 155 ms sooner, which is one message delay. The quarter more CPU is for everything that came between those
+commits, QUIC and the standbys included. We have not taken it apart.
