@@ -29,6 +29,8 @@ pub(crate) enum Metric {
     WorstSmallMemberP99Ms,
     #[serde(rename = "worst_10s_p99_ms")]
     Worst10sP99Ms,
+    /// Of all members together, in the worst single second.
+    WorstSecondP99Ms,
     Throughput,
     CertifiedShare,
     /// The least that any member got certified, of what it offered.

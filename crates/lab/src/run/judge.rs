@@ -52,6 +52,9 @@ impl Metric {
                 worst(small.map(|(_, tally)| tally.wait_ms(990)))
             }
             Self::Worst10sP99Ms => window.worst_10s_p99(),
+            Self::WorstSecondP99Ms => {
+                worst(window.by_second().iter().map(|second| second.wait_ms(990)))
+            }
             Self::Throughput => {
                 (all.offered > 0).then(|| all.certified() as f64 / window.seconds.len() as f64)
             }

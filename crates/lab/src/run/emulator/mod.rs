@@ -20,7 +20,7 @@ use tun_rs::DeviceBuilder;
 pub(crate) use self::{
     counts::Counts,
     host::{Addresses, Host, Role},
-    paths::{Conditions, Packets},
+    paths::{Conditions, Packets, Trouble},
 };
 use self::{
     counts::KernelDrops,
