@@ -1,17 +1,18 @@
 """Whatever answers at a validator's address, a submission ends at its deadline as not known yet."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import socket
 from concurrent.futures import CancelledError, ThreadPoolExecutor
-from dataclasses import astuple
+from dataclasses import astuple, replace
 
 import pytest
 
 import tallyrun as t
 from tallyrun._codec import U64, encode
-from test_vectors import GENESIS, KEYS
+from test_vectors import FATES, GENESIS, KEYS, fate
 
 
 def http(status: int, body: bytes) -> list[bytes]:
@@ -61,6 +62,31 @@ def test_a_submission_ends_unknown(name):
     verdict = asyncio.run(submit())
     assert isinstance(verdict, t.Unknown)
     assert "\x1b" not in str(astuple(verdict)[0])
+
+
+def test_a_result_whose_epoch_nobody_will_prove_is_no_refusal():
+    result = fate(FATES["certified"][0])
+    certificate = result.proof.certificate
+    certificate = replace(certificate, checkpoint=replace(certificate.checkpoint, epoch=1))
+    result = replace(result, proof=replace(result.proof, links=(), certificate=certificate))
+
+    async def submit() -> t.Verdict:
+        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with contextlib.suppress(OSError, EOFError), contextlib.closing(writer):
+                is_post = (await reader.readuntil(b"\r\n\r\n")).startswith(b"POST")
+                answer = replace(result, result=replace(result.result, envelope=envelope.id))
+                writer.writelines(http(200, b"\3" + bytes(answer)) if is_post else refusal(None))
+                await writer.drain()
+
+        server = await asyncio.start_server(serve, "127.0.0.1", 0)
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with t.Client(GENESIS, [f"{url}/{nth}" for nth in range(4)]) as client:
+            envelope = client.sign([t.Sweep(1, 2, 0)], KEYS)
+            verdict = await client.submit(envelope, timeout=1)
+        server.close()
+        return verdict
+
+    assert isinstance(asyncio.run(submit()), t.Unknown)
 
 
 def test_closing_a_blocking_client_ends_the_calls_that_wait_on_it():

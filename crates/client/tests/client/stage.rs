@@ -73,6 +73,7 @@ impl Stage {
                 .route("/v1/accounts/{id}", get(account))
                 .route("/v1/blocks", get(blocks))
                 .route("/v1/status", get(status))
+                .route("/v1/epochs", get(async || refuse(Code::Forbidden, None)))
                 .with_state((script.clone(), me));
             let (listener, url) = listen().await;
             tokio::spawn(axum::serve(listener, router).into_future());

@@ -1,8 +1,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
-use tallyrun_client::{ReadError, Verdict};
+use tallyrun_client::{Failure, ReadError, Verdict};
 use tallyrun_protocol::{
-    AccountId, Height,
+    AccountId, Epoch, Height,
     api::{Code, Fate},
 };
 
@@ -33,6 +33,28 @@ async fn more_refusals_than_there_are_liars_are_a_refusal() {
     let client = Stage::new([Act::Refuse(Code::UnknownSigner, None); 4]).await.client();
     let verdict = client.submit(&envelope(&client), AMPLE).await;
     assert!(matches!(verdict, Verdict::Refused(problem) if problem.code == Code::UnknownSigner));
+}
+
+#[tokio::test]
+async fn a_result_that_cannot_be_verified_is_no_refusal() {
+    // Every validator commits the envelope, in an epoch whose proof it then refuses to give.
+    let of_the_next_epoch = Act::ForgeFate(|_, mut result, _| {
+        result.proof.certificate.checkpoint.epoch = Epoch(1);
+        Fate::Certified(result.into())
+    });
+    let stage = Stage::new([of_the_next_epoch; 4]).await;
+    let (client, failures) = (stage.client(), &stage.failures);
+    let sent = envelope(&client);
+    let more_than_f_have_failed = async {
+        while failures.lock().len() < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        verdict = client.submit(&sent, AMPLE) => panic!("{verdict:?}"),
+        () = more_than_f_have_failed => {}
+    }
+    assert!(failures.lock().iter().all(|(_, failure)| !matches!(failure, Failure::Refused(_))));
 }
 
 #[tokio::test]

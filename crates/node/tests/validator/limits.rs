@@ -5,8 +5,8 @@ use std::{fs, num::NonZeroU64};
 use tallyrun_client::{self as client, Client, ReadError, Verdict, Verifier};
 use tallyrun_node::config::{Api, Readers, Tls};
 use tallyrun_protocol::{
-    AccountId, AssetId, Content, Digest, Entry, Envelope, PartyId, ReadPass, SecretKey, Signature,
-    Timestamp, Transaction, ValidatorId,
+    AccountId, AssetId, Content, Digest, Entry, Envelope, EpochChange, PartyId, ReadPass,
+    SecretKey, Signature, Timestamp, Transaction, ValidatorId,
     api::{Code, Problem},
     development,
 };
@@ -185,6 +185,7 @@ async fn restricted_reads_need_a_good_pass() {
     for path in reads.into_iter().chain([envelope.as_str()]) {
         assert_eq!(network.get::<()>(0, &format!("/v1/{path}")).await, Err(Code::Forbidden));
     }
+    assert_eq!(network.get::<Vec<EpochChange>>(0, "/v1/epochs").await, Ok(vec![]));
     let refusal = network.client(0).account(PAYER, PATIENCE).await.unwrap_err();
     assert!(matches!(refusal, ReadError::Refused(Problem { code: Code::Forbidden, .. })));
 }
