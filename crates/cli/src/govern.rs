@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::{Subcommand, builder::TypedValueParser};
 use tallyrun_protocol::{
-    Credentials, Decision, Genesis, MotionId, Parameters, PartyId, ProvenKey, Quotas,
+    Credentials, Decision, Genesis, MotionId, Parameters, PartyId, ProvenKey, PublicKey, Quotas,
     Reconfiguration, Role, Transaction, ValidatorId,
 };
 
@@ -114,6 +114,20 @@ pub(crate) enum Action {
         #[command(flatten)]
         motion: MotionArg,
     },
+    /// Add or remove governors, or change their threshold. It closes all open motions
+    ChangeGovernors {
+        /// As the newcomer printed it with `tallyrun keys prove FILE --governor`; repeat it for several
+        #[arg(long, value_name = "PROVEN_KEY")]
+        add: Vec<ProvenKey>,
+        /// The key of a governor that is to go, from `tallyrun governors`; repeat it for several
+        #[arg(long, value_name = "KEY")]
+        remove: Vec<PublicKey>,
+        /// How many governors it is to take from then on
+        #[arg(long, value_name = "N")]
+        threshold: u16,
+        #[command(flatten)]
+        motion: MotionArg,
+    },
     /// Take back your approval of a motion that is still open
     Withdraw {
         /// The motion's id
@@ -188,6 +202,12 @@ impl Action {
             Self::RaiseProtocol { protocol, motion } => {
                 (next_epoch(Reconfiguration::RaiseProtocol { protocol }), motion)
             }
+            Self::ChangeGovernors { ref add, ref remove, threshold, motion } => {
+                let (mut add, mut remove) = (add.clone(), remove.clone());
+                add.sort_unstable_by_key(|new| new.key);
+                remove.sort_unstable();
+                (Decision::ChangeGovernors { add, remove, threshold }, motion)
+            }
             Self::Withdraw { motion } => return Ok(Transaction::Withdraw { motion }),
         };
         let decision = Box::new(decision);
@@ -207,14 +227,20 @@ pub(crate) fn describe(decision: &Decision) -> String {
         Decision::Suspend { party } => format!("suspend party {party}"),
         Decision::Reinstate { party } => format!("reinstate party {party}"),
         Decision::Reconfigure { ref change } => describe_change(change),
+        Decision::ChangeGovernors { ref add, ref remove, threshold } => format!(
+            "add {} to the governors, remove {}, and let any {threshold} decide",
+            list(add.iter().map(|new| new.key)),
+            list(remove)
+        ),
     }
 }
 
+fn list(items: impl IntoIterator<Item: ToString>) -> String {
+    let names = Vec::from_iter(items.into_iter().map(|item| item.to_string()));
+    if names.is_empty() { "nobody".into() } else { names.join(", ") }
+}
+
 fn describe_change(change: &Reconfiguration) -> String {
-    let list = |ids: &[ValidatorId]| match ids {
-        [] => "nobody".into(),
-        _ => Vec::from_iter(ids.iter().map(ValidatorId::to_string)).join(", "),
-    };
     match change {
         Reconfiguration::AdmitObserver { name, credentials } => {
             format!("admit {name} as an observer, with {}", describe_credentials(credentials))

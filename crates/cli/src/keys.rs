@@ -72,6 +72,9 @@ pub(crate) struct Usage {
     /// As this party's recovery key, for `upkeep set-recovery-key`
     #[arg(long, value_name = "PARTY")]
     recovery: Option<PartyId>,
+    /// As the key of a new governor, for `govern change-governors`
+    #[arg(long)]
+    governor: bool,
 }
 
 pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
@@ -99,6 +102,7 @@ pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
             let usage = (usage.admission.map(|role| KeyUse::Admission { role }))
                 .or(usage.signing.map(|party| KeyUse::Signing { party }))
                 .or(usage.recovery.map(|party| KeyUse::Recovery { party }))
+                .or(usage.governor.then_some(KeyUse::Governor))
                 .expect("clap requires one");
             let secret = KeyFile::read(&file)?.party_key()?;
             let proven = ProvenKey::new(network.read()?.0.network, usage, &secret);

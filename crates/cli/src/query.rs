@@ -70,6 +70,8 @@ pub(crate) enum Command {
     Parties(Connection),
     /// List the mandates, with how much of each limit is used today, as one validator says
     Mandates(Connection),
+    /// List the governors, and say how many it takes to decide, as one validator says
+    Governors(Connection),
     /// List the governors' open motions, as one validator says
     Motions(Connection),
     /// Show the present validators, observers and parameters, proven against the genesis
@@ -134,6 +136,9 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
         }
         Command::Parties(connection) => {
             registry::parties(&connection.open()?, output).await.map(|()| Exit::Done)
+        }
+        Command::Governors(connection) => {
+            registry::governors(&connection.open()?, output).await.map(|()| Exit::Done)
         }
         Command::Motions(connection) => {
             registry::motions(&connection.open()?, output).await.map(|()| Exit::Done)

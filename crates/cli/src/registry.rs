@@ -1,4 +1,4 @@
-//! Lists the parties, their mandates and the governors' motions, on the word of one validator.
+//! Lists the parties, their mandates, the governors and their motions, on the word of one validator.
 
 use std::time::{Duration, SystemTime};
 
@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tallyrun_protocol::{
-    AssetId, Motion,
+    AssetId, Governors, Motion,
     api::{MandateStatus, PartyStatus},
 };
 
@@ -73,9 +73,17 @@ pub(crate) async fn mandates(session: &Session, output: Output) -> Result<()> {
     Ok(())
 }
 
+pub(crate) async fn governors(session: &Session, output: Output) -> Result<()> {
+    let governors: Governors = ask(session, "governors").await?;
+    let Governors { keys, threshold } = &governors;
+    let listed = String::from_iter(keys.iter().map(|key| format!("\n{key}")));
+    output.print(&governors, format!("any {threshold} of these {} decide:{listed}", keys.len()));
+    Ok(())
+}
+
 pub(crate) async fn motions(session: &Session, output: Output) -> Result<()> {
     let motions: Vec<Motion> = ask(session, "motions").await?;
-    let threshold = session.genesis.governors.threshold;
+    let Governors { threshold, .. } = ask(session, "governors").await?;
     let mut rows = vec![["ID", "APPROVALS", "OPEN FOR", "DECISION"].map(String::from)];
     rows.extend(motions.iter().map(|motion| {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

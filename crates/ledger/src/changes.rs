@@ -1,12 +1,13 @@
 //! What a group's upkeep has changed so far, so that it can be taken back if the group fails.
 
-use tallyrun_protocol::{AccountId, Asset, AssetId, Motion, MotionId, Outcome, PartyId};
+use tallyrun_protocol::{AccountId, Asset, AssetId, Governors, Motion, MotionId, Outcome, PartyId};
 
+use crate::bytes::Meter;
 use crate::mandate::Grant;
 use crate::movement::require;
 use crate::party::PartyRecord;
 use crate::succession::Succession;
-use crate::{Books, Registry};
+use crate::{Books, Holder, Registry};
 
 /// What a transaction that did not fail came to.
 #[derive(Clone, Copy)]
@@ -41,6 +42,7 @@ enum Change {
     /// From a member to a venue.
     Mandate(PartyId, PartyId, Option<Box<Grant>>),
     Succession(Succession),
+    Governors(Governors, Vec<Meter>),
     /// With the number that the next motion was to get.
     Motion(MotionId, Option<Box<Motion>>, MotionId),
 }
@@ -98,6 +100,17 @@ impl Changes {
         self.0.push(Change::Succession(std::mem::replace(&mut registry.succession, succession)));
     }
 
+    /// Those who stay keep what they have used of their quota.
+    pub(crate) fn set_governors(&mut self, registry: &mut Registry, governors: Governors) {
+        let meter = |key| match registry.holder(key) {
+            Some(Holder::Governor(place)) => registry.governor_bytes[place],
+            _ => Meter::default(),
+        };
+        let meters = governors.keys.iter().map(meter).collect();
+        self.0.push(Change::Governors(registry.governors.clone(), registry.governor_bytes.clone()));
+        registry.seat_governors(governors, meters);
+    }
+
     /// Opens, changes or closes a motion.
     pub(crate) fn set_motion(
         &mut self,
@@ -128,6 +141,9 @@ impl Changes {
                     books.registry_mut().set_mandate(member, venue, grant.map(|grant| *grant));
                 }
                 Change::Succession(succession) => books.registry_mut().succession = succession,
+                Change::Governors(governors, meters) => {
+                    books.registry_mut().seat_governors(governors, meters);
+                }
                 Change::Motion(id, motion, next) => {
                     books.registry_mut().set_motion(id, motion.map(|motion| *motion));
                     books.registry_mut().next_motion = next;

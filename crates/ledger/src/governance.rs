@@ -1,6 +1,10 @@
 //! The governors' motions, and what their decisions do.
 
-use tallyrun_protocol::{Decision, Motion, MotionId, Outcome, PublicKey, Timestamp};
+use std::collections::BTreeSet;
+
+use tallyrun_protocol::{
+    Decision, Governors, Motion, MotionId, Outcome, ProvenKey, PublicKey, Subject, Timestamp,
+};
 
 use crate::bytes::Meter;
 use crate::changes::{Changes, Done, next_id};
@@ -34,7 +38,7 @@ pub(crate) fn approve(
     motion.approvals.extend(&added);
 
     if motion.approvals.len() >= usize::from(registry.governors.threshold) {
-        changes.set_motion(registry, motion.id, None);
+        close_overtaken_motions(registry, changes, decision);
         return carry_out(registry, changes, decision, now);
     }
     let standing = |key| registry.motions().filter(|open| open.approvals.contains(key)).count();
@@ -59,6 +63,36 @@ pub(crate) fn withdraw(
     Ok(Done::SETTLED)
 }
 
+/// Closes the motions that share a subject with `decision`, among them its own. Every approval was
+/// given by and among the present governors, so a change of those closes all.
+fn close_overtaken_motions(registry: &mut Registry, changes: &mut Changes, decision: &Decision) {
+    let decided = BTreeSet::from_iter(decision.subjects());
+    let is_overtaken = |motion: &&Motion| {
+        decided.contains(&Subject::Governors)
+            || motion.decision.subjects().iter().any(|subject| decided.contains(subject))
+    };
+    for id in Vec::from_iter(registry.motions().filter(is_overtaken).map(|motion| motion.id)) {
+        changes.set_motion(registry, id, None);
+    }
+}
+
+/// Who the governors would be. It changes nothing.
+fn next_governors(
+    registry: &Registry,
+    add: &[ProvenKey],
+    remove: &[PublicKey],
+    threshold: u16,
+) -> Result<Governors, Outcome> {
+    require(add.iter().all(|new| !registry.knows(&new.key)), Outcome::KeyInUse)?;
+    let mut keys = registry.governors.keys.clone();
+    for leaving in remove {
+        keys.remove(keys.iter().position(|key| key == leaving).ok_or(Outcome::UnsoundGovernors)?);
+    }
+    keys.extend(add.iter().map(|new| new.key));
+    let next = Governors { keys, threshold };
+    require(next.is_sound(), Outcome::UnsoundGovernors).map(|()| next)
+}
+
 fn governors_among(registry: &Registry, signers: &[PublicKey]) -> Result<Vec<PublicKey>, Outcome> {
     let is_governor = |key: &&PublicKey| matches!(registry.holder(key), Some(Holder::Governor(_)));
     let governors = Vec::from_iter(signers.iter().filter(is_governor).copied());
@@ -71,6 +105,9 @@ fn check(registry: &Registry, decision: &Decision, now: Timestamp) -> Result<(),
         Decision::AdmitParty { key, .. } => require(!registry.knows(&key.key), Outcome::KeyInUse),
         Decision::Reconfigure { ref change } => {
             reconfiguration::reconfigured(registry, change, now).map(drop)
+        }
+        Decision::ChangeGovernors { ref add, ref remove, threshold } => {
+            next_governors(registry, add, remove, threshold).map(drop)
         }
         Decision::SetQuotas { party, .. }
         | Decision::Suspend { party }
@@ -97,6 +134,9 @@ fn carry_out(
             let (succession, done) = reconfiguration::reconfigured(registry, change, now)?;
             changes.set_succession(registry, succession);
             return Ok(done);
+        }
+        Decision::ChangeGovernors { ref add, ref remove, threshold } => {
+            changes.set_governors(registry, next_governors(registry, add, remove, threshold)?);
         }
         Decision::SetQuotas { party, quotas } => changes.edit_party(registry, party, |record| {
             // What was sent under a larger quota is no debt under a smaller one.

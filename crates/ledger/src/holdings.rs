@@ -46,8 +46,16 @@ struct Delivery {
 
 /// Ends a block. `delivering` are its settled groups that have a delivery in them, in order.
 pub(crate) fn count<'a, B: Books>(books: &mut B, delivering: impl Iterator<Item = Group<'a>>) {
-    let transactions = delivering.flat_map(Group::transactions).map(|(_, transaction)| transaction);
-    let mut deliveries = Vec::from_iter(transactions.filter_map(|it| delivery(books, it)));
+    let transactions = delivering.flat_map(|group| {
+        let sweeps_nothing = move |position: u16, transaction: &Transaction| {
+            matches!(transaction, Transaction::Sweep { .. })
+                && group.swept.amount(group.first_index + u32::from(position)) == 0
+        };
+        group
+            .transactions()
+            .filter(move |&(position, transaction)| !sweeps_nothing(position, transaction))
+    });
+    let mut deliveries = Vec::from_iter(transactions.filter_map(|(_, sent)| delivery(books, sent)));
     // The sort is stable, so the first sender to each balance remains.
     deliveries.sort_by_key(|delivery| delivery.balance);
     deliveries.dedup_by_key(|delivery| delivery.balance);

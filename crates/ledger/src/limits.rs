@@ -24,9 +24,12 @@ pub const REMOVALS_PER_BLOCK: usize = 16_384;
 /// From the opening of a draft until the epoch may end. A validator that is to leave takes no more
 /// envelopes meanwhile, so that those which it has taken are ordered while it still has a lane.
 pub(crate) const NOTICE_MS: u64 = 1_000;
-/// Each new epoch costs everybody a pause and every client a proof, so a validator cannot cause one
-/// more often than this.
-pub(crate) const REPLACEMENT_PERIOD_MS: u64 = 3_600_000;
+/// Each new epoch costs everybody a pause, and every node and client a proof for ever. So a seat has
+/// only this many replacements of its credentials in hand, enough for a move that goes wrong twice
+/// and a leak. It regains one in each period, and must leave a gap between two.
+pub(crate) const REPLACEMENTS_IN_HAND: u64 = 4;
+pub(crate) const REPLACEMENT_PERIOD_MS: u64 = 30 * Timestamp::DAY_MS;
+pub(crate) const REPLACEMENT_GAP_MS: u64 = 3_600_000;
 
 const _: () = {
     // An account's record stores ids in 32 bits, and an asset's beside the bit that marks a hold.
@@ -35,6 +38,6 @@ const _: () = {
     assert!(Envelope::MAX_BYTES as u64 + BatchBody::ENVELOPE_WORK <= UPKEEP_BYTES_PER_DAY);
     // A validator that replaces its keys as often as it may, with a KiB each time, has bytes left to
     // declare its protocol version. Each replacement has taken effect long before the next.
-    assert!((Timestamp::DAY_MS / REPLACEMENT_PERIOD_MS) << 10 < VALIDATOR_BYTES_PER_DAY);
-    assert!(NOTICE_MS < REPLACEMENT_PERIOD_MS);
+    assert!((REPLACEMENTS_IN_HAND + 1) << 10 < VALIDATOR_BYTES_PER_DAY);
+    assert!(NOTICE_MS < REPLACEMENT_GAP_MS);
 };

@@ -16,7 +16,7 @@ pub enum Holder {
     Party(PartyId),
     /// It has bytes of its own, so that a thief cannot prevent a recovery by spending the party's.
     Recovery(PartyId),
-    /// By its place in the genesis.
+    /// By its place among the present governors.
     Governor(usize),
     /// The identity key of a validator or an observer.
     Validator(ValidatorId),

@@ -10,7 +10,7 @@ use tallyrun_protocol::{
 
 use crate::Registry;
 use crate::bytes::{self, Meter};
-use crate::limits::NOTICE_MS;
+use crate::limits::{NOTICE_MS, REPLACEMENT_GAP_MS, REPLACEMENT_PERIOD_MS, REPLACEMENTS_IN_HAND};
 use crate::movement::require;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +28,9 @@ pub(crate) struct Occupant {
     pub bytes: Meter,
     /// The newest protocol version that it has declared its software to support.
     pub protocol: u32,
-    pub may_replace_from: Timestamp,
+    may_replace_from: Timestamp,
+    /// When it will have all of its replacements in hand again.
+    replenished_at: Timestamp,
 }
 
 impl Succession {
@@ -89,7 +91,17 @@ impl Succession {
 
 impl Occupant {
     fn new(protocol: u32) -> Self {
-        Self { bytes: Meter::default(), protocol, may_replace_from: Timestamp(0) }
+        let (may_replace_from, replenished_at) = (Timestamp(0), Timestamp(0));
+        Self { bytes: Meter::default(), protocol, may_replace_from, replenished_at }
+    }
+
+    /// Takes one of the replacements of its credentials that it has in hand.
+    pub(crate) fn use_replacement(&mut self, now: Timestamp) -> Result<(), Outcome> {
+        let used = self.replenished_at.since(now).div_ceil(REPLACEMENT_PERIOD_MS);
+        require(now >= self.may_replace_from && used < REPLACEMENTS_IN_HAND, Outcome::TooSoon)?;
+        self.may_replace_from = now + REPLACEMENT_GAP_MS;
+        self.replenished_at = self.replenished_at.max(now) + REPLACEMENT_PERIOD_MS;
+        Ok(())
     }
 }
 

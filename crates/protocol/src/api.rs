@@ -17,6 +17,7 @@
 //! | `GET /v1/genesis` | | [`Genesis`](crate::Genesis) |
 //! | `GET /v1/epochs` | `after` | a list of the [`EpochChange`](crate::EpochChange)s that follow that epoch; ask again until it is empty |
 //! | `GET /v1/parties` | | a list of [`PartyStatus`], by id |
+//! | `GET /v1/governors` | | the present [`Governors`](crate::Governors) |
 //! | `GET /v1/motions` | | a list of the governors' open [`Motion`](crate::Motion)s |
 //! | `GET /v1/assets` | | a list of [`Asset`](crate::Asset), by id |
 //! | `GET /v1/validators` | | a list of [`ValidatorStatus`] |

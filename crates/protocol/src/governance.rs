@@ -6,9 +6,11 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{MotionId, PartyId, ProvenKey, PublicKey, Quotas, Reconfiguration, Role, Timestamp};
+use crate::{
+    MotionId, PartyId, ProvenKey, PublicKey, Quotas, Reconfiguration, Role, Timestamp, ValidatorId,
+};
 
-/// Motions know nothing of what they decide, so a new power of the governors is a new variant here.
+/// A new power of the governors is a new variant here.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Decision {
@@ -32,6 +34,54 @@ pub enum Decision {
     Reconfigure {
         change: Reconfiguration,
     },
+    /// Takes effect at once. `threshold` is how many of the governors that there are then it takes.
+    ChangeGovernors {
+        add: Vec<ProvenKey>,
+        remove: Vec<PublicKey>,
+        threshold: u16,
+    },
+}
+
+/// Something that a decision is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject<'a> {
+    Suspension(PartyId),
+    Quotas(PartyId),
+    Seat(ValidatorId),
+    /// Of a newcomer.
+    Name(&'a str),
+    Key(PublicKey),
+    Parameters,
+    Protocol,
+    Governors,
+}
+
+impl Decision {
+    /// A governor approves a decision in view of how its subjects stand. Once another decision has
+    /// settled one of them, that approval must count no more, or the governor who holds the last
+    /// approval could repeat or reverse the others' decision alone, weeks later.
+    pub fn subjects(&self) -> Vec<Subject<'_>> {
+        use Reconfiguration::*;
+        match self {
+            Self::AdmitParty { key, .. } => vec![Subject::Key(key.key)],
+            Self::SetQuotas { party, .. } => vec![Subject::Quotas(*party)],
+            Self::Suspend { party } | Self::Reinstate { party } => {
+                vec![Subject::Suspension(*party)]
+            }
+            Self::ChangeGovernors { .. } => vec![Subject::Governors],
+            Self::Reconfigure { change } => match change {
+                AdmitObserver { name, credentials } => {
+                    vec![Subject::Name(name), Subject::Key(credentials.identity.key)]
+                }
+                ChangeValidators { add, remove } => {
+                    add.iter().chain(remove).copied().map(Subject::Seat).collect()
+                }
+                Expel { validator } => vec![Subject::Seat(*validator)],
+                SetParameters { .. } => vec![Subject::Parameters],
+                RaiseProtocol { .. } => vec![Subject::Protocol],
+            },
+        }
+    }
 }
 
 /// A decision that some governors have approved, but too few.

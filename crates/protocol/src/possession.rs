@@ -20,6 +20,8 @@ pub enum KeyUse {
     Signing { party: PartyId },
     /// The key that the party keeps offline, to replace the other if that is lost or stolen.
     Recovery { party: PartyId },
+    /// The key of a governor that the others are to add.
+    Governor,
     /// The identity key of a seat, or of a newcomer that has none yet, beside this voting key.
     Validator { validator: Option<ValidatorId>, voting_key: bls::PublicKey },
 }

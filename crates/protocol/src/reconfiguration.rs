@@ -28,6 +28,7 @@ pub struct Credentials {
     /// Its proof also covers the voting key and the seat.
     pub identity: ProvenKey,
     pub voting_key: bls::PublicKey,
+    /// The voting key's proof, which also covers the identity key.
     pub possession: bls::Signature,
     /// `host:port`. Without one, a validator keeps the address that it has.
     pub address: Option<String>,
@@ -64,7 +65,13 @@ impl Credentials {
         let voting_key = keys.voting.public();
         let usage = KeyUse::Validator { validator, voting_key };
         let identity = ProvenKey::new(network, usage, &keys.identity);
-        Self { identity, voting_key, possession: keys.voting.prove_possession(), address }
+        let possession = keys.voting.prove_possession(network, identity.key);
+        Self { identity, voting_key, possession, address }
+    }
+
+    /// Whether the voting key's proof holds, which takes a pairing.
+    pub fn is_possessed(&self, network: Digest) -> bool {
+        self.voting_key.is_possessed(network, self.identity.key, &self.possession)
     }
 
     /// The identity key, and what its proof must say.

@@ -70,8 +70,10 @@ pub enum Outcome {
     UnsoundParameters,
     /// It is not the next protocol version, or no quorum has declared its support for it.
     UnsupportedProtocol,
-    /// The validator has replaced its credentials within the last hour.
+    /// The validator has replaced its credentials within the last hour, or too often of late.
     TooSoon,
+    /// A key to be removed is no governor's, or the governors would be too few for their threshold.
+    UnsoundGovernors,
 }
 
 impl Outcome {

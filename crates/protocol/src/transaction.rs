@@ -147,6 +147,15 @@ impl Transaction {
         }
     }
 
+    /// Those that it would give to a seat, old or new.
+    pub fn credentials(&self) -> Option<&Credentials> {
+        match (self, self.reconfiguration()) {
+            (Self::ReplaceCredentials { credentials, .. }, _)
+            | (_, Some(Reconfiguration::AdmitObserver { credentials, .. })) => Some(credentials),
+            _ => None,
+        }
+    }
+
     /// The governors' decision that this proposes or approves.
     #[inline]
     pub fn decision(&self) -> Option<&Decision> {
@@ -170,21 +179,26 @@ impl Transaction {
         }
     }
 
-    /// The key that this would bring onto the ledger, and what its proof must say.
+    /// The keys that this would bring onto the ledger, and what the proof of each must say.
     #[inline]
-    pub fn new_key(&self) -> Option<(&ProvenKey, KeyUse)> {
+    pub fn new_keys(&self) -> Vec<(&ProvenKey, KeyUse)> {
         match *self {
-            Self::RotateKey { party, ref key } => Some((key, KeyUse::Signing { party })),
-            Self::SetRecoveryKey { party, ref key } => Some((key, KeyUse::Recovery { party })),
+            Self::RotateKey { party, ref key } => vec![(key, KeyUse::Signing { party })],
+            Self::SetRecoveryKey { party, ref key } => vec![(key, KeyUse::Recovery { party })],
             Self::ReplaceCredentials { validator, ref credentials } => {
-                Some(credentials.new_key(Some(validator)))
+                vec![credentials.new_key(Some(validator))]
             }
-            _ => match *self.decision()? {
-                Decision::AdmitParty { role, ref key } => Some((key, KeyUse::Admission { role })),
-                Decision::Reconfigure {
-                    change: Reconfiguration::AdmitObserver { ref credentials, .. },
-                } => Some(credentials.new_key(None)),
-                _ => None,
+            _ => match self.decision() {
+                Some(Decision::AdmitParty { role, key }) => {
+                    vec![(key, KeyUse::Admission { role: *role })]
+                }
+                Some(Decision::Reconfigure {
+                    change: Reconfiguration::AdmitObserver { credentials, .. },
+                }) => vec![credentials.new_key(None)],
+                Some(Decision::ChangeGovernors { add, .. }) => {
+                    add.iter().map(|key| (key, KeyUse::Governor)).collect()
+                }
+                _ => Vec::new(),
             },
         }
     }

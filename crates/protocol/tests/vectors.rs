@@ -161,6 +161,11 @@ fn envelopes(network: Digest) -> Vec<Envelope> {
         reconfigure(Reconfiguration::Expel { validator }),
         reconfigure(Reconfiguration::SetParameters { parameters: Parameters::for_validators(4) }),
         reconfigure(Reconfiguration::RaiseProtocol { protocol: 2 }),
+        approve(Decision::ChangeGovernors {
+            add: vec![prove(KeyUse::Governor)],
+            remove: vec![development::governor_key().public()],
+            threshold: 1,
+        }),
     ];
     // More trades make it as long as the list of outcomes.
     let every_kind = Vec::from_iter(

@@ -34,6 +34,8 @@ pub enum Error {
     Missing(PathBuf),
     #[error("{} says \"{found}\" instead of \"{expected}\"; use the program, genesis and keys that wrote it, or another data folder", path.display())]
     Foreign { path: PathBuf, found: String, expected: String },
+    #[error("{} was written by release 0.2.0 or an earlier one, whose networks cannot be upgraded; found the network anew, with an empty data folder", .0.display())]
+    Withdrawn(PathBuf),
     #[error("executing height {height} again gave other results than before; run `tallyrun audit`, then delete {}", path.display())]
     Conflict { path: PathBuf, height: Height },
 }

@@ -12,7 +12,10 @@ use crate::{Error, Result, error::At, layout::CHAIN};
 
 const FORMAT: &str = "FORMAT";
 const LOCK: &str = "LOCK";
-const VERSION: u32 = 3;
+const TITLE: &str = "tallyrun store format";
+const VERSION: u32 = 4;
+/// That of release 0.3.0. No release reads an earlier one.
+const FIRST_LASTING_VERSION: u32 = 4;
 
 /// The right to write in a data folder. The system takes it back when the process ends.
 #[derive(Debug)]
@@ -72,13 +75,16 @@ pub(crate) fn inspect(path: &Path, network: Digest) -> Result<()> {
 }
 
 fn heading(network: Digest) -> String {
-    format!("tallyrun store format {VERSION}\nnetwork {network}\n")
+    format!("{TITLE} {VERSION}\nnetwork {network}\n")
 }
 
 fn check(folder: &Path, expected: &str) -> Result<()> {
     let path = folder.join(FORMAT);
     let bytes = fs::read(&path).expected_at(&path, 0)?;
     let text = String::from_utf8_lossy(&bytes);
+    if (1..FIRST_LASTING_VERSION).any(|old| text.starts_with(&format!("{TITLE} {old}\n"))) {
+        return Err(Error::Withdrawn(folder.into()));
+    }
     let mut lines = text.lines();
     for expected in expected.lines() {
         let found = lines.next().unwrap_or_default();

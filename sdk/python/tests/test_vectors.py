@@ -28,8 +28,11 @@ def fate(text: str):
 def variant(fields: dict):
     """A transaction or a decision, from its JSON."""
     [(kind, values)] = fields.items()
+    if kind == "change_governors":
+        add, remove = map(proven_key, values["add"]), map(bytes.fromhex, values["remove"])
+        return t.ChangeGovernors(tuple(add), tuple(remove), values["threshold"])
     readers = {
-        "key": lambda key: t.ProvenKey(**{name: bytes.fromhex(key[name]) for name in key}),
+        "key": proven_key,
         "role": t.Role,
         "quantity": int,
         "cash": int,
@@ -49,6 +52,10 @@ def variant(fields: dict):
     }
     name = {"instruct": "instruction", "cancel": "cancellation"}.get(kind, kind)
     return getattr(t, name.title().replace("_", ""))(**arguments)
+
+
+def proven_key(fields: dict) -> t.ProvenKey:
+    return t.ProvenKey(**{name: bytes.fromhex(value) for name, value in fields.items()})
 
 
 def credentials(fields: dict) -> t.Credentials:
@@ -99,6 +106,8 @@ def test_proofs_of_possession_are_the_same():
     first, next_, recovery = (t.SecretKey.development(1).prove(GENESIS.network, it) for it in uses)
     assert t.Propose(t.AdmitParty(t.Role.ISSUER, first)) in sent
     assert t.RotateKey(0, next_) in sent and t.SetRecoveryKey(0, recovery) in sent
+    governor = t.SecretKey.development(1).prove(GENESIS.network, t.ForGoverning())
+    assert t.Approve(3, t.ChangeGovernors((governor,), GENESIS.governors.keys, 1)) in sent
 
 
 def test_a_read_pass_is_the_same():

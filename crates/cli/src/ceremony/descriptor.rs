@@ -48,7 +48,7 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     ensure!(!file.development, "everybody knows a development key; make one with `keys new`");
     let keys = file.validator_keys()?;
     let Args { network_name, name, peer, api, .. } = args;
-    let (validator, signature) = (keys.describe(name), Signature([0; 64]));
+    let (validator, signature) = (keys.describe(&network_name, name), Signature([0; 64]));
     let mut descriptor = Descriptor { network_name, validator, peer, api, signature };
     descriptor.signature = keys.identity.sign(&descriptor.digest());
     descriptor.check()?;

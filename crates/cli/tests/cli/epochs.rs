@@ -1,4 +1,4 @@
-//! Follows the runbooks in `docs/epochs.md`, line by line.
+//! Follows the runbooks in `docs/epochs.md` and `docs/governors.md`, line by line.
 
 use std::{collections::BTreeMap, fs};
 
@@ -31,12 +31,31 @@ impl World {
         world
     }
 
+    fn follow_page(&mut self, text: &str) {
+        for block in text.split("```").skip(1).step_by(2) {
+            let (kind, body) = block.split_once('\n').unwrap();
+            if kind == "json" {
+                self.list(&serde_json::from_str(body).unwrap());
+                continue;
+            }
+            let lines = Vec::from_iter(body.lines());
+            for step in lines.chunk_by(|_, next| !next.contains("$ ")) {
+                let (who, line) = step[0].split_once("$ ").unwrap();
+                self.follow(who, line, &step[1..]);
+            }
+        }
+    }
+
     /// `expected` must all be among what the command prints.
     fn follow(&mut self, who: &str, line: &str, expected: &[&str]) {
         let (desk, machine) = (&self.machines["desk"], &self.machines[who]);
         let mut line = line.to_owned();
         if line.contains("CHECKPOINT") {
             line = line.replace("CHECKPOINT", desk.json("epoch")["checkpoint"].as_str().unwrap());
+        }
+        while let Some((before, rest)) = line.split_once("$(cat ") {
+            let (file, after) = rest.split_once(')').unwrap();
+            line = [before, machine.read(file).trim(), after].concat();
         }
         let shows = |printed: &str| expected.iter().all(|text| printed.contains(text));
         match Vec::from_iter(line.split(' '))[..] {
@@ -48,7 +67,7 @@ impl World {
             }
             ["tallyrun", ref words @ .., ">", file] => {
                 let printed = machine.ok(&words.join(" "));
-                let is_sent = |name| name == who || file.ends_with(".json");
+                let is_sent = |name| name == who || !file.ends_with(".toml");
                 let recipients = self.machines.iter().filter(|&(&name, _)| is_sent(name));
                 recipients.for_each(|(_, machine)| machine.write(file, &printed));
             }
@@ -94,18 +113,7 @@ fn the_runbooks_work_as_they_are_written() {
         ["elm.example:7640", "elm.example:8640", "cedar.example:7640", "cedar.example:8640"];
     let local = |text: String, (host, port)| text.replace(host, &format!("127.0.0.1:{port}"));
     let text = hosts.into_iter().zip(ports::reserve(4).unwrap()).fold(RUNBOOKS.into(), local);
-    for block in text.split("```").skip(1).step_by(2) {
-        let (kind, body) = block.split_once('\n').unwrap();
-        if kind == "json" {
-            world.list(&serde_json::from_str(body).unwrap());
-            continue;
-        }
-        let lines = Vec::from_iter(body.lines());
-        for step in lines.chunk_by(|_, next| !next.contains("$ ")) {
-            let (who, line) = step[0].split_once("$ ").unwrap();
-            world.follow(who, line, &step[1..]);
-        }
-    }
+    world.follow_page(&text);
 
     let (desk, newcomer) = (&world.machines["desk"], stranger(&world.machines["desk"]));
     newcomer.write("first.json", &first_receipt);
@@ -130,6 +138,16 @@ fn the_runbooks_work_as_they_are_written() {
     for name in ["birch", "cedar", "dogwood", "elm"] {
         world.machines[name].ok("audit");
     }
+}
+
+#[test]
+fn the_governors_replace_a_lost_key_as_their_runbook_says() {
+    let mut world = World::new();
+    world.follow_page(include_str!("../../../../docs/governors.md"));
+    let desk = &world.machines["desk"];
+    desk.expect(4, "govern suspend 0 --key clerk.key");
+    desk.ok("govern suspend 0 --key clerk-next.key");
+    assert!(desk.ok("motions").contains("1 of 3"));
 }
 
 #[test]

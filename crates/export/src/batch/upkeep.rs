@@ -72,7 +72,8 @@ impl Upkeep {
                 let suspended = matches!(decision, Decision::Suspend { .. });
                 self.set(("parties", "suspended", "boolean"), party.0, suspended);
             }
-            Decision::Reconfigure { .. } => {}
+            // The view `governance` shows these.
+            Decision::Reconfigure { .. } | Decision::ChangeGovernors { .. } => {}
             Decision::SetQuotas { party, quotas } => {
                 for (column, quota) in quota_columns(quotas) {
                     self.set(("parties", column, "numeric"), party.0, quota);

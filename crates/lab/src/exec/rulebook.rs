@@ -18,7 +18,7 @@ use tallyrun_protocol::{
 
 use self::instructions::Instructions;
 
-const ONE_EPOCH: &str = "the soak has no validators, and so never changes its epoch";
+const ONE_EPOCH: &str = "the soak has no validators, and never changes its epoch or its governors";
 
 type Place = (AccountId, AssetId);
 
@@ -350,7 +350,9 @@ impl Rulebook {
             approvals.extend(open.ok_or(UnknownMotion)?.1);
         }
         match *decision {
-            Decision::Reconfigure { .. } => unreachable!("{ONE_EPOCH}"),
+            Decision::Reconfigure { .. } | Decision::ChangeGovernors { .. } => {
+                unreachable!("{ONE_EPOCH}")
+            }
             Decision::AdmitParty { key, .. } => self.unused(key.key)?,
             Decision::SetQuotas { party, .. }
             | Decision::Suspend { party }
@@ -369,8 +371,21 @@ impl Rulebook {
             }
             return Ok(Pending);
         }
+        self.registry.motions.retain(|_, (open, _)| match (&*open, decision) {
+            (Decision::AdmitParty { key: a, .. }, Decision::AdmitParty { key: b, .. }) => {
+                a.key != b.key
+            }
+            (Decision::SetQuotas { party: a, .. }, Decision::SetQuotas { party: b, .. })
+            | (
+                Decision::Suspend { party: a } | Decision::Reinstate { party: a },
+                Decision::Suspend { party: b } | Decision::Reinstate { party: b },
+            ) => a != b,
+            _ => true,
+        });
         match *decision {
-            Decision::Reconfigure { .. } => unreachable!("{ONE_EPOCH}"),
+            Decision::Reconfigure { .. } | Decision::ChangeGovernors { .. } => {
+                unreachable!("{ONE_EPOCH}")
+            }
             Decision::AdmitParty { role, key } => {
                 created.push(self.parties().len() as u64);
                 self.registry.parties.push(party(role, key.key, &self.genesis));
@@ -425,7 +440,7 @@ impl Rulebook {
         let (held, is_full) = (self.balance(place), self.full.get(payer.0 as usize) == Some(&true));
         need(!(is_full && held == 0 && amount > 0 && place.1 != AssetId::CASH), HoldingsQuota)?;
         self.balances.insert(place, held + amount);
-        self.log.push((place, held, sender.filter(|_| !is_full)));
+        self.log.push((place, held, sender.filter(|_| !is_full && amount > 0)));
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use quinn_proto::ConnectionId;
 use tallyrun_protocol::{Digest, ValidatorId};
 
 /// Peers that speak another version are refused in the handshake.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 const MAGIC: [u8; 4] = *b"tlly";
 
 /// Whether `from` makes the connection between the two. Each validator dials half of its peers.

@@ -59,7 +59,7 @@ pub(crate) fn governor() -> PublicKey {
 }
 
 /// Proofs are checked with the signatures, so this need not be real either.
-fn unproven(key: PublicKey) -> ProvenKey {
+pub(crate) fn unproven(key: PublicKey) -> ProvenKey {
     ProvenKey { key, proof: Signature([0; 64]) }
 }
 

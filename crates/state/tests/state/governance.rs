@@ -143,3 +143,106 @@ fn a_recovery_key_replaces_a_stolen_key_and_is_changed_only_by_itself() {
         (&[payer, recovery], &[rotate(20, thief)], &[Unauthorized]),
     ]);
 }
+
+/// The third governor opens a twin of the first one's motion, and keeps the first for later.
+#[test]
+fn one_governor_cannot_carry_out_a_decision_a_second_time() {
+    let (genesis, [a, b, dishonest]) = board(2);
+    let admission = admit(Role::Member, new_key(9));
+    let admitted = admission.decision().unwrap().clone();
+    check_on(
+        genesis,
+        &[
+            (&[a], &[propose(reinstate(20))], &[Pending]),
+            (&[dishonest], &[propose(reinstate(20))], &[Pending]),
+            (&[b], &[approve(1, reinstate(20))], &[Settled]),
+            (&[dishonest], &[approve(0, reinstate(20))], &[UnknownMotion]),
+            (&[a], std::slice::from_ref(&admission), &[Pending]),
+            (&[b, dishonest], std::slice::from_ref(&admission), &[Settled]),
+            (&[a, new_key(9)], &[rotate(102, new_key(10))], &[Settled]),
+            (&[dishonest], &[approve(2, admitted)], &[UnknownMotion]),
+        ],
+    );
+}
+
+#[test]
+fn a_decision_closes_the_older_motions_on_its_subject_and_no_others() {
+    let set_quotas = |accounts| Decision::SetQuotas {
+        party: PartyId(20),
+        quotas: Quotas { accounts, ..Quotas::STANDARD },
+    };
+    let change = |change| Decision::Reconfigure { change };
+    let remove = |id| {
+        change(Reconfiguration::ChangeValidators { add: vec![], remove: vec![ValidatorId(id)] })
+    };
+    let expel = |id| change(Reconfiguration::Expel { validator: ValidatorId(id) });
+    let (Genesis { governors, .. }, [a, b, _]) = board(2);
+    let genesis = Genesis { governors, ..development::genesis(4, 200, START) };
+    for (older, decided, stays_open) in [
+        (reinstate(20), suspend(20), false),
+        (reinstate(21), suspend(20), true),
+        (set_quotas(1), suspend(20), true),
+        (set_quotas(1), set_quotas(2), false),
+        (expel(1), remove(1), false),
+        (expel(2), remove(1), true),
+    ] {
+        let mut chain = Chain::begin(genesis.clone(), 1);
+        assert_eq!(chain.run(&[a], &[propose(older.clone())]).outcomes, [Pending]);
+        let undone = chain.envelope(&[a, b], &[propose(decided.clone()), open(20)], true);
+        chain.execute(&[undone]);
+        assert_eq!(chain.state.registry().motions().count(), 1);
+        assert_eq!(chain.run(&[a, b], &[propose(decided)]).outcomes, [Settled]);
+        assert_eq!(chain.state.registry().motions().count() == 1, stays_open, "{older:?}");
+    }
+}
+
+fn change_governors(add: &[PublicKey], remove: &[PublicKey], threshold: u16) -> Transaction {
+    let (add, remove) = (add.iter().copied().map(unproven).collect(), remove.to_vec());
+    propose(Decision::ChangeGovernors { add, remove, threshold })
+}
+
+#[test]
+fn a_governor_is_replaced_at_once_and_no_earlier_approval_counts_afterwards() {
+    let (genesis, [lost, b, c]) = board(2);
+    let new = new_key(4);
+    let replacement = || change_governors(&[new], &[lost], 2);
+    let (chain, _) = check_on(
+        genesis,
+        &[
+            (&[lost], &[propose(suspend(20))], &[Pending]),
+            (&[b, c], &[replacement(), open(20)], &[LinkedFailure, Unauthorized]),
+            (&[key(20), new], &[propose(suspend(21))], &[Unauthorized]),
+            (&[lost], &[approve(0, suspend(20))], &[Pending]),
+            (&[b, c], &[replacement()], &[Settled]),
+            (&[b], &[approve(0, suspend(20))], &[UnknownMotion]),
+            (&[b, lost], &[propose(suspend(20))], &[Pending]),
+            (&[key(20), new], &[approve(1, suspend(20))], &[Settled]),
+            (&[c, new], &[change_governors(&[], &[], 3)], &[Settled]),
+            (&[c, new], &[propose(reinstate(20))], &[Pending]),
+            (&[b], &[approve(2, reinstate(20))], &[Settled]),
+        ],
+    );
+    assert_eq!(
+        *chain.state.registry().governors(),
+        Governors { keys: vec![b, c, new], threshold: 3 }
+    );
+    assert!(!chain.state.registry().knows(&lost));
+}
+
+#[test]
+fn the_governors_cannot_leave_themselves_unable_to_decide() {
+    let (genesis, [a, b, c]) = board(2);
+    let new = new_key(4);
+    check_on(
+        genesis,
+        &[
+            (&[a], &[change_governors(&[], &[], 0)], &[UnsoundGovernors]),
+            (&[a], &[change_governors(&[], &[], 4)], &[UnsoundGovernors]),
+            (&[a], &[change_governors(&[], &[b, c], 2)], &[UnsoundGovernors]),
+            (&[a], &[change_governors(&[new, new], &[], 5)], &[UnsoundGovernors]),
+            (&[a], &[change_governors(&[], &[new], 2)], &[UnsoundGovernors]),
+            (&[a], &[change_governors(&[key(20)], &[], 2)], &[KeyInUse]),
+            (&[a], &[change_governors(&[b], &[], 4)], &[KeyInUse]),
+        ],
+    );
+}

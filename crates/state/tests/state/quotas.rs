@@ -190,3 +190,23 @@ fn only_the_lane_that_carried_the_paid_copy_earns_by_it() {
     let limits = [0, 1, 2].map(|lane| chain.state.registry().lane_limits.of(ValidatorId(lane)));
     assert!(limits[0] > limits[2] && limits[1] > limits[2]);
 }
+
+#[test]
+fn a_sweep_of_nothing_does_not_pay_for_a_holding_that_a_trade_opens() {
+    let mut chain = Chain::new(1_000, 1);
+    let before = [50, 51].map(|party| used(&chain, party).holdings);
+    chain.run(&[key(51), key(100)], &[sweep(51, 50, 900), trade(0, 50, 900, 10, 1)]);
+    assert_eq!([50, 51].map(|party| used(&chain, party).holdings), [before[0] + 1, before[1]]);
+}
+
+#[test]
+fn a_share_that_another_adds_raises_no_count_and_a_sweep_frees_the_room_that_it_keeps() {
+    let mut chain = Chain::new(1_000, 1);
+    chain.run(&[key(100)], &[trade(0, 50, 200, 10, 1)]);
+    let bought = used(&chain, 50).holdings;
+    assert_eq!(chain.run(&[key(1)], &[transfer(1, 50, 200, 1)]).outcomes, [Settled]);
+    chain.run(&[key(100)], &[trade(50, 0, 200, 10, 1)]);
+    assert_eq!(used(&chain, 50).holdings, bought);
+    chain.run(&[key(50)], &[sweep(50, 1, 200)]);
+    assert_eq!(used(&chain, 50).holdings, bought - 1);
+}

@@ -36,9 +36,18 @@ fn another_network_validator_or_format_is_refused() {
     assert!(refused(Config { validator: ValidatorId(1), ..config }));
 
     let format = dir.path().join("FORMAT");
-    fs::write(&format, fs::read_to_string(&format).unwrap().replace("format 3", "format 1"))
+    fs::write(&format, fs::read_to_string(&format).unwrap().replace("format 4", "format 99"))
         .unwrap();
     assert!(refused(config));
+}
+
+#[test]
+fn a_folder_of_the_withdrawn_release_is_refused_by_name() {
+    let (dir, config) = (scratch(), config(2000));
+    Store::create(dir.path(), config).unwrap();
+    fs::write(dir.path().join("FORMAT"), "tallyrun store format 3\n").unwrap();
+    let error = Store::open(dir.path(), config).err().unwrap();
+    assert!(error.to_string().contains("release 0.2.0"), "{error}");
 }
 
 #[test]

@@ -20,8 +20,10 @@ from .keys import SecretKey, Signer
 from .notices import Cancelled, End, Ending, Lapsed, Notice, PendingInstruction, Settled
 from .parties import (
     AdmitParty,
+    ChangeGovernors,
     Decision,
     ForAdmission,
+    ForGoverning,
     ForRecovery,
     ForSigning,
     KeyUse,
@@ -88,6 +90,7 @@ __all__ = [
     "CertifiedAccount",
     "CertifiedBlock",
     "CertifiedNotice",
+    "ChangeGovernors",
     "ChangeValidators",
     "Client",
     "Content",
@@ -107,6 +110,7 @@ __all__ = [
     "Expired",
     "ExpiryStatement",
     "ForAdmission",
+    "ForGoverning",
     "ForRecovery",
     "ForSigning",
     "ForgeryError",

@@ -17,10 +17,10 @@ def parse_key(compressed: bytes) -> G2Point:
         raise MalformedError("a voting key is not a point of G2") from error
 
 
-def possessed_key(compressed: bytes, possession: bytes) -> G2Point:
+def possessed_key(compressed: bytes, holder: bytes, possession: bytes) -> G2Point:
     """Without the proof of possession, one key could be chosen to cancel the others in a sum."""
     key = parse_key(compressed)
-    if not verifies([key], compressed, possession, POSSESSION):
+    if not verifies([key], compressed + holder, possession, POSSESSION):
         raise MalformedError("a voting key's proof of possession does not verify")
     return key
 

@@ -3,7 +3,7 @@
 import enum
 from dataclasses import dataclass
 
-from ._codec import U64, Bytes32, Bytes64
+from ._codec import U16, U64, Bytes32, Bytes64
 from .reconfiguration import Reconfiguration
 
 
@@ -55,7 +55,12 @@ class ForRecovery:
     party: U64
 
 
-KeyUse = ForAdmission | ForSigning | ForRecovery
+@dataclass(frozen=True)
+class ForGoverning:
+    """The key of a governor that the others are to add."""
+
+
+KeyUse = ForAdmission | ForSigning | ForRecovery | ForGoverning
 
 
 @dataclass(frozen=True)
@@ -95,4 +100,13 @@ class Reconfigure:
     change: Reconfiguration
 
 
-Decision = AdmitParty | SetQuotas | Suspend | Reinstate | Reconfigure
+@dataclass(frozen=True)
+class ChangeGovernors:
+    """Takes effect at once, and closes all open motions."""
+
+    add: tuple[ProvenKey, ...]
+    remove: tuple[Bytes32, ...]
+    threshold: U16
+
+
+Decision = AdmitParty | SetQuotas | Suspend | Reinstate | Reconfigure | ChangeGovernors

@@ -50,6 +50,7 @@ class Outcome(enum.StrEnum):
     UNSOUND_PARAMETERS = enum.auto()
     UNSUPPORTED_PROTOCOL = enum.auto()
     TOO_SOON = enum.auto()
+    UNSOUND_GOVERNORS = enum.auto()
 
 
 @dataclass(frozen=True)

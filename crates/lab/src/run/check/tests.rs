@@ -87,7 +87,7 @@ impl History {
             previous: self.chain.last().map_or(Digest::ZERO, |last| last.proof.checkpoint().id()),
             ..Checkpoint::default()
         };
-        let signature = bls::SecretKey::from_seed([0; 32]).prove_possession();
+        let signature = bls::SecretKey::from_seed([0; 32]).sign(&Digest::ZERO);
         let quorum = Aggregate { signers: Default::default(), signature };
         let certificate = StateCertificate { checkpoint, quorum };
         let proof = CheckpointProof { links: Vec::new(), certificate };

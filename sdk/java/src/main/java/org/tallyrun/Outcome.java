@@ -56,7 +56,8 @@ public enum Outcome {
   TOO_MANY_CHANGES,
   UNSOUND_PARAMETERS,
   UNSUPPORTED_PROTOCOL,
-  TOO_SOON;
+  TOO_SOON,
+  UNSOUND_GOVERNORS;
 
   /** A transaction that failed has changed nothing. */
   public boolean isFailure() {
