@@ -121,3 +121,24 @@ fn machines_share_a_trace_between_them() {
     let report = report(folder.path());
     assert_eq!((&report["trace"], &report["certified"]), (&true.into(), &140.into()));
 }
+
+/// Execution stands still for longer than an envelope lives, so that the busiest member has hundreds
+/// of envelopes in the chain whose proofs it must ask for afterwards, from far away.
+#[test]
+fn after_a_long_stall_a_busy_member_gets_the_proof_of_every_envelope() {
+    let folder = tempfile::tempdir().unwrap();
+    let scenario = "
+        network = { validators = 4, accounts = 10_000, delays = 'continents' }
+        fault = [{ name = 'stall', at = 0, lasts = 6, who = 'all', effect = { slow = 0.0001 } }]
+        expect = [{ metric = 'unanswered', below = 1 }]
+        [load]
+        rate = 400
+        seconds = 6
+        lifetime = 3
+        patience = 0
+        one_per_envelope = true
+        phase = [{ name = 'one giant', at = 0, lasts = 6, dominant_share = 1 }]";
+    fs::write(folder.path().join("stall.toml"), scenario).unwrap();
+    succeeds(lab(folder.path(), &["run", "stall.toml", "--out=out"]).output().unwrap());
+    assert!(report(folder.path())["latency_ms"]["p50"].as_f64().is_none_or(|ms| ms > 3_000.0));
+}
