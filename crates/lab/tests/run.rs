@@ -41,6 +41,22 @@ fn every_receipt_survives_the_killing_of_all_validators() {
 }
 
 #[test]
+fn a_small_run_fails_if_its_validators_refuse_everything_and_its_report_names_the_setting() {
+    let folder = tempfile::tempdir().unwrap();
+    // The smallest envelope is longer than this.
+    let scenario = "
+        network = { validators = 4, accounts = 10_000, config.api.limits.body_bytes = 10 }
+        load = { rate = 200, seconds = 1, lifetime = 2, patience = 0 }";
+    fs::write(folder.path().join("deaf.toml"), scenario).unwrap();
+    let output = lab(folder.path(), &["run", "deaf.toml", "--small", "--out=out"]).output();
+    assert_eq!(output.unwrap().status.code(), Some(1));
+    let report = report(folder.path());
+    assert_eq!((&report["certified"], &report["violations"]), (&0.into(), &Value::Array(vec![])));
+    let settings = report["settings"].to_string();
+    assert!(settings.contains("api.limits.body_bytes = 10") && !settings.contains("history"));
+}
+
+#[test]
 fn a_trace_comes_back_from_the_chain_with_its_outcomes() {
     let folder = tempfile::tempdir().unwrap();
     let rows = [

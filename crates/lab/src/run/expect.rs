@@ -33,6 +33,8 @@ pub(crate) enum Metric {
     WorstSecondP99Ms,
     Throughput,
     CertifiedShare,
+    /// Of the members that offer each envelope until it expires.
+    PatientCertifiedShare,
     /// The least that any member got certified, of what it offered.
     WorstMemberCertifiedShare,
     /// Of those certified.
@@ -76,13 +78,36 @@ impl Judgement {
 }
 
 impl Metric {
-    /// Whether a slow machine alone could miss it.
-    pub(crate) fn is_speed(self) -> bool {
-        !matches!(self, Self::SettledShare | Self::RefusedOnce | Self::Unanswered)
+    /// Whether a slow machine alone could miss it. A share depends on speed only if some members are
+    /// `impatient`, and give up on an envelope that is refused for a second or two.
+    pub(crate) fn is_speed(self, impatient: bool) -> bool {
+        match self {
+            Self::CertifiedShare | Self::WorstMemberCertifiedShare | Self::Expired => impatient,
+            Self::PatientCertifiedShare
+            | Self::SettledShare
+            | Self::RefusedOnce
+            | Self::Unanswered => false,
+            _ => true,
+        }
     }
 }
 
 impl Expectation {
+    /// A small run's faults are over long before any envelope expires. So whatever its scenario, a
+    /// member that does not give up must get everything certified.
+    pub(crate) fn of_every_small_run() -> Self {
+        Self {
+            metric: Metric::PatientCertifiedShare,
+            below: None,
+            at_least: Some(1.0),
+            after: None,
+            grace: None,
+            before: None,
+            margin: None,
+            during: None,
+        }
+    }
+
     pub(crate) fn names(&self) -> impl Iterator<Item = &String> {
         [&self.after, &self.before, &self.during].into_iter().flatten()
     }

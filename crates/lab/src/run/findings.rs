@@ -1,7 +1,7 @@
 //! What one machine leaves after a run: counts, histograms and digests, but no transactions.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
 };
@@ -34,6 +34,8 @@ pub(crate) struct Findings {
     /// This machine's index, and how many there are.
     pub machine: (usize, usize),
     pub cores: usize,
+    /// Those in which any validator differs from the shipped ones.
+    pub settings: BTreeSet<String>,
     pub ready_ms: Option<u64>,
     /// By second.
     pub tallies: BTreeMap<PartyId, Vec<Tally>>,
@@ -141,6 +143,7 @@ impl Findings {
     fn add(&mut self, machine: Self) {
         self.trace |= machine.trace;
         self.cores = self.cores.max(machine.cores);
+        self.settings.extend(machine.settings);
         self.tallies.extend(machine.tallies);
         add_series(&mut self.delivered, &machine.delivered);
         self.gathering.add(&machine.gathering);

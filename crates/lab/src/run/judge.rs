@@ -8,6 +8,7 @@ use super::{
     findings::Findings,
     plan::Plan,
     report::Report,
+    tally::Tally,
     window::{Window, worst},
 };
 
@@ -21,7 +22,7 @@ pub(crate) fn report(plan: &Plan, findings: &Findings) -> Report {
 impl Expectation {
     fn judge(&self, plan: &Plan, findings: &Findings, report: &Report) -> Judgement {
         let window = Window { findings, seconds: self.seconds(plan) };
-        let measured = self.metric.measure(&window, self.during.as_deref(), report);
+        let measured = self.metric.measure(plan, &window, self.during.as_deref(), report);
         let meets = |value| {
             self.below.is_none_or(|limit| value < limit)
                 && self.at_least.is_none_or(|least| value >= least)
@@ -42,7 +43,13 @@ impl Expectation {
 }
 
 impl Metric {
-    fn measure(self, window: &Window, during: Option<&str>, report: &Report) -> Option<f64> {
+    fn measure(
+        self,
+        plan: &Plan,
+        window: &Window,
+        during: Option<&str>,
+        report: &Report,
+    ) -> Option<f64> {
         let all = window.all();
         let members = || window.members().map(|(_, tally)| tally);
         match self {
@@ -59,6 +66,12 @@ impl Metric {
                 (all.offered > 0).then(|| all.certified() as f64 / window.seconds.len() as f64)
             }
             Self::CertifiedShare => all.share(all.certified()),
+            Self::PatientCertifiedShare => {
+                let is_patient = |member| plan.scenario.load.patience_of(member).is_none();
+                let patient = window.members().filter(|(member, _)| is_patient(*member));
+                let theirs = Tally::sum(&Vec::from_iter(patient.map(|(_, tally)| tally)));
+                theirs.share(theirs.certified())
+            }
             Self::WorstMemberCertifiedShare => {
                 members().filter_map(|tally| tally.share(tally.certified())).reduce(f64::min)
             }

@@ -32,6 +32,10 @@ impl Display for Page<'_> {
                 "<p>Emulated with {loss}% loss and uplinks of {uplink} Mbit/s. {counts}.</p>"
             )?;
         }
+        if !self.0.settings.is_empty() {
+            let settings = self.0.settings.join(", ");
+            write!(f, "<p>Settings that we do not ship: {}.</p>", Escaped(&settings))?;
+        }
         self.figures(f)?;
         self.verdicts(f)?;
         self.charts(f)?;

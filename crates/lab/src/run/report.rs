@@ -35,6 +35,8 @@ pub(crate) struct Report {
     pub machines: usize,
     /// Of the largest machine.
     pub cores: usize,
+    /// Those in which any validator differs from the shipped ones.
+    pub settings: Vec<String>,
     pub offered: u64,
     pub certified: u64,
     pub refused: u64,
@@ -156,6 +158,7 @@ impl Report {
             trace: findings.trace,
             machines: findings.machine.1,
             cores: findings.cores,
+            settings: findings.settings.iter().cloned().collect(),
             offered: all.offered,
             certified: all.certified(),
             refused: all.refused,
@@ -248,6 +251,9 @@ impl fmt::Display for Report {
                 slices.iter().map(|Slice { name, value }| format!("{name} {}", figure(*value)));
             Vec::from_iter(each).join(", ")
         };
+        if !self.settings.is_empty() {
+            writeln!(f, "settings that we do not ship: {}", self.settings.join(", "))?;
+        }
         writeln!(
             f,
             "offered {offered} = certified {certified} + refused {refused} + expired {expired} \
