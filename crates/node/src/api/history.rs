@@ -3,8 +3,8 @@
 use std::{collections::HashMap, sync::Arc};
 
 use tallyrun_protocol::{
-    BlockResults, CertifiedBlock, CheckpointProof, Digest, Envelope, EnvelopeResult, Height,
-    Timestamp,
+    BlockResults, CertifiedBlock, Checkpoint, CheckpointProof, Digest, Envelope, EnvelopeResult,
+    Height, Timestamp,
     api::{Code, Problem},
 };
 use tallyrun_store as store;
@@ -26,7 +26,7 @@ pub(crate) enum Search {
     Found(Place),
     /// Not executed yet, but on its way.
     Coming,
-    /// This proves nothing: see [`is_absent`].
+    /// This proves nothing: see [`absent_through`].
     NotFound,
 }
 
@@ -81,19 +81,21 @@ pub(crate) async fn search_notices(
     Ok(None)
 }
 
-/// Whether this validator holds the results of every block that could have committed the envelope,
-/// and it is in none of them.
-pub(crate) async fn is_absent(
+/// The checkpoint up to which this validator holds the results of every block that could have
+/// committed the envelope, if it is in none of them. Straight after a snapshot from peers, the results
+/// end before the state does.
+pub(crate) async fn absent_through(
     shared: &Arc<Shared>,
     address: &Address,
     id: Digest,
     expiry: Timestamp,
-) -> Result<bool, Problem> {
+) -> Result<Option<Checkpoint>, Problem> {
     let since = window_start(shared, expiry);
     let find = move |shared: &Shared| shared.history.find(&id, since).map_err(unreadable);
-    // Straight after a snapshot from peers, the results end before the state does.
-    let lookup = off_thread(shared, address, find).await?;
-    Ok(matches!(lookup, store::Lookup::Absent { through } if through.time > expiry))
+    match off_thread(shared, address, find).await? {
+        store::Lookup::Absent { through } => Ok(Some(through)),
+        store::Lookup::Found { .. } | store::Lookup::Unknown => Ok(None),
+    }
 }
 
 fn window_start(shared: &Shared, expiry: Timestamp) -> Timestamp {
@@ -140,7 +142,7 @@ pub(crate) fn certified_block(
     let committed = shared.history.committed(height).map_err(unreadable)?;
     let mut ordered = HashMap::<Digest, Envelope>::with_capacity(results.len());
     for envelope in
-        committed.ok_or_else(|| lacks(height))?.batches.iter().flat_map(sigverify::parse)
+        committed.ok_or_else(|| lacks(shared, height))?.batches.iter().flat_map(sigverify::parse)
     {
         // Of several copies with one id, the first that is well signed was executed.
         if ordered.get(&envelope.id()).is_none_or(|it| *it != envelope && !it.is_well_signed()) {
@@ -151,7 +153,7 @@ pub(crate) fn certified_block(
     let wanted = results.iter().filter(|result| end(result) > index as usize);
     let envelopes: Option<_> = wanted.map(|result| ordered.remove(&result.envelope)).collect();
     Ok(CertifiedBlock {
-        envelopes: envelopes.ok_or_else(|| lacks(height))?,
+        envelopes: envelopes.ok_or_else(|| lacks(shared, height))?,
         results,
         notices,
         proof,
@@ -176,7 +178,7 @@ pub(crate) fn check_held(shared: &Shared, height: Height) -> Result<(), Problem>
 fn proven(shared: &Shared, height: Height) -> Result<(CheckpointProof, BlockResults), Problem> {
     let proof = shared.history.proof(height).map_err(unreadable)?;
     let results = shared.history.results(height).map_err(unreadable)?;
-    let (_, results) = results.ok_or_else(|| lacks(height))?;
+    let (_, results) = results.ok_or_else(|| lacks(shared, height))?;
     // While catching up, the nearest certificate can be for a height that is not executed yet.
     let unproven =
         || retry(Code::CatchingUp, format!("height {height} has no proof here yet"), 100);
@@ -190,6 +192,9 @@ fn unreadable(error: store::Error) -> Problem {
     }
 }
 
-fn lacks(height: Height) -> Problem {
-    internal(format!("the store lacks a part of height {height}"))
+/// A snapshot from peers may have skipped the height since the request was checked. Only the lack of
+/// a height that the store claims to hold is a fault.
+fn lacks(shared: &Shared, height: Height) -> Problem {
+    let damaged = || internal(format!("the store lacks a part of height {height}"));
+    check_held(shared, height).err().unwrap_or_else(damaged)
 }

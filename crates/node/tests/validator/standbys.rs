@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tallyrun_protocol::{
-    Content, Envelope, Signature,
+    Content, Decision, Envelope, Quotas, Signature, Transaction,
     api::{Code, Fate},
+    development,
 };
 use tokio::time::sleep;
 
-use crate::network::{Network, eventually};
+use crate::network::{Network, PAYER, eventually};
 
 async fn hold(network: &Network, envelope: &Envelope, timeout_ms: u64) -> Result<Fate, Code> {
     let query = format!("certified&hold=true&timeout_ms={timeout_ms}");
@@ -96,4 +97,28 @@ async fn a_stalled_chain_gets_no_copies() {
     };
     eventually(refused).await;
     assert!(standby_reports(&network, "tallyrun_admitted_envelopes_total 0").await);
+}
+
+/// Each of these refusals rests on the latest state, which the envelope's own execution or a later
+/// decision has changed.
+#[tokio::test]
+async fn an_executed_envelope_is_reported_even_if_it_would_now_be_refused() {
+    let network = Network::running(4).await;
+    let (envelope, never_sent) = (network.payment(1, 100_000), network.payment(2, 100_000));
+    let result = network.settle(1, &envelope).await.result;
+    let party = development::member_of(PAYER);
+    let quotas = Quotas { bytes_per_day: 1, ..Quotas::STANDARD };
+    for (decision, code) in [
+        (Decision::SetQuotas { party, quotas }, Code::BytesQuota),
+        (Decision::Suspend { party }, Code::Suspended),
+    ] {
+        let propose = Transaction::Propose { decision: decision.into() };
+        network.settle(1, &network.sign([propose], &development::governor_key())).await;
+        assert_eq!(hold(&network, &never_sent, 60_000).await, Err(code));
+        let answer = hold(&network, &envelope, 60_000).await;
+        assert!(
+            matches!(&answer, Ok(Fate::Certified(held)) if held.result == result),
+            "{answer:?}"
+        );
+    }
 }

@@ -2,19 +2,21 @@
 
 use std::sync::mpsc;
 
-use tallyrun_net::{Receiver, Sender};
+use tallyrun_net::{BlackHoles, Receiver, Sender};
 use tallyrun_node::{
     Hooks, PeerMessage,
     config::History,
     snapshot_message::{Piece, Reply, Request},
 };
 use tallyrun_protocol::{
-    Block, Checkpoint, Digest, Envelope, Height, Urgency, ValidatorId, api::Fate, codec,
-    development,
+    Block, Checkpoint, Decision, Digest, Envelope, Height, PartyId, Transaction, Urgency,
+    ValidatorId,
+    api::{BINARY, Code, Fate, Problem},
+    codec, development,
 };
 use tallyrun_state::{Seal, SnapshotFile};
 use tallyrun_store::Reader;
-use tokio::time::timeout;
+use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
     network::{Network, OPENING_CASH, PATIENCE},
@@ -64,6 +66,61 @@ async fn no_expiry_is_signed_between_a_restore_and_the_next_block() {
     drop(release);
     assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);
     assert_eq!(network.get::<Fate>(3, &path).await, Ok(Fate::Unknown));
+}
+
+/// Validator 3 is cut off, and its peers keep no history, so that it can only come back by a snapshot.
+async fn with_one_cut_off() -> (Network, BlackHoles) {
+    let mut network = Network::lay_out(4);
+    for peer in 0..3 {
+        network.config(peer).history = History { retention_mib: Some(0), ..frequent() };
+    }
+    let (lend, lent) = mpsc::channel();
+    let black_holes = Box::new(move |holes| lend.send(holes).unwrap());
+    network.start(3, Hooks { black_holes: Some(black_holes), ..Hooks::default() });
+    network.start_the_rest().await;
+    let holes = lent.recv().unwrap();
+    holes.set(&[0, 1, 2].map(ValidatorId));
+    let alone = |reason: &String| reason.contains("1 validators are connected");
+    network.until(3, |status| status.health.reason.as_ref().is_some_and(alone)).await;
+    (network, holes)
+}
+
+#[tokio::test]
+async fn a_reader_that_waits_for_a_height_which_a_snapshot_then_skips_is_told_that_it_is_pruned() {
+    let (network, holes) = with_one_cut_off().await;
+    let skipped = network.settle(0, &network.payment(1, 100_000)).await.height();
+    for peer in 0..3 {
+        pruned_past(&network, peer, skipped).await;
+    }
+    let request = format!("GET /v1/blocks?height={skipped}&timeout_ms=60000 HTTP/1.0");
+    let (mut waiting, mut answer) = (network.send(3, &request, &[]).await, String::new());
+    // By the time that a later request is answered, the first has begun to wait.
+    network.until(3, |status| status.certified < skipped).await;
+    holes.set(&[]);
+    waiting.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.contains(r#""code":"pruned""#), "{answer}");
+}
+
+#[tokio::test]
+async fn a_validator_that_lacks_the_history_of_an_envelope_does_not_refuse_it_for_good() {
+    let (network, holes) = with_one_cut_off().await;
+    let party = PartyId(7);
+    let open = Transaction::OpenAccount { member: party };
+    let envelope = network.sign([open], &development::party_key(party));
+    network.settle(0, &envelope).await;
+    let decision = Decision::Suspend { party }.into();
+    let suspension =
+        network.sign([Transaction::Propose { decision }], &development::governor_key());
+    let suspended = network.settle(0, &suspension).await.height();
+    for peer in 0..3 {
+        pruned_past(&network, peer, suspended).await;
+    }
+    holes.set(&[]);
+    network.until(3, |status| status.certified > suspended && status.health.healthy).await;
+    let request = format!("POST /v1/envelopes HTTP/1.0\r\ncontent-type: {BINARY}");
+    let (_, answer) = network.exchange(3, &request, envelope.bytes()).await;
+    let problem: Problem = serde_json::from_str(&answer).unwrap();
+    assert!(problem.code == Code::Suspended && problem.retry_after_ms.is_some(), "{problem:?}");
 }
 
 #[tokio::test]
