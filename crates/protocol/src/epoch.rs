@@ -80,6 +80,12 @@ impl EpochRecord {
         (0..).map(ValidatorId).zip(&self.seats).filter(|(_, it)| it.status != SeatStatus::Vacant)
     }
 
+    /// The seats whose identity key is not the one that they had in an earlier epoch.
+    pub fn rekeyed_since(&self, earlier: &Self) -> impl Iterator<Item = ValidatorId> {
+        let seats = (0..).map(ValidatorId).zip(self.seats.iter().zip(&earlier.seats));
+        seats.filter(|(_, (new, old))| new.identity_key != old.identity_key).map(|(id, _)| id)
+    }
+
     pub fn validators(&self) -> impl Iterator<Item = (ValidatorId, &Seat)> + Clone {
         self.occupied().filter(|(_, seat)| seat.status == SeatStatus::Voting)
     }

@@ -42,6 +42,11 @@ impl<T> FairQueue<T> {
         if queue.len() > depth.max(1) { queue.pop_front() } else { None }
     }
 
+    pub(crate) fn discard(&mut self, peer: ValidatorId) {
+        self.queues.get_mut(peer.index()).into_iter().for_each(VecDeque::clear);
+        self.turns.retain(|&waiting| waiting != peer);
+    }
+
     /// The next item of the next peer that is within its share.
     pub(crate) fn pop(&mut self, now: Instant) -> Option<(ValidatorId, T)> {
         let place = self.turns.iter().position(|&peer| self.held_until(peer, now).is_none())?;
