@@ -61,7 +61,8 @@ impl Cast {
     }
 
     /// Adds newcomers, of whom some have the role of a faulty founder or `spare_role`, and draws the epochs.
-    pub fn add_epochs(&mut self, spare_role: Role, dice: &mut Dice) {
+    /// No change is due before `from_ms`.
+    pub fn add_epochs(&mut self, spare_role: Role, from_ms: u64, dice: &mut Dice) {
         let (twins, config) = (self.parts.split_off(self.seats), self.parts[0].config);
         let role = self.faulty().first().map_or(spare_role, |id| self.parts[id.index()].role);
         let newcomers = Vec::from_iter(
@@ -76,7 +77,8 @@ impl Cast {
             }
         }
         let (_, keys) = founders(self.seats as u16 + succession::CHANGES);
-        self.succession = Succession::draw(self.committee.clone(), keys, &self.faulty(), dice);
+        self.succession =
+            Succession::draw(self.committee.clone(), keys, &self.faulty(), START + from_ms, dice);
     }
 
     pub fn corrupt(&mut self, validator: ValidatorId, role: Role) {

@@ -65,6 +65,8 @@ pub struct Process {
     pub committed: Height,
     pub executed: Height,
     pub certified: Height,
+    /// The epoch after the last one whose closing certificate it has reported, perhaps without a proof yet.
+    pub first_open: Epoch,
     /// What had been certified anywhere when it started. It must not answer from before that.
     pub owed: Height,
     /// The committed height when it last considered fetching a snapshot.
@@ -140,6 +142,7 @@ impl Machine {
             committed,
             executed: snapshot.max(self.disk.synced.floor()),
             certified: Height(0),
+            first_open: Epoch(0),
             owed,
             reviewed: committed,
         });

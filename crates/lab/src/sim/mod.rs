@@ -18,6 +18,7 @@ mod network;
 mod scheme;
 pub mod search;
 mod succession;
+mod thief;
 mod time;
 mod timeline;
 mod violation;
@@ -166,6 +167,7 @@ impl Args {
             members.then(|| " --members".into()),
             no_audit.then(|| " --no-audit".into()),
             self.options.epochs.then(|| " --epochs".into()),
+            self.options.long_epoch.then(|| " --long-epoch".into()),
             absence.then(|| " --absence".into()),
             early_absence.then(|| " --early-absence".into()),
         ];

@@ -1,6 +1,7 @@
 //! Signatures that add up like BLS for the price of a multiplication.
 //!
 //! Anybody could forge them. The simulated liars do not: each signs with its own scheme alone.
+//! Only the thief of an ended epoch's keys signs with others'.
 
 use tallyrun_consensus::SignatureScheme;
 use tallyrun_protocol::{Aggregate, Digest, ValidatorId, bls};

@@ -8,13 +8,13 @@ use tallyrun_protocol::{
     Timestamp, ValidatorId, ValidatorKeys,
 };
 
-use super::{Dice, time::START};
+use super::Dice;
 
 /// How many machines beyond the founders may get a seat.
 pub(crate) const NEWCOMERS: u16 = 3;
 /// How many keys may be replaced, which is one in each change at most.
 pub(crate) const CHANGES: u16 = 6;
-/// Every change is due by then, so most fall among the faults.
+/// Every change is due within this time, so most fall among the faults.
 const LAST_DUE_MS: u64 = 10_000;
 
 /// Copies share their memory.
@@ -42,6 +42,7 @@ impl Succession {
         first: Arc<Committee>,
         keys: Arc<[ValidatorKeys]>,
         faulty: &[ValidatorId],
+        from: Timestamp,
         dice: &mut Dice,
     ) -> Self {
         let (seats, fewest) = (first.size() + usize::from(NEWCOMERS), first.size().min(4));
@@ -64,7 +65,7 @@ impl Succession {
             let next = Arc::new(committee.followed_by(next).expect("the keys are valid"));
             terms.push(Term {
                 committee: std::mem::replace(&mut committee, next),
-                due: START + due_ms,
+                due: from + due_ms,
             });
         }
         terms.push(Term { committee, due: Timestamp(u64::MAX) });
