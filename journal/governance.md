@@ -72,3 +72,18 @@ share, or the holder's consent to each delivery, and with either a delivery woul
 nobody else can raise a party's count above what that party has itself opened, and a sweep empties a holding whatever was added to it.
 
 A sweep of nothing used to pay for a holding that a trade opened in the same block. That was a plain fault, and is mended.
+
+## The port for the epochs' proofs
+
+A validator that has missed a change of its own keys has no link, and only the TCP port to learn of it. That port had 16 places, each held for three
+seconds by a connection that said nothing, so sixteen addresses closed it.
+
+| Option | |
+|---|---|
+| More places | It only takes more addresses, and one IPv6 customer has thousands. |
+| The asker signs its question | A lying validator that is asked could repeat the question to all others, and use up the asker's place. A challenge needs a round trip, during which the asker is a stranger again. |
+| A newcomer displaces the oldest connection | Holding a place gains nothing. But enough addresses that connect quickly still push an honest asker out before its answer. |
+| **That, and a separate room for the addresses of the seats** | Strangers cannot touch a seat at all. Among the seats the host with the most connections loses one, and hosts take turns. |
+
+Each room sends at most 8 MiB a second. A node that dials from an address other than its seat's is a stranger, and more than 64 hosts that keep
+connecting can still keep it out.

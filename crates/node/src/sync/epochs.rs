@@ -9,7 +9,8 @@
 //! The answer is the canonical list of the changes that follow, and then the connection is closed.
 
 use std::{
-    collections::BTreeSet,
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
     io,
     net::{self, IpAddr, SocketAddr},
     sync::Arc,
@@ -24,7 +25,9 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
     runtime,
-    time::{sleep, timeout},
+    sync::Mutex,
+    task::{AbortHandle, yield_now},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -40,9 +43,15 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// While nothing has committed for a period, a few peers are asked in each.
 const PERIOD: Duration = Duration::from_secs(1);
 const SOURCES: usize = 4;
-/// Strangers can make a node hold this many connections, one for each host, and each answer is
-/// followed by a pause. That is at most 16 MiB a second.
-const MAX_ASKERS: usize = 16;
+/// How many connections strangers can make a node hold. The seats have as many, and one for each host.
+const PLACES: usize = 64;
+/// What strangers together can make a node send, and the seats as much again. A full page for
+/// each of 64 hosts takes two seconds, which is within [`PATIENCE`].
+const BYTES_PER_SECOND: u32 = 8 << 20;
+/// A seat chooses its own address, and a liar's name could stand for thousands of hosts.
+const HOSTS_PER_SEAT: usize = 2;
+const LOOKUP_PERIOD: Duration = Duration::from_secs(60);
+/// After an error, or before the next page.
 const PAUSE: Duration = Duration::from_millis(250);
 /// A page, or one change with the most seats that there can be.
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
@@ -69,8 +78,10 @@ pub(crate) fn run(shared: &Handles, listener: net::TcpListener) -> Result<()> {
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let ended = runtime.block_on(async {
         let listener = TcpListener::from_std(listener)?;
+        let seat_hosts = RefCell::default();
         tokio::select! {
-            () = serve(shared, listener) => {}
+            () = serve(shared, listener, &seat_hosts) => {}
+            () = look_up_seats(shared, &seat_hosts) => {}
             () = ask_while_stalled(shared) => {}
             () = shared.stop.requested() => {}
         }
@@ -102,47 +113,104 @@ pub(crate) fn learn_from_peers(config: &Config, epochs: &mut Epochs) -> Result<(
     Ok(())
 }
 
-async fn serve(shared: &Handles, listener: TcpListener) {
-    let (mut askers, mut answers) = (Vec::<IpAddr>::new(), FuturesUnordered::new());
+/// Seats and strangers wait in separate rooms, so that no number of strangers keeps a seat out.
+async fn serve(shared: &Handles, listener: TcpListener, seat_hosts: &RefCell<BTreeSet<IpAddr>>) {
+    let [mut seats, mut strangers] = [Room::default(), Room::default()];
     loop {
-        tokio::select! {
-            Some(done) = answers.next() => {
-                askers.swap_remove(askers.iter().position(|&it| it == done).expect("it was added"));
-            }
-            accepted = listener.accept() => match accepted {
-                Ok((socket, from)) if has_room(&askers, from.ip()) => {
-                    askers.push(from.ip());
-                    answers.push(async move {
-                        // The asker will try another, or again.
-                        let _ = timeout(PATIENCE, answer(shared, socket)).await;
-                        sleep(PAUSE).await;
-                        from.ip()
-                    });
-                }
-                Ok(_) => {}
-                Err(_) => sleep(PAUSE).await,
-            },
+        let Ok((socket, from)) = listener.accept().await else {
+            sleep(PAUSE).await;
+            continue;
+        };
+        let host = host_of(from.ip().to_canonical());
+        let (room, places) = if seat_hosts.borrow().contains(&host) {
+            (&mut seats, seat_hosts.borrow().len() + PLACES)
+        } else {
+            (&mut strangers, PLACES)
+        };
+        // If it takes too long, the asker will try another node, or again.
+        room.admit(host, places, |queues| {
+            tokio::spawn(timeout(PATIENCE, answer(socket, shared.epochs.clone(), queues)))
+                .abort_handle()
+        });
+        // Those that have been let in get their turn before the next can displace them.
+        yield_now().await;
+    }
+}
+
+#[derive(Default)]
+struct Room {
+    /// Oldest first.
+    askers: Vec<Asker>,
+    queue: Arc<Mutex<()>>,
+}
+
+struct Asker {
+    host: IpAddr,
+    task: AbortHandle,
+    host_queue: Arc<Mutex<()>>,
+}
+
+/// A question waits behind the others of its host, and then in the room's queue, so hosts take turns.
+struct Queues {
+    host: Arc<Mutex<()>>,
+    room: Arc<Mutex<()>>,
+}
+
+impl Room {
+    /// Nobody is turned away. When the room is full, the host that has the most connections loses its
+    /// oldest, so holding a place open gains nothing.
+    fn admit(&mut self, host: IpAddr, places: usize, start: impl FnOnce(Queues) -> AbortHandle) {
+        self.askers.retain(|asker| !asker.task.is_finished());
+        let sibling = self.askers.iter().find(|asker| asker.host == host);
+        let host_queue = sibling.map(|asker| asker.host_queue.clone()).unwrap_or_default();
+        let task = start(Queues { host: host_queue.clone(), room: self.queue.clone() });
+        self.askers.push(Asker { host, task, host_queue });
+        if self.askers.len() > places {
+            let mut held = BTreeMap::<IpAddr, usize>::new();
+            self.askers.iter().for_each(|asker| *held.entry(asker.host).or_default() += 1);
+            let most = held.values().max();
+            let oldest = self.askers.iter().position(|asker| held.get(&asker.host) == most);
+            self.askers.remove(oldest.expect("some host has the most")).task.abort();
         }
     }
 }
 
-fn has_room(askers: &[IpAddr], from: IpAddr) -> bool {
-    let host = |address: &IpAddr| host_of(address.to_canonical());
-    // The nodes of a development network share an address.
-    let may_ask =
-        from.to_canonical().is_loopback() || askers.iter().all(|it| host(it) != host(&from));
-    may_ask && askers.len() < MAX_ASKERS
-}
-
-async fn answer(shared: &Handles, mut socket: TcpStream) -> io::Result<()> {
+async fn answer(mut socket: TcpStream, epochs: Reader<Epochs>, queues: Queues) -> io::Result<()> {
     let mut network = [0; 32];
     socket.read_exact(&mut network).await?;
     let after = Epoch(socket.read_u64_le().await?);
-    let epochs = shared.epochs.lock().clone();
-    if network == epochs.latest().network().0 {
-        socket.write_all(&codec::encode(epochs.page_after(after))).await?;
+    if network != epochs.lock().latest().network().0 {
+        return Ok(());
     }
-    Ok(())
+    let turn = (queues.host.lock().await, queues.room.lock().await);
+    let page = codec::encode(epochs.lock().page_after(after));
+    let busy = Duration::from_secs(page.len() as u64) / BYTES_PER_SECOND;
+    // The pause comes first, so that a connection which is displaced during it has sent nothing.
+    sleep(busy).await;
+    drop(turn);
+    socket.write_all(&page).await
+}
+
+/// Keeps `hosts` to those at which the config or the latest record says that a seat is.
+async fn look_up_seats(shared: &Handles, hosts: &RefCell<BTreeSet<IpAddr>>) {
+    let mut found = BTreeMap::<String, Vec<IpAddr>>::new();
+    loop {
+        let (config, epochs) = (shared.config.lock().clone(), shared.epochs.lock().clone());
+        let addresses = addresses(&config, &epochs);
+        found.retain(|address, _| addresses.contains(address));
+        let look_up = async |address: String| {
+            let answer = timeout(PATIENCE, lookup_host(address.clone())).await.ok()?.ok()?;
+            let hosts = answer.take(HOSTS_PER_SEAT).map(|peer| host_of(peer.ip().to_canonical()));
+            Some((address, hosts.collect()))
+        };
+        // A name that cannot be looked up just now keeps the hosts that it had.
+        found.extend(join_all(addresses.into_iter().map(look_up)).await.into_iter().flatten());
+        hosts.replace(found.values().flatten().copied().collect());
+        let (began, epoch) = (Instant::now(), epochs.latest().epoch());
+        while began.elapsed() < LOOKUP_PERIOD && shared.epochs.lock().latest().epoch() == epoch {
+            sleep(PERIOD).await;
+        }
+    }
 }
 
 async fn ask_while_stalled(shared: &Handles) {
@@ -205,11 +273,18 @@ async fn connect(own: IpAddr, address: &str) -> io::Result<TcpStream> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn one_host_gets_one_place_however_many_addresses_it_has() {
-        let askers = ["2001:db8::1", "::ffff:192.0.2.1"].map(|it| it.parse().unwrap());
-        let askers_too = ["2001:db8::2", "192.0.2.1", "2001:db8:0:1::1", "::ffff:192.0.2.2"];
-        let admitted = askers_too.map(|it| has_room(&askers, it.parse().unwrap()));
-        assert_eq!(admitted, [false, false, true, true]);
+    #[tokio::test]
+    async fn a_full_room_drops_the_oldest_connection_of_the_host_that_has_the_most() {
+        let mut room = Room::default();
+        let mut admit = |host: u8| {
+            let task = tokio::spawn(std::future::pending::<()>()).abort_handle();
+            room.admit([192, 0, 2, host].into(), 3, |_| task);
+            Vec::from_iter(room.askers.iter().map(|asker| asker.host.to_string()))
+        };
+        for host in [1, 2, 2, 2, 2] {
+            admit(host);
+        }
+        assert_eq!(admit(3), ["192.0.2.1", "192.0.2.2", "192.0.2.3"]);
+        assert_eq!(admit(4), ["192.0.2.2", "192.0.2.3", "192.0.2.4"]);
     }
 }
