@@ -1,6 +1,10 @@
 //! Follows the runbooks in `docs/epochs.md` and `docs/governors.md`, line by line.
 
-use std::{collections::BTreeMap, fs};
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt, chown},
+};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -170,4 +174,19 @@ fn a_new_key_on_an_empty_disk_waits_for_peers_that_are_down() {
     wait_for(|| {
         String::from_utf8_lossy(&shell.run("status").stdout).contains("4 of 4 are healthy")
     });
+}
+
+/// A package's service reads its key as a member of the file's group.
+#[test]
+fn a_next_key_can_be_read_by_whoever_can_read_the_present_one() {
+    let shell = Shell::new();
+    shell.ok("keys new validator.key --validator");
+    fs::set_permissions(shell.path("validator.key"), fs::Permissions::from_mode(0o640)).unwrap();
+    // Only root can give a file to any group. For others the mode is what is tested.
+    let _ = chown(shell.path("validator.key"), None, Some(4242));
+    shell.ok("keys new validator.key.next --validator");
+    let access = |name| {
+        fs::metadata(shell.path(name)).map(|file| (file.uid(), file.gid(), file.mode())).unwrap()
+    };
+    assert_eq!(access("validator.key.next"), access("validator.key"));
 }

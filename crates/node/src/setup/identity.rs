@@ -128,7 +128,7 @@ impl Identity {
             SeatStatus::Vacant => Some("the governors have expelled this node; stop it".into()),
             _ => self.held_for(epoch).is_none().then(|| {
                 let key = seat.identity_key;
-                format!("its seat now has the key {key}; put that in {next}, and start it again")
+                format!("its seat now has the key {key}; put that in {next}, where the node's user can read it, and start it again")
             }),
         }
     }

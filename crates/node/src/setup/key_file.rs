@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::Write,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -49,7 +49,9 @@ impl KeyFile {
 
     pub fn read(path: &Path) -> Result<Self> {
         let name = path.display();
-        let unreadable = |error| anyhow!("cannot read the key {name}: {error}; check the path");
+        let unreadable = |error| {
+            anyhow!("cannot read the key {name}: {error}; check the path, and who may read it")
+        };
         let text = fs::read_to_string(path).map_err(unreadable)?;
         // The parser's own message could quote the secret.
         let key: Self = parse_toml(&text)
@@ -64,6 +66,9 @@ impl KeyFile {
     }
 
     /// Never replaces a file: it may hold the only copy of another key.
+    ///
+    /// A service often reads its key as a member of the file's group. So `FILE.next` gets the owner,
+    /// the group and the mode of `FILE`, which it is to replace.
     pub fn write(&self, path: &Path) -> Result<()> {
         let warning = match self.development {
             true => "DEVELOPMENT KEY. Everybody knows it, so it protects nothing.",
@@ -72,6 +77,11 @@ impl KeyFile {
         let text = format!("# {warning}\n{}", toml::to_string(self)?);
         let file = File::options().write(true).create_new(true).mode(0o600).open(path);
         file.and_then(|mut file| {
+            let is_next = path.extension().is_some_and(|extension| extension == "next");
+            if is_next && let Ok(present) = fs::metadata(path.with_extension("")) {
+                fchown(&file, Some(present.uid()), Some(present.gid()))?;
+                file.set_permissions(fs::Permissions::from_mode(present.mode() & 0o640))?;
+            }
             file.write_all(text.as_bytes())?;
             if self.development {
                 return Ok(());
