@@ -166,13 +166,12 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
     let [members, venues, issuers] = [Role::Member, Role::Venue, Role::Issuer].map(count);
     let warning = if genesis.is_development() { " (everybody knows its keys)" } else { "" };
 
-    // Names are escaped, or a handed genesis could print a hash of its choice and hide its own.
     let mut rows = vec![
-        ["name".into(), format!("{}{warning}", name.escape_debug())],
+        ["name".into(), format!("{name}{warning}")],
         ["opens".into(), humantime::format_rfc3339_seconds(opens).to_string()],
     ];
     rows.extend(validators.iter().enumerate().map(|(id, validator)| {
-        let (key, name) = (validator.identity_key, validator.name.escape_debug());
+        let (key, name) = (validator.identity_key, &validator.name);
         [format!("validator {id}"), format!("{key} {name}")]
     }));
     rows.extend([

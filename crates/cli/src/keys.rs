@@ -11,7 +11,7 @@ use tallyrun_protocol::{Credentials, KeyUse, PartyId, ProvenKey, Role, Validator
 use crate::{
     govern,
     network::NetworkArg,
-    output::{Exit, Output},
+    output::{self, Exit, Output},
 };
 
 #[derive(Subcommand)]
@@ -112,7 +112,7 @@ pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
     };
     let public = key.reader_key().public();
     if key.development {
-        eprintln!("This is a development key. Everybody knows it, and real networks refuse it.");
+        output::note("This is a development key. Everybody knows it, and real networks refuse it.");
     }
     let value =
         json!({ "public_key": public, "purpose": key.purpose, "development": key.development });

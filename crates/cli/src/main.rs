@@ -1,5 +1,8 @@
 //! The `tallyrun` command.
 
+// All is printed through `output`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod assets;
 mod bulk;
 mod ceremony;

@@ -1,9 +1,15 @@
 //! What a command prints, and how it exits. Results go to stdout, all else to stderr.
+//!
+//! Much of it was written by validators or parties that may lie. So everything is printed through
+//! this module, which escapes whatever could steer a terminal, and a lint keeps it so.
 
 use std::{fmt::Display, io::Write};
 
 use serde::Serialize;
-use tallyrun_protocol::CheckpointProof;
+use tallyrun_protocol::{CheckpointProof, printable};
+
+/// A longer cell sticks out of its column, rather than widening every row.
+const MAX_COLUMN_WIDTH: usize = 128;
 
 /// Clap takes 2 for bad usage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,22 +39,33 @@ impl Output {
 
     pub(crate) fn error(self, error: &anyhow::Error) {
         if self.json {
-            eprintln!("{}", serde_json::json!({ "error": format!("{error:#}") }));
+            note(serde_json::json!({ "error": format!("{error:#}") }));
         } else {
-            eprintln!("error: {error:#}");
+            note(printable(&format!("error: {error:#}")));
         }
     }
 }
 
 /// Unlike `println!`, lets a reader such as `head` stop reading.
 pub(crate) fn line(text: impl Display) {
-    writeln!(std::io::stdout(), "{text}").ok();
+    writeln!(std::io::stdout(), "{}", printable_lines(text)).ok();
 }
 
-/// Lines up the columns.
+/// The same for stderr.
+pub(crate) fn note(text: impl Display) {
+    writeln!(std::io::stderr(), "{}", printable_lines(text)).ok();
+}
+
+fn printable_lines(text: impl Display) -> String {
+    Vec::from_iter(text.to_string().split('\n').map(printable)).join("\n")
+}
+
+/// Lines up the columns. No cell can begin a line.
 pub(crate) fn table<const N: usize>(rows: &[[String; N]]) -> String {
-    let widths: [usize; N] =
-        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let rows = Vec::from_iter(rows.iter().map(|row| row.each_ref().map(|cell| printable(cell))));
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].len()).max().unwrap_or(0).min(MAX_COLUMN_WIDTH)
+    });
     let lines = rows.iter().map(|row| {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         String::from_iter(cells).trim_end().to_owned()

@@ -184,7 +184,7 @@ async fn status(session: &Session, output: Output) -> Exit {
             Ok(status) => [
                 name,
                 api,
-                status.release.software.escape_default().to_string(),
+                status.release.software.clone(),
                 status.view.to_string(),
                 status.committed.to_string(),
                 status.certified.to_string(),

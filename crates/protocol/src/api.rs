@@ -72,7 +72,7 @@ pub struct Receipt {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, JsonSchema)]
-#[error("{message}")]
+#[error("{}", crate::printable(message))]
 pub struct Problem {
     pub code: Code,
     pub message: String,

@@ -17,3 +17,4 @@ mod payments;
 #[cfg(feature = "postgres-tests")]
 mod postgres;
 mod shell;
+mod terminal;

@@ -123,9 +123,13 @@ impl Shell {
 }
 
 impl Job {
+    pub(crate) fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
     /// Whether it exits with success.
     pub(crate) fn stop(mut self, signal: Signal) -> bool {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        self.signal(signal);
         self.0.wait().unwrap().success()
     }
 }
