@@ -63,6 +63,8 @@ def test_a_members_instructions_holds_and_mandates_can_be_looked_up(network, pag
         expect(page.locator("#latest")).to_contain_text(listed)
         expect(look_up(page, "account", 100)).to_contain_text(re.compile(r"1,000 S101\s*10 S101"))
         expect(look_up(page, "member", 1)).to_contain_text(re.compile(r"wait for it.*deliver 10"))
+        expect(look_up(page, "member", 7)).to_contain_text("member-7")
+        expect(look_up(page, "account", 107)).to_contain_text("member-7")
         expect(look_up(page, "member", 0)).to_contain_text("0.00 USD of 5,000.00 USD today")
         if folder := os.environ.get("SCREENSHOTS"):
             page.screenshot(path=Path(folder) / "Member.png", full_page=True)

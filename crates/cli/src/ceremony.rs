@@ -15,12 +15,14 @@ use clap::Subcommand;
 use serde_json::json;
 use tallyrun_node::genesis_file;
 use tallyrun_protocol::{
-    Digest, Epoch, Genesis, Governors, Opening, Parameters, Quotas, Role, Timestamp,
+    AccountId, AssetId, Digest, Epoch, Genesis, Governors, Opening, Parameters, Quotas, Role,
+    Timestamp,
 };
 use tallyrun_state::State;
 
 use self::{descriptor::Descriptor, registers::Parties};
 use crate::{
+    assets::Assets,
     files,
     network::{self, Network},
     output::{Exit, Output, table},
@@ -158,7 +160,7 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
     let state = balances.map(|path| State::genesis(genesis, Some(path))).transpose()?;
     let accounts = match genesis.opening {
         Opening::Development { accounts } => Some(accounts),
-        Opening::File { .. } => state.map(|state| state.summary().accounts),
+        Opening::File { .. } => state.as_ref().map(|state| state.summary().accounts),
     };
     let Genesis { name, time, validators, governors, quotas, parties, assets, .. } = genesis;
     let opens = SystemTime::UNIX_EPOCH + Duration::from_millis(time.0);
@@ -174,6 +176,8 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
         let (key, name) = (validator.identity_key, &validator.name);
         [format!("validator {id}"), format!("{key} {name}")]
     }));
+    rows.extend(opening_rows(genesis, state.as_ref()));
+    rows.extend(warnings(genesis).map(|warning| ["warning".into(), warning.into()]));
     rows.extend([
         ["governors".into(), format!("any {} of {}", governors.threshold, governors.keys.len())],
         ["parties".into(), format!("members {members}, venues {venues}, issuers {issuers}")],
@@ -188,6 +192,41 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
         "quotas": quotas, "parties": parties.len(), "assets": assets.len(), "accounts": accounts,
     });
     Ok((value, table(&rows)))
+}
+
+/// The balances go by ids, so two lines of `parties.csv` in the wrong order give each firm the
+/// other's assets. These rows let each check what it gets, and each issuer what it owes.
+fn opening_rows(genesis: &Genesis, state: Option<&State>) -> Vec<[String; 2]> {
+    let mut rows = Vec::from_iter(genesis.parties.iter().enumerate().map(|(id, party)| {
+        [format!("{:?} {id}", party.role).to_lowercase(), format!("{} {}", party.key, party.name)]
+    }));
+    let Some(state) = state else { return rows };
+    let (assets, registry) = (Assets::of_genesis(genesis), state.registry());
+    let mut cash = vec![0; rows.len()];
+    for account in (0..state.summary().accounts).filter_map(|id| state.account(AccountId(id))) {
+        cash[account.member.0 as usize] += account.balance(AssetId::CASH);
+    }
+    for (([_, text], party), cash) in rows.iter_mut().zip(registry.parties(genesis.time)).zip(cash)
+    {
+        if party.role == Role::Member {
+            let (Quotas { accounts, holdings, .. }, cash) =
+                (party.used, assets.show(AssetId::CASH, cash));
+            *text += &format!(": {cash}, {holdings} holdings, {accounts} accounts");
+        }
+    }
+    let supply = |id| [format!("asset {id}"), assets.show(id, registry.supply(id))];
+    rows.extend((0..genesis.assets.len() as u64).map(AssetId).map(supply));
+    rows
+}
+
+fn warnings(genesis: &Genesis) -> impl Iterator<Item = &'static str> {
+    let Governors { keys, threshold } = &genesis.governors;
+    let needs_all = keys.len() == usize::from(*threshold);
+    let warnings = [
+        (genesis.validators.len() < 4).then_some("with fewer than 4 validators, none may fail"),
+        needs_all.then_some("if one governor loses its key, nothing can ever be decided again"),
+    ];
+    warnings.into_iter().flatten()
 }
 
 fn hash(path: &Path) -> Result<Digest> {

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::{Subcommand, builder::TypedValueParser};
 use tallyrun_protocol::{
-    Credentials, Decision, Genesis, MotionId, Parameters, PartyId, ProvenKey, PublicKey, Quotas,
-    Reconfiguration, Role, Transaction, ValidatorId,
+    Credentials, Decision, Genesis, MotionId, Parameters, PartyId, PartyName, ProvenKey, PublicKey,
+    Quotas, Reconfiguration, Role, Transaction, ValidatorId,
 };
 
 use crate::files;
@@ -19,6 +19,8 @@ use crate::files;
 pub(crate) enum Action {
     /// Admit a party. The approval that reaches the threshold prints its id
     AdmitParty {
+        /// What to call it, for good
+        name: PartyName,
         /// What the party may do
         #[arg(value_parser = role())]
         role: Role,
@@ -151,8 +153,8 @@ impl Action {
     pub(crate) fn transaction(&self, genesis: &Genesis) -> Result<Transaction> {
         let next_epoch = |change| Decision::Reconfigure { change };
         let (decision, MotionArg { motion }) = match *self {
-            Self::AdmitParty { role, proven_key: key, motion } => {
-                (Decision::AdmitParty { role, key }, motion)
+            Self::AdmitParty { name, role, proven_key: key, motion } => {
+                (Decision::AdmitParty { name, role, key }, motion)
             }
             Self::SetQuotas {
                 party,
@@ -220,8 +222,9 @@ impl Action {
 
 pub(crate) fn describe(decision: &Decision) -> String {
     match *decision {
-        Decision::AdmitParty { role, key } => {
-            format!("admit {} as {role:?}", key.key).to_lowercase()
+        Decision::AdmitParty { name, role, key } => {
+            let role = format!("{role:?}").to_lowercase();
+            format!("admit {name} as {role}, with the key {}", key.key)
         }
         Decision::SetQuotas { party, quotas } => format!("give party {party} quotas of {quotas}"),
         Decision::Suspend { party } => format!("suspend party {party}"),

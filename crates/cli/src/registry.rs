@@ -22,6 +22,7 @@ pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
     let parties: Vec<PartyStatus> = ask(session, "parties").await?;
     let header = [
         "ID",
+        "NAME",
         "ROLE",
         "KEY",
         "ACCOUNTS",
@@ -33,10 +34,11 @@ pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
     ];
     let mut rows = vec![header.map(String::from)];
     rows.extend(parties.iter().enumerate().map(|(id, party)| {
-        let PartyStatus { role, key, recovery_key, suspended, quotas, used, .. } = party;
+        let PartyStatus { name, role, key, recovery_key, suspended, quotas, used, .. } = party;
         let notes = [suspended.then_some("suspended"), recovery_key.map(|_| "has a recovery key")];
         [
             id.to_string(),
+            name.to_string(),
             format!("{role:?}").to_lowercase(),
             key.to_string(),
             format!("{}/{}", used.accounts, quotas.accounts),
@@ -56,6 +58,8 @@ pub(crate) async fn mandates(session: &Session, output: Output) -> Result<()> {
     let assets = Assets::of_genesis(&session.genesis);
     let mut rows =
         vec![["MEMBER", "VENUE", "CASH TODAY", "UNITS TODAY", "UNTIL"].map(String::from)];
+    let named =
+        |id: usize| parties.get(id).map_or(id.to_string(), |party| format!("{id} {}", party.name));
     let mut all = Vec::new();
     for (member, party) in parties.iter().enumerate() {
         for mandate @ &MandateStatus { venue, limits, cash_today, units_today } in &party.mandates {
@@ -65,7 +69,7 @@ pub(crate) async fn mandates(session: &Session, output: Output) -> Result<()> {
             let units = limits.units_per_day.map(|it| format!("{units_today} of {it}"));
             let [cash, units] = [cash, units].map(|it| it.unwrap_or("unlimited".into()));
             let until = limits.until.map_or("revoked".into(), show_time);
-            rows.push([member.to_string(), venue.to_string(), cash, units, until]);
+            rows.push([named(member), named(venue.0 as usize), cash, units, until]);
             all.push(json!({ "member": member, "mandate": mandate }));
         }
     }

@@ -23,6 +23,7 @@ CREATE TABLE epochs (
 -- The quotas' defaults are set from the genesis.
 CREATE TABLE parties (
     id                bigint      PRIMARY KEY,
+    name              text        NOT NULL,
     role              text        NOT NULL,
     key               text        NOT NULL,
     recovery_key      text,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tallyrun_protocol::{
-    Decision, Governors, Motion, MotionId, Outcome, ProvenKey, PublicKey, Subject, Timestamp,
+    Decision, Governors, Motion, MotionId, Outcome, Party, ProvenKey, PublicKey, Subject, Timestamp,
 };
 
 use crate::bytes::Meter;
@@ -102,7 +102,10 @@ fn governors_among(registry: &Registry, signers: &[PublicKey]) -> Result<Vec<Pub
 /// Every approval checks this, so that a governor learns at once of a decision that cannot be.
 fn check(registry: &Registry, decision: &Decision, now: Timestamp) -> Result<(), Outcome> {
     match *decision {
-        Decision::AdmitParty { key, .. } => require(!registry.knows(&key.key), Outcome::KeyInUse),
+        Decision::AdmitParty { name, key, .. } => {
+            require(!registry.knows(&key.key), Outcome::KeyInUse)?;
+            require(!registry.has_party_named(name), Outcome::NameInUse)
+        }
         Decision::Reconfigure { ref change } => {
             reconfiguration::reconfigured(registry, change, now).map(drop)
         }
@@ -124,9 +127,10 @@ fn carry_out(
     now: Timestamp,
 ) -> Result<Done, Outcome> {
     match *decision {
-        Decision::AdmitParty { role, key } => {
+        Decision::AdmitParty { name, role, key } => {
             let id = next_id(registry.party_count() as u64, MAX_IDS)?;
-            let record = PartyRecord::new(role, key.key, registry.default_quotas);
+            let record =
+                PartyRecord::new(&Party { name, role, key: key.key }, registry.default_quotas);
             changes.push_party(registry, record);
             return Ok(Done::created(id));
         }

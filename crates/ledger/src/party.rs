@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    PartyId, PublicKey, Quotas, Role, Timestamp, ValidatorId,
+    Party, PartyId, PartyName, PublicKey, Quotas, Role, Timestamp, ValidatorId,
     api::{MandateStatus, PartyStatus},
 };
 
@@ -35,6 +35,7 @@ impl fmt::Display for Holder {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct PartyRecord {
+    pub name: PartyName,
     pub role: Role,
     pub key: PublicKey,
     pub suspended: bool,
@@ -55,8 +56,9 @@ pub(crate) struct PartyRecord {
 }
 
 impl PartyRecord {
-    pub(crate) fn new(role: Role, key: PublicKey, quotas: Quotas) -> Self {
+    pub(crate) fn new(&Party { name, role, key }: &Party, quotas: Quotas) -> Self {
         Self {
+            name,
             role,
             key,
             suspended: false,
@@ -85,6 +87,7 @@ impl PartyRecord {
         let used =
             Quotas { accounts, holdings, assets, instructions: self.instructions, bytes_per_day };
         PartyStatus {
+            name: self.name,
             role,
             key,
             recovery_key,

@@ -40,10 +40,10 @@ async function account(id) {
   const { height } = checkpointOf(proof);
   if (!state.account) return `There is no such account at height ${count(height)}.`;
   const { member, frozen, holdings, held } = state.account;
-  await learnAssets(holdings.map(({ asset }) => asset));
+  const [parties] = await Promise.all([get("v1/parties"), learnAssets(holdings.map(({ asset }) => asset))]);
   return [
     facts({
-      Member: link("member", member, `${member}`),
+      Member: link("member", member, `${member} (${parties[member]?.name})`),
       Status: frozen ? "frozen" : "open",
       "At height": link("block", height),
     }),
@@ -80,6 +80,7 @@ async function member(id) {
   ];
   return [
     facts({
+      Name: party.name,
       Status: party.suspended ? "suspended" : "active",
       "Instructions kept": `${count(party.used.instructions)} of ${count(party.quotas.instructions)}`,
       Mandates: party.mandates.map(mandate).join("; ") || "none",

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CertifiedResult, Digest, Epoch, ExpiryStatement, Height, Instruction, MandateLimits, PartyId,
-    PublicKey, Quotas, Release, Role, SeatStatus, Timestamp, ValidatorId, View,
+    PartyName, PublicKey, Quotas, Release, Role, SeatStatus, Timestamp, ValidatorId, View,
     json::{Count, Decimal},
 };
 
@@ -124,6 +124,7 @@ pub enum Code {
 /// A party as it stands in one validator's latest state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PartyStatus {
+    pub name: PartyName,
     pub role: Role,
     pub key: PublicKey,
     pub recovery_key: Option<PublicKey>,

@@ -7,7 +7,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    MotionId, PartyId, ProvenKey, PublicKey, Quotas, Reconfiguration, Role, Timestamp, ValidatorId,
+    MotionId, PartyId, PartyName, ProvenKey, PublicKey, Quotas, Reconfiguration, Role, Timestamp,
+    ValidatorId,
 };
 
 /// A new power of the governors is a new variant here.
@@ -16,6 +17,7 @@ use crate::{
 pub enum Decision {
     /// Creates a party, with the quotas of the genesis.
     AdmitParty {
+        name: PartyName,
         role: Role,
         key: ProvenKey,
     },
@@ -63,7 +65,9 @@ impl Decision {
     pub fn subjects(&self) -> Vec<Subject<'_>> {
         use Reconfiguration::*;
         match self {
-            Self::AdmitParty { key, .. } => vec![Subject::Key(key.key)],
+            Self::AdmitParty { name, key, .. } => {
+                vec![Subject::Name(name.as_str()), Subject::Key(key.key)]
+            }
             Self::SetQuotas { party, .. } => vec![Subject::Quotas(*party)],
             Self::Suspend { party } | Self::Reinstate { party } => {
                 vec![Subject::Suspension(*party)]

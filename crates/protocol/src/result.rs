@@ -60,7 +60,7 @@ pub enum Outcome {
     MandateExceeded,
     /// There is no such seat, or its holder is not the validator or the observer that the change needs.
     UnknownValidator,
-    /// Another validator or observer has that name.
+    /// Another party, or another validator or observer, has that name.
     NameInUse,
     /// The proof of possession of a voting key does not verify.
     BadPossession,

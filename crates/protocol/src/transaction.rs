@@ -189,7 +189,7 @@ impl Transaction {
                 vec![credentials.new_key(Some(validator))]
             }
             _ => match self.decision() {
-                Some(Decision::AdmitParty { role, key }) => {
+                Some(Decision::AdmitParty { role, key, .. }) => {
                     vec![(key, KeyUse::Admission { role: *role })]
                 }
                 Some(Decision::Reconfigure {

@@ -136,6 +136,7 @@ fn envelopes(network: Digest) -> Vec<Envelope> {
         Redeem { from, asset, quantity: 128 },
         Propose {
             decision: Box::new(Decision::AdmitParty {
+                name: "newcomer".parse().unwrap(),
                 role,
                 key: prove(KeyUse::Admission { role }),
             }),

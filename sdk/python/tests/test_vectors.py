@@ -104,7 +104,7 @@ def test_proofs_of_possession_are_the_same():
     sent = [entry(it).transaction for it in VECTORS["envelopes"][1]["json"]["content"]["entries"]]
     uses = [t.ForAdmission(t.Role.ISSUER), t.ForSigning(0), t.ForRecovery(0)]
     first, next_, recovery = (t.SecretKey.development(1).prove(GENESIS.network, it) for it in uses)
-    assert t.Propose(t.AdmitParty(t.Role.ISSUER, first)) in sent
+    assert t.Propose(t.AdmitParty("newcomer", t.Role.ISSUER, first)) in sent
     assert t.RotateKey(0, next_) in sent and t.SetRecoveryKey(0, recovery) in sent
     governor = t.SecretKey.development(1).prove(GENESIS.network, t.ForGoverning())
     assert t.Approve(3, t.ChangeGovernors((governor,), GENESIS.governors.keys, 1)) in sent

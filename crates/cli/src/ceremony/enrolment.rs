@@ -4,11 +4,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyrun_node::KeyFile;
-use tallyrun_protocol::{Digest, MandateLimits, PublicKey};
+use tallyrun_protocol::{Digest, MandateLimits, PartyName, PublicKey};
 
 use crate::output::Output;
 
@@ -23,7 +23,7 @@ pub(crate) struct Args {
     /// The network to be founded
     #[arg(long, value_name = "NAME")]
     network_name: String,
-    /// The name by which the other lines and assets.csv refer to you
+    /// Your name on the ledger, by which the other lines and assets.csv refer to you
     #[arg(long)]
     name: String,
     /// What you are to be
@@ -74,15 +74,10 @@ pub(crate) fn run(
 ) -> Result<()> {
     let file = KeyFile::read(&key)?;
     ensure!(!file.development, "everybody knows a development key; make one with `keys new`");
-    let is_plain = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
-    let names = venues.iter().map(|venue| Ok(mandate(venue)?.0)).collect::<Result<Vec<_>>>()?;
-    ensure!(
-        names
-            .into_iter()
-            .chain([&*name])
-            .all(|name| !name.is_empty() && name.chars().all(is_plain)),
-        "a name has only letters, digits and `._-`"
-    );
+    name.parse::<PartyName>().map_err(Error::msg)?;
+    for venue in &venues {
+        mandate(venue)?.0.parse::<PartyName>().map_err(Error::msg)?;
+    }
     let (secret, venues) = (file.party_key()?, venues.join(" "));
     let key = secret.public();
     let proof = secret.sign(&digest(&network_name, &name, role, key, &venues));

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use serde::Deserialize;
 use tallyrun_protocol::{Asset, Mandate, Party, PartyId, PublicKey, Role, Signature, Symbol};
 
@@ -77,8 +77,8 @@ impl Parties {
             }
         };
         let id = PartyId(self.parties.len() as u64);
+        self.parties.push(Party { name: name.parse().map_err(Error::msg)?, role, key });
         ensure!(self.by_name.insert(name, (id, role)).is_none(), "another party has this name");
-        self.parties.push(Party { role, key });
         Ok(())
     }
 

@@ -97,20 +97,39 @@ fn four_strangers_found_a_network_and_settle_on_it() {
     assert!(shell.ok("account 1").contains("9476.50 EUR\n  10 ACME"));
 
     shell.ok("keys new new.key");
-    let admit =
-        format!("govern admit-party member {}", shell.ok("keys prove new.key --admission member"));
+    let admit = format!(
+        "govern admit-party newcomer member {}",
+        shell.ok("keys prove new.key --admission member")
+    );
     shell.expect(3, &format!("{admit} --key buyer.key"));
     assert!(shell.ok(&format!("{admit} --key chair.key")).starts_with("pending"));
     shell.expect(4, "upkeep open-account 4 --key new.key");
     assert!(shell.ok("motions").contains("1 of 2"));
     assert_eq!(shell.json(&format!("{admit} --motion 0 --key clerk.key"))["created"][0], 4);
     shell.ok("upkeep open-account 4 --key new.key");
+    assert!(shell.ok("parties").contains("\n4   newcomer  member"));
 
     for (validator, machine) in validators {
         assert!(validator.stop(Signal::TERM), "{}", machine.read(JOB_LOG));
         machine.ok("audit");
         let mode = fs::metadata(machine.path("validator.key")).unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600);
+    }
+}
+
+#[test]
+fn the_summary_shows_what_each_firm_opens_with_and_warns_of_a_fragile_network() {
+    let shell = Shell::new();
+    prepare(&shell);
+    let summary = shell.ok(&format!("{ASSEMBLE} --validators alder.json birch.json"));
+    for expected in [
+        "seller: 0.00 EUR, 1 holdings, 1 accounts",
+        "buyer: 10000.00 EUR, 0 holdings, 1 accounts",
+        "500 ACME",
+        "none may fail",
+        "if one governor loses its key",
+    ] {
+        assert!(summary.contains(expected), "{expected}\n{summary}");
     }
 }
 

@@ -150,9 +150,9 @@ fn a_decision_reaches_the_parties_only_with_its_last_approval() {
     );
     shell.ok(&format!("upkeep set-recovery-key 1 {recovery} --key buyer.key"));
     shell.ok("govern suspend 0 --key chair.key");
-    shell.ok(&format!("govern admit-party venue {new} --key chair.key"));
+    shell.ok(&format!("govern admit-party newcomer venue {new} --key chair.key"));
     shell.ok("govern withdraw 0 --key chair.key");
-    shell.ok(&format!("govern admit-party venue {new} --motion 1 --key clerk.key"));
+    shell.ok(&format!("govern admit-party newcomer venue {new} --motion 1 --key clerk.key"));
     shell.ok(&format!("govern {quotas} --key chair.key --key clerk.key"));
     shell.ok("govern suspend 1 --key chair.key --key clerk.key");
     export_all(&shell, &postgres, "--balances balances.csv");

@@ -45,7 +45,10 @@ fn a_new_asset_lives_its_whole_life() {
         shell.ok(&format!("keys prove {name}.key {usage}"))
     };
     let (first, second) = (prove("first", "--admission member"), prove("second", "--signing 102"));
-    assert_eq!(shell.json(&format!("govern admit-party member {first}"))["created"][0], 102);
+    assert_eq!(
+        shell.json(&format!("govern admit-party newcomer member {first}"))["created"][0],
+        102
+    );
     shell.ok(&format!("upkeep rotate-key 102 {second} --key first.key"));
     shell.ok("upkeep open-account 102 --key second.key");
 }

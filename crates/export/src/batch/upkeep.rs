@@ -64,9 +64,9 @@ impl Upkeep {
 
     fn decide(&mut self, decision: &Decision, created: u64) {
         match *decision {
-            Decision::AdmitParty { role, key } => {
-                let line = format!("{created}\t{}\t{}", role_name(role), key.key);
-                self.insert("parties (id, role, key)", line);
+            Decision::AdmitParty { name, role, key } => {
+                let line = format!("{created}\t{name}\t{}\t{}", role_name(role), key.key);
+                self.insert("parties (id, name, role, key)", line);
             }
             Decision::Suspend { party } | Decision::Reinstate { party } => {
                 let suspended = matches!(decision, Decision::Suspend { .. });

@@ -61,8 +61,9 @@ fn need(condition: bool, otherwise: Outcome) -> Result<(), Outcome> {
 impl Rulebook {
     pub(crate) fn new(genesis: &Genesis) -> Self {
         let Opening::Development { accounts } = genesis.opening else { panic!("not generated") };
-        let mut parties =
-            Vec::from_iter(genesis.parties.iter().map(|it| party(it.role, it.key, genesis)));
+        let mut parties = Vec::from_iter(
+            genesis.parties.iter().map(|it| party(it.name, it.role, it.key, genesis)),
+        );
         for (member, party) in (0..MEMBERS).zip(&mut parties) {
             party.used.accounts = (accounts - member).div_ceil(MEMBERS);
             party.used.holdings =
@@ -353,7 +354,10 @@ impl Rulebook {
             Decision::Reconfigure { .. } | Decision::ChangeGovernors { .. } => {
                 unreachable!("{ONE_EPOCH}")
             }
-            Decision::AdmitParty { key, .. } => self.unused(key.key)?,
+            Decision::AdmitParty { name, key, .. } => {
+                self.unused(key.key)?;
+                need(self.parties().iter().all(|party| party.name != name), NameInUse)?
+            }
             Decision::SetQuotas { party, .. }
             | Decision::Suspend { party }
             | Decision::Reinstate { party } => {
@@ -372,9 +376,10 @@ impl Rulebook {
             return Ok(Pending);
         }
         self.registry.motions.retain(|_, (open, _)| match (&*open, decision) {
-            (Decision::AdmitParty { key: a, .. }, Decision::AdmitParty { key: b, .. }) => {
-                a.key != b.key
-            }
+            (
+                Decision::AdmitParty { name, key: a, .. },
+                Decision::AdmitParty { name: taken, key: b, .. },
+            ) => a.key != b.key && name != taken,
             (Decision::SetQuotas { party: a, .. }, Decision::SetQuotas { party: b, .. })
             | (
                 Decision::Suspend { party: a } | Decision::Reinstate { party: a },
@@ -386,9 +391,9 @@ impl Rulebook {
             Decision::Reconfigure { .. } | Decision::ChangeGovernors { .. } => {
                 unreachable!("{ONE_EPOCH}")
             }
-            Decision::AdmitParty { role, key } => {
+            Decision::AdmitParty { name, role, key } => {
                 created.push(self.parties().len() as u64);
-                self.registry.parties.push(party(role, key.key, &self.genesis));
+                self.registry.parties.push(party(name, role, key.key, &self.genesis));
             }
             Decision::SetQuotas { party, quotas } => {
                 let party = self.party_mut(party);
@@ -528,9 +533,15 @@ impl Rulebook {
     }
 }
 
-fn party(role: Role, key: PublicKey, genesis: &Genesis) -> PartyStatus {
+fn party(
+    name: tallyrun_protocol::PartyName,
+    role: Role,
+    key: PublicKey,
+    genesis: &Genesis,
+) -> PartyStatus {
     let (quotas, used) = (genesis.quotas, Default::default());
     PartyStatus {
+        name,
         role,
         key,
         recovery_key: None,

@@ -91,7 +91,8 @@ async fn json_serves_submissions_the_stream_and_the_registry() {
 
     let genesis = &network.layout.genesis;
     let parties: Vec<PartyStatus> = network.get(0, "/v1/parties").await.unwrap();
-    let parties = parties.into_iter().map(|PartyStatus { role, key, .. }| Party { role, key });
+    let parties =
+        parties.into_iter().map(|PartyStatus { name, role, key, .. }| Party { name, role, key });
     assert_eq!(Vec::from_iter(parties), genesis.parties);
     assert_eq!(network.get::<Vec<Asset>>(0, "/v1/assets").await.unwrap(), genesis.assets);
     assert!(network.get::<Vec<ValidatorStatus>>(0, "/v1/validators").await.unwrap()[0].connected);

@@ -76,9 +76,10 @@ async fn the_order_of_no_map_reaches_a_root() {
     let upkeep = |nth: u8| {
         let (role, secret) = (Role::Venue, SecretKey::from_seed([nth; 32]));
         let key = ProvenKey::new(id, KeyUse::Admission { role }, &secret);
+        let name = format!("new-{nth}").parse().unwrap();
         let symbol = format!("NEW{nth}").parse().unwrap();
         [
-            Transaction::Propose { decision: Decision::AdmitParty { role, key }.into() },
+            Transaction::Propose { decision: Decision::AdmitParty { name, role, key }.into() },
             Transaction::GrantMandate {
                 member,
                 venue: PartyId(first_venue + u64::from(nth)),

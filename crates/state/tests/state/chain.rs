@@ -76,7 +76,11 @@ pub(crate) fn propose(decision: Decision) -> Transaction {
 }
 
 pub(crate) fn admit(role: Role, key: PublicKey) -> Transaction {
-    propose(Decision::AdmitParty { role, key: unproven(key) })
+    propose(Decision::AdmitParty {
+        name: key.to_string().parse().unwrap(),
+        role,
+        key: unproven(key),
+    })
 }
 
 pub(crate) struct Chain {

@@ -246,3 +246,21 @@ fn the_governors_cannot_leave_themselves_unable_to_decide() {
         ],
     );
 }
+
+#[test]
+fn no_two_parties_have_the_same_name() {
+    let admit = |name: &str, key| {
+        let (name, key) = (name.parse().unwrap(), unproven(new_key(key)));
+        propose(Decision::AdmitParty { name, role: Role::Venue, key })
+    };
+    check(&[
+        (&[governor()], &[admit("member-7", 1)], &[NameInUse]),
+        (&[governor()], &[admit("elm", 1)], &[Settled]),
+        (&[governor()], &[admit("elm", 2)], &[NameInUse]),
+    ]);
+    assert!(codec::decode::<PartyName>(&codec::encode("elm ")).is_err());
+
+    let mut twins = genesis(100);
+    twins.parties[1].name = twins.parties[0].name;
+    assert!(tallyrun_state::State::genesis(&twins, None).is_err());
+}

@@ -30,6 +30,7 @@ class Governors:
 
 @dataclass(frozen=True)
 class Party:
+    name: str
     role: Role
     key: Bytes32
 
@@ -95,7 +96,10 @@ class Genesis:
             ),
             Governors(tuple(map(unhex, governors["keys"])), governors["threshold"]),
             Quotas(**{name: int(value) for name, value in fields["quotas"].items()}),
-            tuple(Party(Role(party["role"]), unhex(party["key"])) for party in fields["parties"]),
+            tuple(
+                Party(party["name"], Role(party["role"]), unhex(party["key"]))
+                for party in fields["parties"]
+            ),
             tuple(map(_mandate, fields["mandates"])),
             tuple(Asset(**asset) for asset in fields["assets"]),
             FileOpening(unhex(opening["file"]["digest"]))

@@ -73,6 +73,7 @@ class ProvenKey:
 
 @dataclass(frozen=True)
 class AdmitParty:
+    name: str
     role: Role
     key: ProvenKey
 

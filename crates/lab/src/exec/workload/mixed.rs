@@ -193,7 +193,12 @@ impl Workload {
         };
         match self.rng.random_range(0..10) {
             0 => {
-                Decision::AdmitParty { role: Role::Member, key: unproven(KEYS[usize::from(small)]) }
+                let name = format!("newcomer-{small}").parse().expect("the name is valid");
+                Decision::AdmitParty {
+                    name,
+                    role: Role::Member,
+                    key: unproven(KEYS[usize::from(small)]),
+                }
             }
             1 => Decision::Suspend { party },
             2..7 => Decision::Reinstate { party },
