@@ -21,6 +21,7 @@ it, so many of its mechanisms have been replaced.
 | [Liveness](liveness.md) | Four mechanisms with bounds replace eight heuristics. The first is that an honest leader's turn cannot be made to fail. |
 | [Junk in a lane](junk.md) | A lane may carry only as many bytes as its paid ones have earned. |
 | [Epochs](epochs.md) | To change the validators, a fresh core goes on from a closing block as if that were a genesis. |
+| [Retired keys](retired-keys.md) | An epoch that has ended is proven by hashes alone, along a skip list of checkpoints. |
 
 ## Members and admission
 

@@ -1,6 +1,5 @@
 """The Python SDK follows changes of validators from the genesis alone."""
 
-import time
 from dataclasses import replace
 
 import pytest
@@ -61,15 +60,11 @@ async def test_results_reads_blocks_and_expiries_are_proven_after_changes(networ
             offline.follow([forged])
     offline.follow(t.EpochChange.parse(bytes(it)) for it in changes)
     offline.result(new, envelope.id)
-    offline.result(old, first.id, first.content.expiry)
 
-    # What the first validators could sign now would fail before its signature is looked at.
-    end = changes[0].certificate
-    later = replace(end, checkpoint=replace(end.checkpoint, height=end.checkpoint.height + 1))
-    far_ahead = time.time_ns() // 1_000_000 + network.genesis.parameters.horizon_ms
-    with pytest.raises(t.ForgeryError, match="not in office"):
-        offline.certificate(later)
-    with pytest.raises(t.ForgeryError, match="not in office"):
-        offline.result(old, first.id, far_ahead)
-    with pytest.raises(t.ForgeryError, match="not in office"):
-        offline.expiry(t.ExpiryStatement(0, 0, first.id, far_ahead, bytes(64)), first.id, far_ahead)
+    # Nothing that the first validators sign counts any more, be it true or false.
+    with pytest.raises(t.EpochEndedError):
+        offline.result(old, first.id)
+    with pytest.raises(t.EpochEndedError):
+        offline.expiry(t.ExpiryStatement(0, 0, first.id, 1, bytes(64)), first.id, 1)
+    async with t.Client(network.genesis, network.urls) as renewing:
+        offline.result(await renewing.lookup(first), first.id)

@@ -9,7 +9,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyrun_consensus::{Evidence, Message, Safety};
 use tallyrun_node::{Config, KeyFile};
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedBlock, Committee, Envelope, Genesis, ReadPass, StateCertificate,
+    Certified, CertifiedAccount, CertifiedBlock, Committee, Envelope, Genesis, ReadPass,
+    StateCertificate,
     api::{Fate, Problem, Status},
     codec,
 };
@@ -30,10 +31,12 @@ fuzz_target!(|input: &[u8]| {
         6 => case.check(|pass: ReadPass| _ = pass.is_authentic(COMMITTEE.network())),
         7 => case.check(|genesis: Genesis| _ = (genesis.check(), Committee::new(&genesis))),
         8 => case.check(|state: StateCertificate| assert!(state.verify(&COMMITTEE).is_err())),
-        9 => case.check(|read: CertifiedAccount| _ = read.verify_inclusion()),
-        10 => case.check(|block: CertifiedBlock| _ = block.verify_inclusion(at.into())),
+        9 => case.check(|read: CertifiedAccount| _ = read.is_in(read.proof.checkpoint())),
+        10 => case.check(|block: CertifiedBlock| {
+            _ = block.is_whole_from(at.into()) && block.is_in(block.proof.checkpoint())
+        }),
         11 => case.check(|fate| match fate {
-            Fate::Certified(result) => _ = result.verify_inclusion(),
+            Fate::Certified(result) => _ = result.is_in(result.proof.checkpoint()),
             Fate::Expired(statement) => assert!(!statement.is_authentic(&COMMITTEE)),
             _ => {}
         }),

@@ -158,15 +158,13 @@ pub(crate) async fn list(member: PartyId, session: &Session, output: Output) -> 
     Ok(())
 }
 
-/// The instruction is known not to have ended before the height `since`.
 pub(crate) async fn wait(
     id: Digest,
-    since: Height,
     session: &Session,
     assets: &Assets,
     output: Output,
 ) -> Result<Exit> {
-    match session.client.ending_by_id(id, since, session.timeout).await {
+    match session.client.ending_by_id(id, session.timeout).await {
         Ok(certified) => {
             let report =
                 EndingReport::of(Some(id), certified).expect("the client has checked this");
@@ -178,8 +176,7 @@ pub(crate) async fn wait(
             })
         }
         Err(ReadError::TimedOut(_)) => {
-            let again = format!("tallyrun ending {id} --since {since}");
-            let text = format!("no end is known yet. To go on waiting:\n  {again}");
+            let text = format!("no end is known yet. To go on waiting:\n  tallyrun ending {id}");
             output.print(&json!({ "id": id, "end": null }), text);
             Ok(Exit::NotKnown)
         }

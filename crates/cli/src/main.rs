@@ -53,7 +53,8 @@ const EPILOGUE: &str = "\
 Start with `tallyrun devnet`, which prints what to try next.
 
 Exit status: 0 done, 1 error, 2 bad usage, 3 certified but not settled, 4 refused, 5 expired,
-6 not known yet. After 4 or 6 a payment may still settle; only after 3 or 5 is it safe to repeat.";
+6 not known yet, 7 a saved proof that must be renewed. After 4 or 6 a payment may still settle; only
+after 3 or 5 is it safe to repeat.";
 
 /// Settlement among parties that do not trust each other.
 #[derive(Parser)]
@@ -111,7 +112,7 @@ fn run(command: Command, output: Output) -> Result<Exit> {
         Command::Submit(args) => block_on(bulk::run(args, output)),
         Command::Sign(args) => block_on(draft::run(args, output)),
         Command::Query(command) => block_on(query::run(command, output)),
-        Command::Verify(args) => verify::run(args, output),
+        Command::Verify(args) => block_on(verify::run(args, output)),
         Command::Export(args) => block_on(export::run(args, output)),
         Command::Pass(args) => pass::run(args, output),
         Command::Keys(command) => keys::run(command, output),

@@ -20,6 +20,7 @@ pub(crate) enum Exit {
     Refused = 4,
     Expired = 5,
     NotKnown = 6,
+    RetiredKeys = 7,
 }
 
 #[derive(Clone, Copy)]

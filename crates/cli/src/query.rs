@@ -51,9 +51,6 @@ pub(crate) enum Command {
     Ending {
         /// The instruction's id, as `instruct` and `instructions` print it
         id: Digest,
-        /// The height of its result. Validators who were retired before that cannot invent an end
-        #[arg(long, value_name = "HEIGHT", default_value = "0")]
-        since: Height,
         #[command(flatten)]
         connection: Connection,
     },
@@ -110,9 +107,9 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
             output.print(&report, report.text(&Assets::of_genesis(&session.genesis)));
             Ok(report.exit())
         }
-        Command::Ending { id, since, connection } => {
+        Command::Ending { id, connection } => {
             let session = connection.open()?;
-            instructions::wait(id, since, &session, &Assets::current(&session).await, output).await
+            instructions::wait(id, &session, &Assets::current(&session).await, output).await
         }
         Command::Instructions { member, connection } => {
             instructions::list(member, &connection.open()?, output).await.map(|()| Exit::Done)

@@ -29,6 +29,7 @@ mod link;
 mod passes;
 pub mod policy;
 mod read;
+mod reply;
 mod signer;
 mod submit;
 mod verifier;

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyrun_client::{Client, Follower, NoticeFollower, Signer};
 use tallyrun_protocol::{
-    AccountId, Digest, Ending, Entry, Height, Instruction, KeyUse, PartyId, ProvenKey, api::Whose,
+    AccountId, Digest, Ending, Entry, Instruction, KeyUse, PartyId, ProvenKey, api::Whose,
 };
 use tokio::{
     runtime::{Builder, Runtime},
@@ -48,7 +48,7 @@ pub(crate) enum Operation {
     Lookup { envelope: Hex },
     LookupId { id: Digest },
     Account { id: AccountId },
-    Ending { instruction: Instruction, since: Height },
+    Ending { instruction: Instruction },
     Instructions { member: PartyId, whose: Whose },
     NextNotice { follower: Id },
     NextBlock { follower: Id },
@@ -102,8 +102,8 @@ impl Operation {
             }
             Self::LookupId { id } => views::verdict(client.lookup_id(id, within).await, None),
             Self::Account { id } => views::account(&client.account(id, within).await?),
-            Self::Ending { instruction, since } => {
-                let certified = client.ending(&instruction, since, within).await?;
+            Self::Ending { instruction } => {
+                let certified = client.ending(&instruction, within).await?;
                 let end = certified.end_of(&instruction).expect("the client has checked that");
                 views::ending(&Ending { instruction, end }, certified.proof.checkpoint())
             }

@@ -151,6 +151,7 @@ pub(crate) fn deal(parts: Parts) -> Result<Dealt> {
         },
         queries: queries::Handles {
             config: config.clone(),
+            epochs: known.clone(),
             links: links.clone(),
             history: history.clone(),
             snapshot_store: snapshot_store.clone(),

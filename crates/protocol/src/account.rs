@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AssetId, CheckpointProof, Digest, Height, PartyId, ProofError,
+    AccountId, AssetId, Certified, Checkpoint, CheckpointProof, Digest, Height, PartyId,
     json::Decimal,
     merkle,
     record::{self, Record},
@@ -113,10 +113,18 @@ impl CertifiedAccount {
     pub fn height(&self) -> Height {
         self.proof.checkpoint().height
     }
+}
 
-    /// Ties the account to the proof's certificate, which the caller must verify.
-    pub fn verify_inclusion(&self) -> Result<(), ProofError> {
-        let root = self.proof.verify_links()?.state_root;
-        (self.state.state_root() == Some(root)).then_some(()).ok_or(ProofError::WrongRoot)
+impl Certified for CertifiedAccount {
+    fn proof(&self) -> &CheckpointProof {
+        &self.proof
+    }
+
+    fn proof_mut(&mut self) -> &mut CheckpointProof {
+        &mut self.proof
+    }
+
+    fn is_in(&self, checkpoint: &Checkpoint) -> bool {
+        self.state.state_root() == Some(checkpoint.state_root)
     }
 }

@@ -8,8 +8,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, CheckpointProof, Digest, Height, Instruction, PartyId, ProofError, json::Count,
-    merkle,
+    AccountId, Certified, Checkpoint, CheckpointProof, Digest, Height, Instruction, PartyId,
+    json::Count, merkle,
 };
 
 /// Every instruction whose outcome was `pending` or `settled` has exactly one.
@@ -81,12 +81,18 @@ impl CertifiedNotice {
     pub fn end_of(&self, instruction: &Instruction) -> Option<End> {
         self.notice.endings.iter().find(|it| it.instruction == *instruction).map(|it| it.end)
     }
+}
 
-    /// Ties the notice to the proof's certificate, which the caller must verify.
-    pub fn verify_inclusion(&self) -> Result<(), ProofError> {
-        let root = self.proof.verify_links()?.results_root;
-        (self.path.root(self.notice.leaf()) == Some(root))
-            .then_some(())
-            .ok_or(ProofError::WrongRoot)
+impl Certified for CertifiedNotice {
+    fn proof(&self) -> &CheckpointProof {
+        &self.proof
+    }
+
+    fn proof_mut(&mut self) -> &mut CheckpointProof {
+        &mut self.proof
+    }
+
+    fn is_in(&self, checkpoint: &Checkpoint) -> bool {
+        self.path.root(self.notice.leaf()) == Some(checkpoint.results_root)
     }
 }

@@ -4,7 +4,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CheckpointProof, Digest, Envelope, Height, Notice, ProofError, json::Decimals, merkle,
+    Certified, Checkpoint, CheckpointProof, Digest, Envelope, Height, Notice, json::Decimals,
+    merkle,
 };
 
 #[derive(
@@ -147,13 +148,19 @@ impl CertifiedResult {
     pub fn height(&self) -> Height {
         self.proof.checkpoint().height
     }
+}
 
-    /// Ties the result to the proof's certificate, which the caller must verify.
-    pub fn verify_inclusion(&self) -> Result<(), ProofError> {
-        let root = self.proof.verify_links()?.results_root;
-        (self.path.root(self.result.leaf()) == Some(root))
-            .then_some(())
-            .ok_or(ProofError::WrongRoot)
+impl Certified for CertifiedResult {
+    fn proof(&self) -> &CheckpointProof {
+        &self.proof
+    }
+
+    fn proof_mut(&mut self) -> &mut CheckpointProof {
+        &mut self.proof
+    }
+
+    fn is_in(&self, checkpoint: &Checkpoint) -> bool {
+        self.path.root(self.result.leaf()) == Some(checkpoint.results_root)
     }
 }
 
@@ -179,19 +186,26 @@ impl CertifiedBlock {
         self.envelopes.iter().zip(&self.results[skipped..])
     }
 
-    /// Ties every transaction from `from_index` on to the proof's certificate, which the caller
-    /// must verify, and shows that none is left out.
-    pub fn verify_inclusion(&self, from_index: u32) -> Result<(), ProofError> {
-        if results_tree(&self.results, &self.notices).root()
-            != self.proof.verify_links()?.results_root
-        {
-            return Err(ProofError::WrongRoot);
-        }
-        let wanted = self.results.iter().filter(|result| {
-            result.first_index as usize + result.outcomes.len() > from_index as usize
-        });
-        let complete = (wanted.count()..=self.results.len()).contains(&self.envelopes.len())
-            && self.executed().all(|(envelope, result)| envelope.id() == result.envelope);
-        complete.then_some(()).ok_or(ProofError::WrongSubject)
+    /// Whether it has the envelope of every transaction from `index` on.
+    pub fn is_whole_from(&self, index: u32) -> bool {
+        let end = |result: &EnvelopeResult| result.first_index as usize + result.outcomes.len();
+        self.results.iter().filter(|&result| end(result) > index as usize).count()
+            <= self.envelopes.len()
+    }
+}
+
+impl Certified for CertifiedBlock {
+    fn proof(&self) -> &CheckpointProof {
+        &self.proof
+    }
+
+    fn proof_mut(&mut self) -> &mut CheckpointProof {
+        &mut self.proof
+    }
+
+    fn is_in(&self, checkpoint: &Checkpoint) -> bool {
+        results_tree(&self.results, &self.notices).root() == checkpoint.results_root
+            && self.envelopes.len() <= self.results.len()
+            && self.executed().all(|(envelope, result)| envelope.id() == result.envelope)
     }
 }

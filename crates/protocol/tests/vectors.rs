@@ -7,12 +7,12 @@ use std::{env, fs};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tallyrun_protocol::{
-    Account, AccountId, AccountProof, Aggregate, AssetId, CertifiedAccount, CertifiedBlock,
-    CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Committee, Credentials,
-    Decision, Digest, End, Ending, Entry, Envelope, EnvelopeResult, ExpiryStatement, Genesis,
-    Height, Holding, Instruction, KeyUse, MandateLimits, MotionId, Notice, Opening, Outcome,
-    Parameters, PartyId, ProvenKey, Quotas, ReadPass, Reconfiguration, Role, Side,
-    StateCertificate, StateSummary, Timestamp, Transaction, ValidatorId,
+    Account, AccountId, AccountProof, Aggregate, AssetId, Certified, CertifiedAccount,
+    CertifiedBlock, CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Committee,
+    Credentials, Decision, Digest, End, Ending, Entry, Envelope, EnvelopeResult, Epochs,
+    ExpiryStatement, Genesis, Height, Holding, Instruction, KeyUse, MandateLimits, MotionId,
+    Notice, Opening, Outcome, Parameters, PartyId, ProvenKey, Quotas, ReadPass, Reconfiguration,
+    Role, Side, StateCertificate, StateSummary, Timestamp, Transaction, ValidatorId,
     api::{Fate, Receipt},
     bls, codec,
     development::{self, VENUE, party_key, validator_keys},
@@ -42,6 +42,7 @@ fn the_formats_match_the_published_vectors() {
 fn vectors() -> Value {
     let genesis = genesis();
     let committee = Committee::new(&genesis).unwrap();
+    let epochs = Epochs::new(Committee::new(&genesis).unwrap().into());
     let envelopes = envelopes(genesis.network());
     let results = results(&envelopes);
     let notices = notices();
@@ -51,18 +52,18 @@ fn vectors() -> Value {
     let result = |at: usize| {
         let (result, path, proof) = (results[at].clone(), tree.path(at), proof.clone());
         let certified = CertifiedResult { result, path, proof };
-        certified.verify_inclusion().unwrap();
+        certified.verify(&epochs).unwrap();
         Fate::Certified(Box::new(certified))
     };
     let accounts = states.into_iter().map(|state| {
         let read = CertifiedAccount { state, proof: proof.clone() };
-        read.verify_inclusion().unwrap();
+        read.verify(&epochs).unwrap();
         json!({ "id": read.state.id, "account": read.state.account, "bytes": bytes(&read) })
     });
     let certified_notices = notices.iter().zip(results.len()..).map(|(notice, at)| {
         let (path, proof) = (tree.path(at), proof.clone());
         let certified = CertifiedNotice { notice: notice.clone(), path, proof };
-        certified.verify_inclusion().unwrap();
+        certified.verify(&epochs).unwrap();
         json!({ "notice": notice, "bytes": bytes(&certified) })
     });
     let (signer, id) = (ValidatorId(2), envelopes[0].id());
@@ -272,7 +273,7 @@ fn account_proofs() -> Vec<AccountProof> {
     (0..=accounts.len()).map(proof).collect()
 }
 
-/// Proves height 300 by a certificate for height 301.
+/// Proves height 300 by a certificate for height 304, which skips to 301.
 fn certify(committee: &Committee, results_root: Digest, state_root: Digest) -> CheckpointProof {
     let proven = Checkpoint {
         height: Height(300),
@@ -282,20 +283,22 @@ fn certify(committee: &Committee, results_root: Digest, state_root: Digest) -> C
         results_root,
         state_root,
         previous: Digest([4; 32]),
+        skip: Digest([5; 32]),
         ..Checkpoint::default()
     };
-    let checkpoint = Checkpoint {
+    let next = Checkpoint {
         height: Height(301),
         time: TIME + 200,
         results_root: Digest::ZERO,
         previous: proven.id(),
         ..proven
     };
+    let checkpoint = Checkpoint { height: Height(304), skip: next.id(), ..next };
     let (signers, digest) = ([0, 1, 3].map(ValidatorId), committee.digest(checkpoint.statement()));
     let signatures = signers.map(|signer| validator_keys(signer).voting.sign(&digest));
     let signature = bls::Signature::sum(&signatures).unwrap();
     let quorum = Aggregate { signers: signers.into_iter().collect(), signature };
     let certificate = StateCertificate { checkpoint, quorum };
     certificate.verify(committee).unwrap();
-    CheckpointProof { links: vec![proven], certificate }
+    CheckpointProof { links: vec![proven, next], certificate }
 }

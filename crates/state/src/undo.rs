@@ -43,6 +43,7 @@ impl State {
             network: _,
             parameters: _,
             checkpoint,
+            ancestry,
             summary,
             accounts,
             registry,
@@ -51,7 +52,7 @@ impl State {
         } = self;
         let before = tentative.pop_back().expect("a block is tentative");
         let mut accounts = accounts.write();
-        (*checkpoint, *registry) = (before.checkpoint, before.registry);
+        (*checkpoint, *ancestry, *registry) = (before.checkpoint, before.ancestry, before.registry);
         accounts.undo(before.accounts, registry.clone(), team);
         seen.undo(before.seen);
         *summary = summarize(&accounts, registry.digest(), seen);

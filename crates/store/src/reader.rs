@@ -4,10 +4,11 @@
 
 use std::{ops::RangeInclusive, path::Path, sync::Arc};
 
+use quick_cache::sync::Cache;
 use tallyrun_consensus::{Archive, Evidence};
 use tallyrun_protocol::{
     Batch, Block, BlockResults, Checkpoint, CheckpointProof, CommittedBlock, Digest,
-    EnvelopeResult, EpochChange, Height, Qc, StateCertificate, Timestamp, ValidatorId,
+    EnvelopeResult, EpochChange, Height, Qc, StateCertificate, Timestamp, ValidatorId, skip_list,
 };
 
 use crate::{
@@ -20,6 +21,8 @@ use crate::{
 
 /// A certificate further above a height than this makes a long proof: look for a nearer one.
 const NEAR_HEIGHTS: u64 = 8;
+/// A megabyte, which holds the paths of a hundred followers that are at different heights.
+const CACHED_LINKS: usize = 4096;
 
 /// What became of an envelope, as far as this validator has executed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,16 +45,26 @@ pub struct Reader {
     pub(crate) history: Arc<History>,
     pub(crate) executed: Arc<Executed>,
     pub(crate) backfill: Arc<Backfill>,
+    /// Neighbouring heights share most of their links, and reading one reads its block's results too.
+    links: Arc<Cache<Height, Checkpoint>>,
 }
 
 impl Reader {
+    pub(crate) fn new(
+        history: Arc<History>,
+        executed: Arc<Executed>,
+        backfill: Arc<Backfill>,
+    ) -> Self {
+        Self { history, executed, backfill, links: Arc::new(Cache::new(CACHED_LINKS)) }
+    }
+
     /// Opens a data folder as it is now, without changing or locking it, so its validator may be
     /// running. It leaves the index of envelopes aside: every [`find`](Self::find) is unknown.
     pub fn inspect(dir: &Path, network: Digest) -> Result<Self> {
         folder::inspect(dir, network)?;
         let executed = Arc::new(Executed::inspect(&dir.join(layout::RESULTS))?);
         let backfill = Arc::new(Backfill::inspect(&dir.join(layout::BACKFILL))?);
-        Ok(Self { history: Chain::inspect(&dir.join(layout::CHAIN))?.0, executed, backfill })
+        Ok(Self::new(Chain::inspect(&dir.join(layout::CHAIN))?.0, executed, backfill))
     }
 
     /// The proofs of the epochs that such a folder holds, in order.
@@ -142,12 +155,21 @@ impl Reader {
         Ok(Some(recent))
     }
 
-    /// Proves the checkpoint at `height`, once that and all up to a certified one are executed.
-    pub fn proof(&self, height: Height) -> Result<Option<CheckpointProof>> {
-        let Some(certificate) = self.certificate(height)? else { return Ok(None) };
-        let between = height.0..certificate.checkpoint.height.0;
-        let links: Result<Option<_>> = between.map(|link| self.checkpoint(Height(link))).collect();
-        Ok(links?.map(|links| CheckpointProof { links, certificate }))
+    /// Proves a checkpoint by its own certificate or a later one, once the heights between are executed.
+    pub fn proof(
+        &self,
+        checkpoint: &Checkpoint,
+        certificate: StateCertificate,
+    ) -> Result<Option<CheckpointProof>> {
+        let link = |height| match self.links.get(&height) {
+            _ if height == checkpoint.height => Ok(Some(*checkpoint)),
+            None => Ok(self.checkpoint(height)?.inspect(|&link| self.links.insert(height, link))),
+            cached => Ok(cached),
+        };
+        let path = skip_list::path(certificate.checkpoint.height, checkpoint.height);
+        let links: Option<Vec<_>> = path.map(link).collect::<Result<_>>()?;
+        Ok(links
+            .map(|links| CheckpointProof { links: links.into_iter().rev().collect(), certificate }))
     }
 
     /// Looks for an envelope in all executed blocks whose time is at or after `since`, and perhaps

@@ -108,11 +108,8 @@ impl Store {
     }
 
     pub fn reader(&self) -> Reader {
-        Reader {
-            history: self.chain.history().clone(),
-            executed: self.disk.executed.clone(),
-            backfill: self.disk.backfill.clone(),
-        }
+        let Disk { executed, backfill, .. } = &self.disk;
+        Reader::new(self.chain.history().clone(), executed.clone(), backfill.clone())
     }
 }
 

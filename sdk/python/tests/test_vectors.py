@@ -163,9 +163,6 @@ def test_notices_verify_for_their_own_instructions_and_numbers_only():
     assert first.end_of(instruction) == t.Settled(300, 201)
     with pytest.raises(t.ForgeryError):
         VERIFIER.ending(second, instruction.id)
-    VERIFIER.ending(first, instruction.id, since=first.height)
-    with pytest.raises(t.ForgeryError):
-        VERIFIER.ending(first, instruction.id, since=first.height + 1)
     for page, member, number in [([second], 0, 41), ([first], 1, 41), ([first, first], 0, 41)]:
         with pytest.raises(t.ForgeryError):
             VERIFIER.notices(page, member, number)
@@ -197,9 +194,11 @@ def test_no_corruption_of_a_proof_is_believed():
 @pytest.mark.parametrize("signers", [b"", b"\x03", b"\x0f", b"\x1b", b"\x0b\x00"])
 @pytest.mark.parametrize("signature", [None, bytes(96), b"\x40" + bytes(95)])
 def test_a_certificate_needs_exactly_its_signers(signers, signature):
-    true = fate(FATES["certified"][0]).proof.certificate
+    proof = fate(FATES["certified"][0]).proof
+    signature = signature or proof.certificate.signature
+    forged = replace(proof.certificate, signers=signers, signature=signature)
     with pytest.raises(t.ForgeryError):
-        VERIFIER.certificate(replace(true, signers=signers, signature=signature or true.signature))
+        VERIFIER.checkpoint(replace(proof, certificate=forged))
 
 
 @pytest.mark.parametrize("data", [b"\x85\x00", b"\x05\x00", b"\x80", b"\x80\x80\x80\x80\x10"])

@@ -127,6 +127,8 @@ fn the_runbooks_work_as_they_are_written() {
     newcomer.fails(&format!("epoch --trust {}", "0".repeat(64)), "no chain of epochs");
     newcomer.ok("account 1");
     newcomer.ok("verify receipt.json");
+    newcomer.expect(7, "verify first.json");
+    newcomer.ok("verify --renew first.json");
     newcomer.ok("verify first.json");
 
     // The genesis knows neither birch's key nor cedar's address. Without dogwood it takes both to commit.

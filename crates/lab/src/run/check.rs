@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    AccountId, CertifiedBlock, Digest, End as InstructionEnd, Entry, Envelope, EnvelopeResult,
-    Height, Notice, Outcome, PartyId, PublicKey, Transaction,
+    AccountId, Certified, CertifiedBlock, Digest, End as InstructionEnd, Entry, Envelope,
+    EnvelopeResult, Height, Notice, Outcome, PartyId, PublicKey, Transaction,
     api::Receipt,
     development::{ISSUER, MEMBERS, party_key},
 };
@@ -94,8 +94,8 @@ impl<'a> Checker<'a> {
         {
             self.violations.add(P2, format_args!("block {height} does not follow the one before"));
         }
-        if let Err(error) = block.verify_inclusion(0) {
-            self.violations.add(P2, format_args!("block {height}: {error}"));
+        if !block.is_in(checkpoint) || !block.is_whole_from(0) {
+            self.violations.add(P2, format_args!("block {height} is not what its checkpoint says"));
         }
         self.checkpoints.push(id);
         let entries = block.envelopes.iter().flat_map(|envelope| &envelope.content().entries);

@@ -102,6 +102,7 @@ impl Succession {
             results_root: block.id(),
             state_root: previous,
             previous,
+            skip: Digest::ZERO,
             epoch: block.epoch,
             ending: block.time >= self.terms[block.epoch.0 as usize].due,
             next_epoch: block

@@ -14,7 +14,7 @@ use super::{
     extract::{Path, Query, TimeoutMs},
     reply::{Format, Reply},
 };
-use crate::api::{address::Address, problem::retry, shared::Shared};
+use crate::api::{address::Address, history, problem::retry, shared::Shared};
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -44,7 +44,7 @@ pub(crate) async fn read(
 
 /// Proves the account in the latest state that commits, then waits until that state is certified.
 async fn certified(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     address: &Arc<Address>,
     id: AccountId,
     min_height: Height,
@@ -56,5 +56,5 @@ async fn certified(
         (proof, listed * size_of::<Holding>())
     };
     let (state, _held, block) = shared.execution_queue.read(address, prove).await?;
-    Ok(CertifiedAccount { state, proof: block.proof().await })
+    Ok(CertifiedAccount { state, proof: history::proof(shared, address, &block).await? })
 }

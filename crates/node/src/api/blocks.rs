@@ -19,7 +19,7 @@ use super::{
 use crate::api::{address::Address, history, problem::refuse, shared::Shared};
 
 const MAX_LIMIT: u64 = 1_024;
-/// A page ends with the block that takes its envelopes and notices past this.
+/// A page ends with the block that takes its envelopes, notices and proofs past this.
 const PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Deserialize)]
@@ -96,12 +96,14 @@ fn read(shared: &Shared, params: Params) -> Result<Vec<CertifiedBlock>, Problem>
     for height in heights.take(params.limit.min(MAX_LIMIT) as usize).map(Height) {
         let index = if height == params.height { params.index } else { 0 };
         let block = match history::certified_block(shared, height, index) {
-            // The page ends where a gap in history begins.
-            Err(Problem { code: Code::Pruned, .. }) if !blocks.is_empty() => break,
+            // The page ends where a gap in history begins, or a block has no proof yet.
+            Err(Problem { code: Code::Pruned | Code::CatchingUp, .. }) if !blocks.is_empty() => {
+                break;
+            }
             block => block?,
         };
         bytes += block.envelopes.iter().map(|envelope| envelope.bytes().len()).sum::<usize>();
-        bytes += codec::encoded_len(&block.notices);
+        bytes += codec::encoded_len(&(&block.notices, &block.proof));
         blocks.push(block);
         if bytes >= PAGE_BYTES {
             break;

@@ -132,6 +132,20 @@ pub(crate) async fn off_thread<T: Send + 'static>(
     address.read_history(move || read(&shared)).await
 }
 
+/// Waits until the block is certified, and gives the proof that a client believes. If the block's epoch
+/// has ended, that leads up to the epoch's closing checkpoint.
+pub(crate) async fn proof(
+    shared: &Arc<Shared>,
+    address: &Address,
+    block: &ExecutedBlock,
+) -> Result<CheckpointProof, Problem> {
+    let proof = block.proof().await;
+    let Some(end) = shared.epochs.lock().newer_basis(&proof).cloned() else { return Ok(proof) };
+    shared.certification.wait_for(|progress| progress.certified >= end.checkpoint.height).await;
+    let checkpoint = block.checkpoint;
+    off_thread(shared, address, move |shared| stored_proof(shared, &checkpoint)).await
+}
+
 /// A certified height, with the envelopes that reach `index` or beyond.
 pub(crate) fn certified_block(
     shared: &Shared,
@@ -176,13 +190,25 @@ pub(crate) fn check_held(shared: &Shared, height: Height) -> Result<(), Problem>
 }
 
 fn proven(shared: &Shared, height: Height) -> Result<(CheckpointProof, BlockResults), Problem> {
-    let proof = shared.history.proof(height).map_err(unreadable)?;
     let results = shared.history.results(height).map_err(unreadable)?;
-    let (_, results) = results.ok_or_else(|| lacks(shared, height))?;
-    // While catching up, the nearest certificate can be for a height that is not executed yet.
+    let (checkpoint, results) = results.ok_or_else(|| lacks(shared, height))?;
+    Ok((stored_proof(shared, &checkpoint)?, results))
+}
+
+fn stored_proof(shared: &Shared, checkpoint: &Checkpoint) -> Result<CheckpointProof, Problem> {
+    let (history, height) = (&shared.history, checkpoint.height);
+    let end = shared.epochs.lock().end_of(checkpoint.epoch).cloned();
+    let certificate = match end {
+        None => history.certificate(height).map_err(unreadable)?,
+        end => end,
+    };
+    // While catching up, the certificate can be for a height that is not executed yet.
     let unproven =
         || retry(Code::CatchingUp, format!("height {height} has no proof here yet"), 100);
-    Ok((proof.ok_or_else(unproven)?, results))
+    history
+        .proof(checkpoint, certificate.ok_or_else(unproven)?)
+        .map_err(unreadable)?
+        .ok_or_else(unproven)
 }
 
 fn unreadable(error: store::Error) -> Problem {

@@ -88,7 +88,7 @@ async fn ended(
         let mut searched = certification.progress().executed;
         let look = |block: &ExecutedBlock| block.ending(id);
         if let Some((block, position)) = history::search_notices(shared, address, id, look).await? {
-            return Ok(block.certified_notice(position).await);
+            return certified(shared, address, &block, position).await;
         }
         loop {
             searched = searched + 1;
@@ -96,7 +96,7 @@ async fn ended(
             // While catching up, blocks leave memory faster than this looks at them.
             let Some(block) = certification.block(searched) else { break };
             if let Some(position) = look(&block) {
-                return Ok(block.certified_notice(position).await);
+                return certified(shared, address, &block, position).await;
             }
         }
     }
@@ -148,10 +148,19 @@ async fn fill(
         if bytes >= PAGE_BYTES || number > from && !block.is_certified() {
             break;
         }
-        let notice = block.certified_notice(position).await;
+        let notice = certified(shared, address, &block, position).await?;
         held.push(address.hold(size_of_val(&notice.notice.endings[..]))?);
         bytes += codec::encoded_len(&notice);
         page.push(notice);
     }
     Ok(())
+}
+
+async fn certified(
+    shared: &Arc<Shared>,
+    address: &Address,
+    block: &ExecutedBlock,
+    position: usize,
+) -> Result<CertifiedNotice, Problem> {
+    Ok(block.certified_notice(position, history::proof(shared, address, block).await?))
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{
     Block, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, Epochs, Genesis,
-    Height, ed25519,
+    Height, StateCertificate, ed25519,
 };
 use tallyrun_state::{Divergence, Executed, Execution, State};
 use tallyrun_store::{Error, Reader};
@@ -29,7 +29,8 @@ pub struct Audit {
     /// The last height that was replayed, which is the faulty one if there is a fault.
     pub height: Height,
     pub transactions: u64,
-    /// The highest height that a verified certificate agrees with.
+    /// The highest height at which the replay is proven right: by a certificate in the latest epoch, and
+    /// in an earlier one by its closing checkpoint alone.
     pub certified: Height,
     /// The first thing that differs from the replay.
     pub fault: Option<String>,
@@ -96,7 +97,7 @@ impl Replay<'_> {
             Ok(Some((stored, results))) if stored != replayed.checkpoint => {
                 self.explain(height, &envelopes, &replayed.results, &results.envelopes).map(Some)
             }
-            Ok(_) | Err(Error::Pruned) => Ok(self.check_certificate(&block)),
+            Ok(_) | Err(Error::Pruned) => Ok(self.check_certificates(&block)),
             Err(error) => Err(error.into()),
         }
     }
@@ -115,21 +116,30 @@ impl Replay<'_> {
         Ok((block, envelopes, executed))
     }
 
-    fn check_certificate(&mut self, block: &Block) -> Option<String> {
-        let certificate = block.certificate.as_ref()?;
+    /// Compares the replay with the certificate that the block carries, and with its epoch's end.
+    fn check_certificates(&mut self, block: &Block) -> Option<String> {
+        let end = self.epochs.end_of(self.epochs.at(block.height).epoch()).cloned();
+        block.certificate.iter().chain(&end).find_map(|certificate| self.check(certificate))
+    }
+
+    fn check(&mut self, certificate: &StateCertificate) -> Option<String> {
         let height = certificate.checkpoint.height;
         let at = self.uncertified.iter().position(|replayed| replayed.height == height)?;
-        if let Err(error) = self.epochs.verify(certificate) {
-            return Some(format!("the certificate in block {} is false: {error}", block.height));
+        let is_proven = self.epochs.anchor(certificate).is_ok();
+        // In an epoch that has ended it proves nothing, but still tells where a fault begins.
+        if !is_proven && !self.epochs.is_well_signed(certificate) {
+            return Some(format!("the certificate for height {height} is false"));
         }
         if self.uncertified[at] != certificate.checkpoint {
-            let from = self.audit.certified + 1;
+            let from = self.uncertified[0].height.max(self.audit.from + 1);
             return Some(format!(
                 "the replay differs from the certificate for height {height}, at height {from} or later"
             ));
         }
         self.uncertified.drain(..=at);
-        self.audit.certified = height;
+        if is_proven {
+            self.audit.certified = height;
+        }
         None
     }
 

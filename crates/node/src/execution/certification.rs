@@ -11,6 +11,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use tallyrun_protocol::{
     BlockResults, CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Digest,
     EnvelopeResult, Height, Notice, PartyId, StateCertificate, Timestamp, api::Receipt, merkle,
+    skip_list,
 };
 use tokio::sync::{SetOnce, watch};
 
@@ -29,7 +30,7 @@ pub(crate) struct ExecutedBlock {
     endings: OnceLock<HashMap<Digest, usize>>,
     tree: merkle::Tree,
     executed_at: Instant,
-    /// A proof of this checkpoint or of an earlier one, which its neighbours share.
+    /// A certificate, and at least the links from it to this checkpoint. Neighbours share them.
     proof: SetOnce<Arc<CheckpointProof>>,
 }
 
@@ -71,8 +72,11 @@ impl ExecutedBlock {
         endings.get(&instruction).copied()
     }
 
-    pub(crate) async fn certified_notice(&self, position: usize) -> CertifiedNotice {
-        let proof = self.proof().await;
+    pub(crate) fn certified_notice(
+        &self,
+        position: usize,
+        proof: CheckpointProof,
+    ) -> CertifiedNotice {
         let path = self.tree.path(self.results.len() + position);
         CertifiedNotice { notice: self.notices[position].clone(), path, proof }
     }
@@ -81,11 +85,15 @@ impl ExecutedBlock {
         self.proof.initialized()
     }
 
-    /// Waits until this block is certified, which it never is if this validator has diverged.
+    /// Waits until this block is certified, which it never is if this validator has diverged. Before the
+    /// proof is given to anybody, it must be renewed if the block's epoch has ended.
     pub(crate) async fn proof(&self) -> CheckpointProof {
         let CheckpointProof { links, certificate } = &**self.proof.wait().await;
-        let skipped = links.partition_point(|link| link.height < self.checkpoint.height);
-        CheckpointProof { links: links[skipped..].to_vec(), certificate: certificate.clone() }
+        let link = |height| links[links.partition_point(|link| link.height < height)];
+        let path = skip_list::path(certificate.checkpoint.height, self.checkpoint.height);
+        let mut links = Vec::from_iter(path.map(link));
+        links.reverse();
+        CheckpointProof { links, certificate: certificate.clone() }
     }
 }
 
@@ -102,8 +110,7 @@ impl Place {
         Receipt { height: self.block.checkpoint.height, first_index }
     }
 
-    pub(crate) async fn certified(&self) -> CertifiedResult {
-        let proof = self.block.proof().await;
+    pub(crate) fn certified(&self, proof: CheckpointProof) -> CertifiedResult {
         let result = self.block.results[self.position].clone();
         CertifiedResult { result, path: self.block.tree.path(self.position), proof }
     }
@@ -291,7 +298,7 @@ mod tests {
         certification.certified(certificate(chain[4].checkpoint));
         for (block, links) in chain.iter().zip([2, 1, 0, 1, 0]) {
             let proof = block.proof().now_or_never().unwrap();
-            assert_eq!(proof.verify_links(), Ok(&block.checkpoint));
+            assert_eq!(proof.checkpoint(), &block.checkpoint);
             assert_eq!(proof.links.len(), links);
         }
         assert!(chain[5].proof().now_or_never().is_none());

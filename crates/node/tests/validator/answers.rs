@@ -1,8 +1,8 @@
 //! What a healthy network says.
 
 use tallyrun_protocol::{
-    AccountId, Asset, AssetId, CertifiedAccount, CertifiedBlock, Entry, Height, Outcome, Party,
-    Transaction,
+    AccountId, Asset, AssetId, Certified, CertifiedAccount, CertifiedBlock, Entry, Height, Outcome,
+    Party, Transaction,
     api::{Code, Fate, PartyStatus, ValidatorStatus},
     development,
 };
@@ -76,7 +76,8 @@ async fn json_serves_submissions_the_stream_and_the_registry() {
     let body = serde_json::to_vec(&envelope).unwrap();
     let fate = parse(network.exchange(0, "POST /v1/envelopes HTTP/1.0", &body).await);
     let Ok(Fate::Certified(certified)) = fate else { panic!("not certified: {fate:?}") };
-    certified.verify_inclusion().unwrap();
+    let epochs = network.client(0).verifier().epochs();
+    certified.verify(&epochs).unwrap();
 
     let stream = network.send(0, "GET /v1/blocks/stream?height=1 HTTP/1.0", &[]).await;
     let mut lines = BufReader::new(stream).lines();
@@ -84,7 +85,7 @@ async fn json_serves_submissions_the_stream_and_the_registry() {
     for height in (1..certified.height().0 + 3).map(Height) {
         let line = lines.next_line().await.unwrap().unwrap();
         let block: CertifiedBlock = serde_json::from_str(&line).unwrap();
-        block.verify_inclusion(0).unwrap();
+        assert!(block.verify(&epochs).is_ok() && block.is_whole_from(0));
         assert_eq!(block.height(), height);
         assert_eq!(block.envelopes.contains(&envelope), height == certified.height());
     }

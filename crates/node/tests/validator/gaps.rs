@@ -11,7 +11,7 @@ use std::{
 use tallyrun_consensus::Message;
 use tallyrun_node::{Hooks, audit, config::History};
 use tallyrun_protocol::{
-    Block, CertifiedBlock, Committee, Envelope, Height,
+    Block, Certified, CertifiedBlock, Envelope, Height,
     api::{Code, Fate},
 };
 
@@ -52,14 +52,13 @@ pub(crate) async fn start_by_snapshot(
 
 /// Reads and verifies the chain from height 1 up to `last`, and returns its envelopes.
 async fn read_chain(network: &Network, validator: usize, last: Height) -> Vec<Envelope> {
-    let committee = Committee::new(&network.layout.genesis).unwrap();
+    let epochs = network.client(validator).verifier().epochs();
     let (mut next, mut envelopes) = (Height(1), Vec::new());
     while next <= last {
         let path = format!("/v1/blocks?height={next}");
         for block in network.get::<Vec<CertifiedBlock>>(validator, &path).await.unwrap() {
             assert_eq!(block.height(), next);
-            block.verify_inclusion(0).unwrap();
-            block.proof.certificate.verify(&committee).unwrap();
+            assert!(block.verify(&epochs).is_ok() && block.is_whole_from(0));
             envelopes.extend(block.envelopes);
             next = next + 1;
         }

@@ -20,9 +20,9 @@ impl Seal {
     }
 
     pub fn is_genuine(&self, epochs: &Epochs) -> bool {
-        // A block's id leaves out the signatures of the certificate in it.
+        // No hash covers the signatures, and whoever takes the seal passes them on.
         let mut certificates = self.block.certificate.iter().chain([&self.proof.certificate]);
-        self.proof.verify_links().is_ok_and(|checkpoint| checkpoint.block == self.block.id())
-            && certificates.all(|certificate| epochs.verify(certificate).is_ok())
+        epochs.prove(&self.proof).is_ok_and(|checkpoint| checkpoint.block == self.block.id())
+            && certificates.all(|certificate| epochs.is_well_signed(certificate))
     }
 }

@@ -8,6 +8,7 @@ from .envelope import Content, Entry, Envelope
 from .epochs import EpochChange, EpochRecord, Seat, SeatStatus
 from .errors import (
     DeadlineError,
+    EpochEndedError,
     ForgeryError,
     MalformedError,
     Problem,
@@ -104,6 +105,7 @@ __all__ = [
     "Entry",
     "Envelope",
     "EpochChange",
+    "EpochEndedError",
     "EpochRecord",
     "Executed",
     "Expel",

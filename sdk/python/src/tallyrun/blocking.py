@@ -73,9 +73,9 @@ class BlockingClient:
         return self._iterate(self._client.follow(height, index, timeout=timeout))
 
     def ending(
-        self, instruction: Instruction | bytes, *, since: int = 0, timeout: float = DEFAULT_TIMEOUT
+        self, instruction: Instruction | bytes, *, timeout: float = DEFAULT_TIMEOUT
     ) -> CertifiedNotice:
-        return self._run(self._client.ending(instruction, since=since, timeout=timeout))
+        return self._run(self._client.ending(instruction, timeout=timeout))
 
     def notices(
         self, member: int, first: int = 0, *, timeout: float | None = None

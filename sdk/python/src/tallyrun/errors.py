@@ -29,6 +29,10 @@ class UnknownEpochError(ForgeryError):
     """A proof is from an epoch that the verifier has not yet followed the changes to."""
 
 
+class EpochEndedError(ForgeryError):
+    """A proof rests on the keys of an epoch that has ended. It may be true, but must be renewed."""
+
+
 class UnreachableError(TallyrunError):
     """A validator gave no answer."""
 

@@ -62,6 +62,7 @@ class Checkpoint:
     results_root: Bytes32
     state_root: Bytes32
     previous: Bytes32
+    skip: Bytes32
     epoch: U64
     ending: bool
     next_epoch: Bytes32 | None

@@ -151,7 +151,9 @@ impl<'a> Page<'a> {
         if let Some(certificate) = &block.certificate
             && self.verified.as_ref() != Some(certificate)
         {
-            self.epochs.verify(certificate).map_err(|_| Falsehood::Signatures)?;
+            if !self.epochs.is_well_signed(certificate) {
+                return Err(Falsehood::Signatures);
+            }
             self.verified = Some(certificate.clone());
         }
         Ok(Partial {

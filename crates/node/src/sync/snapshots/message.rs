@@ -1,9 +1,9 @@
 //! What validators say to each other about snapshots, and how a request is answered.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::Height;
+use tallyrun_protocol::{Epochs, Height};
 use tallyrun_state::{Seal, SnapshotFile};
 use tallyrun_store::Reader;
 
@@ -53,17 +53,24 @@ impl Request {
         self,
         snapshot_store: &SnapshotStore,
         history: &Reader,
+        epochs: &Epochs,
     ) -> Result<Option<Reply>> {
         match self {
             Self::Offer { above } => {
                 let newest = snapshot_store.newest().filter(|&newest| newest > above);
                 let file = newest.and_then(|height| snapshot_store.lend(height));
-                let seal = file.and_then(|file| file.seal().cloned());
+                let Some(mut seal) = file.and_then(|file| file.seal().cloned()) else {
+                    return Ok(None);
+                };
+                if let Some(end) = epochs.newer_basis(&seal.proof) {
+                    let renewed = history.proof(seal.checkpoint(), end.clone())?;
+                    seal.proof = renewed.context("its epoch is not executed to the end yet")?;
+                }
                 // A snapshot lies above that height, so there is a next one.
-                Ok(seal.map(|seal| match history.committed_heights().contains(&(above + 1)) {
-                    true => Reply::OfferBesideBlocks(seal.into()),
-                    false => Reply::Offer(seal.into()),
-                }))
+                if history.committed_heights().contains(&(above + 1)) {
+                    return Ok(Some(Reply::OfferBesideBlocks(seal.into())));
+                }
+                Ok(Some(Reply::Offer(seal.into())))
             }
             Self::Piece(id) => match snapshot_store.lend(id.snapshot) {
                 Some(file) => Ok(Piece::read(&file, id)?.map(Reply::Piece)),

@@ -110,12 +110,10 @@ public final class Client implements AutoCloseable {
    * Waits for the end of an instruction that the ledger has kept, also if that was long ago. To
    * watch many, follow the member's {@link #notices}.
    *
-   * @param since the height of the instruction's {@link Verdict.Certified result}. Validators who
-   *     were retired before that height can then not invent an end for it.
    * @return fails with a {@link DeadlineException} if it is still pending, as far as is known
    */
-  public CompletableFuture<Ending> ending(Instruction instruction, long since, Duration within) {
-    return ask("ending", within, Ending::read, "instruction", instruction, "since", since);
+  public CompletableFuture<Ending> ending(Instruction instruction, Duration within) {
+    return ask("ending", within, Ending::read, "instruction", instruction);
   }
 
   /** The member's own pending instructions. This is one validator's word, and is not verified. */

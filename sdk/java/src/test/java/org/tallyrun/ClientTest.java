@@ -80,15 +80,14 @@ class ClientTest {
     Instruction sale = selling.build();
 
     assertEquals(Outcome.PENDING, instruct(sale));
-    long since = client.minHeight();
     assertEquals(Amount.of(990), client.account(sale.account()).join().get().available(security));
     assertEquals(sale, client.pendingFor(buyer).join().get(0).instruction());
     assertEquals(client.pendingFor(buyer).join(), client.pendingOf(seller).join());
-    failure(DeadlineException.class, client.ending(sale, since, Duration.ofMillis(100)));
+    failure(DeadlineException.class, client.ending(sale, Duration.ofMillis(100)));
     assertEquals(Outcome.MISMATCH_CASH, instruct(buying.cash(Amount.of(522)).build()));
     assertEquals(Outcome.SETTLED, instruct(buying.cash(Amount.of(523)).build()));
 
-    Ending ending = client.ending(sale, since, PATIENCE).join();
+    Ending ending = client.ending(sale, PATIENCE).join();
     assertEquals(Ending.Kind.SETTLED, ending.kind());
     assertEquals(new AccountId(122), ending.otherAccount());
     assertEquals(523, paidOutOf(client, 122));

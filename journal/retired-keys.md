@@ -1,0 +1,67 @@
+# Retired keys
+
+**An epoch that has ended is proven by hashes alone, from its closing checkpoint down a skip list. No signature counts for it
+any more.**
+
+## The problem
+
+A validator's key matters only while its epoch lasts, so nobody guards it afterwards. In time somebody may hold a quorum of
+some past epoch's keys. The second version (adf62e6) went on believing such a quorum, on conditions: only for heights of its own
+epoch, only for envelopes that could have been made by then, only for endings above a height that the caller named, and only
+for expiries before its end.
+
+A review showed what those conditions were worth. The height was checked on the certified checkpoint, but the answer was taken
+from the first of the proof's links, and links were checked by their hashes alone. So a retired quorum signed height 1 of its own
+epoch, and called a made-up checkpoint of height 1,000,000 the one before it. Three honest validators took a snapshot with that
+seal, and a client that had verified every epoch then read a balance of 0. Without any link, the same keys could give one of
+their own heights today's time, and a new client took that state for the present one.
+
+It was the second fault of its kind. The first had been mended by adding the condition on endings (8414702).
+
+## The options
+
+| | Proof of an old height | What each validator must keep | Left to remember |
+|---|---|---|---|
+| More conditions: links rise by one, and no time is after the epoch's end | as before | nothing | Retired keys can still rewrite their own epoch, and every new kind of answer needs its own condition |
+| Hashes along `previous` alone | up to a million links, 200 MB | nothing | nothing |
+| **Hashes along a skip list** | 35 links on average, 8 KB | some 20 checkpoints, in the state | nothing |
+| An accumulator of all checkpoints, as in Diem | 0.8 KB | the hash of every checkpoint, 14 MB a day, which must come with a snapshot too | nothing |
+
+We built the skip list. The accumulator was not built. Its proofs are a tenth of the size, and it could renew a receipt whose
+block has been pruned, but it needs a store of its own that grows for ever and a way to fetch it.
+
+Which earlier checkpoint to name matters more than we expected. These are the links from a closing checkpoint to a random height
+up to a million below it, in 20,000 trials (`experiments/run skip-lists/lengths`):
+
+| Rule | On average | At most |
+|---|---|---|
+| Clear the height's lowest bit, which was our first thought | 99 | 184 |
+| Clear one or two bits, as Bitcoin's index of blocks does | 63 | 115 |
+| **Skew-binary numbers** (Myers, 1983) | 35 | 54 |
+
+## What follows from the rule
+
+- **One function, and a type that only it can make.** `Epochs::prove` gives a `Proven`. It has two halves, because a client
+  checks one certificate for all the answers of a height. What the client remembers of those is dropped whenever it learns of an
+  epoch, since it lives in the same object as the epochs.
+- **One place learns an unknown epoch.** The Rust client had a call for that in each kind of question, and two of the five had
+  forgotten it, so followers of notices stopped at every change. Now the verifier's own error sets it off.
+- **An honest answer can be overtaken** by the end of its epoch. Nothing tells it from a forgery, so it is called stale and not
+  false, and the same validator is asked once more a quarter of a second later. That is the longest delay by which validators learn
+  of the end apart. If it is too short, the client asks another validator. A liar gains that quarter of a second.
+- **The checkpoints that later ones skip to are part of the state, but not of its root.** Under the root they would change it in
+  every block, and a read on an idle chain could no longer be answered from the last committed state while an empty block is
+  tentative. A snapshot carries them whole, and its own checkpoint vouches for them.
+- **A seal is renewed when it is offered,** not when its epoch ends, so no file is ever rewritten.
+- **Signatures of an ended epoch are still checked where they are stored,** in blocks and seals. That proves nothing. It only keeps
+  a liar from planting false ones, for which we would later be blamed by a peer that does not know of the end yet.
+- Every proof now takes the short way, so a seal can no longer be too long for a frame, and the limit for that has gone. So have
+  `could_have_ordered`, and the argument `since` in three SDKs and the command line.
+
+## What it costs
+
+A saved receipt stops counting when its epoch ends, and must be renewed once by a validator that holds the heights between it and
+that end. A validator with an unfilled gap there cannot prove what lies below the gap. A saved expiry has no hash to rest on, so it
+must be asked for again in every epoch, and cannot be once its window is pruned everywhere.
+
+A reader that has not heard of an epoch's end is no better off than before. It needs a recent checkpoint from somebody it trusts.
