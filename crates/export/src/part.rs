@@ -5,7 +5,9 @@
 
 use std::collections::HashSet;
 
-use tallyrun_protocol::{AccountId, CertifiedBlock, PartyId, PublicKey, Transaction};
+use tallyrun_protocol::{
+    AccountId, CertifiedBlock, End, Outcome, PartyId, PublicKey, TradeId, Transaction,
+};
 use tokio_postgres::Client;
 
 use crate::{
@@ -14,12 +16,22 @@ use crate::{
     database::bigint,
 };
 
+const UNANSWERED: &str = "
+    SELECT counterparty, trade FROM open_instructions AS own
+    WHERE member = $1 AND NOT EXISTS (
+        SELECT FROM transactions AS answer
+        WHERE (answer.trade, answer.member, answer.counterparty) = (own.trade, own.counterparty, $1)
+          AND (answer.height, answer.index) > (own.height, own.index) AND kind = 'instruct')";
+
 /// What is known to be the member's, after the blocks that were selected from so far.
 pub(crate) struct Part {
     member: PartyId,
     accounts: HashSet<AccountId>,
     /// Every key that it has had.
     keys: HashSet<PublicKey>,
+    /// The counterparty and the trade of each of its pending instructions that the counterparty has
+    /// not yet tried to match.
+    unanswered: HashSet<(PartyId, TradeId)>,
 }
 
 impl Part {
@@ -30,49 +42,107 @@ impl Part {
         let accounts = accounts.iter().map(|row| AccountId(row.get::<_, i64>(0).cast_unsigned()));
         let keys = sql.query("SELECT key FROM keys WHERE party = $1", &[&bigint(member.0)]).await?;
         let keys = keys.iter().filter_map(|row| row.get::<_, &str>(0).parse().ok());
-        Ok(Self { member, accounts: accounts.collect(), keys: keys.collect() })
+        let unanswered = sql.query(UNANSWERED, &[&bigint(member.0)]).await?;
+        let unanswered = unanswered.iter().filter_map(|row| {
+            Some((
+                PartyId(row.get::<_, i64>(0).cast_unsigned()),
+                row.get::<_, &str>(1).parse().ok()?,
+            ))
+        });
+        Ok(Self {
+            member,
+            accounts: accounts.collect(),
+            keys: keys.collect(),
+            unanswered: unanswered.collect(),
+        })
     }
 
     /// Takes each block in turn.
     pub(crate) fn select(&mut self, block: CertifiedBlock) -> Kept {
         let (whole, mut flags) = (Kept { block, part: None }, Vec::new());
+        // Instructions expire before a block's transactions run.
+        self.forget_ended(&whole.block, |end| end == End::Expired);
         for (envelope, result) in whole.block.executed() {
             let signed = envelope.content().signers.iter().any(|key| self.keys.contains(key));
             flags.extend(whole.rows_of(envelope, result).map(|row| self.keeps(&row, signed)));
         }
+        self.forget_ended(&whole.block, |end| end != End::Expired);
         Kept { part: Some((self.member, flags)), ..whole }
     }
 
-    /// The part is what names the member or its accounts, what it signed that failed, and what
-    /// concerns everybody. What it signed and settled for others alone is theirs.
+    /// Of what took effect, the part has what names the member or its accounts, and what concerns
+    /// everybody. What the member signed and settled for others alone is theirs.
     fn keeps(&mut self, row: &Row, signed: bool) -> bool {
         use Transaction::*;
-        if row.is_settled() {
-            self.learn(row);
+        if row.outcome.is_failure() {
+            return self.has_invited(row) || signed;
         }
-        let own = |account: &AccountId| self.accounts.contains(account);
-        let named = match &row.entry.transaction {
+        self.learn(row);
+        match &row.entry.transaction {
             Transfer { .. } | Trade { .. } | Sweep { .. } | Issue { .. } | Redeem { .. } => {
-                row.accounts().iter().flatten().any(own)
+                self.names_an_own_account(row)
             }
             Instruct(it) => [it.member, it.counterparty].contains(&self.member),
             Cancel(it) => [it.member, it.counterparty].contains(&self.member),
-            Freeze { account } | Unfreeze { account } => own(account),
+            Freeze { account } | Unfreeze { account } => self.accounts.contains(account),
             OpenAccount { member } | GrantMandate { member, .. } | RevokeMandate { member, .. } => {
                 *member == self.member
             }
             // Assets, keys and governance.
-            _ => !row.outcome.is_failure(),
-        };
-        named || signed && row.outcome.is_failure()
+            _ => true,
+        }
+    }
+
+    /// Anybody can name the member in any number of transactions that fail. So of the failures that
+    /// it has not signed, it gets only the trades of a venue that it has mandated, and the first
+    /// attempt to match each of its instructions, which shows why that trade waits.
+    fn has_invited(&mut self, failed: &Row) -> bool {
+        use Outcome::*;
+        // The ledger looks for these only after it has found the consent of all who must sign.
+        let had_consent = matches!(
+            failed.outcome,
+            MismatchSide
+                | MismatchAsset
+                | MismatchQuantity
+                | MismatchCash
+                | Frozen
+                | MandateExceeded
+                | InsufficientSecurities
+                | InsufficientCash
+                | HoldingsQuota
+        );
+        match &failed.entry.transaction {
+            Transaction::Trade { .. } => had_consent && self.names_an_own_account(failed),
+            Transaction::Instruct(answer) if had_consent && answer.counterparty == self.member => {
+                self.unanswered.remove(&(answer.member, answer.trade))
+            }
+            _ => false,
+        }
+    }
+
+    fn names_an_own_account(&self, row: &Row) -> bool {
+        row.accounts().iter().flatten().any(|account| self.accounts.contains(account))
+    }
+
+    fn forget_ended(&mut self, block: &CertifiedBlock, in_this_way: impl Fn(End) -> bool) {
+        let own = block.notices.iter().filter(|notice| notice.member == self.member);
+        for ending in own.flat_map(|notice| &notice.endings).filter(|it| in_this_way(it.end)) {
+            self.unanswered.remove(&(ending.instruction.counterparty, ending.instruction.trade));
+        }
     }
 
     fn learn(&mut self, row: &Row) {
+        if let Transaction::Instruct(own) = &row.entry.transaction
+            && own.member == self.member
+        {
+            self.unanswered.insert((own.counterparty, own.trade));
+        }
         if matches!(row.entry.transaction, Transaction::OpenAccount { member } if member == self.member)
         {
             self.accounts.extend(row.created.map(AccountId));
         }
         if let Some((key, party, _)) = row.new_key()
+            && row.is_settled()
             && party == self.member
         {
             self.keys.insert(key);

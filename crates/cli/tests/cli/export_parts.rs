@@ -92,15 +92,48 @@ fn nobody_can_put_an_instruction_into_another_members_books() {
     );
     shell.ok("keys new stranger.key --development 3");
     shell.expect(3, "submit forged.csv --key stranger.key");
-    export_all(&shell, &postgres, "--member 1");
+    export_all(&shell, &postgres, "");
 
     let query = |sql| postgres.query(sql).unwrap();
     assert_eq!(
-        query("SELECT outcome FROM transactions ORDER BY height, index"),
+        query("SELECT outcome FROM transactions WHERE trade = 'A' ORDER BY height, index"),
         "pending\nunauthorized\nunknown_account"
     );
     assert_eq!(query("SELECT status FROM instructions WHERE member = 1"), "pending");
     assert_eq!(query("SELECT count(*) FROM failed_instructions"), "0");
+}
+
+#[test]
+fn nobodys_failures_fill_another_members_part() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("");
+    shell.ok("keys new stranger.key --development 3");
+    for command in [
+        "upkeep freeze 101",
+        "transfer 1 USD --from 101 --to 103",
+        "transfer 999999999 USD --from 103 --to 101",
+        "trade 999999 S103 --from 103 --to 101 --cash 1",
+        "instruct deliver 999999 S103 --account 103 --counterparty 1 --trade UNASKED --hold",
+        "cancel UNASKED --member 3 --counterparty 1",
+    ] {
+        shell.expect(3, &format!("{command} --key stranger.key"));
+    }
+    shell.expect(3, "transfer 999999999 USD --from 101 --to 102 --reference OWN");
+    shell.expect(3, "trade 999999 S102 --from 102 --to 101 --cash 1 --reference BY-ITS-VENUE");
+    shell.ok(&side("deliver", "A", "--cash 5 --reference A"));
+    shell.ok(&side("deliver", "B", "--cash 5 --reference B"));
+    // A restarted exporter knows which instructions have had an answer.
+    for (trade, nth) in [("A", 1), ("A", 2), ("B", 1)] {
+        for reference in [format!("{trade}-{nth}"), "AGAIN".into()] {
+            shell.expect(3, &side("receive", trade, &format!("--cash 6 --reference {reference}")));
+        }
+        export_all(&shell, &postgres, "--member 1");
+    }
+    assert_eq!(
+        postgres.query("SELECT reference, outcome FROM transactions ORDER BY height").unwrap(),
+        "OWN|insufficient_cash\nBY-ITS-VENUE|insufficient_securities\nA|pending\nB|pending\n\
+         A-1|mismatch_cash\nB-1|mismatch_cash"
+    );
 }
 
 #[test]
@@ -203,7 +236,8 @@ fn a_members_part_from_a_snapshot_agrees_with_the_whole_from_the_genesis() {
     let opening = part.query("SELECT opening_height FROM progress").unwrap();
     let own = "IN (SELECT id FROM accounts WHERE member = 1)";
     let concerned = format!(
-        "(from_account {own} OR to_account {own} OR kind = 'open_account' OR
+        "((from_account {own} OR to_account {own}) AND (outcome IN ('settled', 'pending') OR
+            kind = 'trade' AND outcome ~ 'insufficient|frozen') OR kind = 'open_account' OR
           outcome <> 'settled' AND (height, index) IN (SELECT height, index FROM signers WHERE party = 1))"
     );
     let typo = "SELECT outcome FROM transactions WHERE reference = 'TYPO'";
