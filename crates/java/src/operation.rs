@@ -9,7 +9,7 @@ use std::{
 use futures::FutureExt;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyrun_client::{Client, Follower, NoticeFollower, Signer};
+use tallyrun_client::{Client, Signer};
 use tallyrun_protocol::{
     AccountId, Digest, Ending, Entry, Instruction, KeyUse, PartyId, ProvenKey, api::Whose,
 };
@@ -22,6 +22,7 @@ use tokio::{
 use crate::{
     error::Error,
     events,
+    feed::Feed,
     hex_text::Hex,
     objects::{self, Id},
     signer::JavaSigner,
@@ -50,8 +51,7 @@ pub(crate) enum Operation {
     Account { id: AccountId },
     Ending { instruction: Instruction },
     Instructions { member: PartyId, whose: Whose },
-    NextNotice { follower: Id },
-    NextBlock { follower: Id },
+    Item { follower: Id, nth: u64 },
 }
 
 /// Releasing it cancels the operation.
@@ -105,18 +105,14 @@ impl Operation {
             Self::Ending { instruction } => {
                 let certified = client.ending(&instruction, within).await?;
                 let end = certified.end_of(&instruction).expect("the client has checked that");
-                views::ending(&Ending { instruction, end }, certified.proof.checkpoint())
+                let time = certified.proof.checkpoint().time;
+                views::ending(&Ending { instruction, end }, certified.height(), time)
             }
             Self::Instructions { member, whose } => {
                 json!(client.instructions(member, whose, within).await?)
             }
-            Self::NextNotice { follower } => {
-                let follower = objects::get::<Mutex<NoticeFollower>>(follower)?;
-                views::notice(&follower.lock().await.next(within).await?)
-            }
-            Self::NextBlock { follower } => {
-                let follower = objects::get::<Mutex<Follower>>(follower)?;
-                views::block(&follower.lock().await.next(within).await?)
+            Self::Item { follower, nth } => {
+                objects::get::<Mutex<Feed>>(follower)?.lock().await.item(nth, within).await?
             }
         })
     }

@@ -11,6 +11,7 @@ use tokio::sync::Mutex;
 use crate::{
     error::Error,
     events,
+    feed::{self, Feed, Source},
     hex_text::Hex,
     objects::{self, Id},
     operation::Operation,
@@ -57,6 +58,14 @@ pub(crate) enum Request {
         client: Id,
         member: PartyId,
         from: u64,
+    },
+    /// Of the follower's last block.
+    Piece {
+        follower: Id,
+        nth: usize,
+    },
+    Unpack {
+        piece: Hex,
     },
     OpenToken {
         id: Id,
@@ -120,14 +129,21 @@ impl Request {
                 return Ok(json!(hex::encode(codec::encode(&epochs.changes()))));
             }
             Self::FollowBlocks { id, client, from } => {
-                objects::keep(id, Mutex::new(objects::get::<Client>(client)?.follow(from, 0)));
+                let blocks = objects::get::<Client>(client)?.follow(from, 0);
+                objects::keep(id, Mutex::new(Feed::new(Source::Blocks(blocks))));
             }
             Self::FollowNotices { id, client, member, from } => {
-                objects::keep(
-                    id,
-                    Mutex::new(objects::get::<Client>(client)?.notices(member, from)),
-                );
+                let notices = objects::get::<Client>(client)?.notices(member, from);
+                objects::keep(id, Mutex::new(Feed::new(Source::Notices(notices))));
             }
+            Self::Piece { follower, nth } => {
+                let feed = objects::get::<Mutex<Feed>>(follower)?;
+                let piece = feed.try_lock().ok().and_then(|feed| feed.piece(nth).map(hex::encode));
+                return piece
+                    .map(Value::String)
+                    .ok_or(Error::invalid("a follower is for one thread"));
+            }
+            Self::Unpack { piece } => return feed::unpack(&piece.0),
             Self::OpenToken { id, location } => {
                 let key = TokenKey::open(location)?;
                 let public = json!(key.public);

@@ -6,8 +6,8 @@
 use serde_json::{Value, json};
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedBlock, CertifiedNotice, Checkpoint, Content, End, Ending, Envelope,
-    EnvelopeResult, Genesis, Notice,
+    CertifiedAccount, CertifiedNotice, Checkpoint, Content, End, Ending, Envelope, Genesis, Height,
+    Notice, Timestamp,
 };
 
 pub(crate) fn genesis(genesis: &Genesis) -> Value {
@@ -49,28 +49,18 @@ pub(crate) fn account(certified: &CertifiedAccount) -> Value {
     json!({ "id": id, "height": height, "time": time, "account": account, "proof": proof })
 }
 
-pub(crate) fn block(block: &CertifiedBlock) -> Value {
-    let transactions = block.executed().flat_map(|(envelope, result)| {
-        let EnvelopeResult { envelope: id, first_index, outcomes, .. } = result;
-        let entries = envelope.content().entries.iter().zip(outcomes).zip(*first_index..);
-        entries.map(move |((entry, outcome), index)| {
-            json!({ "index": index, "envelope": id, "entry": entry, "outcome": outcome })
-        })
-    });
-    let (checkpoint, transactions) = (block.proof.checkpoint(), Vec::from_iter(transactions));
-    let endings = block.notices.iter().flat_map(|notice| &notice.endings);
-    let endings = Vec::from_iter(endings.map(|it| ending(it, checkpoint)));
-    let Checkpoint { height, time, .. } = checkpoint;
-    json!({ "height": height, "time": time, "transactions": transactions, "endings": endings })
-}
-
 pub(crate) fn notice(certified: &CertifiedNotice) -> Value {
     let Notice { member, number, endings } = &certified.notice;
-    let endings = Vec::from_iter(endings.iter().map(|it| ending(it, certified.proof.checkpoint())));
+    let Checkpoint { height, time, .. } = *certified.proof.checkpoint();
+    let endings = Vec::from_iter(endings.iter().map(|it| ending(it, height, time)));
     json!({ "member": member, "number": number, "endings": endings })
 }
 
-pub(crate) fn ending(Ending { instruction, end }: &Ending, checkpoint: &Checkpoint) -> Value {
+pub(crate) fn ending(
+    Ending { instruction, end }: &Ending,
+    height: Height,
+    time: Timestamp,
+) -> Value {
     let other_account = match end {
         End::Settled { other_account, .. } => Some(other_account),
         End::Cancelled { .. } | End::Expired => None,
@@ -79,8 +69,8 @@ pub(crate) fn ending(Ending { instruction, end }: &Ending, checkpoint: &Checkpoi
         "instruction": instruction,
         "kind": end.name(),
         "other_account": other_account,
-        "height": checkpoint.height,
-        "time": checkpoint.time,
+        "height": height,
+        "time": time,
     })
 }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,15 +19,17 @@ import java.util.function.Consumer;
  * The way to the Rust client, whose side of it is {@code crates/java}.
  *
  * <p>A request is answered at once. What comes later is an event, addressed to a numbered listener.
- * One thread collects the events and runs nothing of the application's itself, so a callback that
- * blocks holds up no other.
+ * One thread collects the events and passes them to others, so a callback that blocks holds up no
+ * other. It fails futures itself only if it cannot do that, as when the heap is full.
  */
 final class Bridge {
   /** Where listeners run, and with them signers and whatever depends on a future. */
   static final Executor THREADS = Executors.newCachedThreadPool(task -> daemon(task, "tallyrun"));
 
   private static final AtomicLong LAST_ID = new AtomicLong();
-  private static final Map<Long, Consumer<JsonNode>> LISTENERS = new ConcurrentHashMap<>();
+  private static final Map<Long, Listener> LISTENERS = new ConcurrentHashMap<>();
+
+  private record Listener(Consumer<JsonNode> onEvent, Consumer<Throwable> onFailure) {}
 
   static {
     loadLibrary();
@@ -45,8 +48,18 @@ final class Bridge {
     return unwrap(Json.parse(call(request), 0));
   }
 
-  static void listen(long id, Consumer<JsonNode> listener) {
-    LISTENERS.put(id, listener);
+  static void listen(long id, Consumer<JsonNode> onEvent) {
+    listen(id, onEvent, Bridge::report);
+  }
+
+  /**
+   * The same for a listener that somebody waits for.
+   *
+   * @param onFailure hears of whatever is thrown on an event's way or by {@code onEvent}, even an
+   *     {@link OutOfMemoryError}
+   */
+  static void listen(long id, Consumer<JsonNode> onEvent, Consumer<Throwable> onFailure) {
+    LISTENERS.put(id, new Listener(onEvent, onFailure));
   }
 
   /** Ends the listener and the object of that number. Doing so twice does no harm. */
@@ -73,12 +86,40 @@ final class Bridge {
 
   private static void collectEvents() {
     while (true) {
-      byte[] event = nextEvent();
-      Consumer<JsonNode> listener = LISTENERS.get(ByteBuffer.wrap(event).getLong());
-      if (listener != null) {
-        THREADS.execute(() -> listener.accept(Json.parse(event, Long.BYTES)));
+      try {
+        byte[] event = nextEvent();
+        Listener listener = LISTENERS.get(ByteBuffer.wrap(event).getLong());
+        if (listener != null) {
+          THREADS.execute(() -> deliver(event, listener));
+        }
+      } catch (Throwable failure) {
+        failAll(failure);
       }
     }
+  }
+
+  private static void deliver(byte[] event, Listener listener) {
+    try {
+      listener.onEvent().accept(Json.parse(event, Long.BYTES));
+    } catch (Throwable failure) {
+      listener.onFailure().accept(failure);
+    }
+  }
+
+  /** An event is lost, and it may have been anybody's. */
+  private static void failAll(Throwable failure) {
+    while (true) {
+      try {
+        LISTENERS.values().forEach(listener -> listener.onFailure().accept(failure));
+        return;
+      } catch (OutOfMemoryError stillFull) {
+        Thread.yield();
+      }
+    }
+  }
+
+  private static void report(Throwable failure) {
+    System.getLogger("org.tallyrun").log(Level.ERROR, "an event was not handled", failure);
   }
 
   private static Thread daemon(Runnable task, String name) {

@@ -134,7 +134,7 @@ public final class Client implements AutoCloseable {
   public Follower<Notice> notices(PartyId member, long from) {
     long follower = Bridge.newId();
     Bridge.request("follow_notices", "id", follower, "client", id, "member", member, "from", from);
-    return follower(follower, "next_notice", Notice.class);
+    return follower(follower, it -> Json.read(it, Notice.class));
   }
 
   /**
@@ -143,9 +143,14 @@ public final class Client implements AutoCloseable {
    * @param from 1, or one more than the {@link Block#height} that was last dealt with
    */
   public Follower<Block> blocks(long from) {
+    return blocks(from, Function.identity());
+  }
+
+  /** The same with a further step on each block's way, by which a test can make that way fail. */
+  <T> Follower<T> blocks(long from, Function<Block, T> step) {
     long follower = Bridge.newId();
     Bridge.request("follow_blocks", "id", follower, "client", id, "from", from);
-    return follower(follower, "next_block", Block.class);
+    return follower(follower, it -> step.apply(Block.read(it, follower)));
   }
 
   /** The highest height that this client has verified. No read is answered from below it. */
@@ -190,9 +195,9 @@ public final class Client implements AutoCloseable {
         Json.object(name, Json.object(namesAndValues)), within, List.of(), read);
   }
 
-  private <T> Follower<T> follower(long follower, String next, Class<T> type) {
+  private <T> Follower<T> follower(long follower, Function<JsonNode, T> read) {
     return new Follower<>(
-        within -> ask(next, within, it -> Json.read(it, type), "follower", follower),
+        (nth, within) -> ask("item", within, read, "follower", follower, "nth", nth),
         () -> Bridge.release(follower));
   }
 

@@ -37,15 +37,14 @@ final class Operations {
             var causes = signers.stream().map(LentSigner::lastFailure).filter(Objects::nonNull);
             future.completeExceptionally(
                 new SignerException(failure.getMessage(), causes.findFirst().orElse(null)));
-          } catch (RuntimeException failure) {
-            future.completeExceptionally(failure);
           }
-        });
+        },
+        future::completeExceptionally);
     try {
       long milliseconds = Math.max(0, within.toMillis());
       Bridge.request(
           "start", "id", id, "client", client, "within_ms", milliseconds, "operation", operation);
-    } catch (RuntimeException failure) {
+    } catch (Throwable failure) {
       future.completeExceptionally(failure);
     }
     // Only after the start, or a quick task could be released before Rust has recorded it.

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,24 @@ class ClientTest {
           new Block.Executed(
               certified.firstIndex(), envelope.id(), envelope.entries().get(0), Outcome.SETTLED);
       assertTrue(blocks.next(PATIENCE).transactions().contains(expected));
+    }
+  }
+
+  @Test
+  void anErrorOnAnItemsWayFailsTheCallAndLosesNoItem() throws Exception {
+    var heapIsFull = new AtomicBoolean(true);
+    try (var heights =
+        client.blocks(
+            1,
+            block -> {
+              if (heapIsFull.getAndSet(false)) {
+                throw new OutOfMemoryError();
+              }
+              return block.height();
+            })) {
+      var failure = assertThrows(TallyrunException.class, () -> heights.next(PATIENCE));
+      assertInstanceOf(OutOfMemoryError.class, failure.getCause());
+      assertEquals(1, heights.next(PATIENCE));
     }
   }
 

@@ -1,0 +1,117 @@
+//! A follower's blocks or notices on their way to Java.
+//!
+//! As JSON or as Java's objects, a block takes tens of times the room of its bytes. So Java takes it over
+//! in pieces of canonical bytes, and has one piece at a time unpacked.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tallyrun_client::{Follower, NoticeFollower};
+use tallyrun_protocol::{
+    CertifiedBlock, Checkpoint, Digest, Ending, Entry, Height, Outcome, Timestamp, codec,
+};
+
+use crate::{error::Error, views};
+
+/// Unpacked, a piece of so many takes a few megabytes.
+const PER_PIECE: usize = 1_024;
+
+pub(crate) enum Source {
+    Blocks(Follower),
+    Notices(NoticeFollower),
+}
+
+/// It keeps the last item until Java asks for the next, because Java may run out of memory with it.
+pub(crate) struct Feed {
+    source: Source,
+    fetched: u64,
+    last: Value,
+    /// Those of the last item.
+    pieces: Vec<Vec<u8>>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Transactions(Vec<Executed>),
+    Endings(Height, Timestamp, Vec<Ending>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Executed {
+    index: u32,
+    envelope: Digest,
+    entry: Entry,
+    outcome: Outcome,
+}
+
+impl Feed {
+    pub(crate) fn new(source: Source) -> Self {
+        Self { source, fetched: 0, last: Value::Null, pieces: Vec::new() }
+    }
+
+    /// `nth` counts from 0, and is that of the last item or of the next.
+    pub(crate) async fn item(&mut self, nth: u64, within: Duration) -> Result<Value, Error> {
+        if nth == self.fetched {
+            self.pieces = Vec::new();
+            self.last = match &mut self.source {
+                Source::Notices(follower) => views::notice(&follower.next(within).await?),
+                Source::Blocks(follower) => {
+                    let block = follower.next(within).await?;
+                    self.pack(&block)
+                }
+            };
+            self.fetched += 1;
+        }
+        Ok(self.last.clone())
+    }
+
+    pub(crate) fn piece(&self, nth: usize) -> Option<&[u8]> {
+        self.pieces.get(nth).map(Vec::as_slice)
+    }
+
+    fn pack(&mut self, block: &CertifiedBlock) -> Value {
+        let Checkpoint { height, time, .. } = *block.proof.checkpoint();
+        let transactions = block.executed().flat_map(|(envelope, result)| {
+            let entries = envelope.content().entries.iter().cloned().zip(&result.outcomes);
+            entries.zip(result.first_index..).map(|((entry, &outcome), index)| Executed {
+                index,
+                envelope: result.envelope,
+                entry,
+                outcome,
+            })
+        });
+        let endings = block.notices.iter().flat_map(|notice| notice.endings.iter().copied());
+        json!({
+            "height": height,
+            "time": time,
+            "transactions": self.pack_list(transactions, Piece::Transactions),
+            "endings": self.pack_list(endings, |some| Piece::Endings(height, time, some)),
+        })
+    }
+
+    /// Returns what Java's `PackedList` needs to find the pieces.
+    fn pack_list<T>(
+        &mut self,
+        elements: impl Iterator<Item = T>,
+        piece: impl Fn(Vec<T>) -> Piece,
+    ) -> Value {
+        let (mut elements, mut size, first) = (elements.peekable(), 0, self.pieces.len());
+        while elements.peek().is_some() {
+            let some = Vec::from_iter(elements.by_ref().take(PER_PIECE));
+            size += some.len();
+            self.pieces.push(codec::encode(&piece(some)));
+        }
+        let pieces = Vec::from_iter(first..self.pieces.len());
+        json!({ "size": size, "per_piece": PER_PIECE, "pieces": pieces })
+    }
+}
+
+pub(crate) fn unpack(piece: &[u8]) -> Result<Value, Error> {
+    Ok(match codec::decode(piece).map_err(Error::invalid)? {
+        Piece::Transactions(transactions) => json!(transactions),
+        Piece::Endings(height, time, endings) => {
+            Value::from_iter(endings.iter().map(|ending| views::ending(ending, height, time)))
+        }
+    })
+}
