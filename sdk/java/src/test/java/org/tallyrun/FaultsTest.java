@@ -112,7 +112,15 @@ class FaultsTest {
         Json.parse(asking.getInputStream().readAllBytes(), 0).get("checkpoint").asText();
     try (Client newcomer = devnet.client().build()) {
       newcomer.trust(checkpoint).join();
-      assertArrayEquals(saved, newcomer.epochs());
+      // Validators may hold the signatures of different quorums on one checkpoint, so two clients'
+      // bytes can differ. Each must have the one change that this checkpoint ends with.
+      assertEquals(saved.length, newcomer.epochs().length);
+      for (byte[] epochs : List.of(saved, newcomer.epochs())) {
+        try (Client restarted = devnet.client().epochs(epochs).build()) {
+          restarted.trust(checkpoint).join();
+          assertArrayEquals(epochs, restarted.epochs());
+        }
+      }
       failure(DeadlineException.class, newcomer.trust("0".repeat(64)));
     }
     saved[10] ^= 1;
