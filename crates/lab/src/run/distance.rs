@@ -14,25 +14,26 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::emulator::{Addresses, Host, Role};
+use super::emulator::{Emulator, Host, Role};
 
 const CHUNK_BYTES: usize = 16 << 10;
 /// How many chunks may be on their way in one direction.
 const CHUNKS: usize = 1_024;
 
 /// The member shares its home's machine, and so its uplink.
-pub(crate) fn emulated(addresses: Addresses, home: usize, urls: &[String]) -> Connector {
+pub(crate) fn emulated(emulator: Arc<Emulator>, home: usize, urls: &[String]) -> Connector {
     let direct = urls.iter().map(|url| url.trim_start_matches("http://").parse());
     let direct: Vec<SocketAddr> =
         direct.collect::<Result<_, _>>().expect("on one machine, hosts are IP addresses");
     let from = Host { machine: ValidatorId(home as u16), role: Role::Members };
     Arc::new(move |to| {
         let (direct, validator) = (direct[to], Host::validator(ValidatorId(to as u16)));
+        let emulator = emulator.clone();
         let connect = async move {
             let tcp = if to == home {
                 TcpStream::connect(direct).await?
             } else {
-                addresses.connect(from, validator, direct.port()).await?
+                emulator.connect(from, validator, direct.port()).await?
             };
             tcp.set_nodelay(true)?;
             Ok(Box::new(tcp) as Box<dyn Socket>)

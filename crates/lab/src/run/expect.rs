@@ -18,6 +18,9 @@ pub(crate) struct Expectation {
     pub before: Option<String>,
     pub margin: Option<f64>,
     pub during: Option<String>,
+    /// In each stretch between faults, apart, with `grace` and `margin` taken off its ends.
+    #[serde(default)]
+    pub in_calm: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +108,7 @@ impl Expectation {
             before: None,
             margin: None,
             during: None,
+            in_calm: false,
         }
     }
 
@@ -122,6 +126,7 @@ impl fmt::Display for Expectation {
         self.after.iter().try_for_each(|name| write!(f, " after {name}"))?;
         self.margin.iter().try_for_each(|margin| write!(f, " until {margin} s"))?;
         self.before.iter().try_for_each(|name| write!(f, " before {name}"))?;
-        self.during.iter().try_for_each(|name| write!(f, " during {name}"))
+        self.during.iter().try_for_each(|name| write!(f, " during {name}"))?;
+        if self.in_calm { write!(f, " in each calm") } else { Ok(()) }
     }
 }

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
+use rustix::process::Signal;
 use tallyrun_net::DelayProfile;
 use tallyrun_node::{
     Config,
@@ -19,7 +20,7 @@ use tallyrun_protocol::{Genesis, ValidatorId, development};
 use toml::Table;
 
 use super::{
-    emulator::{Emulator, Host},
+    emulator::{Emulator, Host, Nat},
     folder::remove_folder,
     plan::Plan,
     process::Process,
@@ -64,6 +65,7 @@ pub(crate) struct Site {
     /// Where its peers reach it.
     pub address: String,
     pub config: Config,
+    config_path: PathBuf,
     pub process: Mutex<Process>,
     /// Its data is on a file system of its own, which can be filled.
     pub own_disk: bool,
@@ -129,6 +131,20 @@ impl Fleet {
         }
     }
 
+    /// Does what the operators do when a validator has moved: each edits its config, and has it reloaded.
+    pub(crate) fn announce_addresses(&self, emulator: &Emulator) -> Result<()> {
+        for site in &self.sites {
+            let (process, mut config) = (site.process.lock(), site.config.clone());
+            for (address, peer) in config.peers.addresses.iter_mut().zip(&self.sites) {
+                let host = emulator.public_address(Host::validator(peer.id));
+                *address = format!("{host}:{}", peer.config.peers.listen.port());
+            }
+            config.write(&site.config_path)?;
+            process.signal(Signal::HUP);
+        }
+        Ok(())
+    }
+
     pub(crate) fn set_full(&self, site: &Site, full: bool) -> Result<()> {
         self.sandbox.expect("laying out has checked").set_full(&site.config.data, full)
     }
@@ -179,8 +195,15 @@ impl Site {
         config.write(&path)?;
         let config = Config::read(&path)?;
 
-        let fills = plan.episodes.iter().filter(|episode| episode.fault.effect == Effect::FullDisk);
-        let own_disk = fills.flat_map(|episode| &episode.victims).any(|&victim| victim == id);
+        let will_suffer = |effect| {
+            let episodes = plan.episodes.iter().filter(|episode| episode.fault.effect == effect);
+            episodes.flat_map(|episode| &episode.victims).any(|&victim| victim == id)
+        };
+        if let Some(emulator) = ground.emulator.as_ref().filter(|_| will_suffer(Effect::Rebind)) {
+            let nat = Mutex::new(Nat::new(own.peer_port));
+            emulator.change(|conditions| conditions.gateways[id.index()].nat = Some(nat));
+        }
+        let own_disk = will_suffer(Effect::FullDisk);
         if own_disk {
             let remedy = "run it on one Linux machine, as root or with user namespaces";
             let sandbox = ground.sandbox.ok_or(anyhow!("a full disk needs mounts: {remedy}"))?;
@@ -201,6 +224,6 @@ impl Site {
             fs::write(&log, "")?;
         }
         let process = Mutex::new(Process::new(env::current_exe()?, arguments, log));
-        Ok(Self { id, address: peer((id, own)), config, process, own_disk })
+        Ok(Self { id, address: peer((id, own)), config, config_path: path, process, own_disk })
     }
 }

@@ -21,24 +21,38 @@ pub(crate) fn report(plan: &Plan, findings: &Findings) -> Report {
 
 impl Expectation {
     fn judge(&self, plan: &Plan, findings: &Findings, report: &Report) -> Judgement {
-        let window = Window { findings, seconds: self.seconds(plan) };
-        let measured = self.metric.measure(plan, &window, self.during.as_deref(), report);
-        let meets = |value| {
+        let measure = |seconds| {
+            let window = Window { findings, seconds };
+            self.metric.measure(plan, &window, self.during.as_deref(), report)
+        };
+        let values = Vec::from_iter(self.windows(plan).into_iter().filter_map(measure));
+        let meets = |&value: &f64| {
             self.below.is_none_or(|limit| value < limit)
                 && self.at_least.is_none_or(|least| value >= least)
         };
-        Judgement { expected: self.to_string(), measured, met: measured.map(meets) }
+        let worse = if self.below.is_some() { f64::max } else { f64::min };
+        let measured = values.iter().copied().reduce(worse);
+        let met = measured.map(|_| values.iter().all(meets));
+        Judgement { expected: self.to_string(), measured, met }
     }
 
-    /// Rounded outwards, which is the stricter way.
-    fn seconds(&self, plan: &Plan) -> Range<usize> {
-        let span = |name: &Option<String>| plan.span_of(name.as_deref()?);
+    /// In seconds, rounded outwards, which is the stricter way.
+    fn windows(&self, plan: &Plan) -> Vec<Range<usize>> {
+        let (grace, margin) = (self.grace.unwrap_or(0.0), self.margin.unwrap_or(0.0));
         let whole = 0.0..plan.scenario.load.seconds as f64;
+        let rounded = |start: f64, end: f64| {
+            let end = end.min(whole.end).ceil() as usize;
+            (start as usize).min(end)..end
+        };
+        if self.in_calm {
+            let calms = plan.calms().into_iter();
+            return calms.map(|calm| rounded(calm.start + grace, calm.end - margin)).collect();
+        }
+        let span = |name: &Option<String>| plan.span_of(name.as_deref()?);
         let Range { start, end } = span(&self.during).unwrap_or(whole.clone());
-        let start = span(&self.after).map_or(start, |span| span.end + self.grace.unwrap_or(0.0));
-        let end = span(&self.before).map_or(end, |span| span.start - self.margin.unwrap_or(0.0));
-        let end = end.min(whole.end).ceil() as usize;
-        (start as usize).min(end)..end
+        let start = span(&self.after).map_or(start, |span| span.end + grace);
+        let end = span(&self.before).map_or(end, |span| span.start - margin);
+        vec![rounded(start, end)]
     }
 }
 

@@ -62,8 +62,7 @@ pub(crate) fn play(
     let urls =
         Vec::from_iter(addresses.iter().map(|to| format!("http://{}:{}", to.host, to.api_port)));
     let findings = runtime.block_on(async {
-        let emulated = fleet.emulator.as_ref().map(|emulator| emulator.addresses);
-        let mut run = Run::new(plan, genesis, urls, emulated)?;
+        let mut run = Run::new(plan, genesis, urls, fleet.emulator.clone())?;
         fleet.founders(&run.plan).try_for_each(|site| site.process.lock().start())?;
         let ready_ms = if fleet.resumed { None } else { ready(&run, fleet, part.start).await? };
         run.clock = Clock::starting_at(part.start.unwrap_or_else(|| SystemTime::now() + SURVEY));

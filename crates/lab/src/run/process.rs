@@ -19,6 +19,8 @@ pub(crate) struct Process {
     arguments: Vec<String>,
     log: PathBuf,
     child: Option<Child>,
+    /// Stopped for good, but not yet killed.
+    silenced: Option<Child>,
     orders: Orders,
     /// Of the processes that came before this one.
     earlier: Usage,
@@ -33,7 +35,7 @@ pub(crate) struct Usage {
 impl Process {
     pub(crate) fn new(program: PathBuf, arguments: Vec<String>, log: PathBuf) -> Self {
         let (orders, earlier) = Default::default();
-        Self { program, arguments, log, child: None, orders, earlier }
+        Self { program, arguments, log, child: None, silenced: None, orders, earlier }
     }
 
     pub(crate) fn log(&self) -> &Path {
@@ -47,6 +49,7 @@ impl Process {
     /// The validator exits when its input closes, so it cannot outlive the lab. If it is paused
     /// then, the kernel wakes it, because its process group is its own and has become an orphan.
     pub(crate) fn start(&mut self) -> Result<()> {
+        self.end_silenced();
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.program);
         command.args(&self.arguments).process_group(0);
@@ -89,6 +92,19 @@ impl Process {
         self.child.take()
     }
 
+    /// Stops it for good. The kernel would tell the peers of a process that is killed, and a machine
+    /// that loses power tells nobody. So this one is killed only when it is to start again.
+    pub(crate) fn silence(&mut self) {
+        self.signal(Signal::STOP);
+        self.silenced = self.release().or(self.silenced.take());
+    }
+
+    fn end_silenced(&mut self) {
+        if let Some(mut child) = self.silenced.take() {
+            child.kill().and_then(|()| child.wait()).ok();
+        }
+    }
+
     /// Hands over a process that is about to end, so that its end is not taken for a crash.
     pub(crate) fn release(&mut self) -> Option<Child> {
         self.earlier = self.usage();
@@ -114,6 +130,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
+        self.end_silenced();
         if let Some(mut child) = self.kill() {
             child.wait().ok();
         }

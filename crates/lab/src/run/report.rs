@@ -52,6 +52,8 @@ pub(crate) struct Report {
     pub timeouts: u64,
     pub longest_commit_gap_ms: u64,
     pub recovery_ms: Vec<Option<f64>>,
+    /// The faults that those are of, each with its number of victims.
+    pub setbacks: Vec<String>,
     /// In blocks.
     pub max_execution_lag: u64,
     pub max_lag_work: u64,
@@ -186,6 +188,10 @@ impl Report {
             recovery_ms: Vec::from_iter(recoveries.map(|(episode, at_us)| {
                 at_us.map(|at_us| (at_us - episode.span_us().end).div_ceil(1_000) as f64)
             })),
+            setbacks: Vec::from_iter(
+                plan.setbacks()
+                    .map(|episode| format!("{} ({})", episode.fault.name, episode.victims.len())),
+            ),
             max_execution_lag: window.lag().blocks,
             max_lag_work: window.lag().work,
             transactions_per_envelope: all.offered as f64 / findings.envelopes as f64,
@@ -284,9 +290,10 @@ impl fmt::Display for Report {
             writeln!(f, "the worst served rival flow got {least:.2} of its fair share")?;
         }
         if !self.recovery_ms.is_empty() {
-            let each =
-                self.recovery_ms.iter().map(|ms| figure(ms.unwrap_or(f64::INFINITY)).to_string());
-            writeln!(f, "recovery ms: {}", Vec::from_iter(each).join(", "))?;
+            let each = self.recovery_ms.iter().zip(&self.setbacks).map(|(ms, fault)| {
+                format!("{} after {fault}", figure(ms.unwrap_or(f64::INFINITY)))
+            });
+            writeln!(f, "recovery ms: {}", Vec::from_iter(each).join("; "))?;
         }
         if let Some(slowest) = self.returns.iter().map(|one| one.answer_ms).max() {
             writeln!(f, "{} restarts, all answering within {slowest} ms", self.returns.len())?;

@@ -12,23 +12,23 @@ use tokio::{
 
 use super::{
     clock::Clock,
-    emulator::{Addresses, Host, Role},
+    emulator::{Emulator, Host, Role},
 };
 
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// How many bytes arrived from now until `until_us`.
 pub(crate) async fn compete(
-    addresses: Addresses,
+    emulator: &Emulator,
     machine: ValidatorId,
     clock: Clock,
     until_us: u64,
 ) -> io::Result<u64> {
     let [rival, sink] = [Role::Rival, Role::Sink].map(|role| Host { machine, role });
-    let listener = TcpListener::bind((addresses.near(sink), 0)).await?;
+    let listener = TcpListener::bind((emulator.addresses.near(sink), 0)).await?;
     let mut arrived = 0;
     let send = async {
-        let mut stream = addresses.connect(rival, sink, listener.local_addr()?.port()).await?;
+        let mut stream = emulator.connect(rival, sink, listener.local_addr()?.port()).await?;
         // The default of most machines, and it yields to loss, so it is the easier one to starve.
         #[cfg(target_os = "linux")]
         SockRef::from(&stream).set_tcp_congestion(b"cubic")?;

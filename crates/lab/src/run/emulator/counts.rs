@@ -15,9 +15,9 @@ pub(crate) struct Counts {
     pub bytes: u64,
     /// By chance, alone or in a burst.
     pub lost: u64,
-    /// Dropped at an uplink whose queue was full.
+    /// Dropped at an uplink whose queue was full, or by a policer.
     pub overflowed: u64,
-    /// Dropped by a partition or an outage.
+    /// Dropped by a partition or an outage, or sent to an address that is no longer in use.
     pub cut: u64,
     /// Datagrams that arrived at a socket whose buffer was full. That is their receiver's doing.
     pub socket_drops: u64,

@@ -13,6 +13,8 @@ use tallyrun_protocol::{Genesis, ValidatorId};
 
 pub(crate) const NEAR: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
 pub(crate) const FAR: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
+/// A validator that gets a new address has this in place of `FAR`. RFC 6598 keeps it off the internet.
+pub(crate) const MOVED: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
 
 /// The lower half of an address holds the shard, the role and the machine, from the top down.
 const MACHINE_BITS: u32 = 11;
@@ -24,7 +26,7 @@ const _: () = assert!(Genesis::MAX_VALIDATORS < 1 << MACHINE_BITS);
 const ICMP: u8 = 1;
 const ICMP_UNREACHABLE: u8 = 3;
 const ICMP_HEADER_BYTES: usize = 8;
-const IP_HEADER_BYTES: usize = 20;
+pub(crate) const IP_HEADER_BYTES: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Host {
@@ -59,6 +61,10 @@ impl Addresses {
 
     pub(crate) fn far(self, host: Host) -> Ipv4Addr {
         Ipv4Addr::from_bits(FAR.to_bits() | self.number(host))
+    }
+
+    pub(crate) fn moved(self, host: Host) -> Ipv4Addr {
+        Ipv4Addr::from_bits(MOVED.to_bits() | self.number(host))
     }
 
     /// The first of a shard's near addresses.

@@ -5,11 +5,19 @@
 //! device, from which a `shard` reads it. The `paths` decide whether and when it arrives.
 
 mod counts;
+mod gateway;
 mod host;
 mod paths;
 mod shard;
 
-use std::{fmt::Write as _, fs, io, mem, net::SocketAddr, process, sync::Arc, thread};
+use std::{
+    fmt::Write as _,
+    fs, io, mem,
+    net::{Ipv4Addr, SocketAddr},
+    process,
+    sync::Arc,
+    thread,
+};
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
@@ -19,12 +27,13 @@ use tun_rs::DeviceBuilder;
 
 pub(crate) use self::{
     counts::Counts,
+    gateway::Nat,
     host::{Addresses, Host, Role},
-    paths::{Conditions, Packets, Trouble},
+    paths::{Conditions, Packets, Policer, Trouble},
 };
 use self::{
     counts::KernelDrops,
-    host::{FAR, MOST_SHARDS, NEAR, SHARD_PREFIX_BITS},
+    host::{FAR, MOST_SHARDS, MOVED, NEAR, SHARD_PREFIX_BITS},
     paths::PACKET_BYTES,
     shard::Shard,
 };
@@ -64,7 +73,9 @@ impl Emulator {
             device.set_nonblocking(true)?;
             let (from, table) = (Addresses::prefix(number), 100 + number);
             writeln!(routes, "link set {name} mtu {PACKET_BYTES} txqueuelen {DEVICE_QUEUE} up")?;
-            writeln!(routes, "route add {FAR}/16 dev {name} table {table}")?;
+            for prefix in [FAR, MOVED] {
+                writeln!(routes, "route add {prefix}/16 dev {name} table {table}")?;
+            }
             writeln!(routes, "rule add from {from}/{SHARD_PREFIX_BITS} table {table}")?;
             // The machine's default discipline might pace packets, or drop them uncounted.
             writeln!(queues, "qdisc replace dev {name} root noqueue")?;
@@ -93,6 +104,23 @@ impl Emulator {
         change(&mut self.conditions.write());
     }
 
+    /// Where others now reach the host.
+    pub(crate) fn public_address(&self, host: Host) -> Ipv4Addr {
+        let moved = self.conditions.read().gateways[host.machine.index()].moved;
+        if moved && host.role == Role::Validator {
+            self.addresses.moved(host)
+        } else {
+            self.addresses.far(host)
+        }
+    }
+
+    /// Connects two hosts through the emulator.
+    pub(crate) async fn connect(&self, from: Host, to: Host, port: u16) -> io::Result<TcpStream> {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind(SocketAddr::from((self.addresses.near(from), 0)))?;
+        socket.connect(SocketAddr::from((self.public_address(to), port))).await
+    }
+
     /// Since the last call.
     pub(crate) fn take_counts(&self) -> Counts {
         let drops = KernelDrops::read();
@@ -107,14 +135,5 @@ impl Emulator {
 impl Host {
     pub(crate) fn validator(machine: ValidatorId) -> Self {
         Self { machine, role: Role::Validator }
-    }
-}
-
-impl Addresses {
-    /// Connects two hosts through the emulator.
-    pub(crate) async fn connect(self, from: Host, to: Host, port: u16) -> io::Result<TcpStream> {
-        let socket = TcpSocket::new_v4()?;
-        socket.bind(SocketAddr::from((self.near(from), 0)))?;
-        socket.connect(SocketAddr::from((self.far(to), port))).await
     }
 }
