@@ -33,7 +33,7 @@ use std::{process::ExitCode, sync::LazyLock};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use tallyrun_protocol::{Release, ed25519};
+use tallyrun_protocol::Release;
 
 use crate::output::{Exit, Output};
 
@@ -42,11 +42,8 @@ use crate::output::{Exit, Output};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
-    let (Release { software, newest_protocol }, verifier) =
-        (Release::current(), ed25519::verifier());
-    format!(
-        "{software} (protocol versions up to {newest_protocol}, signatures checked by {verifier})"
-    )
+    let Release { software, newest_protocol } = Release::current();
+    format!("{software} (protocol versions up to {newest_protocol})")
 });
 
 const EPILOGUE: &str = "\

@@ -1,5 +1,4 @@
-//! The single and the batched checks against ZIP-215 as it is written. With the `commonware`
-//! feature every case is given to that library as well, on any processor.
+//! The single and the batched checks against ZIP-215 as it is written.
 //!
 //! Our checks frame every message, so only a few published vectors can be given to them as they
 //! are. The reference takes them all, and then judges the same defects on messages of ours.
@@ -45,20 +44,8 @@ fn rng() -> ChaCha20Rng {
     ChaCha20Rng::from_seed([1; 32])
 }
 
-/// The verdict of a batched check, on which every library in this build must agree.
 fn batched(claims: &[Claim], namespace: &[u8]) -> bool {
-    let verdict = dalek::all_hold(claims, namespace, &mut rng());
-    #[cfg(feature = "commonware")]
-    assert_eq!(commonware::all_hold(claims, namespace, &mut rng()), verdict);
-    verdict
-}
-
-/// The same for a single check.
-fn single(claim: &Claim, namespace: &[u8]) -> bool {
-    let verdict = dalek::holds(claim, namespace);
-    #[cfg(feature = "commonware")]
-    assert_eq!(commonware::holds(claim, namespace), verdict);
-    verdict
+    dalek::all_hold(claims, namespace, &mut rng())
 }
 
 fn content(signers: Vec<PublicKey>, nonce: u64) -> Content {
@@ -97,7 +84,7 @@ fn agreed_good(cases: &[Envelope]) -> usize {
         let message = framed(&case.id());
         let good = case.signed_by().all(|(key, signature)| reference(key, &message, signature));
         assert_eq!(case.is_well_signed(), good, "single check of case {at}");
-        assert_eq!(Claim::of(case).all(|claim| single(&claim, NAMESPACE)), good);
+        assert_eq!(Claim::of(case).all(|claim| dalek::holds(&claim, NAMESPACE)), good);
         let mut group = Vec::from_iter(&company);
         group.insert(at % 9, case);
         let claims = Vec::from_iter(group.into_iter().flat_map(Claim::of));
@@ -156,7 +143,7 @@ fn wycheproof_vectors_that_read_as_framed_pass_as_they_are() {
         let Some((&length @ ..0x80, rest)) = message.split_first() else { continue };
         let Some((namespace, rest)) = rest.split_at_checked(length.into()) else { continue };
         let claims = [(); 8].map(|()| Claim { key: &key, message: rest, signature: &signature });
-        assert_eq!(single(&claims[0], namespace), valid);
+        assert_eq!(dalek::holds(&claims[0], namespace), valid);
         assert_eq!(batched(&claims, namespace), valid);
         tried += 1;
     }
