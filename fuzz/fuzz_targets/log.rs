@@ -44,6 +44,7 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
             lane,
             parent,
             envelopes: vec![vec![nth; 200].into()],
+            surcharge: 0,
             signature,
         });
         let (height, view, time) = (block.height + 1, block.view + 1, block.time + 1);

@@ -9,9 +9,9 @@
 //! the next days' bytes. An envelope beyond it is dropped, and its lane has to answer for it.
 
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{BatchBody, Envelope, EpochRecord, Timestamp};
+use tallyrun_protocol::{Envelope, EpochRecord, Timestamp};
 
-use crate::limits::{UPKEEP_BYTES_PER_DAY, VALIDATOR_BYTES_PER_DAY};
+use crate::limits::UPKEEP_BYTES_PER_DAY;
 use crate::{Holder, Registry};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -64,7 +64,7 @@ impl Registry {
             Holder::Recovery(id) => (self.record(id).recovery_bytes, UPKEEP_BYTES_PER_DAY),
             Holder::Governor(place) => (self.governor_bytes[place], UPKEEP_BYTES_PER_DAY),
             Holder::Validator(id) => {
-                (self.succession.occupants[id.index()].bytes, VALIDATOR_BYTES_PER_DAY)
+                (self.succession.occupants[id.index()].bytes, UPKEEP_BYTES_PER_DAY)
             }
         };
         Allowance { used: meter.used(now, quota), quota }
@@ -79,7 +79,7 @@ impl Registry {
         now: Timestamp,
     ) -> Option<Bill<'a>> {
         let Allowance { used, quota } = self.allowance(payer, now);
-        let used = used.saturating_add(BatchBody::envelope_work(envelope.bytes()));
+        let used = used.saturating_add(envelope.work());
         let bill =
             Bill { envelope, payer, used: Meter::new(now, used), is_overdrawn: used > quota };
         (used <= quota.saturating_add(self.overdraft)).then_some(bill)

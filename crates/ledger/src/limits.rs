@@ -3,7 +3,7 @@
 //! Validators that differed in one of these would compute different states, so changing one makes a new
 //! version of the protocol.
 
-use tallyrun_protocol::{BatchBody, Envelope, Timestamp, record};
+use tallyrun_protocol::{Envelope, Timestamp, record};
 
 /// How many accounts or parties there can be. All ids fit 32 bits.
 pub const MAX_IDS: u64 = u32::MAX as u64;
@@ -11,15 +11,9 @@ pub const MAX_IDS: u64 = u32::MAX as u64;
 /// sent some of every asset is still under 7 MB, which clients accept.
 pub const MAX_ASSETS: u64 = 1 << 19;
 
-/// The quota of a governor or a recovery key: thousands of the few transactions that they send.
-pub(crate) const UPKEEP_BYTES_PER_DAY: u64 = 1 << 20;
-/// That of a validator. It is small, because each new voting key costs everybody a pairing.
-pub(crate) const VALIDATOR_BYTES_PER_DAY: u64 = 64 << 10;
-
-/// A block removes this many instructions that are past their validity, and one more for each
-/// instruction or cancellation in it. So removal outruns any rate of arrival, and yet a block's work
-/// stays in proportion to its size, however many expire at once.
-pub const REMOVALS_PER_BLOCK: usize = 16_384;
+/// The quota of a governor, a recovery key or a validator: over a hundred of the costliest transactions
+/// that they send, and thousands of the others.
+pub(crate) const UPKEEP_BYTES_PER_DAY: u64 = 4 << 20;
 
 /// From the opening of a draft until the epoch may end. A validator that is to leave takes no more
 /// envelopes meanwhile, so that those which it has taken are ordered while it still has a lane.
@@ -35,9 +29,9 @@ const _: () = {
     // An account's record stores ids in 32 bits, and an asset's beside the bit that marks a hold.
     assert!(MAX_IDS <= u32::MAX as u64 && MAX_ASSETS <= record::HELD as u64);
     // A governor can send any envelope that is well formed.
-    assert!(Envelope::MAX_BYTES as u64 + BatchBody::ENVELOPE_WORK <= UPKEEP_BYTES_PER_DAY);
-    // A validator that replaces its keys as often as it may, with a KiB each time, has bytes left to
-    // declare its protocol version. Each replacement has taken effect long before the next.
-    assert!((REPLACEMENTS_IN_HAND + 1) << 10 < VALIDATOR_BYTES_PER_DAY);
+    assert!(Envelope::MAX_WORK <= UPKEEP_BYTES_PER_DAY);
+    // A validator that replaces its keys as often as it may has work left to declare its protocol
+    // version. Each replacement has taken effect long before the next.
+    assert!((REPLACEMENTS_IN_HAND + 1) * Envelope::MAX_WORK < UPKEEP_BYTES_PER_DAY);
     assert!(NOTICE_MS < REPLACEMENT_GAP_MS);
 };

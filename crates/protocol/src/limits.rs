@@ -2,16 +2,18 @@
 //!
 //! Validators that differed in one of these would disagree, so changing one makes a new version of the
 //! protocol. The same goes for the constants of `ledger::limits`, for those beside the rules for blocks
-//! ([`validity`](crate::validity)), and for those that give hashes their shape ([`merkle`](crate::merkle),
+//! ([`validity`](crate::validity)), for the [`work`](crate::work) of each transaction, and for those that give hashes their shape ([`merkle`](crate::merkle),
 //! [`record`](crate::record)). Other constants only tune, or say beside them that they are part of a format.
 
 use crate::{
-    BatchBody, Credentials, Envelope, Genesis, Motion, Notice, Parameters, Reconfiguration,
-    Timestamp, Transaction,
+    BatchBody, Credentials, Envelope, Genesis, Instruction, Motion, Notice, Parameters,
+    Reconfiguration, Timestamp, Transaction,
 };
 
 impl Envelope {
     pub const MAX_BYTES: usize = 256 << 10;
+    /// As much as the longest envelope has by its bytes.
+    pub const MAX_WORK: u64 = Self::MAX_BYTES as u64 + BatchBody::ENVELOPE_WORK;
     pub const MAX_SIGNERS: usize = 128;
 }
 
@@ -30,8 +32,17 @@ impl BatchBody {
 }
 
 impl Parameters {
-    /// Beyond this a validator could not hold a block or a lane in memory.
-    pub const MAX_WORK: u64 = 1 << 30;
+    /// Every validator and every follower must be able to hold a block with its results. This is still
+    /// room for 400,000 trades.
+    pub const MAX_BLOCK_WORK: u64 = 8 << 20;
+    /// Beyond this a validator could not hold a lane in memory.
+    pub const MAX_LANE_WORK: u64 = 1 << 30;
+}
+
+impl Instruction {
+    /// A block begins by removing this many instructions that are past their validity. The rest wait,
+    /// so that a block stays in proportion to its work however many expire at once.
+    pub const REMOVALS_PER_BLOCK: usize = 16_384;
 }
 
 impl Genesis {
@@ -41,6 +52,9 @@ impl Genesis {
 impl Notice {
     /// A member with more endings in a block gets several notices, so that one ending's proof is short.
     pub const MAX_ENDINGS: usize = 128;
+    /// The canonical bytes of a notice with one ending, in which every id and number is the largest that
+    /// a ledger can hold.
+    pub const MAX_BYTES_PER_ENDING: u64 = 128;
 }
 
 impl Motion {
@@ -61,9 +75,8 @@ impl Credentials {
 
 const _: () = {
     // The largest envelope fits in a batch, and the largest batch in some block.
-    let largest_envelope = Envelope::MAX_BYTES as u64 + BatchBody::ENVELOPE_WORK;
-    assert!(BatchBody::BASE_WORK + largest_envelope <= BatchBody::MAX_WORK);
-    assert!(BatchBody::MAX_WORK <= Parameters::MAX_WORK);
+    assert!(BatchBody::BASE_WORK + Envelope::MAX_WORK <= BatchBody::MAX_WORK);
+    assert!(BatchBody::MAX_WORK <= Parameters::MAX_BLOCK_WORK);
     // The most signers, each with a key and a signature, leave room for transactions.
     assert!(Envelope::MAX_SIGNERS * (32 + 64) < Envelope::MAX_BYTES / 2);
     // Every validator has an id, and a whole unit of every asset is a quantity.

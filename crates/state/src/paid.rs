@@ -26,7 +26,7 @@ pub(crate) fn work_by_lane<'a>(
 ) -> Vec<u64> {
     let mut paid = vec![0; lanes];
     for (batch, envelopes) in envelopes_by_batch(batches, kept) {
-        let work: u64 = envelopes.iter().map(|it| BatchBody::envelope_work(it.bytes())).sum();
+        let work: u64 = envelopes.iter().map(|it| it.work()).sum();
         if work > 0 {
             paid[batch.lane.index()] += BatchBody::BASE_WORK + work;
         }

@@ -60,7 +60,7 @@ pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<En
             linked: row.linked.unwrap_or(false),
             transaction: row.transaction(assets)?,
         };
-        (group_rows, group_bytes) = (group_rows + 1, group_bytes + codec::encoded_len(&entry));
+        (group_rows, group_bytes) = (group_rows + 1, group_bytes + room(&entry));
         ensure!(
             group_rows <= ENVELOPE_ROWS && group_bytes <= ENVELOPE_BYTES,
             "a linked group may have at most {ENVELOPE_ROWS} rows and {ENVELOPE_BYTES} bytes"
@@ -79,12 +79,17 @@ pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<En
 pub(crate) fn next_envelope(entries: &[Entry], start: usize) -> Range<usize> {
     let mut bytes = 0;
     let fitting = entries[start..].iter().take(ENVELOPE_ROWS).take_while(|entry| {
-        bytes += codec::encoded_len(entry);
+        bytes += room(entry);
         bytes <= ENVELOPE_BYTES
     });
     let most = &entries[start..][..fitting.count()];
     let last = most.iter().rposition(|entry| !entry.linked).expect("parse bounds the groups");
     start..start + last + 1
+}
+
+/// The most that it can add to an envelope's work, which is never less than its bytes.
+fn room(entry: &Entry) -> usize {
+    codec::encoded_len(entry).max(entry.transaction.work(Envelope::MAX_SIGNERS) as usize)
 }
 
 fn given<T>(value: Option<T>, column: &str) -> Result<T> {

@@ -13,6 +13,7 @@ fn run(lane: u16, sizes: &[usize]) -> Vec<Batch> {
             lane,
             parent: *parent,
             envelopes,
+            surcharge: 0,
             signature,
         });
         *parent = batch.tip();

@@ -116,9 +116,8 @@ impl Rulebook {
             Vec::from_iter(envelopes.iter().filter_map(|it| Some((it, self.pay(it, time)?))));
         self.now = (time, self.now.1 + 1, 0);
         self.end_mandates();
-        let running = paid.iter().filter(|(_, within_quota)| *within_quota);
-        self.expire(running.flat_map(|(it, _)| &it.content().entries).map(|it| &it.transaction));
-        let (mut results, mut first_index) = (Vec::new(), 0);
+        self.open_instructions();
+        let (mut results, mut first_index, mut left_pending) = (Vec::new(), 0, 0);
         for (envelope, within_quota) in paid {
             let (mut outcomes, mut created, content) = (Vec::new(), Vec::new(), envelope.content());
             for group in content.entries.split_inclusive(|entry| !entry.linked) {
@@ -129,6 +128,14 @@ impl Rulebook {
                     false => outcomes.extend(group.iter().map(|_| BytesQuota)),
                 }
             }
+            left_pending += (content.entries.iter().zip(&outcomes))
+                .filter(|(entry, outcome)| {
+                    matches!(
+                        (&entry.transaction, outcome),
+                        (Transaction::Instruct(_), Outcome::Pending)
+                    )
+                })
+                .count();
             results.push(EnvelopeResult {
                 envelope: envelope.id(),
                 first_index,
@@ -138,6 +145,7 @@ impl Rulebook {
             });
             first_index += content.entries.len() as u32;
         }
+        self.expire(2 * left_pending);
         self.count_holdings();
         BlockResults { envelopes: results, notices: self.close_instructions() }
     }
@@ -162,11 +170,11 @@ impl Rulebook {
             None => {
                 let governor = || self.genesis.governors.keys.iter().position(|it| *it == key);
                 let holder = (recovery.is_some(), recovery.or_else(governor)?);
-                (self.small_meters.entry(holder).or_default(), 1 << 20)
+                (self.small_meters.entry(holder).or_default(), 4 << 20)
             }
         };
         let lanes = parameters.max_lane_work * self.genesis.validators.len() as u64;
-        let total = *used + envelope.bytes().len() as u64 + 32;
+        let total = *used + envelope.work();
         if total.saturating_sub(quota) > lanes + parameters.max_uncertified_work {
             return None;
         }

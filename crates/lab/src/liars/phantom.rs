@@ -41,6 +41,7 @@ impl Lie for Phantom {
                 lane: rogue.me,
                 parent,
                 envelopes,
+                surcharge: 0,
                 signature,
             });
             parent = batch.tip();

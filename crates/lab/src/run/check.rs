@@ -98,11 +98,7 @@ impl<'a> Checker<'a> {
             self.violations.add(P2, format_args!("block {height} is not what its checkpoint says"));
         }
         self.checkpoints.push(id);
-        let entries = block.envelopes.iter().flat_map(|envelope| &envelope.content().entries);
-        let steps = entries.filter(|it| {
-            matches!(it.transaction, Transaction::Instruct(_) | Transaction::Cancel(_))
-        });
-        self.model.begin_block(checkpoint.time, steps.count());
+        self.model.begin_block(checkpoint.time);
         let mut first_index = 0;
         for (envelope, result) in block.executed() {
             let count = envelope.content().entries.len();

@@ -2,7 +2,7 @@
 
 use tallyrun_ledger::{Allowance, Holder, Registry};
 use tallyrun_protocol::{
-    BatchBody, Envelope, Timestamp,
+    Envelope, Timestamp,
     api::{Code, Problem},
 };
 
@@ -24,7 +24,7 @@ pub(crate) fn payer_of(
         return Err(refuse(Code::Suspended, message));
     }
     let Allowance { used, quota } = registry.allowance(payer, now);
-    let work = BatchBody::envelope_work(envelope.bytes());
+    let work = envelope.work();
     if used.saturating_add(work) > quota {
         let message = format!(
             "{payer} has used {used} of its {quota} bytes a day, and this envelope takes {work}; \

@@ -15,10 +15,7 @@ use crate::{
         problem::{internal, refuse, retry},
         shared::Shared,
     },
-    execution::{
-        certification::{ExecutedBlock, Place},
-        sigverify,
-    },
+    execution::certification::{ExecutedBlock, Place},
     runtime::clock,
 };
 
@@ -156,7 +153,7 @@ pub(crate) fn certified_block(
     let committed = shared.history.committed(height).map_err(unreadable)?;
     let mut ordered = HashMap::<Digest, Envelope>::with_capacity(results.len());
     for envelope in
-        committed.ok_or_else(|| lacks(shared, height))?.batches.iter().flat_map(sigverify::parse)
+        committed.ok_or_else(|| lacks(shared, height))?.batches.iter().flat_map(|batch| batch.open())
     {
         // Of several copies with one id, the first that is well signed was executed.
         if ordered.get(&envelope.id()).is_none_or(|it| *it != envelope && !it.is_well_signed()) {

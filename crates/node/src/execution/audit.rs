@@ -14,7 +14,6 @@ use tallyrun_store::{Error, Reader};
 
 use crate::{
     Config,
-    execution::sigverify,
     setup::{genesis_file, identity},
     sync::snapshots::SnapshotStore,
 };
@@ -111,7 +110,7 @@ impl Replay<'_> {
         };
         let CommittedBlock { block, batches, .. } = committed;
         let envelopes =
-            Vec::from_iter(batches.iter().map(sigverify::parse).filter(is_honest).flatten());
+            Vec::from_iter(batches.iter().map(|batch| batch.open()).filter(is_honest).flatten());
         let executed = self.state.execute(&block, &batches, &envelopes, &Executor::serial());
         Ok((block, envelopes, executed))
     }

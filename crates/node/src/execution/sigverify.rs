@@ -171,7 +171,7 @@ impl SigVerify {
         let mut table = self.table.lock();
         let suspect = Vec::from_iter(batches.iter().map(|it| table.lane(it.lane).suspect));
         drop(table);
-        let mut parsed: Vec<Vec<Envelope>> = batches.iter().map(parse).collect();
+        let mut parsed: Vec<Vec<Envelope>> = batches.iter().map(|batch| batch.open()).collect();
         let trusted = parsed.iter().zip(&suspect).filter(|(_, suspect)| !**suspect);
         let all_good = self.all_well_signed(trusted.flat_map(|(envelopes, _)| envelopes));
         for ((batch, envelopes), suspect) in batches.iter().zip(&mut parsed).zip(suspect) {
@@ -241,11 +241,6 @@ impl Lane {
     }
 }
 
-/// The well-formed envelopes of a batch, whose signatures may still be bad.
-pub(crate) fn parse(batch: &Batch) -> Vec<Envelope> {
-    batch.envelopes.iter().filter_map(|bytes| Envelope::parse(bytes.clone()).ok()).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
@@ -277,6 +272,7 @@ mod tests {
                 .into_iter()
                 .chain(envelopes.iter().map(|it| it.bytes().clone()))
                 .collect(),
+            surcharge: 0,
             signature: Signature([0; 64]),
         })
     }
@@ -289,6 +285,21 @@ mod tests {
         assert!(sigverify.all_well_signed([&good, &good].into_iter()));
         assert!(!sigverify.all_well_signed([&good, &forged(&good), &good].into_iter()));
         assert!(!sigverify.all_well_signed([&forged(&good), &good].into_iter()));
+    }
+
+    #[test]
+    fn a_batch_that_states_less_work_than_its_envelopes_have_is_dropped_whole() {
+        let genesis = development::genesis(1, 1, Timestamp(0));
+        let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
+        let entries = vec![Entry::new(Transaction::Freeze { account: AccountId(0) }); 100];
+        let key = development::party_key(PartyId(0));
+        let slow = Envelope::sign(Digest::ZERO, Timestamp(0), 0, entries, &[&key]).unwrap();
+        let owed = (slow.work() - BatchBody::least_work(slow.bytes())) as u32;
+        let both = [envelope(0), slow];
+        for (surcharge, kept) in [(owed, &both[..]), (owed - 1, &[])] {
+            let batch = Batch::new(BatchBody { surcharge, ..(*batch(0, &both)).clone() });
+            assert_eq!(sigverify.envelopes(&[batch]), kept);
+        }
     }
 
     #[test]

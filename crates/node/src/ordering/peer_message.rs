@@ -67,6 +67,7 @@ mod tests {
                 lane,
                 parent: Tip::START,
                 envelopes,
+                surcharge: 0,
                 signature: Signature([0; 64]),
             })
         };

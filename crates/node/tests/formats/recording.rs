@@ -168,7 +168,7 @@ fn keep_frames_of_history(
     )));
 
     let history = Reader::inspect(data, network.layout.genesis.network()).unwrap();
-    let request = backfill_message::Request { nonce: 1, top: height, bottom: height };
+    let request = backfill_message::Request { nonce: 1, top: height, bottom: height, skip: 0 };
     frames.keep(PeerMessage::BackfillRequest(request));
     frames.keep(PeerMessage::BackfillReply(request.answer(&history).remove(0)));
 }

@@ -1,5 +1,6 @@
 //! Envelopes that are ordered to do harm: as large as they can be, or made to slow later blocks.
 
+use tallyrun_ledger::{MAX_ASSETS, MAX_IDS};
 use tallyrun_protocol::development::ISSUER;
 use tallyrun_protocol::*;
 use tallyrun_state::Rebuild;
@@ -10,11 +11,11 @@ use crate::chain::*;
 fn the_most_transactions_that_fit_an_envelope_each_get_an_outcome() {
     for linked in [false, true] {
         let mut chain = Chain::new(20, 2);
-        let one = chain.envelope(&[key(20)], &[open(20)], false).bytes().len();
-        // Each further entry takes four bytes, and their count grows by two.
-        let count = 1 + (Envelope::MAX_BYTES - one - 2) / 4;
+        let one = chain.envelope(&[key(20)], &vec![open(20); 1_000], false).work();
+        let count = 1_000 + ((Envelope::MAX_WORK - one) / open(20).work(1)) as usize;
+        let too_many = chain.content(&[key(20)], &vec![open(20); count + 1], linked);
+        assert_eq!(Envelope::new(too_many, vec![Signature([0; 64])]), Err(Malformed::TooMuchWork));
         let envelope = chain.envelope(&[key(20)], &vec![open(20); count], linked);
-        assert!(envelope.bytes().len() + 4 > Envelope::MAX_BYTES);
         let result = chain.execute(&[envelope]).results.remove(0);
         assert_eq!(result.outcomes, vec![Outcome::Settled; count]);
         assert!(result.created.into_iter().eq(20..20 + count as u64));
@@ -37,7 +38,7 @@ fn a_change_to_one_asset_does_not_copy_or_hash_the_others() {
         allocation_counter::measure(execute).bytes_total
     };
     let assets = 200_000;
-    for batch in Vec::from_iter((0..assets).map(create)).chunks(10_000) {
+    for batch in Vec::from_iter((0..assets).map(create)).chunks(2_000) {
         bytes_allocated(batch);
     }
     let issue = Transaction::Issue { to: AccountId(19), asset: AssetId(70_000), quantity: 1 };
@@ -54,4 +55,26 @@ fn a_change_to_one_asset_does_not_copy_or_hash_the_others() {
     let executed = rebuilt.execute(&again);
     assert_eq!(executed.results[0].outcomes[0], Outcome::SymbolInUse);
     assert_eq!(executed.checkpoint, chain.execute(&again).checkpoint);
+}
+
+#[test]
+fn no_ending_takes_more_bytes_than_readers_allow_for_it() {
+    let (party, account) = (PartyId(MAX_IDS), AccountId(MAX_IDS));
+    let instruction = Instruction {
+        member: party,
+        side: Side::Receive,
+        account,
+        counterparty: party,
+        asset: AssetId(MAX_ASSETS),
+        quantity: u64::MAX,
+        cash: u64::MAX,
+        trade: "x".repeat(52).parse().unwrap(),
+        valid_until: Timestamp(u64::MAX),
+        hold: true,
+    };
+    let end =
+        End::Settled { index: CertifiedBlock::MAX_TRANSACTIONS as u32, other_account: account };
+    let notice =
+        Notice { member: party, number: u64::MAX, endings: vec![Ending { instruction, end }] };
+    assert_eq!(codec::encoded_len(&notice) as u64, Notice::MAX_BYTES_PER_ENDING);
 }

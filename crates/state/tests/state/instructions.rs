@@ -2,7 +2,6 @@
 //!
 //! Member 20 sells from account 20, which has 1,000 of security 21, and member 21 buys into account 21.
 
-use tallyrun_ledger::REMOVALS_PER_BLOCK;
 use tallyrun_protocol::Outcome::*;
 use tallyrun_protocol::api::Whose;
 use tallyrun_protocol::*;
@@ -278,6 +277,8 @@ fn a_member_at_its_quota_can_give_no_instruction_but_uses_up_nobody_elses() {
     assert_eq!(chain.run(&[key(20)], &[small(later)]).outcomes, [Pending]);
 }
 
+const REMOVALS_PER_BLOCK: usize = Instruction::REMOVALS_PER_BLOCK;
+
 /// The market account's member holds a unit for each of many trades with member 21.
 fn flood(chain: &mut Chain, trades: std::ops::Range<usize>) -> Vec<Envelope> {
     let sale = |number| Instruction {
@@ -311,9 +312,28 @@ fn of_many_that_expire_at_once_a_block_releases_its_share_and_none_matches_meanw
     let last = Instruction { member: PartyId(0), ..sell(count - 1) };
     let steps = [answer(count - 1), cancel(last)];
     assert_eq!(chain.run(&[key(0), key(21)], &steps).outcomes, [DuplicateInstruction, Settled]);
-    assert_eq!(position(&chain, 0, 21).1 as usize, REMOVALS_PER_BLOCK - 3);
-    assert_eq!(ends(&chain.wait(1)).len(), REMOVALS_PER_BLOCK - 3);
+    assert_eq!(position(&chain, 0, 21).1 as usize, REMOVALS_PER_BLOCK - 1);
+    assert_eq!(ends(&chain.wait(1)).len(), REMOVALS_PER_BLOCK - 1);
     assert_eq!(position(&chain, 0, 21), (1_000_000_000, 0));
+}
+
+#[test]
+fn only_an_instruction_that_is_left_pending_lets_more_expire() {
+    let mut chain = Chain::new(200, 4);
+    let envelopes = flood(&mut chain, 0..2 * REMOVALS_PER_BLOCK);
+    chain.execute(&envelopes);
+    let later = Instruction { valid_until: VALID_UNTIL + 1_000_000, ..buy(1_000_000) };
+    let unknown = vec![cancel(later); 1_000];
+    for (transactions, more) in [(unknown, 0), (vec![give(later); 1_000], 2)] {
+        let before = chain.state.checkpoint();
+        let envelope = chain.envelope(&[key(21)], &transactions, false);
+        let expiry = before.time + 100_000;
+        let envelope = seal(Content { expiry, ..envelope.content().clone() });
+        let executed = chain.attempt(100_000, &[envelope]);
+        assert_eq!((executed.results.len(), ends(&executed).len()), (1, REMOVALS_PER_BLOCK + more));
+        chain.undo();
+        assert_eq!(chain.state.checkpoint(), before);
+    }
 }
 
 #[test]

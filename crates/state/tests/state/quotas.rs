@@ -26,7 +26,7 @@ fn issue(to: u64, asset: u64) -> Transaction {
 }
 
 fn work(envelope: &Envelope) -> u64 {
-    BatchBody::envelope_work(envelope.bytes())
+    envelope.work()
 }
 
 #[test]
@@ -177,6 +177,7 @@ fn only_the_lane_that_carried_the_paid_copy_earns_by_it() {
             lane: ValidatorId(lane),
             parent: Tip::START,
             envelopes: envelopes.iter().map(|envelope| envelope.bytes().clone()).collect(),
+            surcharge: 0,
             signature: Signature([0; 64]),
         })
     };

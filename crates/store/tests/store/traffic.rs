@@ -179,6 +179,7 @@ impl Traffic {
             lane,
             parent,
             envelopes: vec![bytes.into()],
+            surcharge: 0,
             signature,
         })
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use tallyrun_protocol::{
     Account, AssetId, Cancellation, End, Ending, Height, Instruction, Notice,
     Outcome::{self, *},
-    PartyId, PublicKey, Role, Side, TradeId, Transaction,
+    PartyId, PublicKey, Role, Side, TradeId,
 };
 
 use super::{Place, Rulebook, need};
@@ -67,23 +67,26 @@ fn leg(it: &Instruction) -> (Place, u64) {
 }
 
 impl Rulebook {
-    /// Begins a block in which these transactions run.
-    pub(super) fn expire<'a>(&mut self, transactions: impl Iterator<Item = &'a Transaction>) {
-        let earning = transactions
-            .filter(|it| matches!(it, Transaction::Instruct(_) | Transaction::Cancel(_)));
+    /// Begins a block.
+    pub(super) fn open_instructions(&mut self) {
+        self.instructions.touched.clear();
+        self.expire(16_384);
+        self.instructions.log.clear();
+    }
+
+    /// Removes at most `count` of those that are past their validity.
+    pub(super) fn expire(&mut self, count: usize) {
         let overdue =
             self.instructions.kept.values().filter(|it| it.instruction.valid_until < self.now.0);
         let mut overdue = Vec::from_iter(overdue.copied());
         overdue.sort_by_key(|it| (it.instruction.valid_until, it.arrival));
-        self.instructions.touched.clear();
-        for kept in overdue.into_iter().take(16_384 + earning.count()) {
+        for kept in overdue.into_iter().take(count) {
             if kept.pending {
                 self.end(kept, End::Expired);
             }
             self.instructions.kept.remove(&key_of(&kept.instruction));
             self.party_mut(kept.instruction.member).used.instructions -= 1;
         }
-        self.instructions.log.clear();
     }
 
     pub(super) fn instruct(

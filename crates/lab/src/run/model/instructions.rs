@@ -24,6 +24,8 @@ pub(super) struct Instructions {
     /// By the same keys as the balances.
     pub held: HashMap<u64, u64, FixedState>,
     now: Timestamp,
+    /// By the present block.
+    left_pending: usize,
     endings: Vec<Ending>,
 }
 
@@ -47,6 +49,17 @@ impl Instructions {
         self.arrivals += 1;
         if is_pending {
             self.change_hold(&it, u64::wrapping_add);
+            self.left_pending += 1;
+        }
+    }
+
+    fn remove_overdue(&mut self, most: usize) {
+        for _ in 0..most {
+            let overdue = self.queue.first_entry().filter(|first| first.key().0 < self.now);
+            let Some(first) = overdue else { break };
+            if let Some((instruction, true)) = self.kept.remove(&first.remove()) {
+                self.end(instruction, End::Expired);
+            }
         }
     }
 
@@ -64,20 +77,15 @@ impl Instructions {
 }
 
 impl Model {
-    /// Begins a block that has `steps` instructions and cancellations.
-    pub(crate) fn begin_block(&mut self, now: Timestamp, steps: usize) {
-        let book = &mut self.instructions;
-        book.now = now;
-        for _ in 0..16_384 + steps {
-            let Some(first) = book.queue.first_entry().filter(|it| it.key().0 < now) else { break };
-            if let Some((instruction, true)) = book.kept.remove(&first.remove()) {
-                book.end(instruction, End::Expired);
-            }
-        }
+    pub(crate) fn begin_block(&mut self, now: Timestamp) {
+        self.instructions.now = now;
+        self.instructions.remove_overdue(16_384);
     }
 
     /// What the block has ended, by member.
     pub(crate) fn end_block(&mut self) -> Vec<Ending> {
+        let left_pending = std::mem::take(&mut self.instructions.left_pending);
+        self.instructions.remove_overdue(2 * left_pending);
         let mut endings = std::mem::take(&mut self.instructions.endings);
         endings.sort_by_key(|ending| ending.instruction.member);
         endings

@@ -9,8 +9,11 @@ use tallyrun_store::{Error, Reader};
 /// A page ends with the height that takes it past either of these.
 pub const PAGE_BYTES: usize = 2 << 20;
 pub const PAGE_HEIGHTS: usize = 256;
+/// An answer ends with the reply that takes it past this, even inside a height, and the rest of the page
+/// is asked for next. So the queues on its way need not hold the largest block.
+pub const ANSWER_BYTES: usize = 8 << 20;
 /// A reply ends with the part that takes it past this, so it fits in a frame.
-const REPLY_BYTES: usize = 256 << 10;
+pub const REPLY_BYTES: usize = 256 << 10;
 const _: () = assert!(
     REPLY_BYTES + (tallyrun_protocol::BatchBody::MAX_WORK as usize)
         < tallyrun_consensus::Message::max_bytes(1)
@@ -23,15 +26,28 @@ pub struct Request {
     pub nonce: u64,
     pub top: Height,
     pub bottom: Height,
+    /// How many of the page's parts the asker already has.
+    pub skip: u64,
 }
 
 /// A page comes as several replies, in order. It is empty if the peer does not hold `top`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply {
     pub nonce: u64,
+    /// How many of the page's parts come before these. So a reply that was lost on the way is noticed,
+    /// and its sender is not taken for a liar.
+    pub position: u64,
     /// [`Part`]s, one after another. They are decoded by the thread that wants them.
     pub parts: Bytes,
-    pub is_last: bool,
+    pub then: Then,
+}
+
+/// What follows a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Then {
+    AnotherReply,
+    AskForTheRest,
+    EndOfPage,
 }
 
 /// A height is sent as its heading, its batches, its results, its notices and an end.
@@ -56,9 +72,32 @@ pub struct Heading {
 
 impl Request {
     pub fn answer(self, history: &Reader) -> Vec<Reply> {
-        let (mut replies, mut pending, mut sent) = (Vec::new(), Vec::new(), 0);
-        let reply =
-            |parts: Vec<u8>, is_last| Reply { nonce: self.nonce, parts: parts.into(), is_last };
+        let reply = |position, parts: Vec<u8>, then| Reply {
+            nonce: self.nonce,
+            position,
+            parts: parts.into(),
+            then,
+        };
+        let (mut replies, mut pending, mut position, mut sent) =
+            (Vec::new(), Vec::new(), self.skip, 0);
+        for (count, part) in (1..).zip(self.page(history)).filter(|&(count, _)| count > self.skip) {
+            pending = codec::encode_into(pending, &part);
+            if pending.len() >= REPLY_BYTES {
+                sent += pending.len();
+                if sent >= ANSWER_BYTES {
+                    replies.push(reply(position, pending, Then::AskForTheRest));
+                    return replies;
+                }
+                replies.push(reply(position, std::mem::take(&mut pending), Then::AnotherReply));
+                position = count;
+            }
+        }
+        replies.push(reply(position, pending, Then::EndOfPage));
+        replies
+    }
+
+    fn page(self, history: &Reader) -> Vec<Part> {
+        let (mut page, mut bytes) = (Vec::new(), 0);
         for height in (self.bottom.0.max(1)..=self.top.0).rev().take(PAGE_HEIGHTS) {
             let parts = match parts_of(Height(height), history) {
                 Ok(Some(parts)) => parts,
@@ -68,19 +107,13 @@ impl Request {
                     break;
                 }
             };
-            for part in parts {
-                pending = codec::encode_into(pending, &part);
-                if pending.len() >= REPLY_BYTES {
-                    sent += pending.len();
-                    replies.push(reply(std::mem::take(&mut pending), false));
-                }
-            }
-            if sent + pending.len() >= PAGE_BYTES {
+            bytes += parts.iter().map(codec::encoded_len).sum::<usize>();
+            page.extend(parts);
+            if bytes >= PAGE_BYTES {
                 break;
             }
         }
-        replies.push(reply(pending, true));
-        replies
+        page
     }
 }
 

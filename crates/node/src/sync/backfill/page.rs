@@ -5,9 +5,8 @@
 //! it. A block names its parent and the last batch of each lane, and a batch the one before it. Only
 //! the signatures in a block's QC and certificate are covered by no digest, so those are verified.
 
-use tallyrun_ledger::REMOVALS_PER_BLOCK;
 use tallyrun_protocol::{
-    Batch, BlockResults, CommittedBlock, Digest, Epochs, Parameters, StateCertificate, Tip,
+    Batch, BlockResults, CertifiedBlock, CommittedBlock, Digest, Epochs, StateCertificate, Tip,
     ValidatorId,
 };
 use tallyrun_store::WholeHeight;
@@ -28,15 +27,13 @@ pub(crate) enum Falsehood {
 
 pub(crate) struct Page<'a> {
     epochs: &'a Epochs,
-    /// Results cannot be checked until a height ends. A transaction's are shorter than twice the
-    /// transaction, which bounds what a source can make us hold meanwhile.
-    max_result_bytes: u64,
-    max_notice_bytes: u64,
     /// The id of the checkpoint that is to come next.
     expected: Digest,
     /// Many blocks in a row can carry the same certificate.
     verified: Option<StateCertificate>,
     partial: Option<Partial>,
+    /// How many it has taken.
+    pub parts: u64,
     /// Verified, the highest first, each with the number of bytes in which it came.
     pub heights: Vec<(WholeHeight, u64)>,
 }
@@ -48,22 +45,16 @@ struct Partial {
     /// For each lane, the latest first.
     batches: Vec<Vec<Batch>>,
     results: BlockResults,
-    result_bytes: u64,
-    notice_bytes: u64,
+    /// Results and notices cannot be checked until the height ends. The block's work bounds both, and so
+    /// what a source can make us hold meanwhile.
+    result_bytes_left: u64,
+    endings_left: u64,
     bytes: u64,
 }
 
 impl<'a> Page<'a> {
     pub(crate) fn new(epochs: &'a Epochs, top: Digest) -> Self {
-        Self {
-            epochs,
-            max_result_bytes: 0,
-            max_notice_bytes: 0,
-            expected: top,
-            verified: None,
-            partial: None,
-            heights: Vec::new(),
-        }
+        Self { epochs, parts: 0, expected: top, verified: None, partial: None, heights: Vec::new() }
     }
 
     /// Whether it holds as much as an honest peer would send.
@@ -82,6 +73,7 @@ impl<'a> Page<'a> {
                 postcard::take_from_bytes(parts).map_err(|_| Falsehood::Undecodable)?;
             self.take(part, (parts.len() - rest.len()) as u64)?;
             parts = rest;
+            self.parts += 1;
         }
         Ok(())
     }
@@ -94,18 +86,15 @@ impl<'a> Page<'a> {
                 self.partial = Some(partial);
             }
             (Part::Result(result), Some(mut partial)) => {
-                partial.result_bytes += bytes;
-                if partial.result_bytes > self.max_result_bytes {
-                    return Err(Falsehood::Results);
-                }
+                partial.result_bytes_left =
+                    partial.result_bytes_left.checked_sub(bytes).ok_or(Falsehood::Results)?;
                 partial.results.envelopes.push(result);
                 self.partial = Some(partial);
             }
             (Part::Notice(notice), Some(mut partial)) => {
-                partial.notice_bytes += bytes;
-                if partial.notice_bytes > self.max_notice_bytes {
-                    return Err(Falsehood::Results);
-                }
+                let endings = notice.endings.len().max(1) as u64;
+                partial.endings_left =
+                    partial.endings_left.checked_sub(endings).ok_or(Falsehood::Results)?;
                 partial.results.notices.push(notice);
                 self.partial = Some(partial);
             }
@@ -139,9 +128,6 @@ impl<'a> Page<'a> {
             _ => return Err(Falsehood::Block),
         };
         let committee = self.epochs.at(block.height);
-        let parameters = &committee.record().parameters;
-        self.max_result_bytes = parameters.max_block_work.saturating_mul(2);
-        self.max_notice_bytes = max_notice_bytes(parameters);
         if let Some(qc) = qc
             && (qc.block != block.id()
                 || committee.verify_quorum(qc.statement(), &qc.quorum).is_err())
@@ -156,22 +142,17 @@ impl<'a> Page<'a> {
             }
             self.verified = Some(certificate.clone());
         }
+        let work = block.work.saturating_sub(parent.as_ref().map_or(0, |parent| parent.work));
         Ok(Partial {
             lanes: block.cut.iter().copied().zip(ends).collect(),
             batches: vec![Vec::new(); block.cut.len()],
             results: BlockResults::default(),
-            result_bytes: 0,
-            notice_bytes: 0,
+            result_bytes_left: work,
+            endings_left: CertifiedBlock::max_endings(work),
             bytes: 0,
             heading,
         })
     }
-}
-
-/// An ending takes under 160 bytes, even with a notice to itself. A cancellation takes 7 bytes or more
-/// and brings two endings about: its own, and an expiry. An instruction brings three, and is twice as long.
-fn max_notice_bytes(parameters: &Parameters) -> u64 {
-    (parameters.max_block_work / 7 * 2 + REMOVALS_PER_BLOCK as u64).saturating_mul(160)
 }
 
 impl Partial {

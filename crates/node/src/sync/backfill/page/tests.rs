@@ -28,7 +28,8 @@ impl Truth {
                     epoch: Epoch(0),
                     lane,
                     parent: cut[0],
-                    envelopes: vec![],
+                    envelopes: vec![vec![0; 100].into()],
+                    surcharge: 0,
                     signature,
                 });
                 cut[0] = batch.tip();
@@ -39,8 +40,14 @@ impl Truth {
                 quorum: sign(&committee, checkpoint.statement()),
             });
             let body = BlockBody::clone(&parent);
-            let block =
-                Block::new(BlockBody { height, parent: parent.id(), cut, certificate, ..body });
+            let block = Block::new(BlockBody {
+                height,
+                parent: parent.id(),
+                work: cut[0].work,
+                cut,
+                certificate,
+                ..body
+            });
             let vote = Statement::Vote { view: block.view, block: block.id() };
             let qc = Qc { view: block.view, block: block.id(), quorum: sign(&committee, vote) };
             let envelopes = vec![result(height.0 as u32), result(7)];

@@ -1,0 +1,134 @@
+//! The largest block that the rules allow passes everybody who has to read it.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use futures::future::join_all;
+use tallyrun_client::now;
+use tallyrun_consensus::Message;
+use tallyrun_protocol::{
+    AccountId, AssetId, CertifiedBlock, Envelope, Height, Instruction, Outcome, Parameters,
+    PartyId, Side, Timestamp, Transaction, codec, development,
+};
+
+use crate::{
+    gaps::start_by_snapshot,
+    network::{Network, PATIENCE, eventually},
+    sieve::sieve,
+    snapshots::{frequent, snapshot_above},
+};
+
+/// Enough for the largest block, and for a few empty ones that may come before it.
+const OVERDUE: usize = CertifiedBlock::MAX_ENDINGS + 5 * Instruction::REMOVALS_PER_BLOCK;
+const PER_ENVELOPE: usize = 2_500;
+/// What a link's queue holds.
+const QUEUE_BYTES: usize = 32 << 20;
+
+/// Instructions that nobody will match, with trade ids of so many digits, from three members in turn.
+fn instructions(
+    network: &Network,
+    numbers: Range<usize>,
+    (digits, amount): (usize, u64),
+    valid_until: Timestamp,
+) -> Vec<Envelope> {
+    let envelope = |(nth, first): (u64, usize)| {
+        let member = PartyId(nth % 3);
+        let instruct = |number| {
+            Transaction::Instruct(Box::new(Instruction {
+                member,
+                side: Side::Deliver,
+                account: AccountId(member.0),
+                counterparty: PartyId(50),
+                asset: AssetId(1),
+                quantity: amount,
+                cash: amount,
+                trade: format!("{number:0digits$}").parse().unwrap(),
+                valid_until,
+                hold: false,
+            }))
+        };
+        network.sign((first..first + PER_ENVELOPE).map(instruct), &development::party_key(member))
+    };
+    (0..).zip(numbers.step_by(PER_ENVELOPE)).map(envelope).collect()
+}
+
+/// Long instructions all become overdue while nothing is ordered. Then comes a block full of short ones,
+/// each of which lets two of those expire. Nothing, if the first did not arrive within `allowed_ms`.
+async fn make_largest_block(
+    network: &Network,
+    paused: &AtomicBool,
+    allowed_ms: u64,
+) -> Option<CertifiedBlock> {
+    let (deadline, first) = (now() + allowed_ms, allowed_ms as usize * 1_000);
+    let long = instructions(network, first..first + OVERDUE, (52, u64::MAX), deadline);
+    let count = Parameters::MAX_BLOCK_WORK as usize / 48;
+    let short = instructions(network, first..first + count, (30, 1), deadline + 1_000_000);
+    for wave in long.chunks(12) {
+        let settling = wave.iter().enumerate().map(|(nth, it)| network.settle(nth % 3, it));
+        let results = join_all(settling).await;
+        if results.iter().any(|it| it.result.outcomes[0] != Outcome::Pending) {
+            return None;
+        }
+    }
+    eventually(async || (now() + 500 >= deadline).then_some(())).await;
+    paused.store(true, Relaxed);
+    for (nth, envelope) in short.iter().enumerate() {
+        eventually(async || network.submit(nth % 3, "none", envelope.bytes()).await.ok()).await;
+    }
+    eventually(async || (now() > deadline).then_some(())).await;
+    paused.store(false, Relaxed);
+    let height = network.settle(0, &short[0]).await.height();
+    Some(read(network, 0, height).await).filter(|block| codec::encoded_len(block) > QUEUE_BYTES)
+}
+
+/// Through the Rust client, which verifies it.
+async fn read(network: &Network, validator: usize, height: Height) -> CertifiedBlock {
+    network.client(validator).follow(height, 0).next(PATIENCE).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_fills_in_history_across_the_largest_block() {
+    let (mut network, paused) = (Network::lay_out(4), Arc::new(AtomicBool::new(false)));
+    for validator in 0..4 {
+        let config = network.config(validator);
+        config.history = frequent();
+        config.admission.max_commit_gap_ms = 60_000;
+        let paused = paused.clone();
+        let hooks =
+            sieve(move |message, _| matches!(message, Message::Batch(_)) || !paused.load(Relaxed));
+        network.start(validator, hooks);
+    }
+    network.start_the_rest().await;
+    network.stop(3);
+
+    let mut largest = None;
+    for allowed_ms in [8_000, 20_000, 50_000] {
+        if largest.is_none() {
+            largest = make_largest_block(&network, &paused, allowed_ms).await;
+        }
+    }
+    let block = largest.expect("no block was larger than a link's queue");
+    let endings: usize = block.notices.iter().map(|notice| notice.endings.len()).sum();
+    let bytes = codec::encoded_len(&block) - codec::encoded_len(&block.proof);
+    println!("{bytes} bytes and {endings} endings");
+    assert!(endings <= CertifiedBlock::MAX_ENDINGS && bytes <= CertifiedBlock::MAX_BYTES);
+
+    for peer in 0..3 {
+        snapshot_above(&mut network, peer, block.height()).await;
+    }
+    start_by_snapshot(&mut network, 3, block.height()).await;
+    network.until(3, |status| status.health.healthy && status.oldest == Height(1)).await;
+    let filled_in = read(&network, 3, block.height()).await;
+    assert!(filled_in.notices == block.notices && filled_in.envelopes == block.envelopes);
+    let (_, metrics) = network.exchange(3, "GET /metrics HTTP/1.0", &[]).await;
+    assert!(!metrics.contains("reason=\"lied\""));
+
+    let path = format!("/v1/blocks?height={}&limit=1", block.height());
+    let as_json: Vec<CertifiedBlock> = network.get(3, &path).await.unwrap();
+    assert!(as_json[0].notices == block.notices && as_json[0].envelopes == block.envelopes);
+}

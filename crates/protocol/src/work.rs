@@ -1,0 +1,104 @@
+//! *Work*: the one measure in which quotas, lanes and blocks count what envelopes cost.
+//!
+//! An envelope costs every validator bytes, on its links and its disk, and it costs time. Counting bytes
+//! alone would let a party buy hours of execution with a few short transactions. So an envelope's work is
+//! the larger of its bytes and its time, and the unit of time is what a byte of the smallest honest
+//! envelopes takes. For ordinary payments the bytes are the larger.
+//!
+//! Time is not measured here, since all validators must agree. Each kind of transaction has the work of
+//! the worst that it can do in any state, whether or not it succeeds. `journal/work.md` has the
+//! measurements. Every number here is a rule of the protocol, like those of [`limits`](crate::limits).
+
+use crate::{
+    BatchBody, CertifiedBlock, Content, Decision, Instruction, Notice, Parameters, Transaction,
+};
+
+/// A signature, or a proof of possession of an Ed25519 key.
+const SIGNATURE: u64 = 96;
+/// The least that a transaction counts, which bounds how many a block can hold.
+const PAYMENT: u64 = 16;
+/// An instruction or a cancellation, with the two endings that it can bring about.
+const INSTRUCTION: u64 = 48;
+/// What runs alone, and changes one account or one entry of the registry.
+const UPKEEP: u64 = 32;
+/// What reads all open motions.
+const MOTION: u64 = 1 << 10;
+/// What copies and hashes the record of an epoch that has as many seats as there can be.
+const SEATS: u64 = 8 << 10;
+/// A proof of possession of a voting key.
+const PAIRING: u64 = 16 << 10;
+
+impl Content {
+    /// The time that an envelope of this takes, in units of work.
+    pub(crate) fn time(&self) -> u64 {
+        let signers = self.signers.len();
+        let transactions = self.entries.iter().map(|entry| entry.transaction.work(signers));
+        BatchBody::ENVELOPE_WORK + signers as u64 * SIGNATURE + transactions.sum::<u64>()
+    }
+}
+
+impl Transaction {
+    /// The time that it takes in an envelope with this many signers, in units of work.
+    #[inline]
+    pub fn work(&self, signers: usize) -> u64 {
+        match self {
+            Self::Transfer { .. } | Self::Sweep { .. } => PAYMENT,
+            // Any of the signers may be a venue that one of the two members has mandated.
+            Self::Trade { .. } => PAYMENT + signers as u64 / 4,
+            Self::Instruct(_) | Self::Cancel(_) => INSTRUCTION,
+            Self::OpenAccount { .. }
+            | Self::Freeze { .. }
+            | Self::Unfreeze { .. }
+            | Self::GrantMandate { .. }
+            | Self::RevokeMandate { .. } => UPKEEP,
+            // Each also copies and hashes a page of the list of assets.
+            Self::CreateAsset { .. } | Self::Issue { .. } | Self::Redeem { .. } => 2 * UPKEEP,
+            Self::RotateKey { .. } | Self::SetRecoveryKey { .. } => UPKEEP + 2 * SIGNATURE,
+            Self::Propose { decision } | Self::Approve { decision, .. } => MOTION + decision.work(),
+            Self::Withdraw { .. } => MOTION,
+            Self::ReplaceCredentials { .. } => SEATS + PAIRING,
+            Self::DeclareProtocol { .. } => MOTION,
+        }
+    }
+}
+
+impl Decision {
+    fn work(&self) -> u64 {
+        use crate::Reconfiguration::*;
+        match self {
+            Self::AdmitParty { .. } => 2 * SIGNATURE,
+            Self::ChangeGovernors { add, remove, .. } => {
+                MOTION + (2 * add.len() + remove.len()) as u64 * SIGNATURE
+            }
+            Self::SetQuotas { .. } | Self::Suspend { .. } | Self::Reinstate { .. } => 0,
+            // It is worked out twice: to check it, and to carry it out.
+            Self::Reconfigure { change } => match change {
+                AdmitObserver { .. } => 2 * SEATS + PAIRING,
+                ChangeValidators { .. }
+                | Expel { .. }
+                | SetParameters { .. }
+                | RaiseProtocol { .. } => 2 * SEATS,
+            },
+        }
+    }
+}
+
+/// The largest block that the rules allow, with any parameters. Every reader's limits follow from these.
+impl CertifiedBlock {
+    pub const MAX_TRANSACTIONS: usize = (Parameters::MAX_BLOCK_WORK / PAYMENT) as usize;
+    pub const MAX_ENDINGS: usize = Self::max_endings(Parameters::MAX_BLOCK_WORK) as usize;
+    /// The canonical bytes of its envelopes, results and notices together. The proof comes on top.
+    ///
+    /// Envelopes take no more than their work. Beside them, nothing takes as much room for its work as an
+    /// instruction, with a byte for its outcome and two endings.
+    pub const MAX_BYTES: usize = (Parameters::MAX_BLOCK_WORK
+        + Parameters::MAX_BLOCK_WORK / INSTRUCTION
+        + Self::MAX_ENDINGS as u64 * Notice::MAX_BYTES_PER_ENDING)
+        as usize;
+
+    /// The most endings in a block with this much work. An instruction ends two if it matches, and lets
+    /// two expire if it is left pending.
+    pub const fn max_endings(work: u64) -> u64 {
+        2 * (work / INSTRUCTION) + Instruction::REMOVALS_PER_BLOCK as u64
+    }
+}
