@@ -63,8 +63,6 @@ pub enum Outcome {
     UnknownValidator,
     /// Another party, or another validator or observer, has that name.
     NameInUse,
-    /// The proof of possession of a voting key does not verify.
-    BadPossession,
     /// With the changes already decided, the next epoch would replace more than f validators.
     TooManyChanges,
     /// The network could not run with these parameters, or they change the horizon.

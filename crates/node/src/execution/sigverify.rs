@@ -245,8 +245,8 @@ impl Lane {
 mod tests {
     use bytes::Bytes;
     use tallyrun_protocol::{
-        AccountId, BatchBody, Digest, Entry, Epoch, PartyId, Signature, Timestamp, Transaction,
-        ValidatorId, development,
+        AccountId, BatchBody, Credentials, Digest, Entry, Epoch, PartyId, Signature, Timestamp,
+        Transaction, ValidatorId, development,
     };
 
     use super::*;
@@ -299,6 +299,32 @@ mod tests {
         for (surcharge, kept) in [(owed, &both[..]), (owed - 1, &[])] {
             let batch = Batch::new(BatchBody { surcharge, ..(*batch(0, &both)).clone() });
             assert_eq!(sigverify.envelopes(&[batch]), kept);
+        }
+    }
+
+    #[test]
+    fn a_false_proof_of_a_voting_key_is_a_forgery_and_never_reaches_execution() {
+        let genesis = development::genesis(1, 1, Timestamp(0));
+        let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
+        let (validator, key) = (ValidatorId(0), development::party_key(PartyId(0)));
+        let genuine = Credentials::new(
+            Digest::ZERO,
+            Some(validator),
+            &development::validator_keys(validator),
+            None,
+        );
+        let false_proof =
+            Credentials { possession: genesis.validators[0].possession, ..genuine.clone() };
+        for (credentials, kept) in [(genuine, 2), (false_proof, 0)] {
+            let replace =
+                Transaction::ReplaceCredentials { validator, credentials: credentials.into() };
+            let replace =
+                Envelope::sign(Digest::ZERO, Timestamp(0), 0, vec![Entry::new(replace)], &[&key])
+                    .unwrap();
+            let surcharge = replace.work() as u32;
+            let batch =
+                Batch::new(BatchBody { surcharge, ..(*batch(0, &[envelope(0), replace])).clone() });
+            assert_eq!(sigverify.envelopes(&[batch]).len(), kept);
         }
     }
 

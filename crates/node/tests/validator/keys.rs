@@ -1,11 +1,11 @@
 //! No key comes onto the ledger unless somebody, and not everybody, can sign with it.
 
 use tallyrun_protocol::{
-    AccountId, AssetId, Content, Digest, Entry, Envelope, KeyUse, Outcome, PartyId, ProvenKey,
-    PublicKey, SecretKey, Signature, Transaction,
+    AccountId, AssetId, Content, Credentials, Digest, Entry, Envelope, KeyUse, Outcome, PartyId,
+    ProvenKey, PublicKey, SecretKey, Signature, Transaction, ValidatorId,
     api::Code,
     codec,
-    development::{ISSUER, party_key},
+    development::{ISSUER, party_key, validator_keys},
 };
 
 use crate::network::Network;
@@ -61,4 +61,27 @@ async fn a_proof_is_good_for_one_key_party_purpose_and_network() {
         assert_eq!(answer, Err(Code::BadSignature));
     }
     assert_eq!(network.settle(0, &rotation(right)).await.result.outcomes, [Outcome::Settled]);
+}
+
+/// Credentials can be read in an open motion, or in a lane before they are ordered.
+#[tokio::test]
+async fn nobody_can_take_a_voting_key_that_another_has_announced() {
+    let network = Network::running(1).await;
+    let (id, validator) = (network.layout.genesis.network(), ValidatorId(0));
+    let (own, theirs) = (
+        validator_keys(validator),
+        Credentials::new(id, None, &validator_keys(ValidatorId(10)), None),
+    );
+    let usage = KeyUse::Validator { validator: Some(validator), voting_key: theirs.voting_key };
+    let stolen = Credentials { identity: ProvenKey::new(id, usage, &own.identity), ..theirs };
+    let replacement = |credentials: Credentials| {
+        let credentials = credentials.into();
+        network.sign([Transaction::ReplaceCredentials { validator, credentials }], &own.identity)
+    };
+    assert_eq!(
+        network.submit(0, "certified", replacement(stolen).bytes()).await,
+        Err(Code::BadSignature)
+    );
+    let genuine = replacement(Credentials::new(id, Some(validator), &own, None));
+    assert_eq!(network.settle(0, &genuine).await.result.outcomes, [Outcome::Settled]);
 }

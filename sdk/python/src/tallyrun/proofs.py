@@ -45,7 +45,6 @@ class Outcome(enum.StrEnum):
     MANDATE_EXCEEDED = enum.auto()
     UNKNOWN_VALIDATOR = enum.auto()
     NAME_IN_USE = enum.auto()
-    BAD_POSSESSION = enum.auto()
     TOO_MANY_CHANGES = enum.auto()
     UNSOUND_PARAMETERS = enum.auto()
     UNSUPPORTED_PROTOCOL = enum.auto()
