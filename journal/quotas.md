@@ -20,7 +20,7 @@ These were decided by argument, and only the last column was built.
 |---|---|---|---|
 | Holdings | Count them against the account's member | Anybody can send a member dust until it can buy nothing | Whoever opens a holding pays for it |
 | Bytes | Charge each copy that is ordered | A lying validator replays a member's envelopes | The first signer pays once for each id |
-| Bytes | Drop an envelope that is over the quota | A validator cannot know what the others have just taken, so it would take envelopes that get no result | An overdraft, within which the outcome is a certified `bytes_quota` |
+| Bytes | Drop an envelope that is over the quota | A validator cannot know what the others have just taken, so it would take envelopes that get no result | An overdraft, within which the outcome is a certified `work_quota` |
 
 Whether a credit opens a holding depends on every earlier transaction on that balance, so checking each
 would make a block serial. The counts are brought up to date at the block's end instead, and a party can

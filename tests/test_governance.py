@@ -34,9 +34,9 @@ def test_a_member_is_told_which_quota_it_has_used_up_and_another_notices_nothing
     assert send(client, t.OpenAccount(PARTY), MEMBER) == "settled"
     assert send(client, t.OpenAccount(PARTY), MEMBER) == "accounts_quota"
 
-    no_bytes = t.SetQuotas(PARTY, replace(quotas, bytes_per_day=0))
+    no_bytes = t.SetQuotas(PARTY, replace(quotas, work_per_day=0))
     assert send(client, t.Propose(no_bytes), GOVERNOR) == "settled"
-    assert send(client, PAYMENT, MEMBER) == "bytes_quota"
+    assert send(client, PAYMENT, MEMBER) == "work_quota"
     assert send(client, t.OpenAccount(60), OTHER) == "settled"
     assert client.unverified("/v1/motions") == []
 

@@ -30,12 +30,12 @@ QUOTAS = t.Quotas(
     holdings=4_000_000,
     assets=0,
     instructions=1_000_000,
-    bytes_per_day=512 * MIB,
+    work_per_day=512 * MIB,
 )
 
 # The manual's figures. Within one run, its trickle of unpaid bytes is about the first credits.
 ACCOUNT_BYTES, HOLDING_BYTES, INSTRUCTION_BYTES, ID_BYTES, DISK_PER_BYTE = 150, 200, 500, 64, 2
-HOLDINGS_IN_A_BLOCK, COPIES_PER_BYTE, FIRST_CREDITS = 1_200_000, 2, 32 * MIB
+HOLDINGS_IN_A_BLOCK, COPIES_PER_BYTE, FIRST_CREDITS = 524_288, 2, 32 * MIB
 
 
 class Party:
@@ -111,7 +111,7 @@ def measure(network: Devnet) -> tuple[int, int, int]:
     eventually(lambda: network.get(1, "/v1/status")["certified"] > height + 20)
     page, data = network.text(1, "/metrics"), network.folder / "validator-1/data"
     memory = re.search(r"^tallyrun_resident_memory_bytes (\d+)", page, re.M)[1]
-    unpaid = re.findall(r"^tallyrun_unpaid_bytes_total\S* (\d+)", page, re.M)
+    unpaid = re.findall(r"^tallyrun_unpaid_work_total\S* (\d+)", page, re.M)
     files = (file for name in ("chain", "results") for file in (data / name).rglob("*"))
     return int(memory), sum(file.stat().st_blocks * 512 for file in files), sum(map(int, unpaid))
 
@@ -147,7 +147,7 @@ def main(network: Devnet) -> bool:
         #
         # Every validator gets a copy, which it takes for as long as the member has credit there.
         failing, answers = [entry(t.Freeze(0))] * 65_000, [""]
-        while not all("bytes_quota" in answer for answer in answers):
+        while not all("work_quota" in answer for answer in answers):
             envelopes = [member.seal(failing)] * len(network.urls)
             answers = list(pool.map(member.send, envelopes, range(len(network.urls))))
     memory, disk, _ = report("bytes, with a copy to every validator")
@@ -158,7 +158,7 @@ def main(network: Devnet) -> bool:
         + QUOTAS.instructions * INSTRUCTION_BYTES
         + member.envelopes * ID_BYTES
     )
-    most_disk = QUOTAS.bytes_per_day * (DISK_PER_BYTE + COPIES_PER_BYTE) + FIRST_CREDITS
+    most_disk = QUOTAS.work_per_day * (DISK_PER_BYTE + COPIES_PER_BYTE) + FIRST_CREDITS
     print(f"the manual allows memory +{most_memory // MIB} MiB, disk +{int(most_disk) // MIB} MiB")
     return memory <= most_memory and disk <= most_disk
 

@@ -91,9 +91,9 @@ pub(crate) struct Assemble {
     /// How many instructions a member may have pending or remembered
     #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.instructions, help_heading = "Quotas")]
     max_instructions: u64,
-    /// How many bytes of envelopes a party may send in a day
-    #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.bytes_per_day, help_heading = "Quotas")]
-    max_bytes_per_day: u64,
+    /// How much work of envelopes a party may send in a day
+    #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.work_per_day, help_heading = "Quotas")]
+    max_work_per_day: u64,
     /// The folder to write to
     #[arg(long, default_value = ".", value_name = "DIR")]
     out: PathBuf,
@@ -134,7 +134,7 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
             holdings: args.max_holdings,
             assets: args.max_assets,
             instructions: args.max_instructions,
-            bytes_per_day: args.max_bytes_per_day,
+            work_per_day: args.max_work_per_day,
         },
         parties: parties.parties,
         mandates: parties.mandates,

@@ -45,9 +45,9 @@ pub(crate) enum Action {
         /// How many instructions it may have pending or remembered
         #[arg(long, value_name = "N")]
         instructions: u64,
-        /// How many bytes of envelopes it may send in a day
+        /// How much work of envelopes it may send in a day
         #[arg(long, value_name = "N")]
-        bytes_per_day: u64,
+        work_per_day: u64,
         #[command(flatten)]
         motion: MotionArg,
     },
@@ -98,13 +98,13 @@ pub(crate) enum Action {
         #[arg(long, value_name = "MS")]
         max_skew_ms: u64,
         /// How much one block may order
-        #[arg(long, value_name = "BYTES")]
+        #[arg(long, value_name = "WORK")]
         max_block_work: u64,
         /// How much a validator may have waiting in its lane
-        #[arg(long, value_name = "BYTES")]
+        #[arg(long, value_name = "WORK")]
         max_lane_work: u64,
         /// How far ordering may run ahead of the certified results
-        #[arg(long, value_name = "BYTES")]
+        #[arg(long, value_name = "WORK")]
         max_uncertified_work: u64,
         #[command(flatten)]
         motion: MotionArg,
@@ -162,10 +162,10 @@ impl Action {
                 holdings,
                 assets,
                 instructions,
-                bytes_per_day,
+                work_per_day,
                 motion,
             } => {
-                let quotas = Quotas { accounts, holdings, assets, instructions, bytes_per_day };
+                let quotas = Quotas { accounts, holdings, assets, instructions, work_per_day };
                 (Decision::SetQuotas { party, quotas }, motion)
             }
             Self::Suspend { party, motion } => (Decision::Suspend { party }, motion),

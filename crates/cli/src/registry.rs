@@ -29,7 +29,7 @@ pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
         "HOLDINGS",
         "ASSETS",
         "INSTRUCTIONS",
-        "BYTES TODAY",
+        "WORK TODAY",
         "NOTES",
     ];
     let mut rows = vec![header.map(String::from)];
@@ -45,7 +45,7 @@ pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
             format!("{}/{}", used.holdings, quotas.holdings),
             format!("{}/{}", used.assets, quotas.assets),
             format!("{}/{}", used.instructions, quotas.instructions),
-            format!("{}/{}", used.bytes_per_day, quotas.bytes_per_day),
+            format!("{}/{}", used.work_per_day, quotas.work_per_day),
             Vec::from_iter(notes.into_iter().flatten()).join(", "),
         ]
     }));

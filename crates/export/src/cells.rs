@@ -64,12 +64,12 @@ impl Display for Json<'_> {
 
 /// In the order of the table `parties`.
 pub(crate) fn quota_columns(quotas: Quotas) -> [(&'static str, u64); 5] {
-    let Quotas { accounts, holdings, assets, bytes_per_day, instructions } = quotas;
+    let Quotas { accounts, holdings, assets, work_per_day, instructions } = quotas;
     [
         ("max_accounts", accounts),
         ("max_holdings", holdings),
         ("max_assets", assets),
-        ("max_bytes_per_day", bytes_per_day),
+        ("max_work_per_day", work_per_day),
         ("max_instructions", instructions),
     ]
 }

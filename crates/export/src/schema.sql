@@ -31,7 +31,7 @@ CREATE TABLE parties (
     max_accounts      numeric(20) NOT NULL,
     max_holdings      numeric(20) NOT NULL,
     max_assets        numeric(20) NOT NULL,
-    max_bytes_per_day numeric(20) NOT NULL,
+    max_work_per_day numeric(20) NOT NULL,
     max_instructions  numeric(20) NOT NULL
 );
 

@@ -2,8 +2,8 @@
 
 use tallyrun_protocol::{AccountId, Asset, AssetId, Governors, Motion, MotionId, Outcome, PartyId};
 
-use crate::bytes::Meter;
 use crate::mandate::Grant;
+use crate::meter::Meter;
 use crate::movement::require;
 use crate::party::PartyRecord;
 use crate::succession::Succession;
@@ -103,11 +103,12 @@ impl Changes {
     /// Those who stay keep what they have used of their quota.
     pub(crate) fn set_governors(&mut self, registry: &mut Registry, governors: Governors) {
         let meter = |key| match registry.holder(key) {
-            Some(Holder::Governor(place)) => registry.governor_bytes[place],
+            Some(Holder::Governor(place)) => registry.governor_meters[place],
             _ => Meter::default(),
         };
         let meters = governors.keys.iter().map(meter).collect();
-        self.0.push(Change::Governors(registry.governors.clone(), registry.governor_bytes.clone()));
+        self.0
+            .push(Change::Governors(registry.governors.clone(), registry.governor_meters.clone()));
         registry.seat_governors(governors, meters);
     }
 

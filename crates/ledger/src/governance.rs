@@ -6,8 +6,8 @@ use tallyrun_protocol::{
     Decision, Governors, Motion, MotionId, Outcome, Party, ProvenKey, PublicKey, Subject, Timestamp,
 };
 
-use crate::bytes::Meter;
 use crate::changes::{Changes, Done, next_id};
+use crate::meter::Meter;
 use crate::movement::require;
 use crate::party::PartyRecord;
 use crate::{Holder, MAX_IDS, Registry, reconfiguration};
@@ -144,9 +144,9 @@ fn carry_out(
         }
         Decision::SetQuotas { party, quotas } => changes.edit_party(registry, party, |record| {
             // What was sent under a larger quota is no debt under a smaller one.
-            let used = record.bytes.used(now, record.quotas.bytes_per_day);
-            (record.quotas, record.bytes) =
-                (quotas, Meter::new(now, used.min(quotas.bytes_per_day)));
+            let used = record.meter.used(now, record.quotas.work_per_day);
+            (record.quotas, record.meter) =
+                (quotas, Meter::new(now, used.min(quotas.work_per_day)));
         }),
         Decision::Suspend { party } => {
             changes.edit_party(registry, party, |record| record.suspended = true)

@@ -13,7 +13,7 @@ pub const MAX_ASSETS: u64 = 1 << 19;
 
 /// The quota of a governor, a recovery key or a validator: over a hundred of the costliest transactions
 /// that they send, and thousands of the others.
-pub(crate) const UPKEEP_BYTES_PER_DAY: u64 = 4 << 20;
+pub(crate) const UPKEEP_WORK_PER_DAY: u64 = 4 << 20;
 
 /// From the opening of a draft until the epoch may end. A validator that is to leave takes no more
 /// envelopes meanwhile, so that those which it has taken are ordered while it still has a lane.
@@ -29,9 +29,9 @@ const _: () = {
     // An account's record stores ids in 32 bits, and an asset's beside the bit that marks a hold.
     assert!(MAX_IDS <= u32::MAX as u64 && MAX_ASSETS <= record::HELD as u64);
     // A governor can send any envelope that is well formed.
-    assert!(Envelope::MAX_WORK <= UPKEEP_BYTES_PER_DAY);
+    assert!(Envelope::MAX_WORK <= UPKEEP_WORK_PER_DAY);
     // A validator that replaces its keys as often as it may has work left to declare its protocol
     // version. Each replacement has taken effect long before the next.
-    assert!((REPLACEMENTS_IN_HAND + 1) * Envelope::MAX_WORK < UPKEEP_BYTES_PER_DAY);
+    assert!((REPLACEMENTS_IN_HAND + 1) * Envelope::MAX_WORK < UPKEEP_WORK_PER_DAY);
     assert!(NOTICE_MS < REPLACEMENT_GAP_MS);
 };

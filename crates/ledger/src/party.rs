@@ -8,13 +8,13 @@ use tallyrun_protocol::{
     api::{MandateStatus, PartyStatus},
 };
 
-use crate::bytes::Meter;
+use crate::meter::Meter;
 
 /// Whose a key is. No key has two holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Holder {
     Party(PartyId),
-    /// It has bytes of its own, so that a thief cannot prevent a recovery by spending the party's.
+    /// It has a quota of its own, so that a thief cannot prevent a recovery by spending the party's.
     Recovery(PartyId),
     /// By its place among the present governors.
     Governor(usize),
@@ -51,8 +51,8 @@ pub(crate) struct PartyRecord {
     pub instructions: u64,
     /// How many it has been given.
     pub notices: u64,
-    pub bytes: Meter,
-    pub recovery_bytes: Meter,
+    pub meter: Meter,
+    pub recovery_meter: Meter,
 }
 
 impl PartyRecord {
@@ -70,8 +70,8 @@ impl PartyRecord {
             assets: 0,
             instructions: 0,
             notices: 0,
-            bytes: Meter::default(),
-            recovery_bytes: Meter::default(),
+            meter: Meter::default(),
+            recovery_meter: Meter::default(),
         }
     }
 
@@ -83,9 +83,9 @@ impl PartyRecord {
     pub(crate) fn status(&self, mandates: Vec<MandateStatus>, now: Timestamp) -> PartyStatus {
         let Self { role, key, suspended, recovery_key, quotas, accounts, holdings, assets, .. } =
             *self;
-        let bytes_per_day = self.bytes.used(now, quotas.bytes_per_day);
+        let work_per_day = self.meter.used(now, quotas.work_per_day);
         let used =
-            Quotas { accounts, holdings, assets, instructions: self.instructions, bytes_per_day };
+            Quotas { accounts, holdings, assets, instructions: self.instructions, work_per_day };
         PartyStatus {
             name: self.name,
             role,

@@ -9,8 +9,8 @@ use tallyrun_protocol::{
 };
 
 use crate::Registry;
-use crate::bytes::{self, Meter};
 use crate::limits::{NOTICE_MS, REPLACEMENT_GAP_MS, REPLACEMENT_PERIOD_MS, REPLACEMENTS_IN_HAND};
+use crate::meter::{self, Meter};
 use crate::movement::require;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub(crate) struct Succession {
 /// What can change about a seat within an epoch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Occupant {
-    pub bytes: Meter,
+    pub meter: Meter,
     /// The newest protocol version that it has declared its software to support.
     pub protocol: u32,
     may_replace_from: Timestamp,
@@ -92,7 +92,7 @@ impl Succession {
 impl Occupant {
     fn new(protocol: u32) -> Self {
         let (may_replace_from, replenished_at) = (Timestamp(0), Timestamp(0));
-        Self { bytes: Meter::default(), protocol, may_replace_from, replenished_at }
+        Self { meter: Meter::default(), protocol, may_replace_from, replenished_at }
     }
 
     /// Takes one of the replacements of its credentials that it has in hand.
@@ -129,7 +129,7 @@ impl Registry {
     /// Puts the draft into effect, after the epoch's last block, and returns its id.
     pub fn close_epoch(&mut self) -> Digest {
         let next = Hashed::new(self.succession.next());
-        self.overdraft = bytes::overdraft(&next);
+        self.overdraft = meter::overdraft(&next);
         (self.succession.current, self.succession.draft) = (next, None);
         self.succession.current.id()
     }

@@ -27,7 +27,7 @@ pub(crate) struct Metrics {
     pub undecodable_frames: Counter,
     pub dropped_queries: Counter,
     pub wakeups: Counter,
-    unpaid_bytes: Family<Label<u16>, Counter>,
+    unpaid_work: Family<Label<u16>, Counter>,
     pub limited: Limited,
     refusals: Family<Label<String>, Counter>,
     undone_blocks: Family<Label<&'static str>, Counter>,
@@ -84,7 +84,7 @@ impl Default for Metrics {
             undecodable_frames: Counter::default(),
             dropped_queries: Counter::default(),
             wakeups: Counter::default(),
-            unpaid_bytes: Family::default(),
+            unpaid_work: Family::default(),
             limited: Limited::default(),
             refusals: Family::default(),
             undone_blocks: Family::default(),
@@ -108,7 +108,7 @@ impl Metrics {
             if work == 0 {
                 continue;
             }
-            self.unpaid_bytes.get_or_create(&[("lane", lane)]).inc_by(work);
+            self.unpaid_work.get_or_create(&[("lane", lane)]).inc_by(work);
         }
     }
 
@@ -128,7 +128,7 @@ impl Metrics {
         page.register("api_limited", "Clients held to their limits", self.limited.0.clone());
         page.register("refusals", "Submissions that were refused", self.refusals.clone());
         let help = "Ordered work that no party paid for, by the lane that carried it";
-        page.register("unpaid_bytes", help, self.unpaid_bytes.clone());
+        page.register("unpaid_work", help, self.unpaid_work.clone());
         let BackfillMetrics { missing_heights, filled_heights, failed_requests } =
             self.backfill.clone();
         page.register("missing_heights", "Heights that are skipped or pruned", missing_heights);

@@ -111,8 +111,8 @@ pub enum Code {
     /// The validator's state differs from the certified one, so it answers nothing.
     Diverged,
     Internal,
-    /// The first signer has used up its bytes for the day.
-    BytesQuota,
+    /// The first signer has used up its work for the day.
+    WorkQuota,
     /// The governors have suspended the first signer.
     Suspended,
     /// A standby no longer holds the envelope, and has not admitted it.

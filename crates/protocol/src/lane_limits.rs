@@ -3,7 +3,7 @@
 //! A party pays for each of its envelopes once. Nobody pays for forgeries, replays, expired envelopes
 //! or those of made-up signers, yet they fill every disk, and most prove nothing against the lane that
 //! carried them. So lanes are not blamed but flow-controlled, as a QUIC stream is: each has a limit on
-//! its running total of work, which execution raises for the bytes that were paid for. What lies
+//! its running total of work, which execution raises for the work that was paid for. What lies
 //! between a lane's ordered work and its limit is its *credit*.
 //!
 //! Every constant here decides whether a block is valid, so all validators must have the same.
@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BatchBody, Envelope, Parameters, Tip, ValidatorId};
 
-/// Each byte that is paid for raises its lane's limit by this many. A lane can therefore treble its
+/// Work that is paid for raises its lane's limit this many times over. A lane can therefore treble its
 /// rate with each result, and keeps its credit even if liars order two in three of its envelopes first.
-pub const EARNED_PER_BYTE: u64 = 3;
+pub const EARNED_PER_PAID: u64 = 3;
 /// At first the lanes together have credit for this many full blocks, which is about how many are
 /// ordered before the first of them has raised a limit.
 const FIRST_BLOCKS: u64 = 4;
@@ -47,7 +47,7 @@ impl LaneLimits {
         let first = first_credit(parameters, validators);
         let refill = first.saturating_mul(elapsed_ms) / REFILL_MS;
         let credit = |(lane, (tip, paid)): (usize, (&Tip, &u64))| {
-            let limit = self.0.get(lane).unwrap_or(&first) + EARNED_PER_BYTE * paid;
+            let limit = self.0.get(lane).unwrap_or(&first) + EARNED_PER_PAID * paid;
             let credit = limit.saturating_sub(tip.work);
             credit.max(first.min(credit + refill))
         };

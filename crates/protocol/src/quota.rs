@@ -26,7 +26,7 @@ pub struct Quotas {
     pub instructions: u64,
     /// The work of the envelopes whose first signer the party is, in one day of block time (UTC).
     #[serde(with = "Count")]
-    pub bytes_per_day: u64,
+    pub work_per_day: u64,
 }
 
 impl Quotas {
@@ -37,17 +37,17 @@ impl Quotas {
         holdings: 4_000_000,
         assets: 10_000,
         instructions: 1_000_000,
-        bytes_per_day: 8 << 30,
+        work_per_day: 8 << 30,
     };
 }
 
 impl fmt::Display for Quotas {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { accounts, holdings, assets, instructions, bytes_per_day } = self;
+        let Self { accounts, holdings, assets, instructions, work_per_day } = self;
         write!(
             f,
             "{accounts} accounts, {holdings} holdings, {assets} assets, \
-             {instructions} instructions, {bytes_per_day} bytes a day"
+             {instructions} instructions, {work_per_day} work a day"
         )
     }
 }

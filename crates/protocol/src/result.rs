@@ -39,8 +39,8 @@ pub enum Outcome {
     AccountsQuota,
     HoldingsQuota,
     AssetsQuota,
-    /// The envelope's first signer has used up its bytes for the day.
-    BytesQuota,
+    /// The envelope's first signer has used up its work for the day.
+    WorkQuota,
     MotionsQuota,
     /// The two members have already used that trade id.
     DuplicateInstruction,

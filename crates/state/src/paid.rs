@@ -1,4 +1,4 @@
-//! Which lane carried the bytes that parties paid for.
+//! Which lane carried the work that parties paid for.
 //!
 //! A party pays once for each envelope id. Only that copy raises its lane's limit.
 

@@ -145,7 +145,7 @@ fn a_decision_reaches_the_parties_only_with_its_last_approval() {
             shell.ok(&format!("keys prove {name}.key {usage}"))
         });
     let quotas = format!(
-        "set-quotas 0 --accounts 5 --holdings 6 --assets 7 --instructions 8 --bytes-per-day {}",
+        "set-quotas 0 --accounts 5 --holdings 6 --assets 7 --instructions 8 --work-per-day {}",
         u64::MAX
     );
     shell.ok(&format!("upkeep set-recovery-key 1 {recovery} --key buyer.key"));
@@ -160,7 +160,7 @@ fn a_decision_reaches_the_parties_only_with_its_last_approval() {
     let query = |sql| postgres.query(sql).unwrap();
     assert_eq!(
         query(
-            "SELECT id, role, recovery_key IS NOT NULL, suspended, max_accounts, max_bytes_per_day
+            "SELECT id, role, recovery_key IS NOT NULL, suspended, max_accounts, max_work_per_day
              FROM parties WHERE id NOT IN (2, 3) ORDER BY id"
         ),
         format!(

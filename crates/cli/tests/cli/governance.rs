@@ -6,14 +6,14 @@ use crate::shell::Shell;
 fn a_member_is_told_which_quota_it_has_used_up() {
     let shell = Shell::new();
     let _devnet = shell.devnet("--validators 1");
-    let set = "govern set-quotas 50 --accounts 11 --holdings 11 --assets 0 --instructions 0 --bytes-per-day";
+    let set = "govern set-quotas 50 --accounts 11 --holdings 11 --assets 0 --instructions 0 --work-per-day";
     shell.ok(&format!("{set} 100000"));
     assert!(shell.expect(3, "upkeep open-account 50").starts_with("accounts_quota"));
     assert!(shell.expect(3, "transfer 1 S51 --from 50 --to 60").starts_with("holdings_quota"));
     assert!(shell.ok("parties").contains("11/11"));
     shell.ok(&format!("{set} 0"));
     let refusal = shell.expect(4, "transfer 1 USD --from 50 --to 60");
-    assert!(refusal.contains("party 50 has used 0 of its 0 bytes a day"), "{refusal}");
+    assert!(refusal.contains("party 50 has used 0 of its 0 work a day"), "{refusal}");
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl Rulebook {
                 self.now.2 = first_index + outcomes.len() as u32;
                 match within_quota {
                     true => outcomes.extend(self.run(&group, &content.signers, &mut created)),
-                    false => outcomes.extend(group.iter().map(|_| BytesQuota)),
+                    false => outcomes.extend(group.iter().map(|_| WorkQuota)),
                 }
             }
             left_pending += (content.entries.iter().zip(&outcomes))
@@ -166,7 +166,7 @@ impl Rulebook {
         let (key, parties) = (content.signers[0], &mut self.registry.parties);
         let recovery = parties.iter().position(|it| it.recovery_key == Some(key));
         let (used, quota) = match parties.iter_mut().find(|it| it.key == key) {
-            Some(party) => (&mut party.used.bytes_per_day, party.quotas.bytes_per_day),
+            Some(party) => (&mut party.used.work_per_day, party.quotas.work_per_day),
             None => {
                 let governor = || self.genesis.governors.keys.iter().position(|it| *it == key);
                 let holder = (recovery.is_some(), recovery.or_else(governor)?);
@@ -406,7 +406,7 @@ impl Rulebook {
             Decision::SetQuotas { party, quotas } => {
                 let party = self.party_mut(party);
                 party.quotas = quotas;
-                party.used.bytes_per_day = party.used.bytes_per_day.min(quotas.bytes_per_day);
+                party.used.work_per_day = party.used.work_per_day.min(quotas.work_per_day);
             }
             Decision::Suspend { party } => self.party_mut(party).suspended = true,
             Decision::Reinstate { party } => self.party_mut(party).suspended = false,

@@ -1,7 +1,7 @@
 //! Keeps one party from using up the own lane's credit.
 //!
 //! A lane may be ordered only as far as its [credit](tallyrun_protocol::lane_limits) allows, and earns
-//! more only with bytes that were paid for. But a party can hand an honest validator envelopes that
+//! more only with work that was paid for. But a party can hand an honest validator envelopes that
 //! nobody will pay for: ones that expire a moment later, or that it also gives to other validators. No
 //! check at the ingress can tell those from good ones.
 //!
@@ -14,7 +14,7 @@ use tallyrun_ledger::Holder;
 use tallyrun_protocol::{
     BatchBody, Envelope, Parameters,
     api::{Code, Problem},
-    lane_limits::{EARNED_PER_BYTE, REFILL_MS, first_credit, most_credit},
+    lane_limits::{EARNED_PER_PAID, REFILL_MS, first_credit, most_credit},
 };
 
 use crate::{admission::purpose::Purpose, api::problem::retry};
@@ -67,7 +67,7 @@ impl Credits {
             return Ok(());
         }
         let reason = format!(
-            "{payer} has credit for {credit} bytes at this validator, and this envelope takes {work}; \
+            "{payer} has credit for {credit} work at this validator, and this envelope takes {work}; \
              envelopes earn credit when they get a result, unless another validator ordered them first"
         );
         Err(retry(Code::RateLimited, reason, 100))
@@ -83,7 +83,7 @@ impl Credits {
     pub(crate) fn earn(&mut self, payer: Holder, work: u64, now: Instant) {
         let most = self.part(payer, self.lane.1);
         let credit = self.of(payer, now);
-        credit.work = most.min(credit.work + EARNED_PER_BYTE * work);
+        credit.work = most.min(credit.work + EARNED_PER_PAID * work);
     }
 
     fn reserve(&self, payer: Holder) -> u64 {

@@ -8,7 +8,7 @@ use tallyrun_protocol::{
 
 use crate::api::problem::refuse;
 
-/// Refuses unless, by the latest state, the envelope is within its payer's bytes for the day.
+/// Refuses unless, by the latest state, the envelope is within its payer's work for the day.
 pub(crate) fn payer_of(
     envelope: &Envelope,
     registry: &Registry,
@@ -27,10 +27,10 @@ pub(crate) fn payer_of(
     let work = envelope.work();
     if used.saturating_add(work) > quota {
         let message = format!(
-            "{payer} has used {used} of its {quota} bytes a day, and this envelope takes {work}; \
+            "{payer} has used {used} of its {quota} work a day, and this envelope takes {work}; \
              a day begins at midnight UTC"
         );
-        return Err(refuse(Code::BytesQuota, message));
+        return Err(refuse(Code::WorkQuota, message));
     }
     Ok(payer)
 }

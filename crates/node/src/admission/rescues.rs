@@ -9,7 +9,7 @@ use tallyrun_protocol::PublicKey;
 
 /// Each block makes the sums forget this part of themselves, so they cover some ten seconds.
 const MEMORY_BLOCKS: u64 = 64;
-/// Rescues may be one in this many of the chain's bytes.
+/// Rescues may be one in this many of the chain's work.
 const SHARE: u64 = 4;
 /// What is allowed beside that, so that a chain with little work still has room for a member.
 const FLOOR_WORK: u64 = 128 << 10;

@@ -74,7 +74,7 @@ fn status_of(code: Code) -> StatusCode {
         Malformed | BadSignature | WrongNetwork | Expired | ExpiryTooFar | BadRequest => {
             StatusCode::BAD_REQUEST
         }
-        UnknownSigner | Forbidden | BytesQuota | Suspended => StatusCode::FORBIDDEN,
+        UnknownSigner | Forbidden | WorkQuota | Suspended => StatusCode::FORBIDDEN,
         NotFound => StatusCode::NOT_FOUND,
         Behind | HoldEnded => StatusCode::CONFLICT,
         Pruned => StatusCode::GONE,

@@ -72,7 +72,7 @@ async fn an_account_stays_readable_whatever_an_issuer_sends_it() {
 #[tokio::test]
 async fn a_flood_of_failing_trades_is_refused_once_the_days_bytes_are_spent() {
     let (network, key) = (running().await, party_key(FLOODER));
-    let quotas = Quotas { bytes_per_day: 1 << 20, ..Quotas::STANDARD };
+    let quotas = Quotas { work_per_day: 1 << 20, ..Quotas::STANDARD };
     decide(&network, Decision::SetQuotas { party: FLOODER, quotas }).await;
     let (from, to, asset) = (AccountId(u64::MAX - 1), AccountId(u64::MAX), AssetId(u64::MAX));
     let trade = Transaction::Trade { from, to, asset, quantity: u64::MAX, cash: u64::MAX };
@@ -84,10 +84,10 @@ async fn a_flood_of_failing_trades_is_refused_once_the_days_bytes_are_spent() {
             Err(code) => break code,
         }
         // Midnight may pass meanwhile.
-        assert!(ordered <= 2 * quotas.bytes_per_day);
+        assert!(ordered <= 2 * quotas.work_per_day);
     };
-    assert_eq!(refusal, Code::BytesQuota);
-    assert!(ordered > quotas.bytes_per_day / 2);
+    assert_eq!(refusal, Code::WorkQuota);
+    assert!(ordered > quotas.work_per_day / 2);
     another_member_notices_nothing(&network).await;
 }
 

@@ -186,9 +186,9 @@ async fn no_number_in_an_ordered_transaction_stops_a_validator_or_its_replay() {
             holdings: edge,
             assets: edge,
             instructions: edge,
-            bytes_per_day: edge,
+            work_per_day: edge,
         };
-        let largest = Quotas { bytes_per_day: u64::MAX, ..quotas };
+        let largest = Quotas { work_per_day: u64::MAX, ..quotas };
         [
             Transaction::RotateKey { party, key: prove(KeyUse::Signing { party }) },
             Transaction::SetRecoveryKey { party, key: prove(KeyUse::Recovery { party }) },

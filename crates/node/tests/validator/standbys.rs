@@ -107,9 +107,9 @@ async fn an_executed_envelope_is_reported_even_if_it_would_now_be_refused() {
     let (envelope, never_sent) = (network.payment(1, 100_000), network.payment(2, 100_000));
     let result = network.settle(1, &envelope).await.result;
     let party = development::member_of(PAYER);
-    let quotas = Quotas { bytes_per_day: 1, ..Quotas::STANDARD };
+    let quotas = Quotas { work_per_day: 1, ..Quotas::STANDARD };
     for (decision, code) in [
-        (Decision::SetQuotas { party, quotas }, Code::BytesQuota),
+        (Decision::SetQuotas { party, quotas }, Code::WorkQuota),
         (Decision::Suspend { party }, Code::Suspended),
     ] {
         let propose = Transaction::Propose { decision: decision.into() };

@@ -121,7 +121,7 @@ fn the_first_signer_pays_once_for_an_envelope_whatever_becomes_of_it() {
     let block = [failing.clone(), strangers, failing.clone()];
     assert_eq!(chain.execute(&block).kept, [0]);
     assert!(chain.execute(&block).kept.is_empty());
-    let paid = [20, 21, VENUE].map(|party| used(&chain, party).bytes_per_day);
+    let paid = [20, 21, VENUE].map(|party| used(&chain, party).work_per_day);
     assert_eq!(paid, [work(&failing), 0, 0]);
 }
 
@@ -135,13 +135,13 @@ fn beyond_its_bytes_a_party_is_told_so_and_beyond_its_overdraft_it_leaves_no_tra
         |chain: &mut Chain, from| chain.envelope(&[key(from)], &[transfer(from, 0, 0, 1)], false);
     let one = work(&pay(&mut chain, 20));
     assert_eq!(500 / one, 2);
-    set_quotas(&mut chain, 20, Quotas { bytes_per_day: 3 * one, ..AMPLE });
+    set_quotas(&mut chain, 20, Quotas { work_per_day: 3 * one, ..AMPLE });
     chain.run(&[key(22)], &[transfer(22, 0, 0, 1)]);
 
     let block = [20, 20, 20, 20, 20, 20, 21].map(|from| pay(&mut chain, from));
     let executed = chain.execute(&block);
     let outcomes = Vec::from_iter(executed.results.iter().map(|result| result.outcomes[0]));
-    assert_eq!(outcomes, [Settled, Settled, Settled, BytesQuota, BytesQuota, Settled]);
+    assert_eq!(outcomes, [Settled, Settled, Settled, WorkQuota, WorkQuota, Settled]);
     assert_eq!(executed.kept, [0, 1, 2, 3, 4, 6]);
     assert_eq!(chain.balance(20, 0), 100_000_000 - 3);
     let before = chain.state.summary();
@@ -150,7 +150,7 @@ fn beyond_its_bytes_a_party_is_told_so_and_beyond_its_overdraft_it_leaves_no_tra
 
     // The overdraft comes out of the next day's bytes.
     chain.wait(Timestamp::DAY_MS);
-    assert_eq!(used(&chain, 20).bytes_per_day, 2 * one);
+    assert_eq!(used(&chain, 20).work_per_day, 2 * one);
     chain.wait(Timestamp::DAY_MS);
     assert_eq!(chain.run(&[key(20)], &[transfer(20, 0, 0, 1)]).outcomes, [Settled]);
 }
@@ -159,8 +159,8 @@ fn beyond_its_bytes_a_party_is_told_so_and_beyond_its_overdraft_it_leaves_no_tra
 fn a_thief_who_spends_the_bytes_does_not_stop_the_recovery_key() {
     let mut chain = Chain::new(200, 1);
     chain.run(&[key(20)], &[name_recovery_key(20, new_key(1))]);
-    set_quotas(&mut chain, 20, Quotas { bytes_per_day: 0, ..AMPLE });
-    assert_eq!(chain.run(&[key(20)], &[open(20)]).outcomes, [BytesQuota]);
+    set_quotas(&mut chain, 20, Quotas { work_per_day: 0, ..AMPLE });
+    assert_eq!(chain.run(&[key(20)], &[open(20)]).outcomes, [WorkQuota]);
     assert_eq!(chain.run(&[new_key(1)], &[rotate(20, new_key(2))]).outcomes, [Settled]);
 }
 

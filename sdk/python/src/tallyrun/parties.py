@@ -19,7 +19,7 @@ class Quotas:
     holdings: U64
     assets: U64
     instructions: U64
-    bytes_per_day: U64
+    work_per_day: U64
 
 
 @dataclass(frozen=True)

@@ -32,7 +32,7 @@ class Outcome(enum.StrEnum):
     ACCOUNTS_QUOTA = enum.auto()
     HOLDINGS_QUOTA = enum.auto()
     ASSETS_QUOTA = enum.auto()
-    BYTES_QUOTA = enum.auto()
+    WORK_QUOTA = enum.auto()
     MOTIONS_QUOTA = enum.auto()
     DUPLICATE_INSTRUCTION = enum.auto()
     UNKNOWN_INSTRUCTION = enum.auto()

@@ -209,11 +209,11 @@ impl Workload {
                     false => u64::MAX,
                 };
                 let (accounts, holdings) = (near(opening, 10), near(opening, 200));
-                let (assets, bytes_per_day) = (near(1_001, 10), near(0, 1 << 20));
+                let (assets, work_per_day) = (near(1_001, 10), near(0, 1 << 20));
                 let instructions = near(0, 300);
                 Decision::SetQuotas {
                     party,
-                    quotas: Quotas { accounts, holdings, assets, instructions, bytes_per_day },
+                    quotas: Quotas { accounts, holdings, assets, instructions, work_per_day },
                 }
             }
         }

@@ -57,7 +57,7 @@ impl Truth {
 
     /// So many accounts of the first segment hold a large amount of each of 1,000 securities.
     fn fat(accounts: u64) -> Self {
-        let quotas = Quotas { holdings: u64::MAX, bytes_per_day: u64::MAX, ..Quotas::STANDARD };
+        let quotas = Quotas { holdings: u64::MAX, work_per_day: u64::MAX, ..Quotas::STANDARD };
         let genesis = Genesis { quotas, ..development::genesis(4, 20_000, Timestamp(0)) };
         let mut state = State::genesis(&genesis, None).unwrap();
         let mut block = genesis_block(&genesis, &Committee::new(&genesis).unwrap());

@@ -41,7 +41,7 @@ public final class Envelope {
     return Json.read(described.get("expiry"), Instant.class);
   }
 
-  /** Who signed. The first pays for the envelope out of its quota of bytes. */
+  /** Who signed. The first pays for the envelope out of its quota of work. */
   public List<PublicKey> signers() {
     return List.of(Json.read(described.get("signers"), PublicKey[].class));
   }

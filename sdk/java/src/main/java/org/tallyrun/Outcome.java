@@ -30,8 +30,8 @@ public enum Outcome {
   ACCOUNTS_QUOTA,
   HOLDINGS_QUOTA,
   ASSETS_QUOTA,
-  /** The envelope's first signer has used up its bytes for the day. */
-  BYTES_QUOTA,
+  /** The envelope's first signer has used up its work for the day. */
+  WORK_QUOTA,
   MOTIONS_QUOTA,
   /** The two members have already used that trade id. */
   DUPLICATE_INSTRUCTION,

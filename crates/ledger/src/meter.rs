@@ -1,34 +1,34 @@
-//! The quota of bytes, which bounds how fast a party can fill every validator's disk.
+//! The quota of work, which bounds how much of every validator's time and disk a party can take.
 //!
 //! An envelope's first signer pays for it, whatever becomes of its transactions. A block's envelopes
 //! are all paid for before any runs, so the meters are no concern of the parallel executor.
 //!
 //! A validator refuses what it knows to be over the quota, but it cannot know what the others have
 //! just taken. So a payer has an *overdraft*, as large as all that can be on its way at once. An
-//! envelope within it is paid for and fails with a certified `bytes_quota`, and the debt comes out of
-//! the next days' bytes. An envelope beyond it is dropped, and its lane has to answer for it.
+//! envelope within it is paid for and fails with a certified `work_quota`, and the debt comes out of
+//! the next days' quota. An envelope beyond it is dropped, and its lane has to answer for it.
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Envelope, EpochRecord, Timestamp};
 
-use crate::limits::UPKEEP_BYTES_PER_DAY;
+use crate::limits::UPKEEP_WORK_PER_DAY;
 use crate::{Holder, Registry};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Meter {
     day: u64,
     /// Paid for on that day, with the debt of earlier days.
-    bytes: u64,
+    work: u64,
 }
 
 impl Meter {
-    pub(crate) fn new(now: Timestamp, bytes: u64) -> Self {
-        Self { day: now.day(), bytes }
+    pub(crate) fn new(now: Timestamp, work: u64) -> Self {
+        Self { day: now.day(), work }
     }
 
     #[inline]
     pub(crate) fn used(self, now: Timestamp, quota: u64) -> u64 {
-        self.bytes.saturating_sub(quota.saturating_mul(now.day().saturating_sub(self.day)))
+        self.work.saturating_sub(quota.saturating_mul(now.day().saturating_sub(self.day)))
     }
 }
 
@@ -38,7 +38,7 @@ pub(crate) fn overdraft(epoch: &EpochRecord) -> u64 {
     lanes.saturating_add(epoch.parameters.max_uncertified_work)
 }
 
-/// How a payer's bytes stand.
+/// How a payer's quota stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Allowance {
     pub used: u64,
@@ -60,11 +60,11 @@ impl Registry {
     #[inline]
     pub fn allowance(&self, payer: Holder, now: Timestamp) -> Allowance {
         let (meter, quota) = match payer {
-            Holder::Party(id) => (self.record(id).bytes, self.record(id).quotas.bytes_per_day),
-            Holder::Recovery(id) => (self.record(id).recovery_bytes, UPKEEP_BYTES_PER_DAY),
-            Holder::Governor(place) => (self.governor_bytes[place], UPKEEP_BYTES_PER_DAY),
+            Holder::Party(id) => (self.record(id).meter, self.record(id).quotas.work_per_day),
+            Holder::Recovery(id) => (self.record(id).recovery_meter, UPKEEP_WORK_PER_DAY),
+            Holder::Governor(place) => (self.governor_meters[place], UPKEEP_WORK_PER_DAY),
             Holder::Validator(id) => {
-                (self.succession.occupants[id.index()].bytes, UPKEEP_BYTES_PER_DAY)
+                (self.succession.occupants[id.index()].meter, UPKEEP_WORK_PER_DAY)
             }
         };
         Allowance { used: meter.used(now, quota), quota }
@@ -89,10 +89,10 @@ impl Registry {
     #[inline]
     pub fn pay(&mut self, bill: &Bill<'_>) {
         *match bill.payer {
-            Holder::Party(id) => &mut self.record_mut(id).bytes,
-            Holder::Recovery(id) => &mut self.record_mut(id).recovery_bytes,
-            Holder::Governor(place) => &mut self.governor_bytes[place],
-            Holder::Validator(id) => &mut self.succession.occupants[id.index()].bytes,
+            Holder::Party(id) => &mut self.record_mut(id).meter,
+            Holder::Recovery(id) => &mut self.record_mut(id).recovery_meter,
+            Holder::Governor(place) => &mut self.governor_meters[place],
+            Holder::Validator(id) => &mut self.succession.occupants[id.index()].meter,
         } = bill.used;
     }
 }
