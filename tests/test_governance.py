@@ -59,7 +59,7 @@ def test_a_suspended_member_replaces_its_key_with_its_recovery_key(client):
 
 def test_envelopes_that_expire_at_once_do_not_close_a_validator_to_the_others(distant_network):
     """Nobody pays for those, so they use up the credit of the lane that carries them."""
-    waster, junk = Party(distant_network, MEMBER), [entry(t.Freeze(0))] * 60_000
+    waster, junk = Party(distant_network, MEMBER), [entry(t.Freeze(0))] * 8_000
 
     def waste() -> str:
         return waster.post(waster.seal(junk, lifetime_ms=40), 1, "wait=none")[1]
@@ -69,5 +69,5 @@ def test_envelopes_that_expire_at_once_do_not_close_a_validator_to_the_others(di
     while time.monotonic() < end:
         waste()
     other = Party(distant_network, OTHER)
-    payments = other.seal([entry(t.Transfer(60, 50, t.CASH, 1))] * 30_000)
+    payments = other.seal([entry(t.Transfer(60, 50, t.CASH, 1))] * 16_000)
     assert "certified" in other.post(payments, 1, "timeout_ms=10000")[1]

@@ -7,7 +7,7 @@ import pytest
 import tallyrun as t
 from devnet import TALLYRUN, Devnet
 
-PER_ENVELOPE = 50_000
+PER_ENVELOPE = 8_000
 
 
 @pytest.fixture

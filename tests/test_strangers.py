@@ -92,9 +92,10 @@ def execution_seconds(network: Devnet) -> float:
 def test_reads_of_a_huge_account_take_little_from_execution_and_refuse_nobody(lone, seconds):
     issuer, key = 101, [t.SecretKey.development(101)]
     with t.BlockingClient(t.Client.open(lone.folder)) as client:
-        symbols = [t.CreateAsset(issuer, f"J{number}", 0) for number in range(14_000)]
-        assets = client.submit(client.sign(symbols, key)).result.created
-        client.submit(client.sign([t.Issue(42, asset, 1) for asset in assets], key))
+        for first in range(0, 14_000, 2_000):
+            symbols = [t.CreateAsset(issuer, f"J{first + nth}", 0) for nth in range(2_000)]
+            assets = client.submit(client.sign(symbols, key)).result.created
+            client.submit(client.sign([t.Issue(42, asset, 1) for asset in assets], key))
     with attacking(strangers.cancel, lone.urls * 8, "127.0.0.5", "/v1/accounts/42"):
         before, began = execution_seconds(lone), time.monotonic()
         while time.monotonic() - began < seconds:

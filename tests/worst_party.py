@@ -132,9 +132,9 @@ def main(network: Devnet) -> bool:
         print(f"{unpaid // MIB} MiB unpaid, {used}", flush=True)
         return memory, disk, used
 
-    member.flood(forever(t.OpenAccount(MEMBER)), 65_000, until="accounts_quota")
+    member.flood(forever(t.OpenAccount(MEMBER)), 8_000, until="accounts_quota")
     report("accounts")
-    member.flood(deep_portfolios(), 23_000, until="holdings_quota")
+    member.flood(deep_portfolios(), 8_000, until="holdings_quota")
     report("holdings")
     member.flood(unmatched_instructions(), 3_000, until="instructions_quota")
     report("instructions")
@@ -146,11 +146,11 @@ def main(network: Devnet) -> bool:
         # Of all transactions these have the most results for their bytes.
         #
         # Every validator gets a copy, which it takes for as long as the member has credit there.
-        failing, answers = [entry(t.Freeze(0))] * 65_000, [""]
+        failing, answers = [entry(t.Freeze(0))] * 8_000, [""]
         while not all("work_quota" in answer for answer in answers):
             envelopes = [member.seal(failing)] * len(network.urls)
             answers = list(pool.map(member.send, envelopes, range(len(network.urls))))
-    memory, disk, _ = report("bytes, with a copy to every validator")
+    memory, disk, _ = report("work, with a copy to every validator")
 
     most_memory = (
         QUOTAS.accounts * ACCOUNT_BYTES

@@ -35,10 +35,10 @@ async fn another_member_notices_nothing(network: &Network) {
 async fn a_flood_of_accounts_ends_at_the_quota() {
     let (network, key) = (running().await, party_key(FLOODER));
     let (mut opened, mut last) = (0, Outcome::Settled);
-    for _ in 0..17 {
-        let flood = vec![Transaction::OpenAccount { member: FLOODER }; 65_000];
+    for _ in 0..126 {
+        let flood = vec![Transaction::OpenAccount { member: FLOODER }; 8_000];
         let result = network.settle(0, &network.sign(flood, &key)).await.result;
-        (opened, last) = (opened + result.created.len(), result.outcomes[64_999]);
+        (opened, last) = (opened + result.created.len(), result.outcomes[7_999]);
     }
     assert_eq!((opened, last.to_string().as_str()), (1_000_000, "accounts_quota"));
     another_member_notices_nothing(&network).await;
@@ -48,13 +48,13 @@ async fn a_flood_of_accounts_ends_at_the_quota() {
 async fn an_account_stays_readable_whatever_an_issuer_sends_it() {
     let (network, key, victim) = (running().await, party_key(ISSUER), AccountId(42));
     let mut height = Height(0);
-    for first in (0..700_000).step_by(14_000) {
+    for first in (0..700_000).step_by(4_000) {
         let create = |number| Transaction::CreateAsset {
             issuer: ISSUER,
             symbol: format!("J{number:06}").parse().unwrap(),
             decimals: 0,
         };
-        let creating = network.sign((first..first + 14_000).map(create), &key);
+        let creating = network.sign((first..first + 4_000).map(create), &key);
         let assets = network.settle(0, &creating).await.result.created;
         if assets.is_empty() {
             break;
