@@ -9,7 +9,7 @@ use crate::NEWEST_PROTOCOL;
 /// protocol may be raised is what validators have declared on the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Release {
-    /// Such as `0.2.0`.
+    /// Such as `0.3.0`.
     pub software: String,
     /// The highest version of the protocol that it can take part in.
     pub newest_protocol: u32,
