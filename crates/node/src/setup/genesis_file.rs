@@ -10,8 +10,12 @@ pub fn read(path: &Path) -> Result<Genesis> {
     let name = path.display();
     let bytes = fs::read(path)
         .map_err(|error| anyhow!("cannot read the genesis {name}: {error}; check the path"))?;
-    serde_json::from_slice(&bytes)
-        .map_err(|error| anyhow!("{name} is not a genesis: {error}; get a fresh copy"))
+    serde_json::from_slice(&bytes).map_err(|error| {
+        anyhow!(
+            "{name} is not a genesis: {error}; get a fresh copy, or found the network anew if it is \
+             of the withdrawn release 0.2.0"
+        )
+    })
 }
 
 pub fn write(genesis: &Genesis, path: &Path) -> Result<()> {
@@ -51,6 +55,15 @@ mod tests {
     use tallyrun_protocol::{Digest, Opening, Timestamp};
 
     use super::*;
+
+    #[test]
+    fn a_genesis_of_the_withdrawn_release_is_refused_by_name() {
+        let mut old = serde_json::json!(development::genesis(1, 100, Timestamp(0)));
+        old["parties"][0].as_object_mut().unwrap().remove("name");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, old.to_string()).unwrap();
+        assert!(read(file.path()).unwrap_err().to_string().contains("release 0.2.0"));
+    }
 
     #[test]
     fn a_real_network_refuses_development_keys() {
