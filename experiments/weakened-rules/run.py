@@ -2,8 +2,8 @@
 """Weakens each safety rule in turn, in a copy of the workspace, and shows what catches it.
 
 The copy is built once, with every weakening behind the variable WEAKENED. Exits non-zero if the
-simulator misses one, if the model checker misses one of the rule for endorsing, or if the code has
-moved away from under a patch. The model checker is asked only about changes to `safety/rules.rs`.
+simulator misses one, if the model checker misses one of MODELLED, or if the code has moved away
+from under a patch. The model checker is asked only about changes to the files that it calls.
 """
 
 import argparse
@@ -102,7 +102,11 @@ WEAKENINGS = {
         ("safety/rules.rs", "max(self.view() + 1)", "max(self.view() + u64::from(!WEAK))"),
     ],
     "6: wait for one answer less": [
-        ("steps/start_up.rs", "probe.answered.len()", "SAME + usize::from(WEAK)"),
+        ("safety/startup.rs", "self.answered.len()", "SAME + usize::from(WEAK)"),
+    ],
+    "6: trust a disk that is not empty": [
+        ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {",
+         "SAME if WEAK && self.safety.closed > View(0) { self.timed_out = self.safety.closed; return self.safety.closed; }"),
     ],
     "6: ignore the nonce": [
         ("steps/start_up.rs", "probe.nonce == nonce", "(WEAK || SAME)"),
@@ -137,6 +141,10 @@ WEAKENINGS = {
     "7: endorse before a quorum has answered the start": [
         ("safety/rules.rs", "timed_out: View(u64::MAX)", "timed_out: View(if WEAK { 0 } else { u64::MAX })"),
     ],
+    "7: endorse any executed block as committed": [
+        ("safety/rules.rs", "checkpoint.height < root.height ||", "WEAK || SAME"),
+        ("steps/endorse.rs", "tentative.checkpoint = Some(checkpoint);", "SAME if WEAK { self.on_executed(checkpoint); }"),
+    ],
     "7: forget timeouts at a start": [
         ("safety/rules.rs", "self.timed_out = self.safety.closed;\n", "SAME if WEAK { self.timed_out = View(0); }"),
     ],
@@ -163,6 +171,19 @@ WEAKENINGS = {
         ("../../protocol/src/committee.rs", "(self.network, self.epoch(), statement)",
          "(self.network, if WEAK { Epoch(0) } else { self.epoch() }, statement)"),
     ],
+    "9: commit an ended epoch's blocks on their QCs": [
+        ("steps/catch_up.rs", "if self.ended.is_some() {", "if self.ended.is_some() && !(WEAK && qc.is_some()) {"),
+        ("safety/block_tree.rs", "!self.has_ended", "WEAK || SAME"),
+    ],
+    "9: hear the signatures of an ended epoch": [
+        ("steps/mod.rs", "self.ended.is_some() && !message.is_history()", "!WEAK && SAME"),
+    ],
+    "9: believe a proof of another end than the certified one": [
+        ("replica.rs", "last.epoch == claimed.epoch", "!WEAK && SAME"),
+    ],
+    "9: open an epoch on any block of the closing height": [
+        ("replica.rs", "end.checkpoint.block == block.id()", "if WEAK { end.checkpoint.height == block.height } else { SAME }"),
+    ],
     "9: drop the envelopes that wait": [
         ("steps/handover.rs", "self.is_validator || will_vote", "!WEAK && (SAME)"),
     ],
@@ -171,6 +192,9 @@ WEAKENINGS = {
     ],
     "10: begin afresh although the start found a closing block": [
         ("steps/start_up.rs", "!highest.is_closing()", "WEAK || SAME"),
+    ],
+    "10: use one nonce in all epochs": [
+        ("replica.rs", "(self.nonce, epoch)", "(self.nonce, if WEAK { Epoch(0) } else { epoch })"),
     ],
     "lanes: take a cut from another fork": [
         ("mempool/assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
@@ -196,11 +220,17 @@ WEAKENINGS = {
 
 
 # The simulator has not been seen to reach these, so a transcript must catch them.
-RARE = ["10: begin afresh although the start found a closing block"]
+RARE = ["9: open an epoch on any block of the closing height", "10: use one nonce in all epochs",
+        "10: begin afresh although the start found a closing block"]
 # The rules of one who has never timed out, for the weakenings that overlook a timeout.
 UNTIMED = "impl Rules { fn untimed(&self) -> Self { Self { timed_out: View(0), ..self.clone() } } }"
-# A liar and a restart, and then a lost disk in place of the liar.
-MODELS = ["--views 4 --restarts 1", "--views 3 --liars 0 --lost-disks 1 --restarts 0"]
+# A liar and a restart, and then old or empty disks in place of the liar. A fork takes two of those, one
+# after the other, since two quorums of four share two validators.
+MODELS = ["--views 4 --restarts 1", "--views 3 --liars 0 --lost-disks 2 --restarts 0 --only-forks",
+          "--views 3 --liars 0 --lost-disks 1 --restarts 0"]
+MODEL_CALLS = ["safety/rules.rs", "safety/block_tree.rs", "safety/startup.rs"]
+# The model checker must catch those whose names begin so.
+MODELLED = ("5", "6: vote at once", "6: wait", "6: trust", "7")
 
 
 def weakened_copy(copy, only):
@@ -261,12 +291,12 @@ def main():
         found = [failure for failure in found if passes(failure[0])]
         first = min(found, key=lambda failure: int(failure[0]), default=None)
         fork = None
-        if any(file == "safety/rules.rs" for file, _, _ in WEAKENINGS[name]):
+        if not epochs and any(file in MODEL_CALLS for file, _, _ in WEAKENINGS[name]):
             model = [copy / "target/release/tallyrun-model", "--threads", args.threads]
             outputs = ((bound, subprocess.run([*model, *bound.split()], **how).stdout) for bound in MODELS)
             forks = ((bound, re.search(r"steps: (.*) \(", output)) for bound, output in outputs)
             fork = next((f"`{bound}` breaks: {broken[1]}" for bound, broken in forks if broken), "no fork")
-        missed += first is None and not (name in RARE and int(failing)) or name.startswith("7") and fork == "no fork"
+        missed += first is None and not (name in RARE and int(failing)) or name.startswith(MODELLED) and fork == "no fork"
         simulator = "seed %s: %s" % first if first else "missed"
         print(f"| {name} | {failing} | {simulator} | {fork or ''} |", flush=True)
     return missed > 0

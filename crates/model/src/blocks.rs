@@ -6,21 +6,11 @@ use std::fmt;
 use tallyrun_consensus::{Tc, Verified};
 use tallyrun_protocol::{
     Aggregate, Block, BlockBody, Checkpoint, Digest, Epoch, Height, Qc, Schedule, Signers,
-    Timestamp, ValidatorId, View, bls,
+    StateCertificate, Timestamp, ValidatorId, View, bls,
 };
 
-/// Views are counted from the root's, which is 0, and a set of them fits a byte.
+/// The root is an epoch's opening block, of view 0. A set of views fits a byte.
 pub const MAX_VIEWS: u8 = 7;
-/// The root's real view: the last that the start-up rule closes in a new network.
-const ROOT_VIEW: u64 = 2;
-
-pub(crate) fn real_view(view: u8) -> View {
-    View(ROOT_VIEW + u64::from(view))
-}
-
-pub(crate) fn short_view(view: View) -> u8 {
-    view.0.saturating_sub(ROOT_VIEW) as u8
-}
 
 /// A block, named by the set of views in which it and its ancestors were proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,7 +48,7 @@ impl Chain {
         Block::new(BlockBody {
             epoch: Epoch(0),
             height: Height(self.0.count_ones().into()),
-            view: real_view(self.view()),
+            view: View(self.view().into()),
             author: ValidatorId(0),
             parent: self.parent().map_or(Digest::ZERO, |parent| parent.block().id()),
             time: Timestamp(self.view().into()),
@@ -98,8 +88,8 @@ impl TimedOut {
     }
 
     pub(crate) fn tc(self) -> Verified<Tc> {
-        let groups = vec![(real_view(self.high_qc), blank())];
-        Verified::earlier(Tc { view: real_view(self.view), groups })
+        let groups = vec![(View(self.high_qc.into()), blank())];
+        Verified::earlier(Tc { view: View(self.view.into()), groups })
     }
 }
 
@@ -118,6 +108,10 @@ pub(crate) fn checkpoint(block: &Block) -> Checkpoint {
         previous: Digest::ZERO,
         ..Checkpoint::default()
     }
+}
+
+pub(crate) fn state_certificate(block: &Block) -> Verified<StateCertificate> {
+    Verified::earlier(StateCertificate { checkpoint: checkpoint(block), quorum: blank() })
 }
 
 fn blank() -> Aggregate {

@@ -1,8 +1,8 @@
 //! Explores every way in which four validators can follow the safety rules for a few views.
 //!
-//! The rules are not modelled. `table` puts every question to the validator's own
-//! `tallyrun_consensus::rules`, and `network` plays the answers against an adversary who leads every
-//! view and delivers every message. `docs/testing.md` says what that covers and what it leaves out.
+//! The rules are not modelled. `table` puts every question to the validator's own rules, block tree and
+//! start-up, and `network` plays the answers against an adversary who leads every view and delivers
+//! every message. `docs/testing.md` says what that covers and what it leaves out.
 
 mod blocks;
 mod network;

@@ -1,4 +1,5 @@
-//! What the real safety rules answer to every question, in every state that they can reach.
+//! What the real safety rules answer to every question, in every state that they can reach, and what
+//! the real block tree makes of every certificate.
 //!
 //! The rules are deterministic and have some thousands of states within a few views, while the
 //! network around them has many millions. So each answer is asked for once, and looked up afterwards.
@@ -6,12 +7,12 @@
 use std::collections::HashMap;
 
 use tallyrun_consensus::{
-    Safety,
+    BlockTree, Safety, Startup,
     rules::{Permit, QcCertified, Rules},
 };
-use tallyrun_protocol::{Block, Statement};
+use tallyrun_protocol::{Block, Statement, ValidatorId, View};
 
-use crate::blocks::{self, Chain, TimedOut, short_view};
+use crate::blocks::{self, Chain, TimedOut};
 
 /// A state of the rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,7 +28,10 @@ pub(crate) struct Signed {
 
 pub(crate) struct Row {
     pub view: u8,
-    pub qc: Option<Chain>,
+    /// The last view in which it will not vote.
+    pub closed: u8,
+    /// The root, until it has seen a QC.
+    pub qc: Chain,
     pub tc: Option<TimedOut>,
     /// After seeing each block's QC, and each TC.
     pub after_qc: Vec<Mind>,
@@ -42,13 +46,32 @@ pub(crate) struct Row {
     pub joined: (Mind, u8),
 }
 
+/// What the block tree, and the rule for endorsing what is committed, say of one block.
+pub(crate) struct Verdict {
+    /// The blocks that count as having a QC once this one has.
+    pub have_qcs: Vec<Chain>,
+    /// The highest block that is committed once this one has a QC, and once it has a state certificate too.
+    pub committed_by_qc: Chain,
+    pub committed_by_state: Chain,
+    /// With this one committed, the blocks above it that could be endorsed as if they were too.
+    pub endorsable_above: Vec<Chain>,
+}
+
 pub(crate) struct Table {
     rows: Vec<Row>,
-    /// Running, in the view after the root's.
-    pub first: Signed,
-    pub empty_disk: Mind,
-    /// By block: whether its QC commits its parent.
-    pub commits_parent: Vec<bool>,
+    /// Running, in the first view of an epoch that has begun since its start.
+    pub first: Mind,
+    /// Just started, from a disk with nothing of this epoch.
+    pub blank_disk: Mind,
+    /// Just started, from each disk that a validator can ever have.
+    pub disks: Vec<Mind>,
+    /// By block.
+    pub verdicts: Vec<Verdict>,
+    /// How many answers a validator waits for at a start.
+    pub answers_needed: usize,
+    /// Whether it answers others meanwhile, if its disk is empty and if it is not.
+    pub answers_with_empty_disk: bool,
+    pub answers_with_a_disk: bool,
 }
 
 impl std::ops::Index<Mind> for Table {
@@ -60,25 +83,66 @@ impl std::ops::Index<Mind> for Table {
 }
 
 impl Table {
-    pub(crate) fn new(views: u8) -> Self {
+    pub(crate) fn new(views: u8, quorum: usize) -> Self {
         let blocks: Vec<_> = Chain::all(views).map(Chain::block).collect();
         let mut minds = Minds::default();
-        let mut rules = Rules::new(Safety::default());
-        let empty_disk = minds.name(&rules);
-        rules.close_forgotten_views();
-        rules.observe_qc(&blocks::qc(&blocks[Chain::ROOT.index()]));
-        let disk = Some(minds.name(&Rules::new(rules.safety().clone())));
-        let first = Signed { memory: minds.name(&rules), disk };
-
-        let mut rows = Vec::new();
+        let blank = Rules::new(Safety::default());
+        let (blank_disk, (first, ())) =
+            (minds.name(&blank), minds.after(&blank, Rules::begin_afresh));
+        let (mut rows, mut disks) = (Vec::new(), Vec::new());
         while let Some(rules) = minds.found.get(rows.len()).cloned() {
             rows.push(Row::ask(&rules, views, &blocks, &mut minds));
+            disks.push(minds.name(&Rules::new(rules.safety().clone())));
         }
-        let commits = |chain: Chain| {
-            let child = certified(&blocks[chain.index()]);
-            chain.parent().is_some_and(|it| Rules::commits_parent(child, &blocks[it.index()]))
+        disks.sort_unstable();
+        disks.dedup();
+
+        let Startup::Probing(mut probe) = Startup::new(0, false) else {
+            unreachable!("every start begins with a probe")
         };
-        Self { rows, first, empty_disk, commits_parent: Chain::all(views).map(commits).collect() }
+        while !probe.is_answered(true, quorum) {
+            probe.answered.insert(ValidatorId(probe.answered.len() as u16));
+        }
+        Self {
+            rows,
+            first,
+            blank_disk,
+            disks,
+            verdicts: Chain::all(views).map(|chain| Verdict::ask(chain, views, &blocks)).collect(),
+            answers_needed: probe.answered.len(),
+            answers_with_empty_disk: Startup::new(0, true).may_answer_probes(),
+            answers_with_a_disk: Startup::new(0, false).may_answer_probes(),
+        }
+    }
+}
+
+impl Verdict {
+    /// The tree holds every block that could be proposed, so it has every chance to pick a wrong one.
+    fn ask(chain: Chain, views: u8, blocks: &[Block]) -> Self {
+        let (all, block) = (Chain::all(views), |chain: Chain| &blocks[chain.index()]);
+        let committed = |tree: &BlockTree| {
+            all.clone().find(|&chain| block(chain) == tree.committed()).expect("it is one of them")
+        };
+        let mut tree = BlockTree::new(block(Chain::ROOT).clone(), 0);
+        for proposed in blocks {
+            tree.insert(proposed.clone(), 0);
+        }
+        tree.add_qc(&blocks::qc(block(chain)));
+        let have_qcs = all.clone().filter(|&other| tree.has_qc(block(other).id())).collect();
+        let committed_by_qc = committed(&tree);
+        tree.commit_by(&blocks::state_certificate(block(chain)));
+        let is_endorsable = |&above: &Chain| {
+            above != chain
+                && above.descends_from(chain)
+                && Rules::endorse_committed(&blocks::checkpoint(block(above)), block(chain))
+                    .is_some()
+        };
+        Self {
+            have_qcs,
+            committed_by_qc,
+            committed_by_state: committed(&tree),
+            endorsable_above: all.clone().filter(is_endorsable).collect(),
+        }
     }
 }
 
@@ -118,7 +182,8 @@ impl Row {
         };
         Self {
             view: short_view(rules.view()),
-            qc: Chain::all(views).find(is_highest),
+            closed: short_view(rules.safety().closed),
+            qc: Chain::all(views).find(is_highest).unwrap_or(Chain::ROOT),
             tc: certificates.tc.as_ref().map(|tc| name(tc.view, tc.high_qc())),
             after_qc,
             after_tc,
@@ -128,6 +193,10 @@ impl Row {
             joined: (joined, short_view(forgotten)),
         }
     }
+}
+
+fn short_view(view: View) -> u8 {
+    view.0 as u8
 }
 
 fn certified(block: &Block) -> QcCertified<'_> {

@@ -7,7 +7,7 @@ fn violation(
     lost_disks: u8,
     restarts: Option<u8>,
 ) -> Option<(&'static str, Vec<String>)> {
-    check(3, Faults { liars, restarts, lost_disks }, 2).violation
+    check(3, Faults { liars, restarts, lost_disks, only_forks: false }, 2).violation
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyrun_protocol::{Height, ValidatorId, View};
 
-pub(crate) enum Startup {
+pub enum Startup {
     /// Waits for a quorum, less ourselves, to say how far they have got. Signs nothing meanwhile.
     Probing(Probe),
     /// Times out in each view up to `forgotten`, and fetches the chain.
@@ -21,7 +21,7 @@ pub(crate) enum Startup {
     Joined { forgotten: View, height: Height, answer_from: Option<Height>, recovered: bool },
 }
 
-pub(crate) struct Probe {
+pub struct Probe {
     /// Keeps out answers from before this start.
     pub nonce: u64,
     pub answered: BTreeSet<ValidatorId>,
@@ -30,8 +30,15 @@ pub(crate) struct Probe {
     pub disk_lost: bool,
 }
 
+impl Probe {
+    /// Whether those who have answered make a quorum, together with us if we are a validator.
+    pub fn is_answered(&self, is_validator: bool, quorum: usize) -> bool {
+        self.answered.len() + usize::from(is_validator) >= quorum
+    }
+}
+
 impl Startup {
-    pub(crate) fn new(nonce: u64, disk_lost: bool) -> Self {
+    pub fn new(nonce: u64, disk_lost: bool) -> Self {
         Self::Probing(Probe { nonce, answered: BTreeSet::new(), next_ms: 0, disk_lost })
     }
 
@@ -45,7 +52,7 @@ impl Startup {
         }
     }
 
-    pub(crate) fn may_answer_probes(&self) -> bool {
+    pub fn may_answer_probes(&self) -> bool {
         !matches!(self, Self::Probing(Probe { disk_lost: true, .. }))
     }
 
