@@ -16,7 +16,7 @@ fn one_liar_and_any_restarts_fork_nothing() {
 }
 
 #[test]
-fn a_lost_disk_in_place_of_the_liar_forks_nothing() {
+fn an_old_or_empty_disk_in_place_of_the_liar_forks_nothing() {
     assert_eq!(violation(0, 1, Some(0)), None);
 }
 
