@@ -5,10 +5,12 @@ import re
 import subprocess
 import sys
 import time
+import urllib.error
 import urllib.request
 from dataclasses import replace
 
 import jsonschema_rs
+import pytest
 import schemathesis
 
 import tallyrun as t
@@ -55,6 +57,21 @@ def test_an_envelope_survives_a_reader_that_keeps_numbers_as_doubles(network):
     [read] = like_javascript(f"/v1/blocks?height={height}&limit=1")[0]["envelopes"]
     again = post(json.dumps(read).encode(), "application/json")
     assert again["result"]["envelope"] == envelope.id.hex()
+
+
+def test_every_kind_of_transaction_fits_the_document_and_is_read_by_a_validator(network):
+    """The vectors' proofs of possession are for their own network, so none of this can settle."""
+    components = network.get(0, "/openapi.json")["components"]
+    schema = {"$ref": "#/components/schemas/Envelope", "components": components}
+    vectors = json.loads((ROOT / "crates/protocol/tests/vectors.json").read_text())
+    url, headers = f"{network.urls[0]}/v1/envelopes", {"Content-Type": "application/json"}
+    assert '"proof"' in json.dumps(vectors["envelopes"])
+    for vector in vectors["envelopes"]:
+        jsonschema_rs.validate(schema, vector["json"])
+        request = urllib.request.Request(url, json.dumps(vector["json"]).encode(), headers)
+        with pytest.raises(urllib.error.HTTPError) as refusal:
+            urllib.request.urlopen(request)
+        assert json.load(refusal.value)["code"] == "wrong_network"
 
 
 def test_answers_that_fuzzing_cannot_reach_match_the_document(network):

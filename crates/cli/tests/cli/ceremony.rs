@@ -144,6 +144,13 @@ fn a_bad_input_is_named() {
         "genesis enrol --key known.key --network-name harbour --name x --role member",
         "development key",
     );
+    // Only `enrol` reads the file's label. With that removed, the known key gets a proof that fits.
+    shell.write(
+        "known.key",
+        &shell.read("known.key").replace("development = true", "development = false"),
+    );
+    let enrol = "genesis enrol --key known.key --network-name harbour --name x --role member";
+    let with_known_key = format!("venues\n{}", shell.ok(enrol));
     let parties = shell.read("parties.csv");
     let venue = parties.lines().find(|line| line.starts_with("venue,")).unwrap();
     let faults = [
@@ -151,6 +158,7 @@ fn a_bad_input_is_named() {
         ("parties.csv", venue, "", "parties.csv, line 3: no venue is named `venue`"),
         ("parties.csv", ",venue\n", ",bank\n", "parties.csv, line 3: the proof does not fit"),
         ("parties.csv", seller.trim(), known.trim(), "the proof does not fit"),
+        ("parties.csv", "venues\n", &with_known_key, "holds a development key"),
         ("assets.csv", "ACME,0", "ACME,x", "assets.csv, line 3: decimals"),
         ("balances.csv", "1,1,0", "1,2,0", "not a member"),
     ];

@@ -96,7 +96,8 @@ fn batches_of_blocks_that_failed_do_not_pile_up_on_the_disk() {
     s.genesis.parameters.max_lane_work = 2 << 20;
     s.restart();
     s.answer_probes(Certificates::default());
-    for _ in 0..21 {
+    let mut counts = Vec::new();
+    for _ in 0..100 {
         let view = s.tip.view.0 + 1;
         let junk = s.batch(3, Tip::START, vec![view as u8; 256 << 10]);
         let failed = s.block_ordering(&s.tip, view, std::slice::from_ref(&junk));
@@ -108,11 +109,16 @@ fn batches_of_blocks_that_failed_do_not_pile_up_on_the_disk() {
             s.propose(&s.tip.clone());
             s.certify(&s.tip.clone());
         }
+        counts.push(s.disk.batches.len());
     }
-    assert_eq!(s.status().delivered, Height(48));
-    // Its timeout syncs the log.
-    s.wait(s.status().timeout_ms);
-    assert!(s.disk.batches.len() <= 3, "{} batches", s.disk.batches.len());
+    assert_eq!(s.status().delivered, Height(206));
+    // A lane has room for twice its limit, which is 16 of these. A clogged one is cleared at every
+    // 16th height, which is every 8th round. Only the batches of the last three blocks may stay then.
+    let (room, rounds_between_clearings, in_flight) = (16, 8, 3);
+    let cycle = room + rounds_between_clearings;
+    assert!(counts.iter().all(|&count| count <= cycle + in_flight), "{counts:?}");
+    let is_cleared = |rounds: &[usize]| rounds.iter().any(|&count| count <= in_flight);
+    assert!(counts.windows(cycle).all(is_cleared), "{counts:?}");
 }
 
 #[test]

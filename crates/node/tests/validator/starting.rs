@@ -17,9 +17,12 @@ fn a_port_in_use_and_a_folder_in_use_are_named() {
     let mut network = Network::lay_out(1);
     let config = network.config(0).clone();
     for address in [config.api.listen, config.peers.listen] {
-        let _squatters = (TcpListener::bind(address).unwrap(), UdpSocket::bind(address).unwrap());
+        let _squatter = TcpListener::bind(address).unwrap();
         assert_refuses(&config, &format!("{address} is already in use"));
     }
+    let squatter = UdpSocket::bind(config.peers.listen).unwrap();
+    assert_refuses(&config, &format!("{} is already in use", config.peers.listen));
+    drop(squatter);
     network.start(0, Hooks::default());
     assert_refuses(&config, "another process is using");
 }
