@@ -66,6 +66,7 @@ it, so many of its mechanisms have been replaced.
 | [The simulator](simulator.md) | Audit every honest signature, because waiting for a fork finds little. |
 | [The adversary](adversary.md) | Liveness is tested against a search that knows no attack, because scripts find only what their author thought of. |
 | [The lab](lab.md) | The load needs no state, and each machine checks its own members' answers against the chain. |
+| [Checks that can fail](checks-that-can-fail.md) | A small run must get its load through. The lab had lost the proofs that members "never got", and four tests are strict again. |
 | [Crash points](crash-points.md) | Kill a validator before each system call, because random kills miss the bad moments. |
 | [The first version's figures](first-version.md) | Every run of the first version, the bad ones too. |
 | [The baseline](baseline.md) | Comparing with the first working commit showed that thread priorities had made things worse. |

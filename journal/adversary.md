@@ -69,6 +69,24 @@ Rule 7 could be relaxed so that one honest view is always enough. The proof need
 from the block's view on, names a QC at least as high, and not that there were none. We left the rule alone, since a gain in a
 rare case did not seem worth a change to a safety rule.
 
+## A bound that was widened
+
+The search checks how soon after an honest view everybody can prove its results. At first it allowed Δ. Commit cf0d470, whose
+subject speaks of other things, made that 2Δ, and added 2Δ for each request that a fetch may take whenever any honest validator
+fetched batches meanwhile. That is 8Δ in all with four validators, and more with more. It also moved the start of the clock to the
+next view's end if anybody timed out in between. This page should have said so then. A reviewer found it later, and found that the
+old limit fails 19 of CI's 20 searches.
+
+| Allowance | The reason for it |
+|---|---|
+| A second Δ | Liars' votes can end a view while its block is still on its way to some honest validators. That takes Δ, and their endorsements another. |
+| 2Δ for each request | A block can have its QC while honest validators lack its batches. They ask the voters, the nearest of whom may be liars, and each request goes to twice as many. |
+| The next view | A validator that times out before it has executed endorses nothing early, as the table above says. |
+
+Each follows from a rule of the protocol, so we think that the old limit was wrong and not the code, and we have kept the new one.
+But it was derived after the search had failed, and its second term is coarse: any fetch by anybody, for any block, grants all of
+it. A liar who provokes one fetch can hide up to 6Δ of other delay from this check. The lengths of views are checked apart, and get no such allowance.
+
 ## What the scripted liars cost
 
 The scripts were written against the old design, and several did little to the new one. Most now also send their votes and

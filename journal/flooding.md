@@ -96,3 +96,9 @@ A flooder that never votes cannot be told from a validator that is catching up, 
 budget of 64 MiB/s and half a core. On one machine 67 validators cannot all afford that. With the flooder's
 votes left out, and the machine full, the chain made 0.7 blocks a second and the p99 was 25,344 ms. We did
 not try it on separate machines. A voter that asked only for uncommitted batches was served up to the budget too.
+
+## With the shipped budget
+
+When the rule above was deleted, 23f5cf2 also made the lab cut `serve_mib_per_second` on a shared machine: from 32 to 4 for four
+validators on two cores, and to 2 for a hundred on 32. Every figure with flooders since then was taken with a setting that we do not
+ship. That cut is gone, and a report now lists every setting that differs.

@@ -69,3 +69,24 @@ dialler and the port names the listener, in both directions, and two stateless r
    members do not queue for a core behind 100 validators, so the validators now run five steps nicer than the
    lab. The next run, on a machine as crowded but with other work, was 0.8 s late and certified everything. Its
    p99 of 19.6 s says only that the validators had 7 cores between them.
+
+## What real networks do
+
+Our first faults were clean: a cut that heals onto the same path, and a kill that resets its connections. Reviewers then made
+recovery take 18 s with nothing but a longer route. The lab now has [such faults](../docs/lab.md#the-emulator-of-packets). Three needed a choice.
+
+**A clock that steps.** `fast-clock` moves only the clock that dates blocks, so it missed a fault in the links, which compare the
+wall clock with the kernel's stamps on packets. A hook in the product would miss the next such reader too. A preloaded library
+needs a C compiler at run time, and time namespaces do not cover the wall clock. So the lab's binary, which is also its validator,
+defines `clock_gettime` and `recvmmsg` itself.
+
+**A clock that slews.** A slew also moves the monotonic clock. Doing that in the same way would make the kernel's timers, which
+take deadlines on that clock, ring late, and we would measure our own trick. But a machine whose clocks are all 50 ms ahead cannot
+be told from one whose packets leave 50 ms sooner and arrive 50 ms later. The emulator does that.
+
+**A NAT that rebinds.** If the NAT appears only at the fault, it does nothing: the validator's port is forwarded, and its peers
+go on sending to it. So the victims are behind their NATs from the start.
+
+The faults of a round end together, because the time to recover from one means nothing while another still stops the chain.
+On the links of adf62e6, `bad-day --validators 7 --rate 15000 --accounts 100000 --seed 1` took 7.0 s to recover from a rebinding with a
+longer route, and 9.3 s from a step of the clock. 167,000 transactions expired, and no answer was wrong. The machine was very busy.

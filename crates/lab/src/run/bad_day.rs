@@ -6,25 +6,14 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
 
 use super::{
     emulator::Policer,
-    scenario::{Effect, Fault, Scenario, Who},
+    scenario::{BadDay, Effect, Fault, Scenario, Who},
 };
 
 /// About what a transaction of the `market` workload takes on a link.
 const BYTES_PER_TRANSACTION: f64 = 60.0;
-
-/// A scenario's `[bad_day]`, in seconds.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct BadDay {
-    /// The longest that a fault lasts.
-    pub longest: f64,
-    /// After each round.
-    pub calm: f64,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Kind {
