@@ -66,8 +66,11 @@ pub(crate) struct Handles {
 }
 
 pub(crate) fn bind(address: SocketAddr) -> Result<net::TcpListener> {
-    let listener = net::TcpListener::bind(address).map_err(|error| {
-        anyhow!("cannot listen on TCP port {address} ({error}); stop the program that uses it")
+    let listener = net::TcpListener::bind(address).map_err(|error| match error.kind() {
+        io::ErrorKind::AddrInUse => anyhow!(
+            "{address} is already in use for TCP: stop the program that listens there, or change `peers.listen`"
+        ),
+        _ => anyhow!("cannot listen on TCP port {address} ({error}): change `peers.listen`"),
     })?;
     listener.set_nonblocking(true)?;
     Ok(listener)
