@@ -65,3 +65,11 @@ that end. A validator with an unfilled gap there cannot prove what lies below th
 must be asked for again in every epoch, and cannot be once its window is pruned everywhere.
 
 A reader that has not heard of an epoch's end is no better off than before. It needs a recent checkpoint from somebody it trusts.
+
+## Measured
+
+In a made-up chain of 100 validators, whose first epoch has a million blocks and is followed by 100 more, a client with only the
+genesis verified a checkpoint of height 5 in 403 ms on a busy machine. Nearly all of that goes on the 100 changes of epoch, which
+are 1.5 MB. The proof itself has 7,270 bytes, and no proof in that epoch has more than 43 links.
+
+    cargo test --release -p tallyrun-protocol --test epochs million -- --nocapture
