@@ -92,9 +92,18 @@ fn late_votes_make_an_honest_view_too_long() {
 #[test]
 fn timers_that_are_too_long_make_a_faulty_view_too_long() {
     let mute = strategy(&[(Who::Liars, "Proposal", Act::Withhold)]);
-    let patient =
-        |cast: &mut Cast| cast.parts.iter_mut().for_each(|it| it.config.max_delay_ms = 2_000);
-    assert_breaks(&harm(&mute, patient, |_| {}), &[Aim::FaultyView]);
+    // A liar that was benched as the network started never leads, and which ones are depends on the
+    // network's id. So each validator is the liar in turn.
+    let is_caught = |liar| {
+        let patient = |cast: &mut Cast| {
+            for part in &mut cast.parts {
+                (part.role, part.config.max_delay_ms) = (Role::Honest, 2_000);
+            }
+            cast.corrupt(ValidatorId(liar), Role::Puppet);
+        };
+        harm(&mute, patient, |_| {}).breaks(Aim::FaultyView)
+    };
+    assert!((0..ARENA.validators).any(is_caught));
 }
 
 #[test]
