@@ -11,7 +11,7 @@ use libfuzzer_sys::{
 };
 use tallyrun_net::{
     LinkStatus,
-    internals::{Channel, Intake, Outbox},
+    internals::{Channel, Class, Outbox},
 };
 use tallyrun_protocol::Urgency;
 
@@ -24,9 +24,7 @@ enum Step<'a> {
     /// A shard with small numbers, so that several of one parcel are likely to meet.
     ReceiveShard {
         parcel: u8,
-        length: u8,
-        half_bytes: u8,
-        parity: u8,
+        shards: u8,
         index: u8,
         fill: u8,
     },
@@ -42,18 +40,17 @@ enum Step<'a> {
 
 fuzz_target!(|steps: Vec<Step>| {
     let mut now = Instant::now();
-    let mut channel = Channel::new(4, MAX_FRAME_BYTES, now);
+    let mut channel = Channel::new(MAX_FRAME_BYTES, now);
     let (mut outbox, mut status) = (Outbox::default(), LinkStatus::default());
     for step in steps {
         let datagram = match step {
             Step::Receive(bytes) => Some(bytes.to_vec()),
-            Step::ReceiveShard { parcel, length, half_bytes, parity, index, fill } => {
-                let shard_bytes = 2 * u16::from(half_bytes);
-                let mut bytes = vec![0; 5];
-                bytes.extend([parcel, length].into_iter().flat_map(|it| [it, 0, 0, 0]));
-                bytes.extend(shard_bytes.to_le_bytes());
-                bytes.extend([parity, 0, index, 0]);
-                bytes.extend(vec![fill; shard_bytes.into()]);
+            Step::ReceiveShard { parcel, shards, index, fill } => {
+                let mut bytes = vec![0; 9];
+                bytes.extend([parcel, 0, 0, 0]);
+                bytes.extend((512 * u32::from(shards)).to_le_bytes());
+                bytes.extend([0, 2, index, 0]);
+                bytes.extend([fill; 512]);
                 Some(bytes)
             }
             Step::Send { bytes, urgent } => {
@@ -67,18 +64,23 @@ fuzz_target!(|steps: Vec<Step>| {
             }
         };
         if let Some(datagram) = datagram {
-            let mut intake = Intake::default();
-            channel.count_received(datagram.len(), false);
-            if channel.receive(&datagram, now, &mut intake, &mut status).is_err() {
+            let mut frames = Vec::new();
+            channel.count_received(false);
+            if channel.receive(&datagram, now, &mut frames, &mut status).is_err() {
                 return;
             }
-            assert!(intake.frames.iter().all(|frame| frame.len() <= MAX_FRAME_BYTES));
+            assert!(frames.iter().all(|frame| frame.len() <= MAX_FRAME_BYTES));
         }
-        while let Some(datagram) = (channel.next_datagram(CAPACITY, &mut outbox, now))
-            .or_else(|| channel.next_report(CAPACITY, now))
+        while let Some(datagram) = (channel.next_datagram(
+            &[Class::Urgent, Class::Data],
+            (CAPACITY, 1 << 20),
+            &mut outbox,
+            now,
+        ))
+        .or_else(|| channel.next_report(CAPACITY, now))
         {
             assert!(datagram.len() <= CAPACITY);
-            channel.count_sent(datagram.len(), now);
+            channel.count_sent(datagram.len());
         }
     }
 });

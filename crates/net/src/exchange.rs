@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use tallyrun_protocol::{SecretKey, Urgency, ValidatorId};
 use tokio::sync::Notify;
 
+use crate::budget::{Budget, Payer};
 use crate::config::{Config, Roster};
-use crate::intake;
-use crate::outbox::Outbox;
+use crate::outbox::{ENTRY_BYTES, Outbox};
 use crate::status::{Backlog, LinkStatus};
 
 /// A peer with this much in the inbox is not read until the receiver has taken it.
@@ -38,17 +38,13 @@ impl Peer {
     pub(crate) fn inbox_is_full(&self) -> bool {
         self.inbox_bytes >= INBOX_BYTES_PER_PEER
     }
-
-    /// Whether the receiver will take more from it.
-    pub(crate) fn is_wanted(&self, now: Instant) -> bool {
-        !self.inbox_is_full() && self.paused_until.is_none_or(|end| end <= now)
-    }
 }
 
 pub(crate) struct Exchange {
     pub peers: Vec<Peer>,
     /// Packets that belonged to no connection and began none.
     pub stray_packets: u64,
+    pub budget: Budget,
     /// As last measured.
     pub backlog: Backlog,
     /// What the hub is to go on with.
@@ -56,6 +52,7 @@ pub(crate) struct Exchange {
     lazy_wait: Duration,
     /// When each peer's link next has something to send.
     turns: Vec<Option<Instant>>,
+    first_place: f64,
     inbox: Vec<(ValidatorId, Bytes)>,
 }
 
@@ -64,10 +61,12 @@ impl Exchange {
         Self {
             peers: (0..validators).map(|_| Peer::default()).collect(),
             stray_packets: 0,
+            budget: Budget::default(),
             backlog: Backlog::default(),
             update: None,
             lazy_wait,
             turns: vec![None; validators],
+            first_place: 0.0,
             inbox: Vec::new(),
         }
     }
@@ -106,10 +105,13 @@ impl Exchange {
         *turn = Some(turn.map_or(due, |earlier| earlier.min(due)));
     }
 
-    /// Moves the peers whose turn has come into `out`. Each validator starts after itself, so that
-    /// no peer is always served last.
-    pub(crate) fn take_due(&mut self, me: ValidatorId, now: Instant, out: &mut Vec<ValidatorId>) {
-        for id in (me.0..self.turns.len() as u16).chain(0..me.0).map(ValidatorId) {
+    /// Moves the peers whose turn has come into `out`. The first place moves on by the golden ratio,
+    /// so that no peer is always served last, where a full queue would drop all that it is sent.
+    pub(crate) fn take_due(&mut self, now: Instant, out: &mut Vec<ValidatorId>) {
+        self.first_place = (self.first_place + 0.618_034).fract();
+        let seats = self.turns.len() as u16;
+        let first = (self.first_place * f64::from(seats)) as u16;
+        for id in (first..seats).chain(0..first).map(ValidatorId) {
             if self.turns[id.index()].take_if(|turn| *turn <= now).is_some() {
                 out.push(id);
             }
@@ -120,16 +122,37 @@ impl Exchange {
         self.turns.iter().flatten().min().copied()
     }
 
-    pub(crate) fn measure_backlog(&mut self) {
-        let up = self.peers.iter().filter(|it| it.status.connected);
-        let links = up.map(|it| (it.outbox.live_bytes() as u64, it.status.bytes_per_second));
-        let seated = self.peers.iter().filter(|it| !it.vacant).count();
-        self.backlog = Backlog::of(links, seated.saturating_sub(1) / 3);
+    /// How many of the validators may be faulty.
+    pub(crate) fn faulty(&self) -> usize {
+        self.peers.iter().filter(|peer| !peer.vacant).count().saturating_sub(1) / 3
+    }
+
+    pub(crate) fn measure_backlog(&mut self, is_slowed: bool) {
+        let up = self.peers.iter().filter(|peer| peer.status.connected);
+        let links = up.map(|peer| (peer.outbox.live_bytes() as u64, peer.status.bytes_per_second));
+        self.backlog =
+            Backlog::of(&Vec::from_iter(links), self.faulty(), is_slowed).unwrap_or_default();
+    }
+
+    /// Charges a peer for time of the thread.
+    pub(crate) fn charge(&mut self, id: ValidatorId, time: Duration, now: Instant) {
+        self.budget.charge(Payer::Peer(id), time, now);
+        let status = &mut self.peers[id.index()].status;
+        status.time_spent += time;
+        status.throttled += u64::from(self.budget.held_until(Payer::Peer(id), now).is_some());
+    }
+
+    /// When a peer's sockets may be read again, if not now. Its packets cannot be taken without
+    /// those that strangers have put between them, so those hold it up too, until its link has moved.
+    pub(crate) fn held_until(&self, id: ValidatorId, now: Instant) -> Option<Instant> {
+        let held = |payer| self.budget.held_until(payer, now);
+        let paused = self.peers[id.index()].paused_until.filter(|&end| end > now);
+        held(Payer::Peer(id)).max(held(Payer::StrangersAt(id))).max(paused)
     }
 
     pub(crate) fn deliver(&mut self, from: ValidatorId, frame: Bytes) {
         let peer = self.peer(from);
-        peer.inbox_bytes += frame.len() + intake::FRAME;
+        peer.inbox_bytes += frame.len() + ENTRY_BYTES;
         peer.status.frames_received += 1;
         self.inbox.push((from, frame));
     }

@@ -1,7 +1,7 @@
 //! What the rest of a validator holds: the two ends of its links.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tallyrun_protocol::{SecretKey, Urgency, ValidatorId};
@@ -122,6 +122,12 @@ impl Receiver {
     /// read already still arrives. What overflows the socket is asked for again, and slows the peer.
     pub fn pause(&self, peer: ValidatorId, until: Instant) {
         self.shared.exchange.lock().peer(peer).paused_until = Some(until);
+    }
+
+    /// Charges a peer for time that its frames took on this thread, as its packets are charged. While
+    /// it is over its share, its sockets are left unread.
+    pub fn charge(&self, peer: ValidatorId, time: Duration) {
+        self.shared.exchange.lock().charge(peer, time, Instant::now());
     }
 
     /// Closes the port and every link, and waits until they are closed.

@@ -1,4 +1,4 @@
-//! Finding the addresses of the peers that we dial.
+//! Finding the addresses of the peers.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,7 +12,6 @@ use tokio::time::sleep;
 
 use crate::config::Config;
 use crate::exchange::Shared;
-use crate::quic::Endpoint;
 
 /// How often a host name is looked up again while its peer cannot be reached.
 const LOOKUP_PERIOD: Duration = Duration::from_secs(2);
@@ -26,14 +25,9 @@ pub(crate) struct Lookups {
 }
 
 impl Lookups {
-    pub(crate) fn start(
-        shared: &Arc<Shared>,
-        config: &Config,
-        endpoint: &Endpoint,
-        listening: SocketAddr,
-    ) -> Self {
+    pub(crate) fn start(shared: &Arc<Shared>, config: &Config, listening: SocketAddr) -> Self {
         let ((report, found), mut tasks) = (mpsc::channel(config.validators.len()), JoinSet::new());
-        for (peer, (_, address)) in config.occupied().filter(|(peer, _)| endpoint.dials(*peer)) {
+        for (peer, (_, address)) in config.occupied().filter(|(peer, _)| *peer != shared.me) {
             tasks.spawn(follow(shared.clone(), (peer, address.clone()), listening, report.clone()));
         }
         Self { found, _tasks: tasks }

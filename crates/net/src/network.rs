@@ -14,7 +14,6 @@ use crate::config::Config;
 use crate::exchange::{Exchange, Shared};
 use crate::handles::{Receiver, Sender};
 use crate::hub::Hub;
-use crate::live;
 use crate::quic::Endpoint;
 use crate::socket::Socket;
 
@@ -76,11 +75,9 @@ impl Network {
             wake_receiver: Notify::new(),
         });
         shared.exchange.lock().seat(&config.validators);
-        live::prepare_tables();
         let endpoint = Endpoint::new(&config, me, key, rand::random(), Instant::now());
 
         let mut tasks = JoinSet::new();
-
         let hub = Hub::new(shared.clone(), endpoint, self.listener, &config);
         tasks.spawn(hub.map_err(Error::Start)?.run());
         Ok((Sender { shared: shared.clone(), delays: config.delays }, Receiver { shared, tasks }))

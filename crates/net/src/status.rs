@@ -13,9 +13,9 @@ pub struct LinkStatus {
     /// The smoothed round trip, injected delay included. It is `None` until the first connection,
     /// and keeps its last value while the link is down.
     pub round_trip: Option<Duration>,
-    /// How long our packets to the peer lately waited in queues on their way.
+    /// How much longer than the quickest our packets to the peer lately took.
     pub queueing: Duration,
-    /// The rate at which the link may send.
+    /// The rate at which the link may send while all others do too.
     pub bytes_per_second: u64,
     /// The longest UDP payload that the path is known to carry.
     pub packet_bytes: u16,
@@ -42,7 +42,8 @@ pub struct LinkStatus {
     pub repaired_by_request: u64,
     /// Its parcels that never arrived.
     pub unrepaired: u64,
-    /// Times that the peer spent its receive budget.
+    /// How much of the thread's time its packets have taken, and how often it has had to wait for that.
+    pub time_spent: Duration,
     pub throttled: u64,
     /// Bytes waiting to be sent, with a fixed overhead for each frame.
     pub queued_bytes: u64,
@@ -50,28 +51,27 @@ pub struct LinkStatus {
     pub wait: Duration,
 }
 
-/// How well a validator's links keep up with what it sends to everybody. The slowest third of the
-/// peers does not count, since faulty ones can be as slow as they like.
+/// How well a validator's links keep up with what it sends to everybody. It is what they have in
+/// common, so faulty peers can neither hide a backlog nor feign one.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Backlog {
     /// How long a frame that is not urgent would now wait before it had left.
     pub wait: Duration,
     /// Zero while too few links have been measured.
     pub bytes_per_second: u64,
+    /// Whether the line has been slowed, because it looks full.
+    pub is_slowed: bool,
 }
 
 impl Backlog {
     /// From each link's waiting bytes and its rate.
-    pub(crate) fn of(links: impl Iterator<Item = (u64, u64)>, faulty: usize) -> Self {
-        let measured = links.filter(|&(_, rate)| rate > 0);
-        let (mut waits, mut rates): (Vec<_>, Vec<_>) =
-            measured.map(|(bytes, rate)| (sending_time(bytes, rate), rate)).unzip();
-        if rates.len() <= faulty {
-            return Self::default();
-        }
-        let wait = *waits.select_nth_unstable_by(faulty, |a, b| b.cmp(a)).1;
-        let bytes_per_second = *rates.select_nth_unstable(faulty).1;
-        Self { wait, bytes_per_second }
+    pub(crate) fn of(links: &[(u64, u64)], faulty: usize, is_slowed: bool) -> Option<Self> {
+        let wait = |&(bytes, rate): &(u64, u64)| sending_time(bytes, rate);
+        Some(Self {
+            wait: wait(&common(links, faulty, |link| wait(link).as_secs_f64())?),
+            bytes_per_second: common(links, faulty, |&(_, rate)| -(rate as f64))?.1,
+            is_slowed,
+        })
     }
 
     /// How long it takes to send so many bytes more.
@@ -80,12 +80,21 @@ impl Backlog {
     }
 }
 
+/// The link with the least `harm` but for `faulty` others. Faulty peers can report that all is well,
+/// but they are too few to be chosen. They can also be as slow as they like, but with all links up
+/// that counts only if as many honest ones are slow too.
+pub(crate) fn common<T: Copy>(links: &[T], faulty: usize, harm: impl Fn(&T) -> f64) -> Option<T> {
+    let mut links = links.to_vec();
+    links.sort_unstable_by(|one, other| harm(one).total_cmp(&harm(other)));
+    links.get(faulty).copied()
+}
+
 /// A rate of zero is one that has not been measured, and holds up nothing.
 pub(crate) fn sending_time(bytes: u64, bytes_per_second: u64) -> Duration {
     Duration::from_micros((bytes * 1_000_000).checked_div(bytes_per_second).unwrap_or(0))
 }
 
-/// Why a link lowered its rate.
+/// Why a link, or the line, lowered its rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Slowdown {
     /// Its packets kept waiting in a queue.

@@ -1,6 +1,4 @@
-//! The bytes of a datagram: the sender's clock, and then records. `docs/links.md` has the layout.
-
-use std::ops::Range;
+//! The bytes of a datagram: a header, and then records. `docs/links.md` has the layout.
 
 use bytes::{Buf, BufMut, Bytes, TryGetError};
 
@@ -10,10 +8,12 @@ const SHARD: u8 = 0;
 const REPORT: u8 = 1;
 const REQUEST: u8 = 2;
 
-const STAMP_BYTES: usize = 4;
-const SHARD_HEADER_BYTES: usize = 15;
-const REPORT_BYTES: usize = 45;
+const HEADER_BYTES: usize = 8;
+const SHARD_HEADER_BYTES: usize = 13;
+const REPORT_BYTES: usize = 37;
 const REQUEST_BYTES: usize = 9;
+/// An honest peer ends the connection long before it reaches this number.
+const LAST_PARCEL: u32 = u32::MAX - 1;
 
 /// What no honest peer sends. It costs the connection.
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -26,12 +26,23 @@ pub enum Malformed {
     Oversized(usize),
     #[error("a shard that does not fit its parcel")]
     Shape,
+    #[error("a parcel of too many frames")]
+    Crowded,
 }
 
 impl From<TryGetError> for Malformed {
     fn from(_: TryGetError) -> Self {
         Self::Truncated
     }
+}
+
+/// Times are microseconds, and every number wraps.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Header {
+    /// The sender's clock.
+    pub stamp: u32,
+    /// How many packets it has sent, with this one.
+    pub sent: u32,
 }
 
 #[derive(Debug, PartialEq)]
@@ -54,7 +65,14 @@ pub(super) struct Shard<'a> {
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Request {
     pub parcel: u32,
-    pub shards: Range<u16>,
+    pub group: u16,
+    /// A bit for each of the group's members, the first lowest.
+    pub members: u16,
+}
+
+impl Request {
+    /// Stands for the group when nothing has come of a parcel, and asks for all of it.
+    pub(crate) const ALL: u16 = u16::MAX;
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -68,60 +86,63 @@ pub(super) struct Report {
     pub measures: Measures,
 }
 
-/// What the reporter has seen of the path. Times are microseconds, and every number wraps.
-#[derive(Clone, Debug, Default, PartialEq)]
+/// What the reporter has seen of the path.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Measures {
-    /// Packets that it has sent before this one.
-    pub sent: u32,
     /// The stamp of the latest datagram that it received, and how long ago that was.
     pub echo: u32,
     pub held: u32,
     /// Since its last report, the least difference between its clock and a stamp on arrival.
     pub transit: u32,
-    /// How many packets were still missing when the other side's last report arrived.
-    pub missing: u32,
-    /// All that it has received: packets, those of them marked for congestion, and bytes.
+    /// Up to that datagram: the packets that were sent to it, those that it received, and those of
+    /// them that were marked for congestion.
+    pub sent: u32,
     pub received: u32,
     pub marked: u32,
-    pub bytes: u32,
 }
 
-/// The datagram's stamp and its records.
+impl Measures {
+    pub(crate) fn missing(&self) -> u32 {
+        self.sent.wrapping_sub(self.received)
+    }
+}
+
 pub(super) fn parse(
     mut datagram: &[u8],
-) -> Result<(u32, impl Iterator<Item = Result<Record<'_>, Malformed>>), Malformed> {
-    let stamp = datagram.try_get_u32_le()?;
+) -> Result<(Header, impl Iterator<Item = Result<Record<'_>, Malformed>>), Malformed> {
+    let header = Header { stamp: datagram.try_get_u32_le()?, sent: datagram.try_get_u32_le()? };
     let records = move || (!datagram.is_empty()).then(|| parse_record(&mut datagram));
-    Ok((stamp, std::iter::from_fn(records)))
+    Ok((header, std::iter::from_fn(records)))
 }
 
 fn parse_record<'a>(input: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
     match input.try_get_u8()? {
         SHARD => {
             let (parcel, length) = (input.try_get_u32_le()?, input.try_get_u32_le()?);
-            let (shard_bytes, parity) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
-            let shape = Shape::checked(length, shard_bytes, parity).ok_or(Malformed::Shape)?;
+            let shape = Shape::checked(length, input.try_get_u16_le()?).ok_or(Malformed::Shape)?;
             let index = input.try_get_u16_le()?;
-            if index >= shape.data() + shape.parity {
+            if index >= shape.parity().end || parcel > LAST_PARCEL {
                 return Err(Malformed::Shape);
             }
             let bytes = input.split_off(..shape.shard_bytes.into()).ok_or(Malformed::Truncated)?;
             Ok(Record::Shard(Shard { parcel, shape, index, bytes }))
         }
         REPORT => {
-            let mut numbers = [0; 11];
+            let mut numbers = [0; 9];
             for number in &mut numbers {
                 *number = input.try_get_u32_le()?;
             }
-            let [kept, finished, complete, measures @ ..] = numbers;
-            let [sent, echo, held, transit, missing, received, marked, bytes] = measures;
-            let measures = Measures { sent, echo, held, transit, missing, received, marked, bytes };
+            let [kept, finished, complete, echo, held, transit, sent, received, marked] = numbers;
+            if kept.max(finished) > LAST_PARCEL {
+                return Err(Malformed::Shape);
+            }
+            let measures = Measures { echo, held, transit, sent, received, marked };
             Ok(Record::Report(Report { kept, finished, complete, measures }))
         }
         REQUEST => {
             let parcel = input.try_get_u32_le()?;
-            let shards = input.try_get_u16_le()?..input.try_get_u16_le()?;
-            Ok(Record::Request(Request { parcel, shards }))
+            let (group, members) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
+            Ok(Record::Request(Request { parcel, group, members }))
         }
         kind => Err(Malformed::Kind(kind)),
     }
@@ -129,15 +150,15 @@ fn parse_record<'a>(input: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
 
 /// A datagram being filled.
 pub(super) struct Writer {
-    stamp: u32,
+    header: Header,
     capacity: usize,
     /// Empty, and not allocated, until the first record.
     bytes: Vec<u8>,
 }
 
 impl Writer {
-    pub(crate) fn new(stamp: u32, capacity: usize) -> Self {
-        Self { stamp, capacity, bytes: Vec::new() }
+    pub(crate) fn new(header: Header, capacity: usize) -> Self {
+        Self { header, capacity, bytes: Vec::new() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -146,11 +167,11 @@ impl Writer {
 
     /// The longest shard that a datagram of this capacity can hold.
     pub(crate) fn longest_shard(&self) -> usize {
-        self.capacity - STAMP_BYTES - SHARD_HEADER_BYTES
+        self.capacity - HEADER_BYTES - SHARD_HEADER_BYTES
     }
 
     fn room(&self) -> usize {
-        self.capacity - self.bytes.len().max(STAMP_BYTES)
+        self.capacity - self.bytes.len().max(HEADER_BYTES)
     }
 
     pub(crate) fn fits_shard(&self, shape: Shape) -> bool {
@@ -168,7 +189,8 @@ impl Writer {
     fn begin(&mut self, kind: u8) -> &mut Vec<u8> {
         if self.bytes.is_empty() {
             self.bytes.reserve_exact(self.capacity);
-            self.bytes.put_u32_le(self.stamp);
+            self.bytes.put_u32_le(self.header.stamp);
+            self.bytes.put_u32_le(self.header.sent);
         }
         self.bytes.push(kind);
         &mut self.bytes
@@ -179,19 +201,15 @@ impl Writer {
         out.put_u32_le(shard.parcel);
         out.put_u32_le(shard.shape.length);
         out.put_u16_le(shard.shape.shard_bytes);
-        out.put_u16_le(shard.shape.parity);
         out.put_u16_le(shard.index);
         out.put_slice(shard.bytes);
     }
 
     pub(crate) fn report(&mut self, report: &Report) {
         let Report { kept, finished, complete, .. } = *report;
-        let Measures { sent, echo, held, transit, missing, received, marked, bytes } =
-            report.measures;
+        let Measures { echo, held, transit, sent, received, marked } = report.measures;
         let out = self.begin(REPORT);
-        for number in
-            [kept, finished, complete, sent, echo, held, transit, missing, received, marked, bytes]
-        {
+        for number in [kept, finished, complete, echo, held, transit, sent, received, marked] {
             out.put_u32_le(number);
         }
     }
@@ -199,8 +217,8 @@ impl Writer {
     pub(crate) fn request(&mut self, request: &Request) {
         let out = self.begin(REQUEST);
         out.put_u32_le(request.parcel);
-        out.put_u16_le(request.shards.start);
-        out.put_u16_le(request.shards.end);
+        out.put_u16_le(request.group);
+        out.put_u16_le(request.members);
     }
 
     pub(crate) fn finish(self) -> Bytes {
@@ -213,13 +231,13 @@ mod tests {
     use super::*;
 
     fn sample() -> (Bytes, [Record<'static>; 3]) {
-        let shape = Shape::checked(7, 4, 1).unwrap();
-        let shard = Shard { parcel: 9, shape, index: 2, bytes: b"abcd" };
-        let measures = Measures { sent: 4, echo: 5, held: 6, bytes: 11, ..Measures::default() };
+        let shape = Shape::checked(4, 4).unwrap();
+        let shard = Shard { parcel: 9, shape, index: 1, bytes: b"abcd" };
+        let measures = Measures { echo: 4, held: 5, transit: 6, sent: 7, received: 8, marked: 9 };
         let report = Report { kept: 1, finished: 2, complete: 3, measures };
-        let request = Request { parcel: 8, shards: 3..5 };
-        let capacity = STAMP_BYTES + SHARD_HEADER_BYTES + 4 + REPORT_BYTES + REQUEST_BYTES;
-        let mut writer = Writer::new(77, capacity);
+        let request = Request { parcel: 8, group: 3, members: 5 };
+        let capacity = HEADER_BYTES + SHARD_HEADER_BYTES + 4 + REPORT_BYTES + REQUEST_BYTES;
+        let mut writer = Writer::new(Header { stamp: 77, sent: 78 }, capacity);
         writer.shard(&shard);
         writer.report(&report);
         writer.request(&request);
@@ -235,23 +253,22 @@ mod tests {
     #[test]
     fn the_bytes_of_records_and_of_parity_never_change() {
         let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("{it:02x}")));
-        let mut parcel = b"twelve bytes".to_vec();
-        Shape::checked(12, 4, 2).unwrap().encode(&mut parcel);
+        let mut parcel = Vec::from_iter(1..=17);
+        Shape { length: 17, shard_bytes: 1 }.encode(&mut parcel);
         let records = [
-            "4d00000000090000000700000004000100020061626364",
-            "01010000000200000003000000040000000500000006000000",
-            "000000000000000000000000000000000b000000",
+            "4d0000004e0000000009000000040000000400010061626364",
+            "01010000000200000003000000040000000500000006000000070000000800000009000000",
             "020800000003000500",
         ];
         assert_eq!(hex(&sample().0), records.concat());
-        assert_eq!(hex(&parcel[12..]), "0e126d8975744df4");
-        assert_eq!(crate::WIRE_VERSION, 4);
+        assert_eq!(hex(&parcel[17..]), "1110");
+        assert_eq!(crate::WIRE_VERSION, 5);
     }
 
     #[test]
     fn records_come_back_as_written() {
         let (datagram, written) = sample();
-        assert_eq!(parse(&datagram).unwrap().0, 77);
+        assert_eq!(parse(&datagram).unwrap().0, Header { stamp: 77, sent: 78 });
         assert_eq!(records(&datagram).unwrap(), written);
     }
 
@@ -259,6 +276,6 @@ mod tests {
     fn a_datagram_cut_within_a_record_is_malformed() {
         let (datagram, _) = sample();
         let whole = (0..datagram.len()).filter(|&end| records(&datagram[..end]).is_ok());
-        assert!(whole.eq([4, 23, 68]));
+        assert!(whole.eq([8, 25, 62]));
     }
 }

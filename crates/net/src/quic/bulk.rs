@@ -6,8 +6,7 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes};
 use quinn_proto::{Connection, Dir, ReadError, StreamId};
 
-use crate::intake::Intake;
-use crate::live::Malformed;
+use crate::live::{MOST_FRAMES, Malformed};
 use crate::outbox::{Class, Outbox};
 
 #[derive(Default)]
@@ -62,59 +61,36 @@ impl BulkReader {
         Self { max_frame_bytes, stream: None, length: None, bytes: Vec::new() }
     }
 
+    /// Appends the frames that have come, and returns whether there may be more. One packet that
+    /// fills a gap can release megabytes, so each call takes only so many pieces.
     pub(crate) fn read(
         &mut self,
         quic: &mut Connection,
-        intake: &mut Intake,
-    ) -> Result<(), Malformed> {
+        frames: &mut Vec<Bytes>,
+    ) -> Result<bool, Malformed> {
         self.stream = self.stream.or_else(|| quic.streams().accept(Dir::Uni));
-        let Some(stream) = self.stream else { return Ok(()) };
+        let Some(stream) = self.stream else { return Ok(false) };
         let mut stream = quic.recv_stream(stream);
         let mut chunks = stream.read(true).map_err(|_| Malformed::Truncated)?;
-        loop {
-            match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => self.decode(&chunk.bytes, intake)?,
-                Err(ReadError::Blocked) => return Ok(()),
+        for _ in 0..MOST_FRAMES {
+            let missing = self.length.unwrap_or(size_of::<u32>()) - self.bytes.len();
+            match chunks.next(missing) {
+                Ok(Some(chunk)) => self.bytes.extend_from_slice(&chunk.bytes),
+                Err(ReadError::Blocked) => return Ok(false),
                 // The stream lasts as long as the connection.
                 Ok(None) | Err(ReadError::Reset(_)) => return Err(Malformed::Truncated),
             }
-        }
-    }
-
-    fn decode(&mut self, mut input: &[u8], intake: &mut Intake) -> Result<(), Malformed> {
-        loop {
-            let missing = self.length.unwrap_or(size_of::<u32>()) - self.bytes.len();
-            let Some(rest) = input.split_off(..missing) else {
-                self.bytes.extend_from_slice(input);
-                return Ok(());
-            };
-            self.bytes.extend_from_slice(rest);
-            let whole = std::mem::take(&mut self.bytes);
-            if self.length.take().is_some() {
-                intake.deliver(whole.into());
-                continue;
+            if self.length.is_none() && self.bytes.len() == size_of::<u32>() {
+                let length = std::mem::take(&mut self.bytes).as_slice().get_u32_le() as usize;
+                if length > self.max_frame_bytes {
+                    return Err(Malformed::Oversized(length));
+                }
+                self.length = Some(length);
             }
-            let length = whole.as_slice().get_u32_le() as usize;
-            if length > self.max_frame_bytes {
-                return Err(Malformed::Oversized(length));
+            if self.length.take_if(|length| *length == self.bytes.len()).is_some() {
+                frames.push(std::mem::take(&mut self.bytes).into());
             }
-            (self.length, self.bytes) = (Some(length), Vec::with_capacity(length));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn frames_decode_however_the_bytes_are_split() {
-        let stream = b"\x03\0\0\0abc\0\0\0\0\x01\0\0\0d";
-        for step in 1..=stream.len() {
-            let (mut reader, mut intake) = (BulkReader::new(3), Intake::default());
-            stream.chunks(step).for_each(|piece| reader.decode(piece, &mut intake).unwrap());
-            assert_eq!(intake.frames, ["abc", "", "d"]);
-            assert_eq!(reader.decode(b"\x04\0\0\0", &mut intake), Err(Malformed::Oversized(4)));
-        }
+        Ok(true)
     }
 }

@@ -12,12 +12,6 @@ use tallyrun_protocol::{Digest, ValidatorId};
 pub const WIRE_VERSION: u16 = 5;
 const MAGIC: [u8; 4] = *b"tlly";
 
-/// Whether `from` makes the connection between the two. Each validator dials half of its peers.
-pub(super) fn dials(from: ValidatorId, to: ValidatorId) -> bool {
-    let odd_distance = from.0.abs_diff(to.0) % 2 == 1;
-    from != to && (from.0 < to.0) == odd_distance
-}
-
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(super) enum Refusal {
     #[error("it is not a Tallyrun validator")]
@@ -26,7 +20,9 @@ pub(super) enum Refusal {
     Version(u16),
     #[error("it belongs to another network; compare the genesis files")]
     Network,
-    #[error("it claims to be validator {0}, which does not dial us; check the peers' addresses")]
+    #[error(
+        "it claims to be validator {0}, which is none of our peers; check the peers' addresses"
+    )]
     Claim(u16),
     #[error("it claims to be validator {0}, which has been expelled")]
     Expelled(u16),
@@ -61,7 +57,7 @@ impl Greeter {
             Err(Refusal::Version(version))
         } else if greeting[6..10] != self.network.0[..4] {
             Err(Refusal::Network)
-        } else if claimed.index() >= self.validators || !dials(claimed, self.me) {
+        } else if claimed.index() >= self.validators || claimed == self.me {
             Err(Refusal::Claim(claimed.0))
         } else {
             Ok(claimed)
@@ -72,13 +68,6 @@ impl Greeter {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn exactly_one_of_each_pair_dials() {
-        for (a, b) in (0..9).flat_map(|a| (0..a).map(move |b| (ValidatorId(a), ValidatorId(b)))) {
-            assert_ne!(dials(a, b), dials(b, a));
-        }
-    }
 
     #[test]
     fn another_version_a_wrong_magic_another_network_and_an_unknown_id_are_refused() {

@@ -1,8 +1,9 @@
 //! What a link does on a path that is full.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
-use tallyrun_protocol::Urgency::Urgent;
+use tallyrun_protocol::Urgency::{Bulk, Prompt, Urgent};
 use tallyrun_protocol::ValidatorId;
 
 use super::world::{Conditions, MS, PEER, SECOND, SENDER, Uplink, World};
@@ -64,7 +65,7 @@ fn routers_marks_slow_a_link_before_any_queue_is_long() {
 fn a_queue_that_others_keep_up_does_not_starve_a_link() {
     let mut world = World::connected(2, Conditions::default());
     world.work(2 * SECOND, 20_000);
-    world.conditions.foreign_queue = 100 * MS;
+    world.conditions.longer = 100 * MS;
     world.work(20 * SECOND, 20_000);
     assert!(world.link(SENDER, PEER).bytes_per_second >= 160_000, "of 400,000 offered");
 }
@@ -79,14 +80,57 @@ fn the_rate_comes_back_within_seconds_of_the_line() {
 }
 
 #[test]
-fn a_pause_on_the_way_costs_the_rate_only_for_a_moment() {
+fn a_pause_on_the_way_costs_no_rate() {
     let mut world = World::connected(10, Conditions::default());
     world.work(2 * SECOND, 10_000);
     for queue in [40, 60, 80, 100, 120, 0] {
-        world.conditions.foreign_queue = queue * MS;
+        world.conditions.longer = queue * MS;
         world.work(100 * MS, 10_000);
     }
     world.work(SECOND, 10_000);
     let link = world.link(SENDER, PEER);
-    assert_eq!((link.slowdowns[Slowdown::Queue as usize], link.bytes_per_second), (1, 12_500_000));
+    assert_eq!((link.slowdowns[Slowdown::Queue as usize], link.bytes_per_second), (0, 12_500_000));
+}
+
+#[test]
+fn a_stated_rate_is_shared_evenly_and_never_overflows_a_policer() {
+    let mut world = World::connected(10, narrow(15 * MS, SECOND));
+    world.reconfigure(|config| config.tuning.uplink_mbit = NonZeroU32::new(7));
+    let (used, overflowed) = overload(&mut world);
+    assert!(used > 0.65 && overflowed == 0.0);
+    let sent = (1..10).map(|id| world.link(SENDER, ValidatorId(id)).bytes_sent);
+    assert!(sent.clone().max().unwrap() < sent.min().unwrap() * 11 / 10);
+}
+
+#[test]
+fn one_link_may_use_all_of_a_stated_rate() {
+    let mut world = World::connected(10, Conditions::default());
+    world.reconfigure(|config| config.tuning.uplink_mbit = NonZeroU32::new(8));
+    world.send_to([PEER], 2_000_000, Bulk);
+    assert!(world.time_until(|world| world.delivered(Bulk).count() == 1) < 3 * SECOND);
+}
+
+/// Three of these links may be slow because their peers lie, and the fourth by bad luck.
+#[test]
+fn the_slow_links_of_all_faulty_peers_and_one_more_make_no_backlog() {
+    let mut world =
+        World::connected(10, Conditions { narrow_only_up_to: Some(4), ..narrow(SECOND, SECOND) });
+    world.work(10 * SECOND, 25_000);
+    let rates = (1..10).map(|id| world.link(SENDER, ValidatorId(id)).bytes_per_second);
+    assert!(rates.map(|rate| rate < 500_000).eq((1..10).map(|id| id <= 4)));
+    assert!(world.backlog().wait < 10 * MS && !world.backlog().is_slowed);
+
+    world.conditions.narrow_only_up_to = None;
+    world.work(5 * SECOND, 25_000);
+    assert!(world.backlog().wait > SECOND && world.backlog().is_slowed);
+}
+
+#[test]
+fn batches_wait_for_a_full_line_and_are_not_thrown_away() {
+    // Heavy loss can make QUIC shorten its packets, which loses the parcels that are already cut.
+    let conditions = Conditions { longest_packet: Some(1_200), ..narrow(100 * MS, SECOND) };
+    let mut world = World::connected(10, conditions);
+    world.work(4 * SECOND, 11_000);
+    world.time_until(|world| world.undelivered(Prompt) == 0);
+    assert!(world.lateness(Prompt, 1.0) > 3 * SECOND);
 }

@@ -57,7 +57,6 @@ fn the_longest_frame_needs_no_round_trip_either() {
     world.broadcast(2 << 20, Prompt);
     assert!(world.time_until(|world| world.undelivered(Prompt) == 0) < 300 * MS);
     assert_eq!(world.link(PEER, SENDER).repaired_by_parity, 1);
-    assert!(world.cost > (2 << 20) * 5 / 2, "the decode is charged to the sender");
 }
 
 #[test]

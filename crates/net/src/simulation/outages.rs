@@ -2,7 +2,7 @@
 
 use tallyrun_protocol::Urgency::{Prompt, Urgent};
 
-use super::world::{Conditions, MS, PEER, SECOND, SENDER, World};
+use super::world::{Conditions, MS, PEER, SECOND, SENDER, World, nth_key};
 use crate::Trouble;
 
 #[test]
@@ -35,16 +35,47 @@ fn after_an_outage_of_any_length_the_link_is_back_at_full_rate_within_a_second()
 }
 
 #[test]
-fn either_side_is_linked_again_within_a_second_of_a_restart() {
-    for restarted in [SENDER, PEER] {
+fn either_side_is_linked_again_within_a_second_of_a_restart_also_after_a_change_of_keys() {
+    for (restarted, has_new_key) in [(SENDER, false), (PEER, false), (SENDER, true), (PEER, true)] {
         let mut world = World::connected(2, Conditions::default());
+        if has_new_key {
+            let seat = Some((nth_key(9).public(), String::new()));
+            world.reconfigure(|config| config.validators[restarted.index()] = seat);
+            world.time_until(World::is_connected);
+        }
         world.work(SECOND, 1_000);
         world.restart(restarted);
-        assert!(world.time_until(World::is_connected) <= SECOND);
+        let other = if restarted == SENDER { PEER } else { SENDER };
+        let before = world.link(other, restarted).connections;
+        let is_back = |world: &World| world.link(other, restarted).connections > before;
+        assert!(world.time_until(|world| world.is_connected() && is_back(world)) <= SECOND);
         world.deliveries.clear();
         world.work(SECOND, 1_000);
         assert!(world.delivered(Urgent).count() >= 9);
     }
+}
+
+#[test]
+fn two_that_dial_each_other_at_once_keep_the_same_connection() {
+    for healed_ms in (1_000..1_500).step_by(50) {
+        let mut world = World::new(2, Conditions { cut: [true; 2], ..Conditions::default() });
+        world.run(250 * MS);
+        world.restart(SENDER);
+        world.run(healed_ms * MS);
+        world.conditions.cut = [false; 2];
+        world.run(1_100 * MS);
+        world.work(SECOND, 1_000);
+        world.run(200 * MS);
+        assert_eq!((world.undelivered(Urgent), world.link(SENDER, PEER).connections), (0, 1));
+    }
+}
+
+#[test]
+fn a_link_is_back_within_seconds_of_a_nat_giving_it_a_new_port() {
+    let mut world = World::connected(2, Conditions { nat_port: Some(1), ..Conditions::default() });
+    world.conditions.nat_port = Some(2);
+    world.run(4 * SECOND);
+    assert!(!world.is_connected() && world.time_until(World::is_connected) < 4 * SECOND);
 }
 
 #[test]

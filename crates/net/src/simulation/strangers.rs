@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyrun_protocol::Urgency::{Prompt, Urgent};
+use tallyrun_protocol::ValidatorId;
 
 use super::world::{Conditions, MS, PEER, SECOND, SENDER, World, address};
 
@@ -58,4 +59,28 @@ fn handshakes_from_forged_addresses_keep_no_validator_out() {
     }
     assert!(world.is_connected());
     assert!(answers < 600 * 1_200, "a forger's victim gets less than the forger sent");
+}
+
+#[test]
+fn a_forged_packet_counts_for_no_mark_and_earns_no_token_that_resets_a_link() {
+    let mut world = World::connected(2, Conditions::default());
+    world.recording = Some(Vec::new());
+    world.work(SECOND, 7_500);
+    let mut forged = world.recording.take().unwrap().into_iter().rfind(|it| it.to == address(PEER));
+    let forged = forged.as_mut().unwrap();
+    // All that is right of it is the connection id.
+    forged.bytes.truncate(60);
+    forged.marked = true;
+    for _ in 0..50 {
+        (0..20).for_each(|_| world.inject(forged.clone()));
+        world.work(100 * MS, 7_500);
+    }
+    assert_eq!(world.link(SENDER, PEER).slowdowns, [0; 3]);
+
+    // The same id is now one that the peer does not know.
+    world.restart(PEER);
+    (forged.from, world.recording) = (address(ValidatorId(66)), Some(Vec::new()));
+    world.inject(forged.clone());
+    world.run(SECOND);
+    assert!(world.recording.unwrap().iter().all(|it| it.to != forged.from));
 }

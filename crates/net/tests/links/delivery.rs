@@ -1,5 +1,6 @@
 //! What arrives, and in which order, while the links are up.
 
+use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -55,7 +56,7 @@ async fn frames_of_every_size_arrive_whole_and_bulk_frames_in_order() {
 
 #[tokio::test]
 async fn a_vote_overtakes_bulk_data_that_is_already_on_its_way() {
-    let [a, mut b] = connected(|it| it.tuning.peer_mib_per_second = Some(4)).await;
+    let [a, mut b] = connected(|it| it.tuning.uplink_mbit = NonZeroU32::new(32)).await;
     a.sender.send(ACCEPTOR, vec![0; MAX_FRAME_BYTES].into(), Bulk);
     until(|| b.link(DIALLER).bytes_received > 100_000).await;
     a.sender.send(ACCEPTOR, "vote".into(), Urgent);
@@ -77,14 +78,18 @@ async fn a_peer_that_takes_nothing_costs_bounded_memory_and_delays_nobody() {
 
 #[tokio::test]
 async fn a_flooder_is_held_to_its_budget_and_others_are_heard() {
-    let [flooder, mut b, c] = connected(|it| it.tuning.peer_mib_per_second = Some(1)).await;
-    for _ in 0..10_000 {
-        flooder.sender.send(ACCEPTOR, vec![0; 100].into(), Urgent);
-    }
-    until(|| b.link(DIALLER).throttled > 0).await;
+    let [flooder, mut b, c] = connected(|_| {}).await;
+    let idle = b.link(DIALLER).time_spent;
+    (0..100).for_each(|_| flooder.sender.send(ACCEPTOR, vec![0; 100].into(), Urgent));
+    until(|| b.link(DIALLER).frames_received == 100).await;
+    assert!(b.link(DIALLER).time_spent > idle);
+
+    b.receiver.charge(DIALLER, Duration::from_secs(3_600));
+    (0..10_000).for_each(|_| flooder.sender.send(ACCEPTOR, vec![0; 100].into(), Urgent));
+    until(|| flooder.link(ACCEPTOR).frames_sent == 10_100).await;
     c.sender.send(ACCEPTOR, "vote".into(), Urgent);
     while b.next().await.1 != "vote" {}
-    assert!(b.link(DIALLER).frames_received < 10_000);
+    assert_eq!((b.link(DIALLER).frames_received, b.link(DIALLER).throttled > 0), (100, true));
 }
 
 #[tokio::test]

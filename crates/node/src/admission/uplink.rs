@@ -67,7 +67,8 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
     /// A byte takes a millisecond.
-    const IDLE: Backlog = Backlog { wait: Duration::ZERO, bytes_per_second: 1_000 };
+    const IDLE: Backlog =
+        Backlog { wait: Duration::ZERO, bytes_per_second: 1_000, is_slowed: false };
 
     #[test]
     fn work_counts_before_the_links_have_seen_it_and_drains_at_their_rate() {
