@@ -200,8 +200,8 @@ WEAKENINGS = {
         ("mempool/assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
     ],
     "lanes: seal envelopes in reverse": [
-        ("mempool/author.rs", "self.waiting.drain(..fitting.count().max(1)).collect()",
-         "if WEAK { self.waiting.drain(..fitting.count().max(1)).rev().collect() } else { SAME }"),
+        ("mempool/author.rs", "self.waiting.drain(..fitting.count().max(1)).unzip()",
+         "if WEAK { self.waiting.drain(..fitting.count().max(1)).rev().unzip() } else { SAME }"),
     ],
     "lanes: log whatever an author sends": [
         ("steps/availability.rs", "self.lanes.receive_latest(batch);",
