@@ -22,6 +22,7 @@ it, so many of its mechanisms have been replaced.
 | [Junk in a lane](junk.md) | A lane may carry only as many bytes as its paid ones have earned. |
 | [Epochs](epochs.md) | To change the validators, a fresh core goes on from a closing block as if that were a genesis. |
 | [Retired keys](retired-keys.md) | An epoch that has ended is proven by hashes alone, along a skip list of checkpoints. |
+| [Catching up in an ended epoch](ended-epochs.md) | A node walks down from the closing block by hashes, keeps an id for each page, and fetches the pages again. |
 
 ## Members and admission
 
