@@ -181,10 +181,8 @@ pub(crate) fn oldest(shared: &Shared) -> Height {
 }
 
 pub(crate) fn check_held(shared: &Shared, height: Height) -> Result<(), Problem> {
-    let held = shared.history.whole_heights();
-    if height < oldest(shared) && !held.contains(height) {
-        let message = format!("of the chain's heights this validator holds {held}; ask another");
-        return Err(refuse(Code::Pruned, message));
+    if height < oldest(shared) && !shared.history.whole_heights().contains(height) {
+        return Err(pruned(shared));
     }
     Ok(())
 }
@@ -221,6 +219,13 @@ fn unreadable(error: store::Error) -> Problem {
 /// A snapshot from peers may have skipped the height since the request was checked. Only the lack of
 /// a height that the store claims to hold is a fault.
 fn lacks(shared: &Shared, height: Height) -> Problem {
-    let damaged = || internal(format!("the store lacks a part of height {height}"));
-    check_held(shared, height).err().unwrap_or_else(damaged)
+    if !shared.history.whole_heights().contains(height) {
+        return pruned(shared);
+    }
+    internal(format!("the store lacks a part of height {height}"))
+}
+
+fn pruned(shared: &Shared) -> Problem {
+    let held = shared.history.whole_heights();
+    refuse(Code::Pruned, format!("of the chain's heights this validator holds {held}; ask another"))
 }
