@@ -90,3 +90,5 @@ go on sending to it. So the victims are behind their NATs from the start.
 The faults of a round end together, because the time to recover from one means nothing while another still stops the chain.
 On the links of adf62e6, `bad-day --validators 7 --rate 15000 --accounts 100000 --seed 1` took 7.0 s to recover from a rebinding with a
 longer route, and 9.3 s from a step of the clock. 167,000 transactions expired, and no answer was wrong. The machine was very busy.
+Its small version let 28 transactions expire with one seed in six (159399439), so the scenario joined CI only with the new links, on which
+that seed and five fresh ones pass unchanged.
