@@ -1,9 +1,15 @@
 //! What a validator that holds a valid key can put into its datagrams, in any order and at any time.
 //! The link may refuse it, but must not panic, deliver a frame over the limit, or overfill a packet.
+//!
+//! It also searches for the most cost for each byte, in the manner of PerfFuzz: an input is kept if it
+//! reaches a new level of allocations, of bytes allocated, or of bytes sent in reply.
 
 #![no_main]
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::{AtomicU8, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use libfuzzer_sys::{
     arbitrary::{self, Arbitrary},
@@ -17,6 +23,17 @@ use tallyrun_protocol::Urgency;
 
 const MAX_FRAME_BYTES: usize = 100_000;
 const CAPACITY: usize = 1_200;
+
+/// libFuzzer takes a counter that is set in this section for new coverage.
+#[unsafe(link_section = "__libfuzzer_extra_counters")]
+#[used]
+static REACHED: [[AtomicU8; 65]; 3] = [const { [const { AtomicU8::new(0) }; 65] }; 3];
+
+/// Fails if a cost is over its bound, and rewards each further 64th of the way there.
+fn bound(nth: usize, what: &str, cost: usize, most: usize) {
+    assert!(cost <= most, "{cost} {what}, where {most} are allowed");
+    REACHED[nth][64 * cost / most.max(1)].store(1, Relaxed);
+}
 
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {
@@ -42,6 +59,8 @@ fuzz_target!(|steps: Vec<Step>| {
     let mut now = Instant::now();
     let mut channel = Channel::new(MAX_FRAME_BYTES, now);
     let (mut outbox, mut status) = (Outbox::default(), LinkStatus::default());
+    let (mut received, mut own, mut sent, mut waits) = (0, 0, 0, 0);
+    let (mut allocations, mut allocated, mut frames) = (0, 0, Vec::with_capacity(CAPACITY));
     for step in steps {
         let datagram = match step {
             Step::Receive(bytes) => Some(bytes.to_vec()),
@@ -55,21 +74,29 @@ fuzz_target!(|steps: Vec<Step>| {
             }
             Step::Send { bytes, urgent } => {
                 let urgency = if urgent { Urgency::Urgent } else { Urgency::Prompt };
+                own += usize::from(bytes) + 64;
                 outbox.push(vec![7; bytes.into()].into(), urgency, Duration::ZERO, now);
                 None
             }
             Step::Wait { ms } => {
+                waits += 1;
                 now += Duration::from_millis(ms.into());
                 None
             }
         };
         if let Some(datagram) = datagram {
-            let mut frames = Vec::new();
+            let mut is_sound = true;
             channel.count_received(false);
-            if channel.receive(&datagram, now, &mut frames, &mut status).is_err() {
-                return;
+            let cost = allocation_counter::measure(|| {
+                is_sound = channel.receive(&datagram, now, &mut frames, &mut status).is_ok();
+            });
+            assert!(frames.drain(..).all(|frame| frame.len() <= MAX_FRAME_BYTES));
+            received += datagram.len();
+            allocations += cost.count_total as usize;
+            allocated += cost.bytes_total as usize;
+            if !is_sound {
+                break;
             }
-            assert!(frames.iter().all(|frame| frame.len() <= MAX_FRAME_BYTES));
         }
         while let Some(datagram) = (channel.next_datagram(
             &[Class::Urgent, Class::Data],
@@ -81,6 +108,11 @@ fuzz_target!(|steps: Vec<Step>| {
         {
             assert!(datagram.len() <= CAPACITY);
             channel.count_sent(datagram.len());
+            sent += datagram.len();
         }
     }
+    bound(0, "allocations", allocations, 8 + received / 2);
+    bound(1, "bytes allocated", allocated, 4_096 + 100 * received + own);
+    // A frame may go twice and be asked for twice, and a report goes whenever time has passed.
+    bound(2, "bytes sent", sent, own * 9 / 2 + CAPACITY * (1 + waits));
 });

@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 
 use crate::budget::{Budget, Payer};
 use crate::config::{Config, Roster};
+use crate::handles::Tamper;
 use crate::outbox::{ENTRY_BYTES, Outbox};
 use crate::status::{Backlog, LinkStatus};
 
@@ -28,6 +29,7 @@ pub(crate) struct Peer {
     pub outbox: Outbox,
     pub status: LinkStatus,
     pub black_holed: bool,
+    pub tamper: Option<Tamper>,
     pub vacant: bool,
     /// The receiver wants nothing read from it before then.
     pub paused_until: Option<Instant>,

@@ -136,13 +136,21 @@ impl Receiver {
     }
 }
 
-/// Cuts links at run time, for fault tests on machines where no firewall can be set up.
+/// Turns each datagram that a link would send into those that it does send.
+pub type Tamper = Box<dyn FnMut(Bytes) -> Vec<Bytes> + Send>;
+
+/// Interferes with links at run time, for fault tests.
 #[derive(Clone)]
 pub struct BlackHoles {
     shared: Arc<Shared>,
 }
 
 impl BlackHoles {
+    /// Makes this validator a faulty peer on every link.
+    pub fn tamper(&self, make: impl Fn() -> Tamper) {
+        self.shared.exchange.lock().peers.iter_mut().for_each(|peer| peer.tamper = Some(make()));
+    }
+
     /// From now on nothing reaches these peers, and all others are reachable again.
     ///
     /// It acts as a firewall that drops outgoing packets does. Neither side is told. Their frames

@@ -17,14 +17,14 @@ pub(super) struct BulkWriter {
 }
 
 impl BulkWriter {
-    /// Gives QUIC at most `limit` bytes, and returns whether it took any. All else stays in the
+    /// Gives QUIC at most `limit` bytes, and returns how many it took. All else stays in the
     /// outbox, since QUIC would use it to fill up the packets of votes.
     pub(crate) fn write(
         &mut self,
         quic: &mut Connection,
         outbox: &mut Outbox,
         limit: usize,
-    ) -> bool {
+    ) -> usize {
         let mut written = 0;
         while written < limit {
             if self.rest.is_empty() {
@@ -40,11 +40,7 @@ impl BulkWriter {
             self.rest.pop_front_if(|rest| rest.is_empty());
             written += taken.bytes;
         }
-        written > 0
-    }
-
-    pub(crate) fn has_more(&self, outbox: &Outbox) -> bool {
-        !self.rest.is_empty() || outbox.due(Class::Bulk).is_some()
+        written
     }
 }
 

@@ -1,4 +1,4 @@
-//! Packets that no validator sent, or not like that.
+//! Packets that no honest validator sent, or not like that.
 
 use std::net::SocketAddr;
 
@@ -83,4 +83,20 @@ fn a_forged_packet_counts_for_no_mark_and_earns_no_token_that_resets_a_link() {
     world.inject(forged.clone());
     world.run(SECOND);
     assert!(world.recording.unwrap().iter().all(|it| it.to != forged.from));
+}
+
+/// QUIC would keep every packet that we sent it.
+#[test]
+fn a_peer_that_reads_nothing_loses_its_connection_whatever_it_reports() {
+    for echo_ahead_us in [-500_000, 60_000_000] {
+        let mut world = World::connected(2, Conditions::default());
+        world.tamper(Box::new(move |honest| {
+            let stamp = u32::from_le_bytes(honest[..4].try_into().unwrap());
+            let report = [0, 0, 0, stamp.wrapping_add_signed(echo_ahead_us), 0, 0, 0, 0, 0];
+            vec![[&honest[..8], &[1], report.map(u32::to_le_bytes).as_flattened()].concat().into()]
+        }));
+        world.conditions.cut = [true, false];
+        world.work(SECOND, 1_000);
+        assert!(world.time_until(|world| !world.link(SENDER, PEER).connected) < 6 * SECOND);
+    }
 }

@@ -1,0 +1,94 @@
+//! The most that each kind of record can cost its receiver, counted in allocations and bytes.
+
+use std::time::{Duration, Instant};
+
+use tallyrun_protocol::Urgency::Prompt;
+
+use super::datagram::{Header, Measures, Record, Report, Request, Shard, Writer};
+use super::parity::Shape;
+use super::{Channel, MOST_FRAMES};
+use crate::LinkStatus;
+use crate::outbox::{Class, Outbox};
+
+const CAPACITY: usize = 1_400;
+const LONGEST: u32 = 2 << 20;
+/// We send so much in each millisecond.
+const OWN_BYTES: usize = 4_000;
+
+/// Ways to write the `nth` record of a kind, each as costly as it can be made.
+fn worst(kind: &Record) -> Vec<fn(&mut Writer, u32)> {
+    fn shard(out: &mut Writer, parcel: u32, (length, bytes): (u32, usize), index: u32) {
+        let shape = Shape { length, shard_bytes: bytes as u16 };
+        out.shard(&Shard { parcel, shape, index: index as u16, bytes: &vec![0; bytes] });
+    }
+    fn report(out: &mut Writer, kept: u32, finished: u32) {
+        out.report(&Report { kept, finished, complete: 0, measures: Measures::default() });
+    }
+    match kind {
+        Record::Shard(_) => vec![
+            // The smallest parcels, and those with the most frames.
+            |out, nth| shard(out, nth, (4, 4), 0),
+            |out, nth| shard(out, nth, (4 * MOST_FRAMES as u32, 4 * MOST_FRAMES), 0),
+            // Parcels that need a repair, and numbers that leap.
+            |out, nth| shard(out, nth / 2, (1_024, 512), 1 + nth % 2),
+            |out, nth| shard(out, nth * 4_000, (4, 4), 0),
+            // The longest parcels, each only begun, or with every other shard missing.
+            |out, nth| shard(out, nth, (LONGEST, 512), 0),
+            |out, nth| shard(out, nth / 2_048, (LONGEST, 512), nth % 2_048 * 2),
+        ],
+        // Parcels that never were, the same ones or ever new ones.
+        Record::Report(_) => {
+            vec![|out, _| report(out, 0, 4_096), |out, nth| report(out, 0, nth * 4_096)]
+        }
+        Record::Request(_) => vec![
+            |out, nth| out.request(&Request { parcel: nth / 150, group: Request::ALL, members: 0 }),
+            |out, nth| out.request(&Request { parcel: nth / 150, group: 0, members: u16::MAX }),
+        ],
+    }
+}
+
+#[test]
+fn no_record_costs_much_more_than_its_bytes_and_no_peer_more_than_triples_what_it_is_sent() {
+    let shape = Shape { length: 1, shard_bytes: 1 };
+    let kinds = [
+        Record::Shard(Shard { parcel: 0, shape, index: 0, bytes: &[] }),
+        Record::Report(Report::default()),
+        Record::Request(Request { parcel: 0, group: 0, members: 0 }),
+    ];
+    for (case, write) in kinds.iter().flat_map(worst).enumerate() {
+        let (mut now, mut nth, mut sent) = (Instant::now(), 0, 0);
+        let mut channel = Channel::new(LONGEST as usize, now);
+        let (mut outbox, mut status) = (Outbox::default(), LinkStatus::default());
+        let (mut held, mut frames) = (0, Vec::with_capacity(CAPACITY));
+        for _ in 0..5_000 {
+            // A datagram with as many records as fit.
+            let (mut datagram, first) = (Vec::new(), nth);
+            while datagram.len() + (datagram.len() / (nth - first).max(1) as usize) < CAPACITY {
+                let mut one = Writer::new(Header { stamp: 0, sent: 0 }, CAPACITY);
+                write(&mut one, nth);
+                datagram.extend(&one.finish()[if nth == first { 0 } else { 8 }..]);
+                nth += 1;
+            }
+            let cost = allocation_counter::measure(|| {
+                channel.receive(&datagram, now, &mut frames, &mut status).unwrap();
+                assert!(frames.drain(..).count() <= datagram.len() / 4);
+            });
+            let (count, bytes) = (cost.count_total as usize, cost.bytes_total as usize);
+            held += cost.bytes_current;
+            assert!(count <= datagram.len() / 2, "case {case}: {count} allocations");
+            assert!(bytes <= 100 * datagram.len(), "case {case}: {bytes} bytes");
+            assert!(held < 4 * i64::from(LONGEST) + (4 << 20), "case {case}: holds {held} bytes");
+
+            now += Duration::from_millis(1);
+            outbox.push(vec![0; OWN_BYTES].into(), Prompt, Duration::ZERO, now);
+            let room = (CAPACITY, 0);
+            while let Some(reply) = (channel.next_datagram(&[Class::Data], room, &mut outbox, now))
+                .or_else(|| channel.next_report(CAPACITY, now))
+            {
+                sent += reply.len();
+            }
+        }
+        // An honest peer is sent four shards for every three, since one is parity.
+        assert!(sent < 3 * 5_000 * OWN_BYTES * 4 / 3, "case {case}: {sent} bytes were sent");
+    }
+}
