@@ -146,9 +146,9 @@ pub struct BlackHoles {
 }
 
 impl BlackHoles {
-    /// Makes this validator a faulty peer on every link.
-    pub fn tamper(&self, make: impl Fn() -> Tamper) {
-        self.shared.exchange.lock().peers.iter_mut().for_each(|peer| peer.tamper = Some(make()));
+    /// Makes this validator a faulty one on its link to that peer.
+    pub fn tamper(&self, peer: ValidatorId, tamper: Tamper) {
+        self.shared.exchange.lock().peer(peer).tamper = Some(tamper);
     }
 
     /// From now on nothing reaches these peers, and all others are reachable again.
