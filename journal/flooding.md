@@ -102,3 +102,33 @@ not try it on separate machines. A voter that asked only for uncommitted batches
 When the rule above was deleted, 23f5cf2 also made the lab cut `serve_mib_per_second` on a shared machine: from 32 to 4 for four
 validators on two cores, and to 2 for a hundred on 32. Every figure with flooders since then was taken with a setting that we do not
 ship. That cut is gone, and a report now lists every setting that differs.
+
+With the shipped budget, one flooder among four validators doubled the wait on a small line. Each figure is the worst member's p99
+in ms, for seeds 1 to 3 of
+
+    tallyrun-lab run scenarios/liars.toml --liars flooder --validators 4 --accounts 10000 --rate 1000 --seconds 25 --uplink 100
+
+on the links of 20b4ae8. The machine had three to five runnable threads for each core, so differences of a fifth mean nothing.
+Two rounds in which even the last row took 2.8 and 21 s are left out, since the validators got no processor.
+
+| Answers | p99 | Packets dropped at full uplinks |
+|---|---|---|
+| As they were | 2,688; 3,024; 3,328 | 17,000-23,000 |
+| Only the first frame of each is live | 1,824; 1,472; 4,320 | 10,000-22,000 |
+| A sixteenth of the budget is live | 2,160; 1,816; 2,160, and again 2,032; 2,208; 1,968 | 12,000-21,000 |
+| **The same, and a line that was full gets a sixteenth** | 1,480; 1,680; 1,768 | 9,000-10,000 |
+| With a budget of 1 MiB/s, for comparison | 1,672; 1,568; 1,488 | 0 |
+
+There were two causes. A request that names one uncommitted batch was answered wholly as live traffic, with up to 8 MiB of
+history, and that stood in line with the validator's own batches. And 32 MiB/s is more than the line carries, so the links kept
+finding its limit. On a line of 1 Gbit/s only the first applies: 1,880 and 2,240 became 1,440 and 1,912, against 1,512 and 1,360 with the tiny budget.
+
+**What lost.** Sending only an answer's first frame live does as well against this script, but a flooder would just ask for one frame at a time.
+A smaller default would slow every validator that catches up from three peers. An allowance of one history for each peer would pass any short run,
+and a real history would take a flooder hours to use up. Our first attempt sent answers a frame at a time, at a pace that halved whenever most
+links showed a queue (`experiments/run paced-answers/flooder`). On the older links it gave 2,400 to 3,600 where they gave 2,144 to 2,944. Its signal is also true of a route that has merely
+become longer, and it slowed the urgent answers to honest voters along with the flooder's.
+
+**What it costs.** A validator that catches up from peers with small lines gets about 2 MiB/s from each, and a burst every ten seconds, where it could have had
+their whole lines. An honest voter that needs more than its share of 2 MiB/s gets the rest as bulk, on which a lost packet costs a round trip. Each of those bursts still
+overflows the line. We have not run this with 33 flooders on real processes.

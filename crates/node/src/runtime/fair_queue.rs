@@ -27,13 +27,17 @@ impl<T> FairQueue<T> {
         Self { queues, paid_until: vec![now; peers], turns: VecDeque::new() }
     }
 
-    /// Returns the peer's oldest item, if it now has more than `depth`.
-    pub(crate) fn push(&mut self, peer: ValidatorId, item: T, depth: usize) -> Option<T> {
-        // A new epoch can add seats.
+    /// A new epoch can add seats.
+    pub(crate) fn admit(&mut self, peer: ValidatorId, now: Instant) {
         if peer.index() >= self.queues.len() {
             self.queues.resize_with(peer.index() + 1, VecDeque::new);
-            self.paid_until.resize(peer.index() + 1, Instant::now());
+            self.paid_until.resize(peer.index() + 1, now);
         }
+    }
+
+    /// Returns the peer's oldest item, if it now has more than `depth`.
+    pub(crate) fn push(&mut self, peer: ValidatorId, item: T, depth: usize) -> Option<T> {
+        self.admit(peer, Instant::now());
         let queue = &mut self.queues[peer.index()];
         if queue.is_empty() {
             self.turns.push_back(peer);

@@ -1,0 +1,99 @@
+//! Keeps the answers to peers from crowding this validator's own batches and votes off the line.
+//!
+//! A flooder cannot be told from a validator that is catching up, so both get their share of the
+//! budget for answers. Two rules make that harmless.
+//!
+//! A voter that lacks a batch needs it at once, so such answers are live traffic. But the asker chooses
+//! what it lacks. So only a small part of the budget is sent live, and the rest as bulk, which waits for
+//! all else. And the budget may be more than the line carries. So on a line that has lately been full,
+//! bulk gets only a small part of it too.
+
+use std::time::{Duration, Instant};
+
+use tallyrun_protocol::{Urgency, ValidatorId};
+
+use crate::runtime::fair_queue::FairQueue;
+
+/// The small part is one in so many. By default that is 2 MiB a second, which is about all the batches
+/// of 40,000 transactions a second.
+const PARTS: usize = 16;
+/// Bulk is tried at the whole budget again after this. Each try fills a small line for about a second.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+
+pub(crate) struct Rationing {
+    live_bytes_per_second: f64,
+    /// Nothing waits in it. It only keeps the peers' accounts of live traffic.
+    accounts: FairQueue<()>,
+    last_full: Option<Instant>,
+}
+
+impl Rationing {
+    pub(crate) fn new(budget_bytes_per_second: f64, now: Instant) -> Self {
+        let live_bytes_per_second = budget_bytes_per_second / PARTS as f64;
+        Self { live_bytes_per_second, accounts: FairQueue::new(0, now), last_full: None }
+    }
+
+    pub(crate) fn line_is_full(&mut self, now: Instant) {
+        self.last_full = Some(now);
+    }
+
+    /// How many bytes of the budget a frame uses up.
+    pub(crate) fn price(&self, urgency: Urgency, bytes: usize, now: Instant) -> usize {
+        let is_narrow = self.last_full.is_some_and(|at| now < at + RETRY_AFTER);
+        if is_narrow && urgency == Urgency::Bulk { PARTS * bytes } else { bytes }
+    }
+
+    /// How urgently to send a frame of `bytes` that the protocol would send as `wanted`.
+    pub(crate) fn grant(
+        &mut self,
+        peer: ValidatorId,
+        wanted: Urgency,
+        bytes: usize,
+        now: Instant,
+    ) -> Urgency {
+        self.accounts.admit(peer, now);
+        if wanted == Urgency::Bulk || self.accounts.held_until(peer, now).is_some() {
+            return Urgency::Bulk;
+        }
+        let time = Duration::from_secs_f64(bytes as f64 / self.live_bytes_per_second);
+        self.accounts.charge(peer, time, now);
+        wanted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FRAME_BYTES: usize = 16 << 10;
+
+    #[test]
+    fn flooders_get_a_small_part_of_the_budget_live_and_a_modest_asker_gets_all_of_its_answers_so()
+    {
+        for flooders in [1, 33] {
+            let (start, modest) = (Instant::now(), ValidatorId(flooders));
+            let (mut rationing, mut live_bytes) = (Rationing::new(f64::from(32 << 20), start), 0);
+            for ms in 0..20_000 {
+                let now = start + Duration::from_millis(ms);
+                let mut is_live = |peer| {
+                    rationing.grant(peer, Urgency::Prompt, FRAME_BYTES, now) == Urgency::Prompt
+                };
+                live_bytes +=
+                    FRAME_BYTES * (0..flooders).filter(|&id| is_live(ValidatorId(id))).count();
+                assert!(ms % 500 != 0 || is_live(modest));
+            }
+            assert!((30 << 20..50 << 20).contains(&live_bytes), "{live_bytes}");
+        }
+    }
+
+    #[test]
+    fn on_a_line_that_has_lately_been_full_bulk_gets_little_and_live_answers_lose_nothing() {
+        let now = Instant::now();
+        let mut rationing = Rationing::new(f64::from(32 << 20), now);
+        assert_eq!(rationing.price(Urgency::Bulk, 100, now), 100);
+        rationing.line_is_full(now);
+        assert_eq!(rationing.price(Urgency::Bulk, 100, now), 1_600);
+        assert_eq!(rationing.price(Urgency::Prompt, 100, now), 100);
+        assert_eq!(rationing.price(Urgency::Bulk, 100, now + RETRY_AFTER), 100);
+    }
+}
