@@ -23,6 +23,10 @@ too, and in 25 of 40 scenarios only `unanswered` was left, which a validator mee
 With it, 63 of 63 small runs passed, twelve at a time on a machine with twice as many runnable threads as cores. With an ingress
 that refuses everything, 64 of 64 failed, each on that expectation (`experiments/run refusing-ingress/all`).
 
+The slack has an end. With seven runnable threads for each core, and eight runs that shared one part of those, the lab's own members sent
+6 to 10 s late, and `narrow-uplink` and `narrow-one-uplink` missed it. Those two offer 25 times as much as the others. A report shows such a run by its mean `gathering`, which is
+otherwise 25 ms.
+
 We first meant to keep `expired` in every small run as well. But `partition-mute` lets 2 to 41 transactions expire, all of
 members who give up. Such a member stops offering an envelope after 2 s, yet may not call it refused while a standby holds
 it, and a lying standby never answers. So it waits out the envelope's life without trying the validators that have recovered

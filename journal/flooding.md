@@ -116,7 +116,7 @@ Two rounds in which even the last row took 2.8 and 21 s are left out, since the 
 | As they were | 2,688; 3,024; 3,328 | 17,000-23,000 |
 | Only the first frame of each is live | 1,824; 1,472; 4,320 | 10,000-22,000 |
 | A sixteenth of the budget is live | 2,160; 1,816; 2,160, and again 2,032; 2,208; 1,968 | 12,000-21,000 |
-| **The same, and a line that was full gets a sixteenth** | 1,480; 1,680; 1,768 | 9,000-10,000 |
+| **The same, and a line that was full gets a sixteenth** | 1,480; 1,680; 1,768, and as committed, with live answers exempt, 1,656; 1,648; 1,816 | 8,000-13,000 |
 | With a budget of 1 MiB/s, for comparison | 1,672; 1,568; 1,488 | 0 |
 
 There were two causes. A request that names one uncommitted batch was answered wholly as live traffic, with up to 8 MiB of

@@ -92,3 +92,9 @@ On the links of adf62e6, `bad-day --validators 7 --rate 15000 --accounts 100000 
 longer route, and 9.3 s from a step of the clock. 167,000 transactions expired, and no answer was wrong. The machine was very busy.
 Its small version let 28 transactions expire with one seed in six (159399439), so the scenario joined CI only with the new links, on which
 that seed and five fresh ones pass unchanged.
+
+## Why there are still two models of the ledger
+
+The checker has a model of payments and instructions, and the executor's soak has `rulebook`, which knows every rule. One would do, but
+`rulebook` cannot yet take the checker's place. It assumes one day and one epoch, whereas runs cross midnight and change their validators. It scans
+all kept instructions in each block, and `mass-expiry` keeps a million. And it cannot follow a few accounts on the chain's word, as the machines do that do not replay.

@@ -158,3 +158,16 @@ fn after_a_long_stall_a_busy_member_gets_the_proof_of_every_envelope() {
     succeeds(lab(folder.path(), &["run", "stall.toml", "--out=out"]).output().unwrap());
     assert!(report(folder.path())["latency_ms"]["p50"].as_f64().is_none_or(|ms| ms > 3_000.0));
 }
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[test]
+fn a_step_of_the_clock_reaches_a_validator_which_then_takes_fresh_envelopes_for_expired() {
+    let folder = tempfile::tempdir().unwrap();
+    let scenario = "
+        network = { validators = 4, accounts = 10_000 }
+        load = { rate = 200, seconds = 3 }
+        fault = [{ name = 'step', at = 0, lasts = 3, who = 'one', effect = { clock-step = 60_000 } }]
+        expect = [{ metric = 'refused_once', at_least = 1 }, { metric = 'certified_share', at_least = 1 }]";
+    fs::write(folder.path().join("step.toml"), scenario).unwrap();
+    succeeds(lab(folder.path(), &["run", "step.toml", "--out=out"]).output().unwrap());
+}
