@@ -185,7 +185,7 @@ WEAKENINGS = {
         ("replica.rs", "end.checkpoint.block == block.id()", "if WEAK { end.checkpoint.height == block.height } else { SAME }"),
     ],
     "9: drop the envelopes that wait": [
-        ("steps/handover.rs", "self.is_validator || will_vote", "!WEAK && (SAME)"),
+        ("steps/handover.rs", "if keeps_lane", "SAME && !WEAK"),
     ],
     "10: begin every epoch afresh": [
         ("steps/handover.rs", "old.startup.answer_from()", "SAME.or(WEAK.then_some(tallyrun_protocol::Height(0)))"),

@@ -1,9 +1,15 @@
 //! Rules 8 and 10: the end of an epoch.
 
-use tallyrun_consensus::{Action, Event, Message};
-use tallyrun_protocol::{Block, Checkpoint, Digest, Height, StateCertificate};
+use tallyrun_consensus::{Action, Certificates, Event, Message, Record, Recovered};
+use tallyrun_protocol::{
+    Block, Checkpoint, Digest, Epoch, Height, SeatStatus, StateCertificate, Tip,
+};
 
-use crate::stage::{DELAY_MS, OTHERS, Stage, altered, checkpoint};
+use crate::{
+    new_keys::nonce,
+    retired::Node,
+    stage::{DELAY_MS, OTHERS, Stage, altered, checkpoint},
+};
 
 /// The child of the tip, in view 10, with a certificate that says that the epoch is ending.
 fn closing_block(s: &Stage) -> Block {
@@ -59,5 +65,36 @@ fn rule_10_a_start_that_finds_a_closing_block_gives_no_height_to_answer_from() {
         s.restart();
         s.answer_probes(s.certificates(&block, None));
         assert_eq!(s.status().answer_from, answer_from);
+    }
+}
+
+/// Had it been running, it would have dropped the envelope on losing its vote, and taken later ones since.
+#[test]
+fn an_old_disk_brings_back_no_envelope_from_before_an_epoch_without_a_vote() {
+    for (status, is_carried_over) in [(SeatStatus::Voting, true), (SeatStatus::Observing, false)] {
+        let mut node = Node::new(3);
+        let batches = vec![node.s.batch(0, Tip::START, "old")];
+        let disk = Recovered { batches, ..Recovered::default() };
+        node.replica = Node::start(&node.s, node.replica.epochs().clone(), disk);
+        for status in [status, SeatStatus::Voting] {
+            node.learn_the_end(|next| next.seats[0].status = status);
+            node.s.committee = node.replica.epochs().latest().clone();
+            node.chain.push(altered(node.chain.last().unwrap(), |block| {
+                (block.epoch, block.height) = (block.epoch + 1, block.height + 3);
+            }));
+        }
+        node.replica.handle(node.s.now, Event::Restore(node.chain.last().unwrap().clone()));
+        node.wait(0);
+        let nonce = nonce(&mut node);
+        for from in [1, 2] {
+            let qc = Some(node.s.qc(node.chain.last().unwrap()));
+            node.hear(
+                from,
+                2,
+                Message::ProbeReply { nonce, certificates: Certificates { qc, tc: None } },
+            );
+        }
+        let is_sealed = |it: &Action| matches!(it, Action::Append(Record::Batch(batch)) if batch.epoch == Epoch(2));
+        assert_eq!(node.actions.iter().any(is_sealed), is_carried_over, "{status:?}");
     }
 }

@@ -12,7 +12,7 @@ fn replace_keys_of_seat_1(next: &mut EpochRecord) {
 }
 
 /// That of the probe which it sends next.
-fn nonce(node: &mut Node) -> u64 {
+pub(crate) fn nonce(node: &mut Node) -> u64 {
     node.actions.clear();
     node.wait(1_000);
     let probe = node.actions.iter().find_map(|action| match action {
