@@ -55,6 +55,10 @@ waits, since a result that was ready at 31 s was not fetched before the load end
 `after_a_long_stall_a_busy_member_gets_the_proof_of_every_envelope` has the same in six seconds. With the two slots it leaves 408
 of 2,400 unanswered.
 
+The message can still appear. It did in one `bad-day` on a machine so full that members sent 3 s late. Results were still arriving, at a few thousand a second,
+when the 30 s after the load ran out, and the same seed left nothing unanswered once the machine had more room. We take that for starvation, and did not prove it. The
+limit stays as it is.
+
 ## A refusal of what was in the chain
 
 A standby checked an envelope against the latest state before it searched its history. So it refused for good, with

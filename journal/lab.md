@@ -93,6 +93,10 @@ longer route, and 9.3 s from a step of the clock. 167,000 transactions expired, 
 Its small version let 28 transactions expire with one seed in six (159399439), so the scenario joined CI only with the new links, on which
 that seed and five fresh ones pass unchanged.
 
+The same run with 7 validators was made twice on the new links. The first time the machine had seven runnable threads for each core. The median wait was
+2 to 4 s before any fault, members sent 3 s late on average, and the run failed every expectation. The second time it had four or five. Everything was certified and the
+longest recovery was 3.7 s, after the policer, but the worst calm still had a p99 of 6.1 s. So the scenario has not passed yet, and it has not run at its full size or on a quiet machine.
+
 ## Why there are still two models of the ledger
 
 The checker has a model of payments and instructions, and the executor's soak has `rulebook`, which knows every rule. One would do, but
