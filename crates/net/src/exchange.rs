@@ -1,6 +1,7 @@
 //! Where the handles and the hub meet: frames on their way out and in, and the state of each link.
 //! Nothing here does I/O, so the one lock is only ever held briefly.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -31,8 +32,6 @@ pub(crate) struct Peer {
     pub black_holed: bool,
     pub tamper: Option<Tamper>,
     pub vacant: bool,
-    /// The receiver wants nothing read from it before then.
-    pub paused_until: Option<Instant>,
     inbox_bytes: usize,
 }
 
@@ -46,7 +45,7 @@ pub(crate) struct Exchange {
     pub peers: Vec<Peer>,
     /// Packets that belonged to no connection and began none.
     pub stray_packets: u64,
-    pub budget: Budget,
+    pub budget: Arc<Mutex<Budget>>,
     /// As last measured.
     pub backlog: Backlog,
     /// What the hub is to go on with.
@@ -63,7 +62,7 @@ impl Exchange {
         Self {
             peers: (0..validators).map(|_| Peer::default()).collect(),
             stray_packets: 0,
-            budget: Budget::default(),
+            budget: Arc::new(Mutex::new(Budget::new("ordering"))),
             backlog: Backlog::default(),
             update: None,
             lazy_wait,
@@ -136,20 +135,13 @@ impl Exchange {
             Backlog::of(&Vec::from_iter(links), self.faulty(), is_slowed).unwrap_or_default();
     }
 
-    /// Charges a peer for time of the thread.
-    pub(crate) fn charge(&mut self, id: ValidatorId, time: Duration, now: Instant) {
-        self.budget.charge(Payer::Peer(id), time, now);
-        let status = &mut self.peers[id.index()].status;
-        status.time_spent += time;
-        status.throttled += u64::from(self.budget.held_until(Payer::Peer(id), now).is_some());
-    }
-
     /// When a peer's sockets may be read again, if not now. Its packets cannot be taken without
     /// those that strangers have put between them, so those hold it up too, until its link has moved.
     pub(crate) fn held_until(&self, id: ValidatorId, now: Instant) -> Option<Instant> {
-        let held = |payer| self.budget.held_until(payer, now);
-        let paused = self.peers[id.index()].paused_until.filter(|&end| end > now);
-        held(Payer::Peer(id)).max(held(Payer::StrangersAt(id))).max(paused)
+        let budget = self.budget.lock();
+        budget
+            .unread_until(Payer::Peer(id), now)
+            .max(budget.unread_until(Payer::StrangersAt(id), now))
     }
 
     pub(crate) fn deliver(&mut self, from: ValidatorId, frame: Bytes) {

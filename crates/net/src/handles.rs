@@ -1,12 +1,14 @@
 //! What the rest of a validator holds: the two ends of its links.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tallyrun_protocol::{SecretKey, Urgency, ValidatorId};
 use tokio::task::JoinSet;
 
+use crate::budget::Budget;
 use crate::config::{Config, MAX_FRAME_BYTES};
 use crate::delay::Delays;
 use crate::exchange::Shared;
@@ -66,6 +68,7 @@ impl Sender {
             .filter(|(id, peer)| *id != self.shared.me && !peer.vacant)
             .map(|(id, peer)| {
                 let status = LinkStatus {
+                    usage: exchange.budget.lock().usage(id),
                     frames_sent: peer.outbox.frames_sent,
                     frames_dropped: peer.outbox.frames_dropped,
                     queued_bytes: peer.outbox.queued_bytes() as u64,
@@ -118,16 +121,11 @@ impl Receiver {
         }
     }
 
-    /// Leaves a peer's socket unread until then, which costs no other peer anything. What has been
+    /// The accounts that the peers' packets are charged to, for charging their frames too. While a peer
+    /// is over its budget its sockets are left unread, which costs no other peer anything. What has been
     /// read already still arrives. What overflows the socket is asked for again, and slows the peer.
-    pub fn pause(&self, peer: ValidatorId, until: Instant) {
-        self.shared.exchange.lock().peer(peer).paused_until = Some(until);
-    }
-
-    /// Charges a peer for time that its frames took on this thread, as its packets are charged. While
-    /// it is over its share, its sockets are left unread.
-    pub fn charge(&self, peer: ValidatorId, time: Duration) {
-        self.shared.exchange.lock().charge(peer, time, Instant::now());
+    pub fn budget(&self) -> Arc<Mutex<Budget>> {
+        self.shared.exchange.lock().budget.clone()
     }
 
     /// Closes the port and every link, and waits until they are closed.

@@ -42,9 +42,8 @@ pub struct LinkStatus {
     pub repaired_by_request: u64,
     /// Its parcels that never arrived.
     pub unrepaired: u64,
-    /// How much of the thread's time its packets have taken, and how often it has had to wait for that.
-    pub time_spent: Duration,
-    pub throttled: u64,
+    /// How much of the thread's time it has taken, and how often it has had to wait for that.
+    pub usage: crate::Usage,
     /// Bytes waiting to be sent, with a fixed overhead for each frame.
     pub queued_bytes: u64,
     /// How long a prompt frame would wait behind those.

@@ -1,13 +1,15 @@
 //! Checks certificates from others and makes them from signatures. Nothing else can.
 
-use std::{ops::Deref, sync::Arc};
+use std::{cell::Cell, ops::Deref, sync::Arc};
 
 use tallyrun_protocol::{
-    Aggregate, Checkpoint, Committee, Digest, Qc, StateCertificate, Statement, ValidatorId, View,
-    bls,
+    Aggregate, Checkpoint, Committee, Digest, Qc, StateCertificate, Statement, View, bls,
 };
 
-use crate::{Misbehaviour, SignatureScheme, Tc, votes::tally::Signed};
+use crate::{
+    Misbehaviour, SignatureScheme, Tc,
+    votes::{search::Spoiled, tally::Signed},
+};
 
 #[derive(Clone, Debug)]
 pub struct Verified<T>(T);
@@ -27,17 +29,20 @@ impl<T> Deref for Verified<T> {
     }
 }
 
-/// Those whose signatures spoiled a sum: at least one.
-pub(crate) type Culprits = Vec<ValidatorId>;
-
 pub struct Verifier {
     committee: Arc<Committee>,
     scheme: Box<dyn SignatureScheme>,
+    pairings: Cell<u64>,
 }
 
 impl Verifier {
     pub fn new(committee: Arc<Committee>, scheme: Box<dyn SignatureScheme>) -> Self {
-        Self { committee, scheme }
+        Self { committee, scheme, pairings: Cell::new(0) }
+    }
+
+    /// How many signatures or sums it has checked so far.
+    pub(crate) fn pairings(&self) -> u64 {
+        self.pairings.get()
     }
 
     /// For the outbox, which takes a permit for it.
@@ -74,10 +79,26 @@ impl Verifier {
             && tc.high_qc() < tc.view
             && distinct() >= self.committee.quorum()
             && distinct() == groups().map(|group| group.signers.count()).sum::<usize>()
-            && tc.groups.iter().all(|&(high_qc, ref group)| {
+            && self.in_secret_order(tc).into_iter().all(|&(high_qc, ref group)| {
                 self.verifies(Statement::Timeout { view: tc.view, high_qc }, group)
             });
         valid.then(|| Verified(tc.clone())).ok_or(Misbehaviour::BadCertificate)
+    }
+
+    /// Liars can sign a true group each, and put the false ones where they are checked last. But unless
+    /// honest validators have timed out, most of a false TC's signers are in false groups. So we take
+    /// the groups in the order of a draw among the signers, and meet a false one by the second or so.
+    fn in_secret_order<'a>(&self, tc: &'a Tc) -> Vec<&'a (View, Aggregate)> {
+        let mut groups = Vec::from_iter(&tc.groups);
+        if groups.len() > 2 {
+            // Nobody else can compute this signature. It is of no statement, and never leaves here.
+            let secret = self.scheme.sign(&Digest::of("order-of-groups", tc));
+            groups.sort_by_cached_key(|(_, group)| {
+                let signers = self.committee.validators().filter(|&id| group.signers.contains(id));
+                signers.map(|signer| Digest::of("lot", &(secret, signer))).min()
+            });
+        }
+        groups
     }
 
     pub fn form_qc(
@@ -85,7 +106,7 @@ impl Verifier {
         view: View,
         block: Digest,
         votes: &[Signed],
-    ) -> Result<Verified<Qc>, Culprits> {
+    ) -> Result<Verified<Qc>, Spoiled> {
         assert!(votes.len() >= self.committee.quorum());
         let quorum = self.sum(Statement::Vote { view, block }, votes)?;
         Ok(Verified(Qc { view, block, quorum }))
@@ -95,7 +116,7 @@ impl Verifier {
         &self,
         checkpoint: Checkpoint,
         endorsements: &[Signed],
-    ) -> Result<Verified<StateCertificate>, Culprits> {
+    ) -> Result<Verified<StateCertificate>, Spoiled> {
         assert!(endorsements.len() >= self.committee.quorum());
         let quorum = self.sum(checkpoint.statement(), endorsements)?;
         Ok(Verified(StateCertificate { checkpoint, quorum }))
@@ -106,33 +127,31 @@ impl Verifier {
         &self,
         view: View,
         timeouts: &[(View, Vec<Signed>)],
-    ) -> Result<Verified<Tc>, Culprits> {
+    ) -> Result<Verified<Tc>, Vec<Spoiled>> {
         assert!(
             timeouts.iter().map(|(_, group)| group.len()).sum::<usize>() >= self.committee.quorum()
         );
-        let groups = timeouts.iter().map(|&(high_qc, ref group)| {
-            Ok((high_qc, self.sum(Statement::Timeout { view, high_qc }, group)?))
-        });
-        Ok(Verified(Tc { view, groups: groups.collect::<Result<_, Culprits>>()? }))
+        let (mut groups, mut spoiled) = (Vec::new(), Vec::new());
+        for &(high_qc, ref group) in timeouts {
+            match self.sum(Statement::Timeout { view, high_qc }, group) {
+                Ok(sum) => groups.push((high_qc, sum)),
+                Err(group) => spoiled.push(group),
+            }
+        }
+        if spoiled.is_empty() { Ok(Verified(Tc { view, groups })) } else { Err(spoiled) }
     }
 
-    /// Adds first and verifies once. Only a bad sum is taken apart, by halves.
-    fn sum(&self, statement: Statement, signed: &[Signed]) -> Result<Aggregate, Culprits> {
+    /// Adds first and verifies once.
+    pub(crate) fn sum(
+        &self,
+        statement: Statement,
+        signed: &[Signed],
+    ) -> Result<Aggregate, Spoiled> {
         let (signers, signatures): (Vec<_>, Vec<_>) = signed.iter().copied().unzip();
-        let sum = (self.scheme.sum(&signatures))
-            .map(|signature| Aggregate { signers: signers.iter().copied().collect(), signature })
-            .filter(|sum| self.verifies(statement, sum));
-        sum.ok_or_else(|| {
-            if signed.len() < 2 {
-                return signers;
-            }
-            let halves = signed.chunks(signed.len().div_ceil(2));
-            let culprits: Culprits =
-                halves.filter_map(|half| self.sum(statement, half).err()).flatten().collect();
-            // Sound halves make a bad sum only if the keys add up to zero. Each key comes with a
-            // proof of possession, so that takes the collusion of all of them.
-            if culprits.is_empty() { signers } else { culprits }
-        })
+        (self.scheme.sum(&signatures))
+            .map(|signature| Aggregate { signers: signers.into_iter().collect(), signature })
+            .filter(|sum| self.verifies(statement, sum))
+            .ok_or_else(|| Spoiled(statement, signed.to_vec()))
     }
 
     fn quorum(&self, statement: Statement, quorum: &Aggregate) -> Result<(), Misbehaviour> {
@@ -143,6 +162,7 @@ impl Verifier {
     }
 
     fn verifies(&self, statement: Statement, aggregate: &Aggregate) -> bool {
+        self.pairings.set(self.pairings() + 1);
         let validators = self.committee.validators().filter(|&id| aggregate.signers.contains(id));
         validators.count() == aggregate.signers.count()
             && self.scheme.verifies(&self.committee.digest(statement), aggregate)

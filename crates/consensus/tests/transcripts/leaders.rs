@@ -1,6 +1,6 @@
 //! How a leader is let into its view, and how soon one that will not lead is given up on.
 
-use tallyrun_consensus::{Certificates, Event, Message, TimeoutReason, Vote};
+use tallyrun_consensus::{Certificates, Charge, Event, Message, TimeoutReason, Vote};
 use tallyrun_protocol::{Block, Digest, StateCertificate, Statement, Tip, ValidatorId};
 
 use crate::stage::{DELAY_MS, NOTHING, OTHERS, PAUSE_MS, Stage, altered, checkpoint, sibling};
@@ -80,7 +80,9 @@ fn a_good_vote_by_a_suspect_counts_once_it_is_needed_and_a_bad_one_never() {
         s.hear(2, s.vote(2, &b10));
         assert_eq!((s.view(), s.pairings()), (10, 0));
         s.wait(s.status().timeout_ms);
-        assert_eq!((s.view() == 11, s.suspects().is_empty()), (is_good, is_good));
+        assert_eq!((s.view() == 11, s.suspects()), (is_good, vec![3]));
+        let charge = Charge { peer: ValidatorId(3), pairings: 1, failed: !is_good };
+        assert_eq!(s.core.take_charges(), [charge]);
     }
 }
 

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tallyrun_net::{DelayProfile, MAX_FRAME_BYTES};
+use tallyrun_net::{Budget, DelayProfile, MAX_FRAME_BYTES, Payer, WaitReason};
 use tallyrun_protocol::Urgency::{Bulk, Lazy, Prompt, Urgent};
 use tallyrun_protocol::ValidatorId;
 
@@ -79,24 +79,30 @@ async fn a_peer_that_takes_nothing_costs_bounded_memory_and_delays_nobody() {
 #[tokio::test]
 async fn a_flooder_is_held_to_its_budget_and_others_are_heard() {
     let [flooder, mut b, c] = connected(|_| {}).await;
-    let idle = b.link(DIALLER).time_spent;
+    let idle = b.link(DIALLER).usage.time;
     (0..100).for_each(|_| flooder.sender.send(ACCEPTOR, vec![0; 100].into(), Urgent));
     until(|| b.link(DIALLER).frames_received == 100).await;
-    assert!(b.link(DIALLER).time_spent > idle);
+    assert!(b.link(DIALLER).usage.time > idle);
 
-    b.receiver.charge(DIALLER, Duration::from_secs(3_600));
+    b.receiver.budget().lock().charge(
+        Payer::Peer(DIALLER),
+        Duration::from_secs(3_600),
+        Instant::now(),
+    );
     (0..10_000).for_each(|_| flooder.sender.send(ACCEPTOR, vec![0; 100].into(), Urgent));
     until(|| flooder.link(ACCEPTOR).frames_sent == 10_100).await;
     c.sender.send(ACCEPTOR, "vote".into(), Urgent);
     while b.next().await.1 != "vote" {}
-    assert_eq!((b.link(DIALLER).frames_received, b.link(DIALLER).throttled > 0), (100, true));
+    let waits = b.link(DIALLER).usage.waits[WaitReason::OverShare as usize];
+    assert_eq!((b.link(DIALLER).frames_received, waits > 0), (100, true));
 }
 
 #[tokio::test]
 async fn a_paused_peer_is_read_later_and_loses_nothing() {
     let [a, mut b] = connected(|_| ()).await;
     let end = Instant::now() + Duration::from_millis(300);
-    b.receiver.pause(DIALLER, end);
+    let cost = Budget::BURST + Duration::from_millis(300);
+    b.receiver.budget().lock().charge_whole(Payer::Peer(DIALLER), cost, Instant::now());
     a.sender.send(ACCEPTOR, "vote".into(), Urgent);
     assert_eq!(b.next().await.1, "vote");
     assert!(Instant::now() >= end);
@@ -124,7 +130,7 @@ async fn injected_delays_hold_frames_back() {
 #[tokio::test]
 async fn a_paused_peer_that_overflows_its_socket_costs_another_no_packet() {
     let [flooder, mut b, c] = connected(|_| ()).await;
-    b.receiver.pause(DIALLER, Instant::now() + Duration::from_secs(3600));
+    b.receiver.budget().lock().fine(DIALLER, Duration::from_secs(3_600), 1, Instant::now());
     flooder.sender.send(ACCEPTOR, vec![0; MAX_FRAME_BYTES].into(), Prompt);
     until(|| flooder.link(ACCEPTOR).bytes_sent > 10 << 20).await;
     c.sender.send(ACCEPTOR, "vote".into(), Urgent);

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyrun_consensus::Message;
+use strum::EnumDiscriminants;
+use tallyrun_consensus::{Message, MessageKind};
 use tallyrun_protocol::{Epoch, Release, codec};
 
 use crate::sync::{
@@ -11,7 +12,8 @@ use crate::sync::{
     snapshots::message::{Reply, Request},
 };
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(Kind), derive(Deserialize), vis(pub(self)))]
 #[expect(clippy::large_enum_variant, reason = "nearly every frame is of the large kind")]
 pub enum PeerMessage {
     /// With the epoch that its sender is in.
@@ -27,7 +29,31 @@ pub enum PeerMessage {
 }
 
 impl PeerMessage {
-    /// A byte can decode to 32, so the links take no frame over [`Message::max_bytes`].
+    /// Whether an honest frame of its kind can be this long, which its first bytes tell. Decoding the
+    /// longest page of blocks would hold up the thread, so one counts only if it `was_asked_for`.
+    pub fn fits(frame: &[u8], seats: usize, was_asked_for: impl FnOnce() -> bool) -> bool {
+        if frame.len() <= Message::max_usual_bytes(seats) {
+            return true;
+        }
+        let is_load = match postcard::take_from_bytes(frame) {
+            Ok((Kind::Consensus, rest)) => match postcard::from_bytes::<(Epoch, _)>(rest) {
+                Ok((_, MessageKind::Blocks)) => return was_asked_for(),
+                Ok((_, kind)) => {
+                    matches!(kind, MessageKind::Batch | MessageKind::Batches | MessageKind::Epochs)
+                }
+                Err(_) => false,
+            },
+            Ok((Kind::SnapshotReply | Kind::BackfillReply, _)) => true,
+            #[cfg(feature = "next-protocol")]
+            Ok((Kind::CompactBatch, _)) => true,
+            Ok((Kind::SnapshotRequest | Kind::BackfillRequest | Kind::Release, _)) | Err(_) => {
+                false
+            }
+        };
+        is_load && frame.len() <= Message::MAX_LOAD_BYTES
+    }
+
+    /// A list whose items take far more memory than bytes is refused by its count, before they are decoded.
     pub fn parse(frame: &[u8]) -> Result<Self> {
         Ok(codec::decode(frame)?)
     }
@@ -42,6 +68,11 @@ impl PeerMessage {
             _ => None,
         }
         .unwrap_or(self)
+    }
+
+    /// On the ordering thread.
+    pub fn most_pairings(&self) -> usize {
+        if let Self::Consensus(_, message) = self { message.most_pairings() } else { 0 }
     }
 
     pub fn frame(&self) -> Bytes {
@@ -88,7 +119,9 @@ mod tests {
             (batches(&[256 << 10, BatchBody::MAX_WORK]), 1, true),
             (batches(&[4 << 20]), 100, false),
         ] {
-            assert_eq!(message.frame().len() <= Message::max_bytes(validators), taken);
+            let frame = message.frame();
+            assert_eq!(frame.len() <= Message::max_bytes(validators), taken);
+            assert_eq!(PeerMessage::fits(&frame, validators, || true), taken);
         }
     }
 }

@@ -1,49 +1,58 @@
-//! Work that peers ask of one thread, in a queue for each peer and under one budget.
+//! Work that peers ask of one thread, in a queue for each peer.
 //!
-//! The peers take turns. Those that have used the budget lately share it evenly, and one that is ahead
-//! of its share waits. So a flood delays and displaces only its sender's own work.
+//! A peer that is over its [budget](Budget) waits, and of the others whoever has used least goes first.
+//! So a flood delays and displaces only its sender's own work.
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
+use tallyrun_net::{Budget, Payer};
 use tallyrun_protocol::ValidatorId;
 
-/// How far ahead of its share a peer may get.
-const BURST: Duration = Duration::from_millis(500);
+/// Many liars who have used nothing yet could each get one long step in ahead of an honest peer. So
+/// what a step is expected to take counts as used, this many times over. With a much larger weight, a
+/// flood of short steps could do the same to an honest peer's long one.
+const PRICE_WEIGHT: u32 = 8;
 
-pub(crate) struct FairQueue<T> {
-    queues: Vec<VecDeque<T>>,
-    /// For each peer, when its share will have covered what it has used.
-    paid_until: Vec<Instant>,
-    /// The peers whose queues are not empty, in the order of their turns.
+pub struct FairQueue<T> {
+    /// Each item with its price: the longest that it is expected to take.
+    queues: Vec<VecDeque<(T, Duration)>>,
+    /// The peers whose queues are not empty, in the order in which equals go.
     turns: VecDeque<ValidatorId>,
 }
 
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self { queues: Vec::new(), turns: VecDeque::new() }
+    }
+}
+
 impl<T> FairQueue<T> {
-    pub(crate) fn new(peers: usize, now: Instant) -> Self {
-        let queues = (0..peers).map(|_| VecDeque::new()).collect();
-        Self { queues, paid_until: vec![now; peers], turns: VecDeque::new() }
+    pub fn push(&mut self, peer: ValidatorId, item: T, price: Duration) {
+        self.queue_of(peer).push_back((item, price));
     }
 
-    /// A new epoch can add seats.
-    pub(crate) fn admit(&mut self, peer: ValidatorId, now: Instant) {
-        if peer.index() >= self.queues.len() {
-            self.queues.resize_with(peer.index() + 1, VecDeque::new);
-            self.paid_until.resize(peer.index() + 1, now);
-        }
+    /// Puts back what is left to do of the item that was just popped.
+    pub(crate) fn resume(&mut self, peer: ValidatorId, item: T, price: Duration) {
+        self.queue_of(peer).push_front((item, price));
     }
 
-    /// Returns the peer's oldest item, if it now has more than `depth`.
-    pub(crate) fn push(&mut self, peer: ValidatorId, item: T, depth: usize) -> Option<T> {
-        self.admit(peer, Instant::now());
+    /// For adding an item to.
+    fn queue_of(&mut self, peer: ValidatorId) -> &mut VecDeque<(T, Duration)> {
+        self.queues.resize_with(self.queues.len().max(peer.index() + 1), VecDeque::new);
         let queue = &mut self.queues[peer.index()];
         if queue.is_empty() {
             self.turns.push_back(peer);
         }
-        queue.push_back(item);
-        if queue.len() > depth.max(1) { queue.pop_front() } else { None }
+        queue
+    }
+
+    /// Takes out the peer's oldest item, if it has more than `depth`.
+    pub(crate) fn displace(&mut self, peer: ValidatorId, depth: usize) -> Option<T> {
+        let queue = &mut self.queues[peer.index()];
+        if queue.len() > depth.max(1) { queue.pop_front().map(|(item, _)| item) } else { None }
     }
 
     pub(crate) fn discard(&mut self, peer: ValidatorId) {
@@ -51,35 +60,30 @@ impl<T> FairQueue<T> {
         self.turns.retain(|&waiting| waiting != peer);
     }
 
-    /// The next item of the next peer that is within its share.
-    pub(crate) fn pop(&mut self, now: Instant) -> Option<(ValidatorId, T)> {
-        let place = self.turns.iter().position(|&peer| self.held_until(peer, now).is_none())?;
-        self.turns.rotate_left(place);
-        let peer = self.turns.pop_front()?;
+    /// The next item of the peer that is least ahead of its share, unless all are too far ahead.
+    pub(crate) fn pop(&mut self, budget: &Budget, now: Instant) -> Option<(ValidatorId, T)> {
+        let rank = |(place, &peer): (usize, &ValidatorId)| {
+            let debt =
+                Some(budget.debt(Payer::Peer(peer), now)).filter(|&debt| debt <= Budget::BURST)?;
+            let (_, price) = self.queues[peer.index()][0];
+            // However high its price, an item goes before those of a peer that is near its limit.
+            Some((debt + (price * PRICE_WEIGHT).min(Budget::BURST / 2), place))
+        };
+        let (_, place) = self.turns.iter().enumerate().filter_map(rank).min()?;
+        let peer = self.turns.remove(place)?;
         let queue = &mut self.queues[peer.index()];
-        let item = queue.pop_front().expect("a peer has a turn only while it has items");
+        let (item, _) = queue.pop_front().expect("a peer has a turn only while it has items");
         if !queue.is_empty() {
             self.turns.push_back(peer);
         }
         Some((peer, item))
     }
 
-    /// `cost` is how long the whole budget takes to cover the work. It is known only afterwards.
-    pub(crate) fn charge(&mut self, peer: ValidatorId, cost: Duration, now: Instant) {
-        let from = now.max(std::mem::replace(&mut self.paid_until[peer.index()], now));
-        let others = self.paid_until.iter().filter(|&&until| until > now).count();
-        self.paid_until[peer.index()] = from + cost * (1 + others as u32);
-    }
-
-    /// When the peer will be within its share again, if it is not now.
-    pub(crate) fn held_until(&self, peer: ValidatorId, now: Instant) -> Option<Instant> {
-        let wait = self.paid_until[peer.index()].saturating_duration_since(now + BURST);
-        (!wait.is_zero()).then(|| now + wait)
-    }
-
     /// When there will next be something to pop, unless all queues are empty.
-    pub(crate) fn next_turn(&self, now: Instant) -> Option<Instant> {
-        self.turns.iter().map(|&peer| self.held_until(peer, now).unwrap_or(now)).min()
+    pub(crate) fn next_turn(&self, budget: &Budget, now: Instant) -> Option<Instant> {
+        let least_debt =
+            self.turns.iter().map(|&peer| budget.debt(Payer::Peer(peer), now)).min()?;
+        Some(now + least_debt.saturating_sub(Budget::BURST))
     }
 }
 
@@ -93,13 +97,15 @@ mod tests {
     fn greedy_peers_share_one_budget_however_many_they_are() {
         for peers in [1, 33] {
             let start = Instant::now();
-            let (mut queue, mut served) = (FairQueue::new(peers, start), vec![0_usize; peers]);
+            let (mut queue, mut budget) = (FairQueue::default(), Budget::new("test"));
+            let mut served = vec![0_usize; peers];
             for now in (0..100_000).step_by(5).map(|ms| start + Duration::from_millis(ms)) {
                 for peer in (0..peers as u16).map(ValidatorId) {
-                    queue.push(peer, (), 4);
+                    queue.push(peer, (), Duration::ZERO);
+                    queue.displace(peer, 4);
                 }
-                while let Some((peer, ())) = queue.pop(now) {
-                    queue.charge(peer, COST, now);
+                while let Some((peer, ())) = queue.pop(&budget, now) {
+                    budget.charge_whole(Payer::Peer(peer), COST, now);
                     served[peer.index()] += 1;
                 }
             }
@@ -111,21 +117,49 @@ mod tests {
     #[test]
     fn a_flood_neither_displaces_nor_delays_another_peers_work() {
         let (now, [flooder, honest]) = (Instant::now(), [0, 1].map(ValidatorId));
-        let mut queue = FairQueue::new(2, now);
-        let displaced = (0..1_000).filter_map(|_| queue.push(flooder, "junk", 100)).count();
-        assert_eq!((displaced, queue.push(honest, "vote", 100)), (900, None));
-        assert_eq!(queue.pop(now), Some((flooder, "junk")));
-        assert_eq!(queue.pop(now), Some((honest, "vote")));
+        let (mut queue, budget) = (FairQueue::default(), Budget::new("test"));
+        let mut push = |peer, item| {
+            queue.push(peer, item, Duration::ZERO);
+            queue.displace(peer, 100)
+        };
+        let displaced = (0..1_000).filter_map(|_| push(flooder, "junk")).count();
+        assert_eq!((displaced, push(honest, "vote")), (900, None));
+        assert_eq!(queue.pop(&budget, now), Some((flooder, "junk")));
+        assert_eq!(queue.pop(&budget, now), Some((honest, "vote")));
+    }
+
+    /// How long the honest peer's item waits while 33 liars, who have used nothing yet, keep sending.
+    fn wait_behind_liars(their_price: Duration, honest_price: Duration) -> Duration {
+        let (start, honest) = (Instant::now(), ValidatorId(33));
+        let (mut queue, mut budget, mut now) = (FairQueue::default(), Budget::new("test"), start);
+        (0..33).for_each(|liar| queue.push(ValidatorId(liar), (), their_price));
+        budget.charge_whole(Payer::Peer(honest), Duration::from_millis(1), now);
+        queue.push(honest, (), honest_price);
+        while let Some((liar, ())) = queue.pop(&budget, now).filter(|(peer, ())| *peer != honest) {
+            now += their_price;
+            budget.charge(Payer::Peer(liar), their_price, now);
+            queue.push(liar, (), their_price);
+        }
+        now - start
+    }
+
+    #[test]
+    fn a_short_step_goes_before_a_volley_of_long_ones_and_a_long_one_soon_passes_a_flood() {
+        assert_eq!(wait_behind_liars(COST, Duration::from_micros(10)), Duration::ZERO);
+        assert!(wait_behind_liars(Duration::from_micros(10), COST / 5) < 2 * COST);
     }
 
     #[test]
     fn a_peer_that_is_over_its_share_waits_and_loses_nothing() {
         let (now, peer) = (Instant::now(), ValidatorId(0));
-        let mut queue = FairQueue::new(1, now);
-        queue.charge(peer, BURST + COST, now);
-        queue.push(peer, "vote", 1);
-        assert_eq!((queue.pop(now), queue.next_turn(now)), (None, Some(now + COST)));
-        assert_eq!(queue.pop(now + COST), Some((peer, "vote")));
-        assert_eq!(queue.next_turn(now), None);
+        let (mut queue, mut budget) = (FairQueue::default(), Budget::new("test"));
+        budget.charge_whole(Payer::Peer(peer), Budget::BURST + COST, now);
+        queue.push(peer, "vote", Duration::ZERO);
+        assert_eq!(
+            (queue.pop(&budget, now), queue.next_turn(&budget, now)),
+            (None, Some(now + COST))
+        );
+        assert_eq!(queue.pop(&budget, now + COST), Some((peer, "vote")));
+        assert_eq!(queue.next_turn(&budget, now), None);
     }
 }

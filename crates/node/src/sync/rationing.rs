@@ -10,9 +10,8 @@
 
 use std::time::{Duration, Instant};
 
+use tallyrun_net::{Budget, Payer};
 use tallyrun_protocol::{Urgency, ValidatorId};
-
-use crate::runtime::fair_queue::FairQueue;
 
 /// The small part is one in so many. By default that is 2 MiB a second, which is about all the batches
 /// of 40,000 transactions a second.
@@ -22,15 +21,15 @@ const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Rationing {
     live_bytes_per_second: f64,
-    /// Nothing waits in it. It only keeps the peers' accounts of live traffic.
-    accounts: FairQueue<()>,
+    /// Of live traffic.
+    accounts: Budget,
     last_full: Option<Instant>,
 }
 
 impl Rationing {
-    pub(crate) fn new(budget_bytes_per_second: f64, now: Instant) -> Self {
+    pub(crate) fn new(budget_bytes_per_second: f64) -> Self {
         let live_bytes_per_second = budget_bytes_per_second / PARTS as f64;
-        Self { live_bytes_per_second, accounts: FairQueue::new(0, now), last_full: None }
+        Self { live_bytes_per_second, accounts: Budget::new("live answers"), last_full: None }
     }
 
     pub(crate) fn line_is_full(&mut self, now: Instant) {
@@ -51,12 +50,11 @@ impl Rationing {
         bytes: usize,
         now: Instant,
     ) -> Urgency {
-        self.accounts.admit(peer, now);
-        if wanted == Urgency::Bulk || self.accounts.held_until(peer, now).is_some() {
+        if wanted == Urgency::Bulk || self.accounts.debt(Payer::Peer(peer), now) > Budget::BURST {
             return Urgency::Bulk;
         }
         let time = Duration::from_secs_f64(bytes as f64 / self.live_bytes_per_second);
-        self.accounts.charge(peer, time, now);
+        self.accounts.charge_whole(Payer::Peer(peer), time, now);
         wanted
     }
 }
@@ -72,7 +70,7 @@ mod tests {
     {
         for flooders in [1, 33] {
             let (start, modest) = (Instant::now(), ValidatorId(flooders));
-            let (mut rationing, mut live_bytes) = (Rationing::new(f64::from(32 << 20), start), 0);
+            let (mut rationing, mut live_bytes) = (Rationing::new(f64::from(32 << 20)), 0);
             for ms in 0..20_000 {
                 let now = start + Duration::from_millis(ms);
                 let mut is_live = |peer| {
@@ -89,7 +87,7 @@ mod tests {
     #[test]
     fn on_a_line_that_has_lately_been_full_bulk_gets_little_and_live_answers_lose_nothing() {
         let now = Instant::now();
-        let mut rationing = Rationing::new(f64::from(32 << 20), now);
+        let mut rationing = Rationing::new(f64::from(32 << 20));
         assert_eq!(rationing.price(Urgency::Bulk, 100, now), 100);
         rationing.line_is_full(now);
         assert_eq!(rationing.price(Urgency::Bulk, 100, now), 1_600);

@@ -1,0 +1,106 @@
+//! Who pays for which pairings, and how many of them one step can take.
+
+use tallyrun_consensus::{Certificates, Charge, Message, Vote};
+use tallyrun_protocol::{Block, Digest, Statement, ValidatorId, View};
+
+use crate::stage::Stage;
+
+const VALIDATORS: u16 = 31;
+const HONEST: std::ops::Range<u16> = 1..21;
+const LIARS: std::ops::Range<u16> = 21..VALIDATORS;
+
+/// In view 10, having voted for that view's block.
+fn voting() -> (Stage, Block) {
+    let mut s = Stage::among(VALIDATORS);
+    let b10 = s.block(&s.tip, 10);
+    s.propose(&b10);
+    s.pairings();
+    (s, b10)
+}
+
+fn bad_vote(s: &Stage, liar: u16, block: &Block) -> Message {
+    let signature = s.sign(liar, Statement::Checkpoint(Digest::ZERO));
+    Message::Vote(Vote { view: block.view, block: block.id(), signature })
+}
+
+#[test]
+fn a_false_tc_is_refuted_in_a_few_pairings_wherever_its_false_group_is_and_its_sender_pays() {
+    let (mut s, _) = voting();
+    let (qc, mut total) = (Some(s.qc(&s.tip)), 0);
+    for view in 1_000..1_027 {
+        // Nine liars sign a group each. The tenth shares the false one with eleven honest validators.
+        let false_claim = view % 9;
+        let true_claims = LIARS.zip((0..10).filter(|&claim| claim != false_claim));
+        let claims = true_claims.chain((1..12).chain([30]).map(|id| (id, false_claim)));
+        let mut tc = s.tc(view, &Vec::from_iter(claims));
+        tc.groups[false_claim as usize].1.signature =
+            s.sign(30, Statement::Checkpoint(Digest::ZERO));
+        s.show(30, Certificates { qc: qc.clone(), tc: Some(tc) });
+        let pairings = s.pairings() as u64;
+        assert_eq!(
+            s.core.take_charges(),
+            [Charge { peer: ValidatorId(30), pairings, failed: true }]
+        );
+        total += pairings;
+    }
+    assert!(total < 27 * 5 / 2, "{total} pairings, where their order on the wire gives 135");
+    assert_eq!(s.view(), 10);
+}
+
+#[test]
+fn a_spoiled_sum_is_searched_in_short_steps_and_only_the_culprits_pay() {
+    let (mut s, b10) = voting();
+    let (mut total, mut longest) = (0, 0);
+    let mut count = |s: &Stage| {
+        let pairings = s.pairings();
+        (total, longest) = (total + pairings as u64, longest.max(pairings));
+    };
+    LIARS.for_each(|liar| s.hear(liar, bad_vote(&s, liar, &b10)));
+    for from in HONEST {
+        s.hear(from, s.vote(from, &b10));
+        count(&s);
+    }
+    while s.core.deadline() == s.now.ms + 1 {
+        s.wait(1);
+        count(&s);
+    }
+    assert_eq!((s.view(), s.suspects()), (11, LIARS.collect()));
+    assert!(longest <= 6, "one step took {longest} pairings");
+    let charges = s.core.take_charges();
+    assert!(charges.iter().map(|charge| charge.peer.0).eq(LIARS));
+    // The one that is left over made the QC.
+    assert!(charges.iter().map(|charge| charge.pairings).sum::<u64>() + 1 >= total);
+}
+
+#[test]
+fn bad_votes_that_come_one_by_one_do_not_each_cost_a_whole_search() {
+    let (mut s, b10) = voting();
+    (1..20).for_each(|from| s.hear(from, s.vote(from, &b10)));
+    for liar in LIARS {
+        s.hear(liar, bad_vote(&s, liar, &b10));
+        s.wait(5);
+    }
+    assert_eq!(s.suspects(), Vec::from_iter(LIARS));
+    assert!(s.pairings() <= 12 + 9 * 3);
+}
+
+#[test]
+fn a_true_certificate_costs_its_sender_nothing_and_counts_even_from_a_suspect() {
+    let (mut s, b10) = voting();
+    s.hear(30, Message::Batch(s.batch(1, b10.cut[1], "not its lane")));
+    s.show(30, s.certificates(&b10, Some(11)));
+    assert_eq!((s.view(), s.suspects(), s.core.take_charges()), (12, vec![30], vec![]));
+}
+
+#[test]
+fn the_votes_of_suspects_are_checked_as_soon_as_the_others_cannot_make_a_quorum() {
+    let (mut s, b10) = voting();
+    for liar in LIARS {
+        s.hear(liar, Message::Batch(s.batch(1, b10.cut[1], "not its lane")));
+        s.hear(liar, s.vote(liar, &b10));
+    }
+    (1..20).for_each(|from| s.hear(from, s.vote(from, &b10)));
+    assert_eq!((s.status().view, s.pairings()), (View(10), 0));
+    s.hear(20, s.timeout(20, 10, &s.tip));
+    assert_eq!(s.view(), 11);
+}

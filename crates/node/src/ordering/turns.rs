@@ -1,0 +1,63 @@
+//! How the ordering thread takes turns between its peers' work and its own, and what each peer pays.
+//!
+//! This reads no clock, so that the simulator shares a thread out exactly as a validator does.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tallyrun_consensus::Charge;
+use tallyrun_net::{Budget, Payer};
+use tallyrun_protocol::ValidatorId;
+
+use crate::runtime::fair_queue::FairQueue;
+
+/// After this much work for peers the core acts on what it has, and the links are read again.
+const TURN: Duration = Duration::from_millis(5);
+
+/// `T` is one bounded step of a peer's work. None is dropped: a peer that is over its budget waits.
+pub struct Turns<T> {
+    pub queue: FairQueue<T>,
+    /// The links charge the peers' packets to it too.
+    pub budget: Arc<Mutex<Budget>>,
+    /// How long the present turn has taken.
+    taken: Duration,
+}
+
+impl<T> Turns<T> {
+    pub fn new(budget: Arc<Mutex<Budget>>) -> Self {
+        Self { queue: FairQueue::default(), budget, taken: Duration::ZERO }
+    }
+
+    /// The next step of this turn. After `None`, the next call begins another turn.
+    pub fn next(&mut self, now: Instant) -> Option<(ValidatorId, T)> {
+        let step = if self.taken < TURN { self.queue.pop(&self.budget.lock(), now) } else { None };
+        if step.is_none() {
+            self.taken = Duration::ZERO;
+        }
+        step
+    }
+
+    /// When there will next be a step to take, unless none is waiting.
+    pub fn next_turn(&self, now: Instant) -> Option<Instant> {
+        self.queue.next_turn(&self.budget.lock(), now)
+    }
+
+    /// How long a step took, apart from its pairings and in them. Only the core can say whose those were.
+    pub fn took(&mut self, peer: ValidatorId, time: Duration, pairings: Duration, now: Instant) {
+        self.taken += time + pairings;
+        self.budget.lock().charge(Payer::Peer(peer), time, now);
+    }
+
+    /// `pairing` is how long one takes on this machine.
+    pub fn charge(&mut self, charge: Charge, pairing: Duration, max_faulty: usize, now: Instant) {
+        let time = pairing * charge.pairings as u32;
+        if charge.failed {
+            self.budget.lock().fine(charge.peer, time, max_faulty, now);
+        } else {
+            self.budget.lock().charge(Payer::Peer(charge.peer), time, now);
+        }
+    }
+}
