@@ -21,7 +21,7 @@ ROOT = Path(__file__).resolve().parents[2]
 # is on, and SAME is the text.
 WEAKENINGS = {
     "1: join timeouts for a later view": [
-        ("steps/certificates.rs", "let tc = self.form(|core| {",
+        ("steps/certificates.rs", "self.form(Goal::Tc(view));",
          """if WEAK && view > self.rules.view()
                 && self.timeouts.count(view) == self.committee.max_faulty() + 1 {
                 let statement = tallyrun_protocol::Statement::Timeout { view, high_qc: self.rules.high_qc() };
@@ -210,6 +210,10 @@ WEAKENINGS = {
     "lanes: never fetch a gap": [
         ("steps/availability.rs", "self.lanes.gap(lane, base)", "SAME.filter(|_| !WEAK)"),
     ],
+    "budget: charge nobody for pairings": [
+        ("../../node/src/ordering/turns.rs", "self.taken += time + pairings;", "self.taken += if WEAK { time } else { time + pairings };"),
+        ("../../node/src/ordering/turns.rs", "let time = pairing * charge.pairings as u32;", "if WEAK { return; } SAME"),
+    ],
     "time: let it stand still": [
         ("../../protocol/src/validity.rs", "block.time > parent.time", "(WEAK || SAME)"),
     ],
@@ -283,7 +287,7 @@ def main():
             continue
         how = {"cwd": copy, "env": {**build, "WEAKENED": str(number)}, "capture_output": True, "text": True}
         failing = re.search(r"(\d+) failed", subprocess.run(tests, **how).stdout)[1]
-        epochs = ["--epochs"] * name.startswith(("8", "9", "10"))
+        epochs = ["--epochs"] * name.startswith(("8", "9", "10")) + ["--adversary"] * name.startswith("budget")
         found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim + epochs, **how).stdout, re.M)
         # A seed that fails anyway has caught nothing.
         unweakened = {**how, "env": {**build, "WEAKENED": "0"}}

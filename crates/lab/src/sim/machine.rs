@@ -12,6 +12,7 @@ use super::{
     chain::{Chain, Life},
     disk::{Disk, Image},
     executor::Tentative,
+    processor::{Prices, Thread},
     time::START,
 };
 use crate::liars::{Liar, Means};
@@ -36,6 +37,7 @@ pub struct Machine {
     /// Its disk was rolled back or lost, and it is not yet voting again.
     pub stale: bool,
     pub pace: Pace,
+    pub prices: Prices,
     pub skew_ms: i64,
     /// Until this time its clock is that much further ahead.
     pub leap: (u64, u64),
@@ -53,6 +55,7 @@ pub struct Machine {
 
 pub struct Process {
     pub core: Replica,
+    pub thread: Thread,
     pub liar: Option<Liar>,
     /// If it is faulty, the last certificates that it has sent.
     pub contraband: Option<Certificates>,
@@ -82,6 +85,8 @@ impl Machine {
             backup: Image::first(),
             stale: false,
             pace: Pace::BRISK,
+            // Liars can buy all the processors that they want.
+            prices: if part.role == Role::Honest { Prices::REAL } else { Prices::default() },
             skew_ms: 0,
             leap: (0, 0),
             most_ahead_ms: i64::MIN,
@@ -112,7 +117,8 @@ impl Machine {
         for change in &self.disk.synced.epochs {
             epochs.extend_with(change.clone(), |_, _| Ok(())).expect("it was verified before");
         }
-        let keyring = cast.keyring(id, chain.head().block.epoch);
+        let thread = Thread::new(self.prices);
+        let keyring = thread.meter(cast.keyring(id, chain.head().block.epoch));
         let setup = ReplicaSetup {
             genesis: cast.genesis.clone().into(),
             epochs,
@@ -132,6 +138,7 @@ impl Machine {
         };
         self.process = Some(Process {
             core,
+            thread,
             liar,
             contraband: None,
             inbox: self.old_replies.iter().map(replay).collect(),
@@ -177,6 +184,7 @@ impl Part {
         let Role::Liar(kind) = self.role else { return None };
         let (_, scheme) = cast.keyring(me, epoch)(&committee);
         let (genesis, gang) = (cast.genesis.clone(), cast.faulty());
+        let gang_schemes = gang.iter().map(|&id| cast.keyring(id, epoch)(&committee).1).collect();
         (me.index() < committee.seats()).then(|| {
             Liar::new(
                 kind,
@@ -186,6 +194,7 @@ impl Part {
                     me,
                     scheme,
                     gang,
+                    gang_schemes,
                     seed: dice.random(),
                     envelopes_are_read: false,
                 },

@@ -15,6 +15,7 @@ mod machine;
 mod members;
 mod narrate;
 mod network;
+mod processor;
 mod scheme;
 pub mod search;
 mod succession;

@@ -22,7 +22,7 @@ pub struct Witness {
     quorum: usize,
     signers: HashMap<(ValidatorId, Subject), Vec<ValidatorId>>,
     /// What has had a quorum's signatures since the last judgement.
-    due: Vec<Subject>,
+    due: Vec<(ValidatorId, Subject)>,
     pub timeline: Timeline,
     /// The first sign that a signature was ignored.
     pub complaint: Option<String>,
@@ -49,18 +49,18 @@ impl Witness {
         let signers = self.signers.entry((to, subject)).or_default();
         if !signers.contains(&from) {
             signers.push(from);
-            self.due.extend((signers.len() >= self.quorum).then_some(subject));
+            self.due.extend((signers.len() >= self.quorum).then_some((to, subject)));
         }
     }
 
-    /// At the end of the wake-up in which `id` was given them.
+    /// At the end of the wake-up in which `id` was given them, or of the search that this began.
     pub fn judge(
         &mut self,
         id: ValidatorId,
         (view, certified): (View, Height),
         has_forged: impl Fn(ValidatorId) -> bool,
     ) {
-        for subject in std::mem::take(&mut self.due) {
+        for (_, subject) in Vec::from_iter(self.due.extract_if(.., |(to, _)| *to == id)) {
             let (counted, what, number) = match subject {
                 Subject::Votes(of, _) => (view > of, "votes in view", of.0),
                 Subject::Timeouts(of) => (view > of, "timeouts in view", of.0),

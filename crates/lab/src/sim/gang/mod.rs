@@ -37,6 +37,7 @@ pub struct Delivery {
     pub from: ValidatorId,
     pub to: ValidatorId,
     pub after_ms: u64,
+    pub repeats: usize,
     pub message: Rc<Message>,
 }
 
@@ -148,7 +149,7 @@ impl Gang {
         let sending = Sending { now_ms, from, view, kind, message };
         let genuine = |&to| {
             let after_ms = self.usual_delay_ms(from, to);
-            Delivery { from, to, after_ms, message: message.clone() }
+            Delivery { from, to, after_ms, repeats: 0, message: message.clone() }
         };
         let mut genuine = Vec::from_iter(to.iter().map(genuine));
         let (mut forged, strategy) = (Vec::new(), self.strategy.clone());
@@ -174,8 +175,8 @@ impl Gang {
         let audience = Vec::from_iter(audience);
         let is_hit = |it: &Delivery| audience.contains(&it.to) && self.honest.contains(&it.to);
         let deliver = |from, forgery: &Forgery, to: &[ValidatorId], message: Rc<Message>| {
-            let after_ms = forgery.after_ms.max(1);
-            let one = |&to| Delivery { from, to, after_ms, message: message.clone() };
+            let (after_ms, repeats) = (forgery.after_ms.max(1), forgery.repeats);
+            let one = |&to| Delivery { from, to, after_ms, repeats, message: message.clone() };
             Vec::from_iter(to.iter().filter(|&&to| to != from).map(one))
         };
         match &rule.act {
@@ -235,8 +236,8 @@ impl Gang {
         forgery.edits.iter().for_each(|edit| edit.apply(&mut value, &setting));
         let mut forged = value.decode()?;
         let bytes = codec::encoded_len(&forged);
-        self.forged_bytes += bytes as u64;
-        if bytes > Message::max_bytes(self.committee.size()) {
+        self.forged_bytes += (bytes * (1 + forgery.repeats)) as u64;
+        if bytes * (1 + forgery.repeats) > Message::max_bytes(self.committee.size()) {
             return None;
         }
         if forgery.mended {

@@ -60,6 +60,9 @@ pub struct Forgery {
     pub mended: bool,
     pub signed: bool,
     pub after_ms: u64,
+    /// How many more copies of it arrive with it.
+    #[serde(default)]
+    pub repeats: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,6 +192,9 @@ impl Display for Forgery {
             write!(f, "the rest made to fit, ")?;
         }
         write!(f, "{}", if self.signed { "signed anew" } else { "not signed anew" })?;
+        if self.repeats > 0 {
+            write!(f, ", {} times over", self.repeats + 1)?;
+        }
         if self.after_ms > 0 { write!(f, ", {} ms later", self.after_ms) } else { Ok(()) }
     }
 }

@@ -81,7 +81,8 @@ impl Breeder {
         match (roll, edit) {
             (0, _) => forgery.signed ^= true,
             (1, _) => forgery.mended ^= true,
-            (2, _) => forgery.after_ms = self.ms(),
+            (2, _) if self.dice.random() => forgery.after_ms = self.ms(),
+            (2, _) => forgery.repeats = self.repeats(),
             (3, _) | (_, None) => forgery.edits.push(self.edit(kind)),
             (_, Some(Edit { change: Change::Set(_, offset), .. })) if roll > 4 => {
                 *offset = offset.signum() * self.near(offset.unsigned_abs()) as i64;
@@ -180,6 +181,7 @@ impl Breeder {
             mended: self.dice.random(),
             signed: self.dice.random_ratio(4, 5),
             after_ms: if self.dice.random_ratio(1, 6) { self.ms() } else { 0 },
+            repeats: if self.dice.random_ratio(1, 6) { self.repeats() } else { 0 },
         }
     }
 
@@ -239,6 +241,11 @@ impl Breeder {
             6 | 7 => Change::Set(Anchor::Itself, self.one_of(&[leap, leap, -leap])),
             _ => Change::Set(elsewhere, step),
         }
+    }
+
+    /// A few liars must be able to cause as much work as 33 can, with a long message each.
+    fn repeats(&mut self) -> usize {
+        self.one_of(&[0, 30, 300, 1_000])
     }
 
     fn ms(&mut self) -> u64 {

@@ -9,7 +9,7 @@ use clap::ValueEnum;
 pub enum Aim {
     /// Make an honest validator time out in an honest leader's view, or keep its block from the chain.
     FailedTurn,
-    /// Make an honest validator ignore or suspect another's signature.
+    /// Make an honest validator ignore or suspect another's signature, or make it wait for its budget.
     IgnoredVote,
     /// Get an honest validator benched.
     Benched,

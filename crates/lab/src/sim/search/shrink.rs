@@ -41,9 +41,9 @@ fn simpler_rules(rule: &Rule) -> Vec<Rule> {
     }
     all.push(Rule { to: Who::Honest, ..rule.clone() });
     if let Some(forgery) = rule.act.clone().forgery() {
-        let mut forgeries = vec![forgery.clone(); forgery.edits.len() + 3];
-        if let [signed, unmended, prompt, shorter @ ..] = &mut forgeries[..] {
-            (signed.signed, unmended.mended, prompt.after_ms) = (true, false, 0);
+        let mut forgeries = vec![forgery.clone(); forgery.edits.len() + 4];
+        if let [signed, unmended, prompt, single, shorter @ ..] = &mut forgeries[..] {
+            (signed.signed, unmended.mended, prompt.after_ms, single.repeats) = (true, false, 0, 0);
             shorter.iter_mut().enumerate().for_each(|(place, it)| drop(it.edits.remove(place)));
         }
         for forgery in forgeries {

@@ -25,6 +25,8 @@ use crate::sim::{
 const START_MS: u64 = 20_000;
 /// A validator that starts may be unable to lead for so many views after the one that it finds.
 const KEPT_OUT_VIEWS: u64 = 3;
+/// The part of Δ that is left for a message to wait for the ordering thread, and to be handled there.
+const HANDLING_MS: u64 = 20;
 /// No view may last as long as this many Δ.
 const OVERTIME: u64 = 24;
 /// The load of all honest lanes in a busy network, as bytes for each of a block's, a second.
@@ -101,8 +103,9 @@ impl Arena {
             true => Load { gap_ms: 50..=110, bytes: 8..=(each * 0.16) as usize },
             false => Load { gap_ms: 1..=200 * u64::from(self.validators), bytes: 8..=200 },
         };
-        // Δ includes the sync before a message leaves, and a message comes before a timer that is due.
-        let longest_ms = self.delta_ms - Pace::BRISK.sync_ms - 1;
+        // Δ includes handling and the sync before a message leaves, and a message comes before a timer
+        // that is due.
+        let longest_ms = self.delta_ms - HANDLING_MS - Pace::BRISK.sync_ms - 1;
         let gang = Gang::new(&cast, strategy, longest_ms, &CATALOG.specimens);
         let honest = cast.parts.iter().filter(|part| part.role == Role::Honest).map(|part| part.id);
         let witness = Witness::new(cast.committee.quorum(), Timeline::new(honest));
