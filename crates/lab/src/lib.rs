@@ -1,5 +1,6 @@
 //! Everything that measures Tallyrun or tries to break it. None of it is in the `tallyrun` binary.
 
+pub mod costs;
 #[cfg(target_os = "linux")]
 pub mod crash_points;
 pub mod exec;

@@ -94,7 +94,8 @@ fn next_governors(
 }
 
 fn governors_among(registry: &Registry, signers: &[PublicKey]) -> Result<Vec<PublicKey>, Outcome> {
-    let is_governor = |key: &&PublicKey| matches!(registry.holder(key), Some(Holder::Governor(_)));
+    let is_governor =
+        |key: &&PublicKey| matches!(registry.registered(key), Some(Holder::Governor(_)));
     let governors = Vec::from_iter(signers.iter().filter(is_governor).copied());
     require(!governors.is_empty(), Outcome::Unauthorized).map(|()| governors)
 }

@@ -44,7 +44,7 @@ impl Transaction {
         match self {
             Self::Transfer { .. } | Self::Sweep { .. } => PAYMENT,
             // Any of the signers may be a venue that one of the two members has mandated.
-            Self::Trade { .. } => PAYMENT + signers as u64 / 4,
+            Self::Trade { .. } => PAYMENT + signers as u64 / 3,
             Self::Instruct(_) | Self::Cancel(_) => INSTRUCTION,
             Self::OpenAccount { .. }
             | Self::Freeze { .. }
@@ -52,7 +52,7 @@ impl Transaction {
             | Self::GrantMandate { .. }
             | Self::RevokeMandate { .. } => UPKEEP,
             // Each also copies and hashes a page of the list of assets.
-            Self::CreateAsset { .. } | Self::Issue { .. } | Self::Redeem { .. } => 2 * UPKEEP,
+            Self::CreateAsset { .. } | Self::Issue { .. } | Self::Redeem { .. } => 3 * UPKEEP,
             Self::RotateKey { .. } | Self::SetRecoveryKey { .. } => UPKEEP + 2 * SIGNATURE,
             Self::Propose { decision } | Self::Approve { decision, .. } => MOTION + decision.work(),
             Self::Withdraw { .. } => MOTION,

@@ -1,9 +1,9 @@
 //! The certified chain from any height and index onward, as pages and as a stream.
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
 use axum::{Extension, body::Body, extract::State, http::header, response::IntoResponse};
-use futures::stream;
+use futures::{TryStreamExt, stream};
 use serde::Deserialize;
 use tallyrun_protocol::{
     CertifiedBlock, Height,
@@ -14,6 +14,7 @@ use tokio::time::timeout_at;
 
 use super::{
     extract::{Query, TimeoutMs},
+    json_blocks::JsonBlocks,
     reply::{Format, Reply},
 };
 use crate::api::{address::Address, history, problem::refuse, shared::Shared};
@@ -47,7 +48,16 @@ pub(crate) async fn page(
 ) -> Reply {
     check(&shared, &params)?;
     let _ = timeout_at(params.timeout_ms.deadline(), certified(&shared, params.height)).await;
-    let page = move |shared: &Shared| Ok(format.reply(&read(shared, params)?));
+    let payer = address.clone();
+    let page = move |shared: &Shared| {
+        let blocks = read(shared, params)?;
+        if format == Format::Binary {
+            return Ok(format.reply(&blocks));
+        }
+        let chunks = stream::iter(JsonBlocks::array(&blocks, &payer)?.map(Ok::<_, Problem>));
+        Ok(([(header::CONTENT_TYPE, "application/json")], Body::from_stream(chunks))
+            .into_response())
+    };
     Ok(history::off_thread(&shared, &address, page).await?)
 }
 
@@ -63,18 +73,23 @@ pub(crate) async fn stream(
         let (shared, address) = (shared.clone(), address.clone());
         async move {
             certified(&shared, params.height).await;
+            let payer = address.clone();
             let next = move |shared: &Shared| {
                 let blocks = read(shared, params)?;
                 let rest =
                     Params { height: params.height + blocks.len() as u64, index: 0, ..params };
-                let bytes = blocks.iter().fold(Vec::new(), |out, block| append(out, block, format));
-                Ok(Some((bytes, rest)))
+                let chunks: Box<dyn Iterator<Item = Vec<u8>> + Send> = match format {
+                    Format::Json => Box::new(JsonBlocks::lines(&blocks, &payer)?),
+                    Format::Binary => Box::new(iter::once(blocks.iter().fold(Vec::new(), append))),
+                };
+                Ok(Some((stream::iter(chunks.map(Ok::<_, Problem>)), rest)))
             };
             history::off_thread(&shared, &address, next).await
         }
     });
     let content_type = if format == Format::Binary { BINARY } else { "application/x-ndjson" };
-    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(pages)).into_response())
+    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(pages.try_flatten()))
+        .into_response())
 }
 
 fn check(shared: &Shared, params: &Params) -> Result<(), Problem> {
@@ -112,16 +127,7 @@ fn read(shared: &Shared, params: Params) -> Result<Vec<CertifiedBlock>, Problem>
     Ok(blocks)
 }
 
-fn append(mut out: Vec<u8>, block: &CertifiedBlock, format: Format) -> Vec<u8> {
-    match format {
-        Format::Json => {
-            serde_json::to_writer(&mut out, block).expect("a block has a JSON form");
-            out.push(b'\n');
-            out
-        }
-        Format::Binary => {
-            out.extend((codec::encoded_len(block) as u32).to_le_bytes());
-            codec::encode_into(out, block)
-        }
-    }
+fn append(mut out: Vec<u8>, block: &CertifiedBlock) -> Vec<u8> {
+    out.extend((codec::encoded_len(block) as u32).to_le_bytes());
+    codec::encode_into(out, block)
 }

@@ -48,13 +48,13 @@ async fn a_flood_of_accounts_ends_at_the_quota() {
 async fn an_account_stays_readable_whatever_an_issuer_sends_it() {
     let (network, key, victim) = (running().await, party_key(ISSUER), AccountId(42));
     let mut height = Height(0);
-    for first in (0..700_000).step_by(4_000) {
+    for first in (0..700_000).step_by(2_500) {
         let create = |number| Transaction::CreateAsset {
             issuer: ISSUER,
             symbol: format!("J{number:06}").parse().unwrap(),
             decimals: 0,
         };
-        let creating = network.sign((first..first + 4_000).map(create), &key);
+        let creating = network.sign((first..first + 2_500).map(create), &key);
         let assets = network.settle(0, &creating).await.result.created;
         if assets.is_empty() {
             break;
@@ -64,7 +64,7 @@ async fn an_account_stays_readable_whatever_an_issuer_sends_it() {
             network.settle(0, &network.sign(assets.into_iter().map(dust), &key)).await.height();
     }
     let read = network.client(0).account_from(victim, height, PATIENCE).await.unwrap();
-    assert!(read.state.account.unwrap().holdings.len() > 14_000);
+    assert!(read.state.account.unwrap().holdings.len() > 12_500);
     let parties: Vec<PartyStatus> = network.get(0, "/v1/parties").await.unwrap();
     assert_eq!(parties[42].used.holdings, 10, "the dust does not count against the victim");
 }

@@ -98,6 +98,8 @@ async fn a_validator_fills_in_history_across_the_largest_block() {
         let config = network.config(validator);
         config.history = frequent();
         config.admission.max_commit_gap_ms = 60_000;
+        // Less than the block takes as JSON.
+        config.api.limits.memory_mib = 128.try_into().unwrap();
         let paused = paused.clone();
         let hooks =
             sieve(move |message, _| matches!(message, Message::Batch(_)) || !paused.load(Relaxed));

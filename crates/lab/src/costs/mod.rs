@@ -1,0 +1,109 @@
+//! What the costliest envelopes of each kind take for the work that they are charged.
+//!
+//! [`Transaction::work`](tallyrun_protocol::Transaction::work) is a fixed table, and this is what holds it
+//! to the truth. `tallyrun-lab costs` times the cases, `tests/costs.rs` counts what they allocate, and the
+//! fuzz target `costs` searches for worse ones.
+
+mod bench;
+mod cases;
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use rustix::time::{ClockId, clock_gettime};
+use tallyrun_protocol::BatchBody;
+
+pub use bench::{Bench, Load};
+pub use cases::{Case, Kind};
+
+/// No case may take longer for its work than this many times what envelopes of one trade take.
+pub const MOST_TIMES_THE_YARDSTICK: f64 = 2.0;
+
+#[derive(Args)]
+pub struct Options {
+    #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(100_000..))]
+    accounts: u64,
+    /// How often each case is drawn and timed. The median counts.
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..))]
+    rounds: u64,
+    /// Time nothing, but write the known cases into this folder as inputs for the fuzz target.
+    #[arg(long)]
+    write_inputs: Option<PathBuf>,
+    /// Inputs of the fuzz target `costs`, to be timed in place of the known cases.
+    inputs: Vec<PathBuf>,
+}
+
+/// How long `job` keeps this thread busy. Waiting for a processor does not count.
+pub fn thread_time(job: impl FnOnce()) -> Duration {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let before = now();
+    job();
+    now() - before
+}
+
+/// Prints a table, and returns whether every case kept within the bound.
+pub fn run(options: &Options) -> Result<bool> {
+    let mut bench = Bench::new(options.accounts)?;
+    let mut cases = Vec::new();
+    for path in &options.inputs {
+        cases.extend(Case::from_bytes(&path.display().to_string(), &fs::read(path)?));
+    }
+    if options.inputs.is_empty() {
+        cases.extend(Kind::value_variants().iter().flat_map(|kind| kind.cases(&bench)));
+    }
+    if let Some(folder) = &options.write_inputs {
+        fs::create_dir_all(folder)?;
+        for (number, case) in cases.iter().enumerate() {
+            fs::write(folder.join(format!("known-{number}")), case.to_bytes())?;
+        }
+        return Ok(true);
+    }
+    println!(
+        "| Case | Work of each | Checking, ns a unit | Executing, ns a unit | Times the yardstick |"
+    );
+    println!("|---|---|---|---|---|");
+    let (yardstick, mut worst) = (Case::yardstick(), 0.0_f64);
+    for case in [&yardstick].into_iter().chain(&cases) {
+        // In turns with the yardstick, so that a busy machine slows both alike.
+        let mut rounds = Vec::from_iter((0..options.rounds).map(|_| {
+            let (standard, timing) = (time(&mut bench, &yardstick), time(&mut bench, case));
+            (timing.total() / standard.total(), timing)
+        }));
+        rounds.sort_by(|one, other| one.0.total_cmp(&other.0));
+        let (ratio, Timing { work_of_each, checking, executing }) = rounds[rounds.len() / 2];
+        println!(
+            "| {} | {work_of_each:.0} | {checking:.0} | {executing:.0} | {ratio:.2} |",
+            case.name
+        );
+        worst = worst.max(ratio);
+    }
+    println!("\nThe worst case takes {worst:.2} times as long as the yardstick.");
+    Ok(worst <= MOST_TIMES_THE_YARDSTICK)
+}
+
+/// Times are in nanoseconds for each unit of work.
+#[derive(Clone, Copy)]
+struct Timing {
+    work_of_each: f64,
+    checking: f64,
+    executing: f64,
+}
+
+impl Timing {
+    fn total(self) -> f64 {
+        self.checking + self.executing
+    }
+}
+
+fn time(bench: &mut Bench, case: &Case) -> Timing {
+    let mut load = bench.load(case, BatchBody::MAX_WORK);
+    let checking = thread_time(|| load.check());
+    let executing = bench.execution_time(&load);
+    let work = load.work() as f64;
+    Timing {
+        work_of_each: work / load.transactions as f64,
+        checking: checking.as_nanos() as f64 / work,
+        executing: executing.as_nanos() as f64 / work,
+    }
+}

@@ -1,0 +1,69 @@
+//! No kind of transaction can do much more for its work than ordinary ones do. This counts operations and
+//! bytes, which are the same on every machine. `tallyrun-lab costs` gives the times.
+
+use clap::ValueEnum;
+use tallyrun_lab::costs::{Bench, Kind};
+use tallyrun_protocol::{CertifiedBlock, Envelope, Parameters};
+
+/// For a thousand units of work.
+const MOST_ALLOCATIONS: u64 = 1_000;
+const MOST_BYTES_ALLOCATED: u64 = 200_000;
+const MOST_SIGNATURES: u64 = 11;
+/// A pairing takes as long as this many signatures.
+const SIGNATURES_IN_A_PAIRING: usize = 150;
+
+#[test]
+fn the_worst_of_every_kind_of_transaction_costs_no_more_than_its_work_pays_for() {
+    let mut bench = Bench::new(100_000).unwrap();
+    let idle = allocation_counter::measure(|| drop(bench.execute(&[])));
+    bench.undo();
+    let mut faults = Vec::new();
+    for &kind in Kind::value_variants() {
+        for case in kind.cases(&bench) {
+            let mut load = bench.load(&case, Envelope::MAX_WORK);
+            let mut executed = Default::default();
+            let allocated = allocation_counter::measure(|| {
+                load.check();
+                executed = bench.execute(&load.envelopes);
+            });
+            bench.undo();
+            let (results, result_bytes) = executed;
+            let mut entries =
+                load.envelopes.iter().flat_map(|envelope| &envelope.content().entries);
+            assert!(entries.any(|entry| Kind::of(&entry.transaction) == kind), "{}", case.name);
+            assert!(load.envelopes.iter().all(Envelope::is_well_signed), "{}", case.name);
+            assert_eq!(Some(results[0].envelopes[0].outcomes[0]), case.outcome, "{}", case.name);
+
+            let signatures = |envelope: &Envelope| {
+                envelope.claims().count() + SIGNATURES_IN_A_PAIRING * envelope.credentials().count()
+            };
+            let most_result_bytes =
+                CertifiedBlock::MAX_BYTES as u64 * 1_000 / Parameters::MAX_BLOCK_WORK;
+            for (what, count, most) in [
+                (
+                    "allocations",
+                    allocated.count_total.saturating_sub(idle.count_total),
+                    MOST_ALLOCATIONS,
+                ),
+                (
+                    "bytes allocated",
+                    allocated.bytes_total.saturating_sub(idle.bytes_total),
+                    MOST_BYTES_ALLOCATED,
+                ),
+                (
+                    "signatures",
+                    load.envelopes.iter().map(signatures).sum::<usize>() as u64,
+                    MOST_SIGNATURES,
+                ),
+                ("bytes of results", result_bytes as u64, most_result_bytes),
+            ] {
+                let line = format!("{}: {} {what}", case.name, count * 1_000 / load.work());
+                println!("{line}");
+                if count * 1_000 > most * load.work() {
+                    faults.push(line);
+                }
+            }
+        }
+    }
+    assert_eq!(faults, [""; 0], "for a thousand units of work");
+}
