@@ -44,7 +44,7 @@ impl Transaction {
         match self {
             Self::Transfer { .. } | Self::Sweep { .. } => PAYMENT,
             // Any of the signers may be a venue that one of the two members has mandated.
-            Self::Trade { .. } => PAYMENT + signers as u64 / 3,
+            Self::Trade { .. } => PAYMENT + signers.saturating_sub(1) as u64 / 2,
             Self::Instruct(_) | Self::Cancel(_) => INSTRUCTION,
             Self::OpenAccount { .. }
             | Self::Freeze { .. }

@@ -12,7 +12,7 @@ use tallyrun_protocol::{
 use crate::{assets::Assets, files, instructions};
 
 /// What an envelope has for entries beside the most signers, each with a key and a signature.
-const ENVELOPE_BYTES: usize = Envelope::MAX_BYTES - 100 * Envelope::MAX_SIGNERS;
+const ENVELOPE_WORK: usize = Envelope::MAX_BYTES - 100 * Envelope::MAX_SIGNERS;
 /// However short the rows are, so that an interrupted run has little in doubt.
 const ENVELOPE_ROWS: usize = 3_500;
 
@@ -51,7 +51,7 @@ enum Kind {
 
 /// Checks every row, so that a mistake in the last one is found before the first is paid.
 pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<Entry>> {
-    let (mut number, mut group_rows, mut group_bytes) = (0, 0, 0);
+    let (mut number, mut group_rows, mut group_work) = (0, 0, 0);
     let entries = files::parse_csv(path, bytes, |row: Row| {
         number += 1;
         let entry = Entry {
@@ -60,13 +60,13 @@ pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<En
             linked: row.linked.unwrap_or(false),
             transaction: row.transaction(assets)?,
         };
-        (group_rows, group_bytes) = (group_rows + 1, group_bytes + room(&entry));
+        (group_rows, group_work) = (group_rows + 1, group_work + room(&entry));
         ensure!(
-            group_rows <= ENVELOPE_ROWS && group_bytes <= ENVELOPE_BYTES,
-            "a linked group may have at most {ENVELOPE_ROWS} rows and {ENVELOPE_BYTES} bytes"
+            group_rows <= ENVELOPE_ROWS && group_work <= ENVELOPE_WORK,
+            "a linked group may have at most {ENVELOPE_ROWS} rows and {ENVELOPE_WORK} work"
         );
         if !entry.linked {
-            (group_rows, group_bytes) = (0, 0);
+            (group_rows, group_work) = (0, 0);
         }
         Ok(entry)
     })?;
@@ -77,10 +77,10 @@ pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<En
 
 /// The rows from `start` that go into one envelope, which never splits a linked group.
 pub(crate) fn next_envelope(entries: &[Entry], start: usize) -> Range<usize> {
-    let mut bytes = 0;
+    let mut work = 0;
     let fitting = entries[start..].iter().take(ENVELOPE_ROWS).take_while(|entry| {
-        bytes += room(entry);
-        bytes <= ENVELOPE_BYTES
+        work += room(entry);
+        work <= ENVELOPE_WORK
     });
     let most = &entries[start..][..fitting.count()];
     let last = most.iter().rposition(|entry| !entry.linked).expect("parse bounds the groups");

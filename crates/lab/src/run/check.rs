@@ -183,7 +183,11 @@ impl<'a> Checker<'a> {
         let Some(sent) = sent else {
             let member = signers.iter().find(|signer| signer.0 < MEMBERS);
             let ours = member.is_none_or(|member| self.record.members.contains(member));
-            if ours && result.outcomes.iter().any(|outcome| !outcome.is_failure()) {
+            // What the liar `costly` has its member pay for, the issuer signs too.
+            if ours
+                && !signers.contains(&ISSUER)
+                && result.outcomes.iter().any(|outcome| !outcome.is_failure())
+            {
                 broke(P7, format_args!("moved assets, but no member sent it"));
             }
             return;

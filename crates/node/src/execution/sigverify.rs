@@ -19,8 +19,10 @@ use parking_lot::{Condvar, Mutex};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tallyrun_protocol::{Batch, Envelope, Genesis, Tip, ValidatorId, ed25519};
 
-/// The fewest envelopes that are worth another thread, and the most that are checked as one.
-const SHARE: std::ops::RangeInclusive<usize> = 64..=2048;
+/// The fewest signatures that are worth another thread, and the most that are checked as one.
+const SHARE: std::ops::RangeInclusive<usize> = 128..=4096;
+/// The proof of a voting key takes about as long as this many.
+const SIGNATURES_IN_A_PAIRING: usize = 128;
 
 pub(crate) struct SigVerify {
     table: Mutex<Table>,
@@ -189,16 +191,31 @@ impl SigVerify {
         let distinct = Vec::from_iter(envelopes.filter(|envelope| {
             last_by_id.insert(envelope.id(), envelope.bytes()) != Some(envelope.bytes())
         }));
-        let check = |share: &[&Envelope]| ed25519::all_well_signed(share, rand::random());
+        let threads = self.helpers.as_ref().map_or(1, ThreadPool::current_num_threads);
+        let shares = shares(&distinct, threads);
+        let check = |share: &&[&Envelope]| ed25519::all_well_signed(share, rand::random());
         match &self.helpers {
-            Some(helpers) if distinct.len() >= 2 * SHARE.start() => {
-                let share = distinct.len().div_ceil(helpers.current_num_threads());
-                let shares = distinct.par_chunks(share.clamp(*SHARE.start(), *SHARE.end()));
-                helpers.install(|| shares.all(check))
-            }
-            _ => distinct.chunks(*SHARE.end()).all(check),
+            Some(helpers) if shares.len() > 1 => helpers.install(|| shares.par_iter().all(check)),
+            _ => shares.iter().all(check),
         }
     }
+}
+
+/// Cuts envelopes into runs that take about equally long to check. One envelope can take as long as
+/// hundreds of others, so their number says little.
+fn shares<'a>(envelopes: &'a [&'a Envelope], threads: usize) -> Vec<&'a [&'a Envelope]> {
+    let signatures = |envelope: &&Envelope| {
+        envelope.claims().count() + SIGNATURES_IN_A_PAIRING * envelope.credentials().count()
+    };
+    let total: usize = envelopes.iter().map(signatures).sum();
+    let count = threads.min(total / SHARE.start()).max(total.div_ceil(*SHARE.end())).max(1);
+    let mut taken = 0;
+    let ends_a_share = |envelope: &&Envelope| {
+        let before = taken;
+        taken += signatures(envelope);
+        taken * count / total > before * count / total
+    };
+    envelopes.split_inclusive(ends_a_share).collect()
 }
 
 impl Table {
@@ -326,6 +343,20 @@ mod tests {
                 Batch::new(BatchBody { surcharge, ..(*batch(0, &[envelope(0), replace])).clone() });
             assert_eq!(sigverify.envelopes(&[batch]).len(), kept);
         }
+    }
+
+    #[test]
+    fn a_few_envelopes_of_many_signers_are_shared_among_all_threads() {
+        let keys = Vec::from_iter((0..128).map(PartyId).map(development::party_key));
+        let entries = envelope(0).content().entries.clone();
+        let large =
+            Envelope::sign(Digest::ZERO, Timestamp(0), 0, entries, &Vec::from_iter(&keys)).unwrap();
+        let lengths =
+            |envelopes| Vec::from_iter(shares(envelopes, 4).iter().map(|share| share.len()));
+        let small = envelope(0);
+        let (few_large, many_small) = ([&large; 8], [&small; 200]);
+        assert_eq!(lengths(&few_large), [2; 4]);
+        assert_eq!(lengths(&many_small), [200]);
     }
 
     #[test]

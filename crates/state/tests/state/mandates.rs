@@ -93,3 +93,28 @@ fn a_thieving_venue_takes_no_more_than_each_members_limits() {
     }
     assert_eq!(reruns, 0);
 }
+
+/// The ledger finds the venue in another way once a member has mandated more than a few.
+#[test]
+fn of_many_venues_that_sign_the_lowest_that_is_not_suspended_is_charged() {
+    for count in [3, 8] {
+        let (mut chain, member) = (Chain::new(200, 1), PartyId(20));
+        let keys = Vec::from_iter((1..=count).map(new_key));
+        let venues =
+            Vec::from_iter(keys.iter().map(|&key| {
+                PartyId(chain.run(&[governor()], &[admit(Role::Venue, key)]).created[0])
+            }));
+        for (&venue, cash_per_day) in venues.iter().zip((1..).map(Some)) {
+            let limits = MandateLimits { cash_per_day, ..MandateLimits::default() }.into();
+            chain.run(&[key(20)], &[Transaction::GrantMandate { member, venue, limits }]);
+        }
+        let buy = |chain: &mut Chain, signers: &[PublicKey]| {
+            chain.run(&[&[key(0)], signers].concat(), &[trade(0, 20, 1, 1, 2)]).outcomes[0]
+        };
+        assert_eq!(buy(&mut chain, &[keys[1], keys[0]]), MandateExceeded);
+        chain.run(&[governor()], &[propose(Decision::Suspend { party: venues[0] })]);
+        assert_eq!(buy(&mut chain, &[keys[0]]), Suspended);
+        assert_eq!(buy(&mut chain, &[keys[0], keys[1]]), Settled);
+        assert_eq!(buy(&mut chain, &[key(21)]), Unauthorized);
+    }
+}
