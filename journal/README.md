@@ -32,6 +32,7 @@ it, so many of its mechanisms have been replaced.
 | [Admission](admission.md) | Refuse early and explicitly, and the heaviest party first. |
 | [Standbys](standbys.md) | A few validators hold each envelope, and admit it if the chain passes it by. |
 | [Quotas](quotas.md) | What a party can cost is bounded by rules of the ledger, which the governors can change. |
+| [Work](work.md) | An envelope counts as the larger of its bytes and its time, and that bounds a block's results too. |
 | [Motions, governors and seats](governance.md) | A decision closes the open motions on its subject, and a seat can end only a few epochs. |
 | [Limits on the API](api-limits.md) | A client's address is charged for the time and memory that it uses, not for the number of its requests. |
 | [Bulk files](bulk-files.md) | Each envelope is written to a journal file before it is sent, so that a second run pays nothing twice. |
