@@ -33,6 +33,7 @@ mod reply;
 mod signer;
 mod submit;
 mod verifier;
+mod watcher;
 
 pub use client::{Client, Config, ConfigError, now};
 pub use endings::NoticeFollower;

@@ -1,5 +1,6 @@
 """Replays the transcripts that this policy shares with the Rust SDK's."""
 
+import itertools
 from pathlib import Path
 
 import pytest
@@ -16,7 +17,7 @@ class Replay:
 
     def network(self, _now, validators):
         self.roster = Roster(0, range(100, 100 + int(validators)))
-        self.named, self.unnamed = {}, []
+        self.named, self.unnamed, self.lots = {}, [], itertools.count(2)
         return ""
 
     def send(self, now, name, patience=None):
@@ -39,8 +40,8 @@ class Replay:
             answer = Problem(answer, "", None if pause == "never" else int(pause))
         return self.tick(now, name, *([attempt] if delivery.replied(attempt, answer, now) else []))
 
-    def deadline(self, _now, name):
-        problem = self.named[name][0].refusal()
+    def deadline(self, now, name):
+        problem = self.named[name][0].refusal(now)
         return f"refused {problem.code}" if problem else "unknown"
 
     def certified(self, now, name, ordered):
@@ -49,7 +50,32 @@ class Replay:
     def leads(self, now, count, size):
         deliveries = [self._begin(int(size), now, None) for _ in range(int(count))]
         self.unnamed += deliveries
-        return " ".join(str(delivery.poll(now)[0].validator) for delivery in deliveries)
+        polls = (delivery.poll(now) for delivery in deliveries)
+        return " ".join(str(begun[0].validator) if begun else "-" for begun in polls)
+
+    def standbys(self, now, count):
+        drawn = set()
+        for _ in range(int(count)):
+            delivery = self._begin(100, now, None)
+            drawn |= {standby.validator for standby in delivery.poll(now)[1:]}
+            delivery.close()
+        return str(len(drawn))
+
+    def watch(self, now, ticks="1"):
+        said = []
+        for _ in range(int(ticks)):
+            pings, lead_fell_silent = self.roster.tick(now)
+            said += ["silence"] * lead_fell_silent + [f"ping {it}" for it in pings]
+        return ", ".join(said)
+
+    def pong(self, now, *validators):
+        for validator in validators:
+            self.roster.pinged(int(validator), True, now)
+        return ""
+
+    def unreachable(self, now, validator):
+        self.roster.pinged(int(validator), False, now)
+        return ""
 
     def rounds(self, now):
         return str(sum(bool(delivery.poll(now)) for delivery in self.unnamed))
@@ -59,7 +85,7 @@ class Replay:
         return self._settle(unnamed, int(ordered), now)
 
     def _begin(self, size, now, gives_up):
-        terms = Terms(size, (len(self.roster) - 1) // 3, 60_000, gives_up)
+        terms = Terms(size, (len(self.roster) - 1) // 3, next(self.lots), 60_000, gives_up)
         return Delivery(self.roster, terms, now)
 
     def _settle(self, deliveries, ordered, now):
@@ -70,7 +96,7 @@ class Replay:
         return " ".join(str(it) for it in everybody if self.roster.is_avoided(it, now))
 
 
-@pytest.mark.parametrize("name", ["liars", "refusals", "load"])
+@pytest.mark.parametrize("name", sorted(path.stem for path in TRANSCRIPTS.glob("*.txt")))
 def test_the_policy_is_that_of_the_rust_sdk(name):
     replay = Replay()
     for line in (TRANSCRIPTS / f"{name}.txt").read_text().splitlines():

@@ -1,6 +1,9 @@
 //! Replays the transcripts that this policy shares with the Python SDK's.
 
-use std::collections::HashMap;
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::RangeFrom,
+};
 
 use tallyrun_client::policy::{Attempt, Delivery, Reply, Role, Roster, Terms};
 use tallyrun_protocol::api::Problem;
@@ -10,6 +13,7 @@ struct Replay {
     roster: Roster,
     named: HashMap<String, (Delivery, Vec<Attempt>)>,
     unnamed: Vec<Delivery>,
+    lots: RangeFrom<u64>,
 }
 
 fn number(word: &str) -> u64 {
@@ -24,12 +28,16 @@ fn name_of(attempt: &Attempt) -> String {
 impl Replay {
     fn new(validators: usize) -> Self {
         let roster = Roster::new(0, (100..).take(validators));
-        Self { validators, roster, named: HashMap::new(), unnamed: Vec::new() }
+        Self { validators, roster, named: HashMap::new(), unnamed: Vec::new(), lots: 2.. }
+    }
+
+    fn begin(&mut self, bytes: u64, gives_up: u64, now: u64) -> Delivery {
+        let (max_faulty, lot) = ((self.validators - 1) / 3, self.lots.next().unwrap());
+        let terms = Terms { bytes, max_faulty, expires: 60_000, gives_up, lot };
+        Delivery::new(terms, &mut self.roster, now)
     }
 
     fn run(&mut self, now: u64, command: &[&str]) -> String {
-        let max_faulty = (self.validators - 1) / 3;
-        let terms = Terms { bytes: 100, max_faulty, expires: 60_000, gives_up: u64::MAX };
         match *command {
             ["network", validators] => {
                 *self = Self::new(number(validators) as usize);
@@ -37,7 +45,7 @@ impl Replay {
             }
             ["send", name, ref patience @ ..] => {
                 let gives_up = patience.first().map_or(u64::MAX, |ms| now + number(ms));
-                let delivery = Delivery::new(Terms { gives_up, ..terms }, now);
+                let delivery = self.begin(100, gives_up, now);
                 self.named.insert(name.into(), (delivery, Vec::new()));
                 self.poll(name, None, now)
             }
@@ -49,19 +57,44 @@ impl Replay {
                     delivery.replied(&mut self.roster, *attempt.unwrap(), reply(answer), now);
                 self.poll(name, next, now)
             }
-            ["deadline", name] => self.verdict(name),
+            ["deadline", name] => self.verdict(name, now),
             ["certified", name, ordered] => {
                 let (delivery, _) = self.named.remove(name).unwrap();
                 self.settle(vec![delivery], number(ordered), now)
             }
             ["leads", count, bytes] => {
                 let leads = (0..number(count)).map(|_| {
-                    let mut delivery = Delivery::new(Terms { bytes: number(bytes), ..terms }, now);
-                    let lead = delivery.poll(&mut self.roster, now)[0].validator;
+                    let mut delivery = self.begin(number(bytes), u64::MAX, now);
+                    let begun = delivery.poll(&mut self.roster, now);
                     self.unnamed.push(delivery);
-                    lead.to_string()
+                    begun.first().map_or("-".into(), |lead| lead.validator.to_string())
                 });
                 Vec::from_iter(leads).join(" ")
+            }
+            ["standbys", count] => {
+                let mut drawn = BTreeSet::new();
+                for _ in 0..number(count) {
+                    let mut delivery = self.begin(100, u64::MAX, now);
+                    let begun = delivery.poll(&mut self.roster, now);
+                    drawn.extend(begun.iter().skip(1).map(|standby| standby.validator));
+                    delivery.close(&mut self.roster);
+                }
+                drawn.len().to_string()
+            }
+            ["watch", ref ticks @ ..] => {
+                let mut said = Vec::new();
+                for _ in 0..ticks.first().map_or(1, |ticks| number(ticks)) {
+                    let tick = self.roster.tick(now);
+                    said.extend(tick.lead_fell_silent.then(|| "silence".to_owned()));
+                    said.extend(tick.pings.iter().map(|validator| format!("ping {validator}")));
+                }
+                said.join(", ")
+            }
+            [outcome @ ("pong" | "unreachable"), ref validators @ ..] => {
+                for validator in validators {
+                    self.roster.pinged(number(validator) as usize, outcome == "pong", now);
+                }
+                String::new()
             }
             ["rounds"] => {
                 let polls = self.unnamed.iter_mut().map(|it| it.poll(&mut self.roster, now));
@@ -78,7 +111,7 @@ impl Replay {
     fn poll(&mut self, name: &str, next: Option<Attempt>, now: u64) -> String {
         let (delivery, asked) = self.named.get_mut(name).unwrap();
         if delivery.is_over(&self.roster, now) {
-            return self.verdict(name);
+            return self.verdict(name, now);
         }
         let requests = Vec::from_iter(next.into_iter().chain(delivery.poll(&mut self.roster, now)));
         assert!(delivery.deadline() > now, "it would spin");
@@ -88,10 +121,10 @@ impl Replay {
         Vec::from_iter(requests.iter().map(show)).join(", ")
     }
 
-    fn verdict(&self, name: &str) -> String {
+    fn verdict(&self, name: &str, now: u64) -> String {
         let code = |problem: &Problem| serde_json::json!(problem.code).to_string().replace('"', "");
-        let refusal = self.named[name].0.refusal(&self.roster);
-        refusal.map_or("unknown".into(), |problem| format!("refused {}", code(problem)))
+        let refusal = self.named[name].0.refusal(&self.roster, now);
+        refusal.map_or("unknown".into(), |problem| format!("refused {}", code(&problem)))
     }
 
     fn settle(&mut self, deliveries: Vec<Delivery>, ordered: u64, now: u64) -> String {
@@ -142,6 +175,16 @@ fn a_refusal_is_reported_only_when_no_hold_remains() {
 }
 
 #[test]
-fn load_is_spread_over_near_validators() {
+fn load_is_spread_and_rounds_are_rationed() {
     replay(include_str!("../transcripts/load.txt"));
+}
+
+#[test]
+fn a_validator_that_refuses_is_sent_little_and_the_oldest_envelope_first() {
+    replay(include_str!("../transcripts/window.txt"));
+}
+
+#[test]
+fn a_silent_lead_is_replaced_and_a_slow_one_forgiven() {
+    replay(include_str!("../transcripts/silence.txt"));
 }

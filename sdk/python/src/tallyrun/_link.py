@@ -25,6 +25,7 @@ _WAIT_MS = 5_000
 
 _BINARY = "application/octet-stream"
 _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=2, sock_read=_WAIT_MS / 1e3 + 3)
+_SILENCE = aiohttp.ClientTimeout(total=3)
 _MAX_ANSWER_BYTES = 32 << 20
 _MAX_MESSAGE_CHARS = 300
 
@@ -48,6 +49,14 @@ class Link:
             return None
         transport.close()
         return clock_ms() - began
+
+    async def ping(self, session: aiohttp.ClientSession) -> bool:
+        """Whether it answers at all. HTTP/1.1 has no ping, so this asks for an empty answer."""
+        try:
+            async with session.head(self.url + "/v1/health", timeout=_SILENCE):
+                return True
+        except (aiohttp.ClientError, OSError):
+            return False
 
     async def request(
         self,

@@ -1,27 +1,31 @@
 """What a client remembers of each validator, and so whom it chooses.
 
-This module and ``_delivery`` are the Rust SDK's ``policy``, where each rule has its reason. They
-have no I/O, clock or randomness, and both SDKs replay the same transcripts. A validator is known by
-its place among the URLs, and times are milliseconds on any clock that does not go back.
+This module, ``_delivery``, ``_watch`` and ``_window`` are the Rust SDK's ``policy``, where each
+rule and constant has its reason. They have no I/O, clock or randomness, and both SDKs replay the
+same transcripts. A validator is known by its place among the URLs, and times are milliseconds on
+any clock that does not go back.
 """
 
-import itertools
+import bisect
 import logging
 import math
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
+
+from ._watch import Watch
+from ._window import Window
+from .errors import Problem
 
 _log = logging.getLogger("tallyrun")
 
-_STANDBYS = 3
-_GROUP = 4
-_FIRST_WINDOW = 8
+_FIRST_TRUST = 8
 _UPLINK_BYTES = 25_000_000
 _FIRST_PENALTY_MS = 2_000
 _LONGEST_PENALTY_MS = 128_000
 _RESULTS_PER_ROUND = 8
 _MOST_ROUNDS = 64
+_PAUSE_MS = 200
 _LONGEST_REST_MS = 30_000
 
 Fault = Literal["failed", "overtaken", "false alarm", "slow"]
@@ -32,23 +36,31 @@ class _Record:
     round_trip_ms: int
     measured: bool = False
     rests_until: int = 0
-    holds_from: int = 0
     avoided_until: int = 0
     penalty_ms: int = 0
-    window: int = _FIRST_WINDOW
-    """How many envelopes it may lead at once."""
-    limit: float = math.inf
-    """The same after it has failed, or said that it is swamped. It is never exceeded."""
+    trust: int = _FIRST_TRUST
+    """How many envelopes it should lead at once."""
+    window: Window | None = None
+    """None until it refuses or fails."""
+    watch: Watch = field(default_factory=Watch)
     envelopes: int = 0
     size: int = 0
+
+    def room(self, now: int) -> float:
+        return self.window.room(now) if self.window else math.inf
+
+    def send(self, now: int) -> None:
+        if self.window:
+            self.window.send(now)
 
 
 class Roster:
     def __init__(self, home: int, guesses_ms: Iterable[int]) -> None:
         self._home = home
         self._records = [_Record(guess) for guess in guesses_ms]
-        self._records[home].window = 2**32 - 1
-        self._turn = 0
+        self._records[home].trust = 2**32 - 1
+        self._deliveries = 0
+        self._line: list[int] = []
         self._saved_results = _MOST_ROUNDS * _RESULTS_PER_ROUND
         self._sort()
 
@@ -65,9 +77,9 @@ class Roster:
         return self._records[validator].round_trip_ms
 
     def ranked(self, now: int) -> list[int]:
-        """All that may be asked, the best first."""
+        """All that may be asked for a read, the best first."""
         awake = (it for it in self._nearest_first if self._records[it].rests_until <= now)
-        return sorted(awake, key=lambda it: self.is_avoided(it, now))
+        return sorted(awake, key=lambda it: self.is_avoided(it, now) or self.is_silent(it))
 
     def is_avoided(self, validator: int, now: int) -> bool:
         return now < self._records[validator].avoided_until
@@ -75,13 +87,6 @@ class Roster:
     def rest(self, validator: int, pause_ms: int, now: int) -> None:
         record = self._records[validator]
         record.rests_until = max(record.rests_until, now + min(pause_ms, _LONGEST_REST_MS))
-
-    def limit(self, validator: int) -> None:
-        if validator != self._home:
-            self._records[validator].limit = 1
-
-    def rest_as_standby(self, validator: int, pause_ms: int, now: int) -> None:
-        self._records[validator].holds_from = now + min(pause_ms, _LONGEST_REST_MS)
 
     def blame(self, validator: int, fault: Fault, asked: int, now: int) -> None:
         record = self._records[validator]
@@ -91,18 +96,67 @@ class Roster:
         relapsed = now < record.avoided_until + _LONGEST_PENALTY_MS
         doubled = 2 * record.penalty_ms if relapsed else 0
         record.penalty_ms = min(max(doubled, _FIRST_PENALTY_MS), _LONGEST_PENALTY_MS)
-        record.avoided_until, record.window = now + record.penalty_ms, 1
+        record.avoided_until, record.trust = now + record.penalty_ms, 1
         _log.info("avoiding validator %d for %d ms: %s", validator, record.penalty_ms, fault)
 
-    def lead(self, size: int, now: int, eligible: Callable[[int], bool]) -> int | None:
+    def tick(self, now: int) -> tuple[list[int], bool]:
+        """Returns whom to ping, and whether a lead has fallen silent. All then get a roll call."""
+        lead_fell_silent = is_news = False
+        for record in self._records:
+            before = record.watch.presence
+            record.watch.tick(record.round_trip_ms)
+            if record.envelopes > 0 and record.watch.presence != before:
+                lead_fell_silent = True
+                is_news |= before == "present"
+        pings = []
+        for validator, record in enumerate(self._records):
+            if is_news:
+                record.watch.call()
+            if record.watch.begin_ping(record.envelopes > 0, now):
+                pings.append(validator)
+        return pings, lead_fell_silent
+
+    def pinged(self, validator: int, was_answered: bool, now: int) -> None:
+        if was_answered:
+            self._records[validator].watch.answered(now)
+        else:
+            self._records[validator].watch.failed(now + self._pause_ms(validator))
+
+    def is_silent(self, validator: int) -> bool:
+        return self._records[validator].watch.presence == "silent"
+
+    def close(self, validator: int, why: Problem | None, asked: int, now: int) -> None:
+        """The validator has refused an envelope that it was sent at ``asked``, or has failed it."""
+        wished_ms = (why.retry_after_ms or 0) if why else 0
+        pause_ms = max(min(wished_ms, _LONGEST_REST_MS), self._pause_ms(validator))
+        self._records[validator].window = Window(now + pause_ms, now - asked, why)
+
+    def refusals(self, now: int) -> dict[int, Problem]:
+        """Who has closed its window by a refusal, and with which."""
+        return {
+            validator: problem
+            for validator, record in enumerate(self._records)
+            if record.window and (problem := record.window.refusal(now))
+        }
+
+    def lead(self, size: int, ahead: int, now: int, eligible: Callable[[int], bool]) -> int | None:
         """Chooses a lead for an envelope, which counts against it until it is released."""
-        near = self._near(1, now, lambda it: self._is_within_limit(it) and eligible(it))
-        if not near:
-            return None
-        least_busy = min(near, key=lambda it: self._records[it].size)
-        lead = next(filter(self._has_room, near), least_busy)
-        self._records[lead].envelopes += 1
-        self._records[lead].size += size
+        candidates = []
+        for lead in self._nearest_first:
+            record = self._records[lead]
+            if record.watch.presence == "present" and record.room(now) > ahead and eligible(lead):
+                if self._is_trusted(record) and not self.is_avoided(lead, now):
+                    break
+                candidates.append(lead)
+        else:
+            if not candidates:
+                return None
+            reputable = (it for it in candidates if not self.is_avoided(it, now))
+            lead = min(reputable, key=lambda it: self._records[it].size, default=candidates[0])
+        record = self._records[lead]
+        record.send(now)
+        record.envelopes += 1
+        record.size += size
         return lead
 
     def release(self, lead: int, size: int) -> None:
@@ -111,18 +165,35 @@ class Roster:
 
     def credit(self, lead: int, asked: int) -> None:
         record = self._records[lead]
-        record.window += asked >= record.avoided_until
-        record.limit += 1
+        record.trust += asked >= record.avoided_until
 
-    def standbys(self, max_faulty: int, now: int, eligible: Callable[[int], bool]) -> list[int]:
-        """One from the nearest group, one from the next, and so on, in every combination."""
-        wanted = min(_STANDBYS, max_faulty)
-        near = self._near(wanted, now, eligible)
-        size = min(max(len(near) // max(wanted, 1), 1), _GROUP)
-        self._turn += 1
-        groups = range(min(wanted, len(near) // size))
-        picked = (near[group * size + self._turn // size**group % size] for group in groups)
-        return [it for it in picked if self._records[it].holds_from <= now]
+    def standby(self, lot: int, now: int, eligible: Callable[[int], bool]) -> int | None:
+        """Draws one from all validators. One whose window is closed is not replaced."""
+        candidates = [it for it in self._nearest_first if not self.is_silent(it) and eligible(it)]
+        reputable = [it for it in candidates if not self.is_avoided(it, now)]
+        if not candidates:
+            return None
+        standby = reputable[lot % len(reputable)] if reputable else candidates[0]
+        if self._records[standby].room(now) == 0:
+            return None
+        self._records[standby].send(now)
+        return standby
+
+    def next_number(self) -> int:
+        self._deliveries += 1
+        return self._deliveries
+
+    def ahead_of(self, delivery: int) -> int:
+        """How many older deliveries wait for a lead."""
+        return bisect.bisect_left(self._line, delivery)
+
+    def join_line(self, delivery: int) -> None:
+        if not self._is_in_line(delivery):
+            bisect.insort(self._line, delivery)
+
+    def leave_line(self, delivery: int) -> None:
+        if self._is_in_line(delivery):
+            del self._line[self.ahead_of(delivery)]
 
     def count_result(self) -> None:
         self._saved_results = min(self._saved_results + 1, _MOST_ROUNDS * _RESULTS_PER_ROUND)
@@ -133,16 +204,15 @@ class Roster:
         self._saved_results -= _RESULTS_PER_ROUND
         return True
 
-    def _is_within_limit(self, validator: int) -> bool:
-        return self._records[validator].envelopes < self._records[validator].limit
+    def _is_in_line(self, delivery: int) -> bool:
+        place = self.ahead_of(delivery)
+        return self._line[place : place + 1] == [delivery]
 
-    def _has_room(self, validator: int) -> bool:
-        record = self._records[validator]
-        return record.envelopes < record.window and record.size < _UPLINK_BYTES // len(self)
+    def _is_trusted(self, record: _Record) -> bool:
+        return record.envelopes < record.trust and record.size < _UPLINK_BYTES // len(self)
 
-    def _near(self, least: int, now: int, eligible: Callable[[int], bool]) -> list[int]:
-        ranked = itertools.islice(filter(eligible, self.ranked(now)), _STANDBYS * _GROUP)
-        return [it for at, it in enumerate(ranked) if at < least or not self.is_avoided(it, now)]
+    def _pause_ms(self, validator: int) -> int:
+        return _PAUSE_MS * (1 + self._nearest_first.index(validator))
 
     def _sort(self) -> None:
         self._nearest_first = sorted(

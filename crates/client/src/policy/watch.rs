@@ -1,0 +1,83 @@
+//! Whether a validator is still there.
+//!
+//! A machine that loses power resets no connection, and a lead that is well also says nothing until the
+//! chain has moved. So a client pings a validator for as long as that leads an envelope. A client with
+//! no envelope on its way sends no ping.
+//!
+//! The verdict comes quickly, so it will sometimes be wrong. It therefore ends no request and brings no
+//! penalty, and the late answer takes it back. It costs one more copy of each envelope that the
+//! validator was leading, and the next verdict waits longer.
+
+/// How often a lead is pinged. Silence is counted in ticks too, since they stretch when it is the
+/// client's own process that cannot keep up.
+pub const TICK_MS: u64 = 100;
+/// TCP sends a lost packet again after a round trip and 200 ms. So a ping that has lost one is answered
+/// within two round trips and this, which leaves 50 ms for jitter.
+const RESEND_MS: u64 = 250;
+/// A slow answer is forgotten by this part with each quicker one, so within a few seconds.
+const MEMORY_PINGS: u64 = 16;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Presence {
+    #[default]
+    Present,
+    /// Another validator has fallen silent, and this one has yet to show that it has not.
+    Called,
+    Silent,
+}
+
+#[derive(Default)]
+pub(super) struct Watch {
+    presence: Presence,
+    /// When the ping left that has no answer yet, and the ticks since.
+    ping: Option<(u64, u64)>,
+    /// The longest that an answer has lately taken, which is more than the round trip on a busy line.
+    lately_ms: u64,
+    /// After a ping has failed, the next waits until this.
+    next_ping: u64,
+}
+
+impl Watch {
+    pub(super) fn is_present(&self) -> bool {
+        self.presence == Presence::Present
+    }
+
+    pub(super) fn is_silent(&self) -> bool {
+        self.presence == Presence::Silent
+    }
+
+    /// Counts a tick, and gives the validator up if its answer is overdue.
+    pub(super) fn tick(&mut self, round_trip_ms: u64) {
+        let Some((_, ticks)) = &mut self.ping else { return };
+        *ticks += 1;
+        if *ticks * TICK_MS >= 2 * round_trip_ms.max(self.lately_ms) + RESEND_MS {
+            self.presence = Presence::Silent;
+        }
+    }
+
+    pub(super) fn call(&mut self) {
+        if self.is_present() {
+            self.presence = Presence::Called;
+        }
+    }
+
+    /// Whether a ping is to leave now.
+    pub(super) fn begin_ping(&mut self, is_leading: bool, now: u64) -> bool {
+        let is_wanted = is_leading || !self.is_present();
+        let leaves = is_wanted && self.ping.is_none() && now >= self.next_ping;
+        if leaves {
+            self.ping = Some((now, 0));
+        }
+        leaves
+    }
+
+    pub(super) fn answered(&mut self, now: u64) {
+        let took_ms = self.ping.take().map_or(0, |(sent, _)| now - sent);
+        self.lately_ms = took_ms.max(self.lately_ms - self.lately_ms.div_ceil(MEMORY_PINGS));
+        self.presence = Presence::Present;
+    }
+
+    pub(super) fn failed(&mut self, next_ping: u64) {
+        (self.presence, self.ping, self.next_ping) = (Presence::Silent, None, next_ping);
+    }
+}

@@ -1,0 +1,56 @@
+//! How many envelopes a validator may be sent, once it has refused one or failed.
+//!
+//! When the network is full, every envelope that waits could be offered to every validator after each
+//! pause, and on a full line those uploads keep it full. So a refusal *closes* the window, to leads and
+//! standbys alike. After a pause it opens for one envelope. A validator refuses at once, so a round trip
+//! without a refusal shows that there was room, and the window then doubles, as in TCP's slow start.
+//! Each time, a validator therefore has to refuse about as many envelopes as it has taken, and one more.
+//!
+//! Each validator has a window of its own, so a liar can close none but its own.
+
+use tallyrun_protocol::api::Problem;
+
+/// A validator next door takes about this long to fill a batch, and so to find out that it is full.
+const SHORTEST_STEP_MS: u64 = 100;
+/// An answer that took longer than this has waited for something else than the line.
+const LONGEST_STEP_MS: u64 = 1_000;
+
+pub(super) struct Window {
+    /// When it may open, and once it has, when it did.
+    opens: u64,
+    /// How long a refusal takes to come back.
+    step_ms: u64,
+    sent: u64,
+    /// What closed it, unless that was a failure.
+    refusal: Option<Problem>,
+}
+
+impl Window {
+    pub(super) fn closed(until: u64, answer_took_ms: u64, refusal: Option<Problem>) -> Self {
+        let step_ms = answer_took_ms.clamp(SHORTEST_STEP_MS, LONGEST_STEP_MS);
+        Self { opens: until, step_ms, sent: 0, refusal }
+    }
+
+    pub(super) fn room(&self, now: u64) -> u64 {
+        if now < self.opens {
+            return 0;
+        }
+        2_u64.saturating_pow(self.steps(now)).saturating_sub(self.sent)
+    }
+
+    pub(super) fn send(&mut self, now: u64) {
+        if self.sent == 0 {
+            self.opens = now;
+        }
+        self.sent += 1;
+    }
+
+    /// The validator's last word, until it has been seen to take an envelope.
+    pub(super) fn refusal(&self, now: u64) -> Option<&Problem> {
+        self.refusal.as_ref().filter(|_| self.steps(now) == 0)
+    }
+
+    fn steps(&self, now: u64) -> u32 {
+        if self.sent == 0 { 0 } else { ((now - self.opens) / self.step_ms).min(64) as u32 }
+    }
+}
