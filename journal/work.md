@@ -6,8 +6,8 @@ within one member's quota. We ran both again at adf62e6.
 - A `replace_credentials` with a false proof took a pairing on the execution thread, and a member could pay for it.
   8 GiB bought ten hours of execution, and 40 of 40 honest payments had no result after 55 s.
 - Each cancellation, even one that failed, let one more overdue instruction expire. 3 MB of them made a block of 43 MB.
-  A link's queue dropped part of it, so a validator that filled in its history called all six honest peers liars, and
-  never got past that height. Neither did the Python SDK.
+  A link's queue dropped part of it, so a validator that filled in its history called its six honest peers liars, 20 times,
+  before the block got through by luck. The review's block of 67 MB never did. The Python SDK could read neither.
 
 **The answer.** An envelope's *work* is the larger of its bytes and its time, which a fixed table gives
 ([`work.rs`](../crates/protocol/src/work.rs)). Quotas, lanes and blocks all count that one number. A block has at most 8 MiB
@@ -115,12 +115,21 @@ The first table had four faults that the weights alone would have hidden, or mad
 | One holding that comes and goes, at the 21st | 4.3 | The account's tree was rebuilt each time. Now it shrinks only when it is hashed |
 | A few envelopes of many signers or pairings | | Signatures went to more threads only from 128 *envelopes* on, however many each had |
 
+We have not yet measured what weighing costs ordinary traffic. It adds one pass over each envelope's entries.
+
 I had guessed that instructions would be the hard case, at 6.4 µs each. With their expiry they take about 4.4 here, and are
 well within the bound. I had not thought of the accounts' trees at all, until I read their code for something else.
 
 ## The fuzzer
 
 `fuzz/fuzz_targets/costs.rs` keeps an input if it executes more slowly for its work than any before it of the same kind.
+
+    tallyrun-lab costs --write-inputs fuzz/corpus/costs
+    cargo fuzz run -O --sanitizer none --no-trace-compares costs -- -len_control=0 -max_len=600 -max_total_time=1800
+    tallyrun-lab costs --accounts 200000 fuzz/artifacts/costs/*
+
+After 159,000 runs, in 18 minutes, the slowest input of any kind took 0.84 times the yardstick. That is weak evidence. The fuzzer
+repeats a few entries on a ledger that we prepared, so it cannot build a costly state of its own, and it did not find the large accounts below.
 
 ## What is still open
 
