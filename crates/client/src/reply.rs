@@ -2,16 +2,19 @@
 
 use std::slice;
 
-use serde::{Serialize, de::DeserializeOwned};
+use bytes::Bytes;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedBlock, CertifiedNotice, Height, ProofError,
+    CertifiedAccount, CertifiedNotice, Height, ProofError,
     api::{Fate, PendingInstruction, Status},
+    codec,
 };
 
 use crate::{Answer, Verifier};
 
 /// The body of an answer.
-pub(crate) trait Reply: Serialize + DeserializeOwned {
+pub(crate) trait Reply: Sized {
+    fn decode(body: Bytes) -> Option<Self>;
+
     fn as_answer(&self) -> Answer<'_>;
 
     /// Checks whatever proofs it has, and returns the height that they show the chain to have reached.
@@ -19,6 +22,10 @@ pub(crate) trait Reply: Serialize + DeserializeOwned {
 }
 
 impl Reply for Fate {
+    fn decode(body: Bytes) -> Option<Self> {
+        codec::decode(&body).ok()
+    }
+
     fn as_answer(&self) -> Answer<'_> {
         Answer::Fate(self)
     }
@@ -33,6 +40,10 @@ impl Reply for Fate {
 }
 
 impl Reply for CertifiedAccount {
+    fn decode(body: Bytes) -> Option<Self> {
+        codec::decode(&body).ok()
+    }
+
     fn as_answer(&self) -> Answer<'_> {
         Answer::Account(self)
     }
@@ -42,17 +53,11 @@ impl Reply for CertifiedAccount {
     }
 }
 
-impl Reply for Vec<CertifiedBlock> {
-    fn as_answer(&self) -> Answer<'_> {
-        Answer::Blocks(self)
-    }
-
-    async fn verify(&mut self, verifier: &Verifier) -> Result<Height, ProofError> {
-        verifier.verify(self).await
-    }
-}
-
 impl Reply for Option<CertifiedNotice> {
+    fn decode(body: Bytes) -> Option<Self> {
+        codec::decode(&body).ok()
+    }
+
     fn as_answer(&self) -> Answer<'_> {
         Answer::Notices(self.as_slice())
     }
@@ -63,6 +68,10 @@ impl Reply for Option<CertifiedNotice> {
 }
 
 impl Reply for Vec<CertifiedNotice> {
+    fn decode(body: Bytes) -> Option<Self> {
+        codec::decode(&body).ok()
+    }
+
     fn as_answer(&self) -> Answer<'_> {
         Answer::Notices(self)
     }
@@ -73,6 +82,10 @@ impl Reply for Vec<CertifiedNotice> {
 }
 
 impl Reply for Vec<PendingInstruction> {
+    fn decode(body: Bytes) -> Option<Self> {
+        codec::decode(&body).ok()
+    }
+
     fn as_answer(&self) -> Answer<'_> {
         Answer::Instructions(self)
     }
@@ -83,6 +96,10 @@ impl Reply for Vec<PendingInstruction> {
 }
 
 impl Reply for Status {
+    fn decode(body: Bytes) -> Option<Self> {
+        codec::decode(&body).ok()
+    }
+
     fn as_answer(&self) -> Answer<'_> {
         Answer::Status(self)
     }

@@ -3,11 +3,11 @@
 //! As JSON or as Java's objects, a block takes tens of times the room of its bytes. So Java takes it over
 //! in pieces of canonical bytes, and has one piece at a time unpacked.
 
-use std::time::Duration;
+use std::{mem, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyrun_client::{Follower, NoticeFollower};
+use tallyrun_client::{Follower, NoticeFollower, UnparsedBlock};
 use tallyrun_protocol::{
     CertifiedBlock, Checkpoint, Digest, Ending, Entry, Height, Outcome, Timestamp, codec,
 };
@@ -27,8 +27,10 @@ pub(crate) struct Feed {
     source: Source,
     fetched: u64,
     last: Value,
-    /// Those of the last item.
-    pieces: Vec<Vec<u8>>,
+    /// Those of the last item, by their places in `bytes`. One long buffer goes back to the system when
+    /// it is freed, where the allocator would keep many short ones.
+    pieces: Vec<Range<usize>>,
+    bytes: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,17 +49,17 @@ struct Executed {
 
 impl Feed {
     pub(crate) fn new(source: Source) -> Self {
-        Self { source, fetched: 0, last: Value::Null, pieces: Vec::new() }
+        Self { source, fetched: 0, last: Value::Null, pieces: Vec::new(), bytes: Vec::new() }
     }
 
     /// `nth` counts from 0, and is that of the last item or of the next.
     pub(crate) async fn item(&mut self, nth: u64, within: Duration) -> Result<Value, Error> {
         if nth == self.fetched {
-            self.pieces = Vec::new();
+            (self.pieces, self.bytes) = (Vec::new(), Vec::new());
             self.last = match &mut self.source {
                 Source::Notices(follower) => views::notice(&follower.next(within).await?),
                 Source::Blocks(follower) => {
-                    let block = follower.next(within).await?;
+                    let block = follower.next_unparsed(within).await?;
                     self.pack(&block)
                 }
             };
@@ -67,21 +69,23 @@ impl Feed {
     }
 
     pub(crate) fn piece(&self, nth: usize) -> Option<&[u8]> {
-        self.pieces.get(nth).map(Vec::as_slice)
+        self.pieces.get(nth).map(|place| &self.bytes[place.clone()])
     }
 
-    fn pack(&mut self, block: &CertifiedBlock) -> Value {
-        let Checkpoint { height, time, .. } = *block.proof.checkpoint();
+    fn pack(&mut self, block: &UnparsedBlock) -> Value {
+        // What is never written takes no memory.
+        self.bytes.reserve_exact(CertifiedBlock::MAX_BYTES);
+        let Checkpoint { height, time, .. } = *block.checkpoint();
         let transactions = block.executed().flat_map(|(envelope, result)| {
-            let entries = envelope.content().entries.iter().cloned().zip(&result.outcomes);
-            entries.zip(result.first_index..).map(|((entry, &outcome), index)| Executed {
+            let entries = envelope.content().entries.clone().into_iter().zip(result.outcomes);
+            entries.zip(result.first_index..).map(move |((entry, outcome), index)| Executed {
                 index,
                 envelope: result.envelope,
                 entry,
                 outcome,
             })
         });
-        let endings = block.notices.iter().flat_map(|notice| notice.endings.iter().copied());
+        let endings = block.notices().flat_map(|notice| notice.endings);
         json!({
             "height": height,
             "time": time,
@@ -100,7 +104,9 @@ impl Feed {
         while elements.peek().is_some() {
             let some = Vec::from_iter(elements.by_ref().take(PER_PIECE));
             size += some.len();
-            self.pieces.push(codec::encode(&piece(some)));
+            let start = self.bytes.len();
+            self.bytes = codec::encode_into(mem::take(&mut self.bytes), &piece(some));
+            self.pieces.push(start..self.bytes.len());
         }
         let pieces = Vec::from_iter(first..self.pieces.len());
         json!({ "size": size, "per_piece": PER_PIECE, "pieces": pieces })

@@ -34,6 +34,12 @@ use crate::{
 
 pub const BINARY: &str = "application/octet-stream";
 
+/// A page of blocks ends with the one that takes the sum of their [sizes](crate::CertifiedBlock::size) to
+/// this. Readers refuse what is longer than such a page can be.
+pub const PAGE_SIZE: usize = 4 << 20;
+/// The same for a page of notices, by their bytes.
+pub const NOTICES_PAGE_BYTES: usize = 1 << 20;
+
 /// A standby admits no envelope that it has held for less than this. So a client can tell from the
 /// certified time of an envelope's block whether a standby can have been needed.
 pub const SHORTEST_HOLD_MS: u64 = 600;

@@ -184,6 +184,15 @@ impl CertifiedBlock {
         self.envelopes.iter().zip(&self.results[skipped..])
     }
 
+    /// What it counts for in a page, or in a reader's queue: its bytes, and 16 more for each transaction
+    /// and ending, since the shortest of those take as much memory as any. Parsed, a block takes at most
+    /// about six times this.
+    pub fn size(&self) -> usize {
+        let transactions = self.results.iter().map(|result| result.outcomes.len());
+        let endings = self.notices.iter().map(|notice| notice.endings.len());
+        crate::codec::encoded_len(self) + 16 * transactions.chain(endings).sum::<usize>()
+    }
+
     /// Whether it has the envelope of every transaction from `index` on.
     pub fn is_whole_from(&self, index: u32) -> bool {
         let end = |result: &EnvelopeResult| result.first_index as usize + result.outcomes.len();

@@ -7,7 +7,7 @@ use futures::{TryStreamExt, stream};
 use serde::Deserialize;
 use tallyrun_protocol::{
     CertifiedBlock, Height,
-    api::{BINARY, Code, Problem},
+    api::{BINARY, Code, PAGE_SIZE, Problem},
     codec,
 };
 use tokio::time::timeout_at;
@@ -20,8 +20,6 @@ use super::{
 use crate::api::{address::Address, history, problem::refuse, shared::Shared};
 
 const MAX_LIMIT: u64 = 1_024;
-/// A page ends with the block that takes its envelopes, notices and proofs past this.
-const PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(default)]
@@ -107,7 +105,7 @@ async fn certified(shared: &Shared, height: Height) {
 fn read(shared: &Shared, params: Params) -> Result<Vec<CertifiedBlock>, Problem> {
     shared.answering()?;
     let heights = params.height.0..=shared.certification.progress().certified.0;
-    let (mut blocks, mut bytes) = (Vec::new(), 0);
+    let (mut blocks, mut size) = (Vec::new(), 0);
     for height in heights.take(params.limit.min(MAX_LIMIT) as usize).map(Height) {
         let index = if height == params.height { params.index } else { 0 };
         let block = match history::certified_block(shared, height, index) {
@@ -117,10 +115,9 @@ fn read(shared: &Shared, params: Params) -> Result<Vec<CertifiedBlock>, Problem>
             }
             block => block?,
         };
-        bytes += block.envelopes.iter().map(|envelope| envelope.bytes().len()).sum::<usize>();
-        bytes += codec::encoded_len(&(&block.notices, &block.proof));
+        size += block.size();
         blocks.push(block);
-        if bytes >= PAGE_BYTES {
+        if size >= PAGE_SIZE {
             break;
         }
     }

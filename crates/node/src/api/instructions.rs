@@ -6,7 +6,7 @@ use axum::{Extension, extract::State};
 use serde::Deserialize;
 use tallyrun_protocol::{
     CertifiedNotice, Digest, Height, Notice, PartyId,
-    api::{Code, PendingInstruction, Problem, Whose},
+    api::{Code, NOTICES_PAGE_BYTES, PendingInstruction, Problem, Whose},
     codec,
 };
 use tokio::time::timeout_at;
@@ -24,9 +24,6 @@ use crate::{
     },
     execution::certification::ExecutedBlock,
 };
-
-/// A page ends with the notice that takes it past this.
-const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(default)]
@@ -145,7 +142,7 @@ async fn fill(
         };
         let lacking = || refuse(Code::Pruned, format!("this validator lacks notice {number}"));
         let (block, position) = found.ok_or_else(lacking)?;
-        if bytes >= PAGE_BYTES || number > from && !block.is_certified() {
+        if bytes >= NOTICES_PAGE_BYTES || number > from && !block.is_certified() {
             break;
         }
         let notice = certified(shared, address, &block, position).await?;
