@@ -44,7 +44,9 @@ pub(crate) async fn show(
     loop {
         let answers = join_all((0..session.network.validators.len()).map(ask)).await;
         let answered = answers.iter().any(|answer| matches!(answer, Ok(Ok(()))));
-        ensure!(answered, "no validator answered; see `tallyrun status`");
+        let failure = answers.into_iter().flatten().find_map(Result::err);
+        let example = failure.map(|failure| format!(" (one: {failure})")).unwrap_or_default();
+        ensure!(answered, "no validator showed its epochs{example}; see `tallyrun status`");
         if client.committee().epoch() >= wanted {
             break;
         }

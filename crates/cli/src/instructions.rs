@@ -175,9 +175,12 @@ pub(crate) async fn wait(
                 Exit::NotSettled
             })
         }
-        Err(ReadError::TimedOut(_)) => {
-            let text = format!("no end is known yet. To go on waiting:\n  tallyrun ending {id}");
-            output.print(&json!({ "id": id, "end": null }), text);
+        Err(ReadError::TimedOut(failure)) => {
+            let failure = failure.map(|failure| failure.to_string());
+            let last = failure.as_ref().map(|last| format!(" (last: {last})")).unwrap_or_default();
+            let text =
+                format!("no end is known yet{last}. To go on waiting:\n  tallyrun ending {id}");
+            output.print(&json!({ "id": id, "end": null, "last_failure": failure }), text);
             Ok(Exit::NotKnown)
         }
         Err(error) => Err(error.into()),

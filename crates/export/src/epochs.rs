@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tallyrun_client::Verifier;
-use tallyrun_protocol::{Epoch, codec};
+use tallyrun_protocol::{Epoch, EpochChange, codec};
 use tokio_postgres::Client;
 
 use crate::{Error, database::bigint};
@@ -16,8 +16,14 @@ pub(crate) async fn recall(sql: &Client, verifier: &Verifier) -> Result<Epoch, E
     let mut last = Epoch(0);
     for row in sql.query("SELECT epoch, proof FROM epochs ORDER BY epoch", &[]).await? {
         last = Epoch(row.try_get::<_, i64>(0)?.cast_unsigned());
-        let change = codec::decode(row.try_get(1)?).map_err(|_| Error::OtherEpoch(last))?;
+        let change: EpochChange =
+            codec::decode(row.try_get(1)?).map_err(|_| Error::OtherEpoch(last))?;
+        let end = change.certificate.checkpoint;
         verifier.follow([Arc::new(change)]).map_err(|_| Error::OtherEpoch(last))?;
+        // The verifier passes over the end of an epoch of which it knows another.
+        if verifier.epochs().end_of(end.epoch).is_none_or(|known| known.checkpoint != end) {
+            return Err(Error::OtherEpoch(last));
+        }
     }
     Ok(last)
 }

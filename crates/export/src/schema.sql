@@ -10,7 +10,9 @@ CREATE TABLE progress (
     member         bigint,
     -- The height of the opening balances: 0, or that of the snapshot that the export began with.
     opening_height bigint  NOT NULL,
-    height         bigint  NOT NULL
+    height         bigint  NOT NULL,
+    -- The id of that height's checkpoint, which the next block must name.
+    checkpoint     text    NOT NULL
 );
 
 -- Each change of the committee that the exporter has verified, which may be past `progress.height`.

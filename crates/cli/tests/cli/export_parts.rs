@@ -173,6 +173,10 @@ fn an_export_crosses_a_change_of_epoch_and_a_restarted_one_begins_from_it() {
     shell.ok("transfer 1 USD --from 100 --to 101");
     export_all(&shell, &postgres, "");
     assert!(query(BALANCES) == ledger(&shell, 1_100).0);
+    // This is how it would stand, had retired keys given it a block before it knew of their end.
+    query("UPDATE progress SET checkpoint = reverse(checkpoint)");
+    shell.ok("transfer 1 USD --from 100 --to 101");
+    shell.fails(&format!("export --postgres {} --once", postgres.url()), "does not go on from");
     // Only an exporter that verifies the stored proof can notice this.
     query("UPDATE epochs SET proof = set_byte(proof, 10, get_byte(proof, 10) # 1)");
     fs::remove_dir_all(shell.path("state")).unwrap();

@@ -1,0 +1,70 @@
+//! Fetches and verifies blocks while the database is busy, within a bound on their memory.
+
+use std::sync::Arc;
+
+use tallyrun_client::ReadError;
+use tallyrun_protocol::{CertifiedBlock, Height};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::JoinSet,
+};
+
+use crate::{Error, Export};
+
+/// A run ends with the block that takes their [sizes](CertifiedBlock::size) to this, which is some
+/// 170,000 trades. A longer run has fewer round trips for each transaction, and holds more in memory.
+const RUN_SIZE: usize = 8 << 20;
+/// For one run that is being written and one that waits. A block that is larger takes all of it.
+const ROOM: usize = 2 * RUN_SIZE;
+
+type Fetched = Result<(CertifiedBlock, OwnedSemaphorePermit), ReadError>;
+
+pub(crate) struct ReadAhead {
+    /// The room bounds it.
+    fetched: mpsc::UnboundedReceiver<Fetched>,
+    /// Dropping it ends the task.
+    _fetching: JoinSet<()>,
+}
+
+/// Consecutive blocks, and the room that they take.
+pub(crate) struct Run {
+    pub blocks: Vec<CertifiedBlock>,
+    pub room: OwnedSemaphorePermit,
+}
+
+impl ReadAhead {
+    pub(crate) fn start(export: &Export, first: Height, last: Height) -> Self {
+        let (mut follower, timeout) = (export.client.follow(first, 0), export.timeout);
+        let ((sender, fetched), mut fetching) = (mpsc::unbounded_channel(), JoinSet::new());
+        let room = Arc::new(Semaphore::new(ROOM));
+        let take = move |size: usize| room.clone().acquire_many_owned(size.min(ROOM) as u32);
+        fetching.spawn(async move {
+            for _ in first.0..=last.0 {
+                // Fetching takes memory too, which must not come on top of the largest block's.
+                drop(take(1).await);
+                let block = match follower.next(timeout).await {
+                    Ok(block) => block,
+                    Err(failure) => return drop(sender.send(Err(failure))),
+                };
+                let room = take(block.size()).await.expect("nobody closes it");
+                sender.send(Ok((block, room))).ok();
+            }
+        });
+        Self { fetched, _fetching: fetching }
+    }
+
+    /// Waits for one block, and adds those that are there already. None follows the last height.
+    pub(crate) async fn next_run(&mut self) -> Result<Option<Run>, Error> {
+        let Some(first) = self.fetched.recv().await else { return Ok(None) };
+        let (block, room) = first.map_err(Error::Chain)?;
+        let mut run = Run { blocks: vec![block], room };
+        while run.room.num_permits() < RUN_SIZE
+            && let Ok(next) = self.fetched.try_recv()
+        {
+            let (block, room) = next.map_err(Error::Chain)?;
+            run.blocks.push(block);
+            run.room.merge(room);
+        }
+        Ok(Some(run))
+    }
+}
