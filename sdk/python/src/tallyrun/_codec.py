@@ -10,7 +10,7 @@ import enum
 import functools
 import types
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Annotated, Any, NamedTuple, Self, TypeVar
 
 from .errors import MalformedError
@@ -51,6 +51,23 @@ def decode_start(hint: Any, data: bytes) -> Any:
     return _codec(hint).read(_Source(data))
 
 
+def decode_each(hint: Any, data: bytes, max_bytes: int) -> Iterator[tuple[Any, int]]:
+    """The items of a list, each decoded only when it is reached, with the bytes read so far."""
+    source = _Source(data)
+    for _ in range(source.varint()):
+        yield read_within(source, hint, max_bytes), source.at
+    if source.at != len(data):
+        raise MalformedError("something follows the end")
+
+
+def read_within(source: Any, hint: Any, max_bytes: int) -> Any:
+    """Objects take many times the room of their bytes, so this bounds what a liar's can take."""
+    end, source.end = source.end, min(source.end, source.at + max_bytes)
+    value = _codec(hint).read(source)
+    source.end = end
+    return value
+
+
 def write_part(out: bytearray, value: object, hint: Any) -> None:
     _codec(hint).write(out, value)
 
@@ -74,12 +91,20 @@ class _Source:
     def __init__(self, data: bytes) -> None:
         self.data = data
         self.at = 0
+        self.end = len(data)
 
     def take(self, count: int) -> bytes:
         start, self.at = self.at, self.at + count
-        if self.at > len(self.data):
-            raise MalformedError("the bytes end too soon")
+        if self.at > self.end:
+            raise MalformedError("the bytes end too soon, or a part of them is too long")
         return self.data[start : self.at]
+
+    def count(self, most: int | None = None) -> int:
+        """That of a list, whose items take at least a byte each."""
+        count = self.varint()
+        if count > self.end - self.at or (most is not None and count > most):
+            raise MalformedError("a list has more items than it can")
+        return count
 
     def varint(self, bits: int = 64) -> int:
         value = 0
@@ -181,7 +206,7 @@ def _list(item: _Codec) -> _Codec:
         for value in values:
             item.write(out, value)
 
-    return _Codec(write, lambda source: tuple(item.read(source) for _ in range(source.varint())))
+    return _Codec(write, lambda source: tuple(item.read(source) for _ in range(source.count())))
 
 
 def _choice(options: list[Any]) -> _Codec:

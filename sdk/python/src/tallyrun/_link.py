@@ -1,6 +1,7 @@
 """One validator's API."""
 
 import asyncio
+import io
 import json
 import logging
 import time
@@ -9,6 +10,7 @@ from urllib.parse import urlsplit
 
 import aiohttp
 
+from ._limits import MAX_PROBLEM_BYTES
 from .errors import (
     ForgeryError,
     MalformedError,
@@ -26,8 +28,10 @@ _WAIT_MS = 5_000
 _BINARY = "application/octet-stream"
 _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=2, sock_read=_WAIT_MS / 1e3 + 3)
 _SILENCE = aiohttp.ClientTimeout(total=3)
-_MAX_ANSWER_BYTES = 32 << 20
 _MAX_MESSAGE_CHARS = 300
+# An answer is flowing while it grows by so much in each period. That is about the pace at which the
+# longest page arrives before its request times out.
+_STRIDE_BYTES, _STRIDE_MS = 2 << 20, 1_000
 
 
 class Link:
@@ -35,6 +39,11 @@ class Link:
         if not url.startswith(("http://", "https://")):
             raise ValueError(f"{url!r} is not a validator's URL, such as http://127.0.0.1:8640")
         self.url = url.rstrip("/")
+        self._flows_until = 0
+
+    def is_flowing(self) -> bool:
+        """Whether a long answer is arriving fast enough to be worth waiting for."""
+        return clock_ms() < self._flows_until
 
     async def round_trip_ms(self) -> int | None:
         """The time to open a connection, if one opens within a second."""
@@ -65,9 +74,10 @@ class Link:
         query: Mapping[str, int | str],
         headers: Mapping[str, str],
         body: bytes | None,
+        max_bytes: int,
     ) -> bytes:
         """Posts ``body`` if there is one, and otherwise gets."""
-        answer = bytearray()
+        answer = io.BytesIO()
         try:
             async with session.request(
                 "GET" if body is None else "POST",
@@ -78,15 +88,18 @@ class Link:
                 allow_redirects=False,
                 timeout=_TIMEOUT,
             ) as response:
+                limit = max_bytes if response.status == 200 else MAX_PROBLEM_BYTES
                 async for chunk in response.content.iter_any():
-                    answer += chunk
-                    if len(answer) > _MAX_ANSWER_BYTES:
+                    if answer.tell() % _STRIDE_BYTES + len(chunk) >= _STRIDE_BYTES:
+                        self._flows_until = clock_ms() + _STRIDE_MS
+                    answer.write(chunk)
+                    if answer.tell() > limit:
                         raise MalformedError("the answer is too long")
         except (aiohttp.ClientError, OSError) as error:
             raise UnreachableError(str(error) or type(error).__name__) from error
         if response.status == 200:
-            return bytes(answer)
-        raise RefusedError(_problem(response.status, answer))
+            return answer.getvalue()
+        raise RefusedError(_problem(response.status, answer.getvalue()))
 
 
 def clock_ms() -> int:
@@ -101,7 +114,7 @@ def describe(validator: int, failure: TallyrunError) -> str:
     return f"validator {validator} of the list: {failure}"
 
 
-def _problem(status: int, body: bytearray) -> Problem:
+def _problem(status: int, body: bytes) -> Problem:
     try:
         fields = json.loads(body)
     except (ValueError, RecursionError):

@@ -10,7 +10,7 @@ from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
 from .keys import Signer
 from .notices import PendingInstruction
-from .proofs import CertifiedNotice, Executed
+from .proofs import CertifiedNotice, CheckpointProof, Executed
 from .transactions import Instruction, Transaction
 from .verdicts import Verdict
 
@@ -63,6 +63,9 @@ class BlockingClient:
 
     def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:
         return self._run(self._client.account(account, timeout=timeout))
+
+    def proof_of(self, height: int, *, timeout: float = DEFAULT_TIMEOUT) -> CheckpointProof:
+        return self._run(self._client.proof_of(height, timeout=timeout))
 
     def unverified(self, path: str, *, timeout: float = DEFAULT_TIMEOUT) -> Any:
         return self._run(self._client.unverified(path, timeout=timeout))

@@ -1,13 +1,29 @@
 """What validators answer about envelopes and blocks. A ``Verifier`` says whether it is true."""
 
 import enum
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
-from ._codec import U16, U32, U64, Bytes32, Bytes64, Bytes96, Canonical, encode
+from ._codec import (
+    U16,
+    U32,
+    U64,
+    Bytes32,
+    Bytes64,
+    Bytes96,
+    Canonical,
+    decode,
+    encode,
+    read_part,
+    read_within,
+    write_part,
+)
 from ._hashing import Path, digest
+from ._limits import MAX_ENDINGS, MAX_PART_BYTES, MAX_RESULT_BYTES, MAX_TRANSACTIONS
 from .envelope import Entry, Envelope
+from .errors import MalformedError
 from .notices import End, Notice
 from .transactions import Instruction
 
@@ -192,15 +208,31 @@ class Executed:
 
 @dataclass(frozen=True)
 class CertifiedBlock:
-    results: tuple[EnvelopeResult, ...]
-    notices: tuple[Notice, ...]
-    """The instructions that ended in it."""
+    """It keeps its parts as bytes, so that nothing large is made of them before they are proven."""
+
+    result_bytes: tuple[bytes, ...]
+    notice_bytes: tuple[bytes, ...]
     envelope_bytes: tuple[bytes, ...]
     proof: CheckpointProof
 
     @property
     def height(self) -> int:
         return self.proof.checkpoint.height
+
+    @property
+    def leaves(self) -> list[bytes]:
+        """Those of its results tree."""
+        results = [digest("result", result) for result in self.result_bytes]
+        return results + [digest("notice", notice) for notice in self.notice_bytes]
+
+    @cached_property
+    def results(self) -> tuple[EnvelopeResult, ...]:
+        return tuple(decode(EnvelopeResult, result) for result in self.result_bytes)
+
+    @cached_property
+    def notices(self) -> tuple[Notice, ...]:
+        """The instructions that ended in it."""
+        return tuple(decode(Notice, notice) for notice in self.notice_bytes)
 
     @cached_property
     def envelopes(self) -> tuple[Envelope, ...]:
@@ -215,3 +247,37 @@ class CertifiedBlock:
             for index, (entry, outcome) in enumerate(executed, result.first_index):
                 if index >= from_index:
                     yield Executed(self.height, index, result.envelope, entry, outcome)
+
+    @staticmethod
+    def _write(out: bytearray, block: "CertifiedBlock") -> None:
+        for parts in (block.result_bytes, block.notice_bytes):
+            write_part(out, len(parts), U64)
+            out += b"".join(parts)
+        write_part(out, block.envelope_bytes, tuple[bytes, ...])
+        write_part(out, block.proof, CheckpointProof)
+
+    @staticmethod
+    def _read(source: Any) -> "CertifiedBlock":
+        def numbers(result: EnvelopeResult) -> int:
+            # A transaction has an outcome, and may also have created or swept something.
+            return max(len(result.outcomes), len(result.created) + len(result.swept))
+
+        results = _skim(source, EnvelopeResult, MAX_RESULT_BYTES, numbers, MAX_TRANSACTIONS)
+        notices = _skim(source, Notice, MAX_PART_BYTES, lambda it: len(it.endings), MAX_ENDINGS)
+        envelopes = tuple(read_part(source, bytes) for _ in range(source.count(len(results))))
+        proof = read_within(source, CheckpointProof, MAX_PART_BYTES)
+        return CertifiedBlock(results, notices, envelopes, proof)
+
+
+def _skim(
+    source: Any, hint: type, max_bytes: int, count: Callable[[Any], int], most: int
+) -> tuple[bytes, ...]:
+    """The bytes of each item of a list. What the items hold must ``count`` to at ``most``."""
+    items = []
+    for _ in range(source.count(most)):
+        start = source.at
+        most -= count(read_within(source, hint, max_bytes))
+        if most < 0:
+            raise MalformedError("a block holds more than the rules allow")
+        items.append(source.data[start : source.at])
+    return tuple(items)

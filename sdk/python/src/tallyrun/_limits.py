@@ -1,0 +1,19 @@
+"""The largest block that the rules allow, and the limits on answers that follow from it.
+
+See "Limits on answers" in docs/wire.md.
+"""
+
+MAX_TRANSACTIONS = 524_288
+MAX_ENDINGS = 365_908
+MAX_BLOCK_BYTES = 55_399_594
+
+MAX_RESULT_BYTES = 768 << 10
+MAX_PART_BYTES = 128 << 10
+"""No notice is longer, and no proof."""
+
+PAGE_SIZE = 4 << 20
+MAX_PAGE_BYTES = PAGE_SIZE + MAX_BLOCK_BYTES + MAX_PART_BYTES
+MAX_NOTICES_BYTES = (1 << 20) + 2 * MAX_PART_BYTES
+MAX_ANSWER_BYTES = 8 << 20
+MAX_JSON_BYTES = 32 << 20
+MAX_PROBLEM_BYTES = 64 << 10
