@@ -38,6 +38,8 @@ it, so many of its mechanisms have been replaced.
 | [Bulk files](bulk-files.md) | Each envelope is written to a journal file before it is sent, so that a second run pays nothing twice. |
 | [The Python SDK](python-sdk.md) | It is plain Python on asyncio, and shares no code with the validator. |
 | [The Java SDK](java-sdk.md) | It is a thin layer over the Rust client. |
+| [Followers](followers.md) | A page is verified before it is parsed, and only three are on their way, so a follower's memory has a bound. |
+| [One table of proven reads](proven-reads.md) | Every read of every reader meets a change of epoch and a retired quorum, in one test. |
 | [The export](export.md) | A block tells all that it moved, so the copy into PostgreSQL can run in parallel, or keep one member's part. |
 
 ## Execution and storage

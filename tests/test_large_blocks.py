@@ -1,13 +1,36 @@
-"""One member fills blocks with tiny transactions, and those who follow the chain keep up."""
+"""Those who follow the chain keep up, and within their memory, whatever a block or a liar holds."""
 
+import contextlib
+import functools
+import itertools
+import json
+import os
+import re
 import subprocess
+import sys
+import time
+import urllib.request
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
+import readers
 import tallyrun as t
-from devnet import TALLYRUN, Devnet
+from devnet import PATIENCE, TALLYRUN, Devnet
+from false_api import Unfinished, false_api
+from retired_quorum import certify
+from tallyrun._codec import U64, decode_as, encode
+from tallyrun._hashing import tree_root
+from tallyrun._limits import MAX_BLOCK_BYTES, MAX_ENDINGS, MAX_PAGE_BYTES, MAX_TRANSACTIONS
+from tallyrun.envelope import id_of
+from tallyrun.proofs import CheckpointProof, EnvelopeResult
 
 PER_ENVELOPE = 8_000
+MEMORY_MIB = 512
+# What a JVM chooses in a container of that memory and two cores.
+SMALL_JVM = ["-Xmx128m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2"]
 
 
 @pytest.fixture
@@ -48,3 +71,159 @@ async def test_a_follower_decodes_only_the_envelope_that_it_has_reached(
     async with t.Client.open(lone.folder) as client:
         first = await anext(client.follow(height))
     assert (first.height, first.entry.transaction, len(decoded)) == (height, t.Unfreeze(17), 1)
+
+
+class LargestBlocks:
+    """A made-up chain, since no network can be steered to the very limit of the rules.
+
+    By turns, a block has the most transactions, or the most bytes and endings. Each is a little
+    more than the rules allow, as its envelopes' own work is not counted.
+    """
+
+    def __init__(self, network: Devnet, length: int) -> None:
+        self._network_id = network.genesis.network
+        self.pages: dict[int, bytes] = {}
+        self.transactions = self.endings = 0
+        binary = {"Accept": "application/octet-stream"}
+        request = urllib.request.Request(f"{network.urls[0]}/v1/blocks?limit=1", headers=binary)
+        with urllib.request.urlopen(request) as answer:
+            [first] = decode_as(tuple[t.CertifiedBlock, ...], answer.read())
+        checkpoint = first.proof.checkpoint
+        for height in range(1, length + 1):
+            block = self._of_payments() if height % 2 else self._of_instructions(height)
+            checkpoint = replace(checkpoint, height=height, results_root=tree_root(block.leaves))
+            proof = CheckpointProof((), certify(network.genesis, checkpoint, range(1)))
+            self.pages[height] = b"\1" + encode(replace(block, proof=proof))
+            checkpoint = replace(checkpoint, previous=checkpoint.id)
+        assert max(map(len, self.pages.values())) > 0.95 * MAX_BLOCK_BYTES
+
+    def envelope(self, entries: list[bytes]) -> bytes:
+        """With a signature of zeros, which no follower looks at."""
+        head = self._network_id + b"\0" + encode(time.time_ns(), U64) + b"\1" + bytes(32)
+        return head + encode(len(entries), U64) + b"".join(entries) + b"\1" + bytes(64)
+
+    def _of_payments(self) -> t.CertifiedBlock:
+        payments = [entry(t.Transfer(2**31, 2**31 + 1, t.CASH, 1))] * MAX_TRANSACTIONS
+        return self._block(payments, t.Outcome.UNKNOWN_ACCOUNT, ())
+
+    def _of_instructions(self, height: int) -> t.CertifiedBlock:
+        """Each is pending, and comes with two endings of the longest ids and amounts."""
+        most, placeholder = 2**64 - 1, "#" * 16
+        short = entry(t.Instruction(0, t.Side.DELIVER, 0, 1, 1, 1, 1, placeholder * 2, 2**42))
+        terms = (2**31, 2**31 + 1, 2**18, most, most, placeholder.ljust(52, "-"), most)
+        long = encode(t.Ending(t.Instruction(2**31, t.Side.DELIVER, *terms), t.Cancelled(2**17)))
+        ids = (b"%08d%08d" % (height, nth) for nth in itertools.count())
+        pending = [short.replace(b"#" * 16, next(ids)) for _ in range(MAX_TRANSACTIONS // 3)]
+        # A notice for each ending takes the most room.
+        notices = tuple(
+            encode(2**31, U64)
+            + encode(most - nth, U64)
+            + b"\1"
+            + long.replace(b"#" * 16, next(ids))
+            for nth in range(MAX_ENDINGS)
+        )
+        self.endings += MAX_ENDINGS
+        return self._block(pending, t.Outcome.PENDING, notices)
+
+    def _block(self, entries: list[bytes], outcome: t.Outcome, notices: tuple) -> t.CertifiedBlock:
+        results, envelopes, each = [], [], 240_000 // len(entries[0])
+        for first in range(0, len(entries), each):
+            some = entries[first : first + each]
+            envelopes.append(self.envelope(some))
+            result = EnvelopeResult(id_of(envelopes[-1]), first, (outcome,) * len(some), (), ())
+            results.append(encode(result))
+        self.transactions += len(entries)
+        return t.CertifiedBlock(tuple(results), notices, tuple(envelopes), None)
+
+
+def entry(transaction: t.Transaction) -> bytes:
+    return encode(t.Entry("", False, transaction))
+
+
+def false_pages(chain: LargestBlocks) -> dict[str, bytes]:
+    """Each is as long as a page may be, of what takes the most memory for its bytes."""
+    [true] = decode_as(tuple[t.CertifiedBlock, ...], chain.pages[1])
+    room, junk = MAX_PAGE_BYTES - (1 << 20), chain.envelope([entry(t.Freeze(0))] * 65_000)
+    count = room // len(junk)
+    claims = (encode(EnvelopeResult(id_of(junk), 0, (), (), ())),) * count
+    numbers = bytes(34) + encode(700_000, U64) + bytes(700_001)
+    blocks = {
+        "tiny-transactions": t.CertifiedBlock(claims, (), (junk,) * count, true.proof),
+        "empty-notices": t.CertifiedBlock((), (bytes(3),) * MAX_ENDINGS, (), true.proof),
+        "created-ids": t.CertifiedBlock((numbers,) * (room // len(numbers)), (), (), true.proof),
+    }
+    stalls = {f"stall-{nth}": Unfinished(room) for nth in range(4)}
+    return stalls | {name: b"\1" + encode(block) for name, block in blocks.items()}
+
+
+@pytest.fixture(scope="module")
+def largest(request, tmp_path_factory):
+    options = ["--validators", "1", "--accounts", "100"]
+    with Devnet(tmp_path_factory.mktemp("largest"), *options) as network:
+        chain = LargestBlocks(network, 6 if request.config.getoption("--full-size") else 2)
+    return network.folder, chain, false_pages(chain)
+
+
+@pytest.fixture
+def beside_liars(largest, tmp_path) -> Iterator[Path]:
+    """A network's file. Its one honest validator holds back the last block until all have lied."""
+    folder, chain, lies = largest
+    have_lied = set()
+
+    def answer(path: str, _: bytes) -> tuple[int, bytes]:
+        name, height = re.match(r"/(.*)/v1/blocks\?height=(\d+)", path).groups()
+        if name in lies:
+            have_lied.add(name)
+            return 200, lies[name]
+        is_held_back = int(height) == len(chain.pages) and len(have_lied) < len(lies)
+        return 200, b"\0" if is_held_back else chain.pages.get(int(height), b"\0")
+
+    with false_api(answer) as url:
+        listing = json.loads((folder / "network.json").read_text())
+        [real] = listing["validators"]
+        listing["validators"] = [real | {"api": f"{url}/{name}"} for name in [*lies, "honest"]]
+        listing["genesis"] = str(folder / "genesis.json")
+        (tmp_path / "network.json").write_text(json.dumps(listing))
+        yield tmp_path
+
+
+@contextlib.contextmanager
+def within_its_memory(*command: object, **options: object) -> Iterator[subprocess.Popen]:
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([str(word) for word in command], **pipes, **options) as process:
+        try:
+            yield process
+            status = Path(f"/proc/{process.pid}/status").read_text()
+        finally:
+            process.kill()
+    peak_mib = int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) >> 10
+    print(f"it took {peak_mib} MiB")
+    assert peak_mib < MEMORY_MIB
+
+
+def test_the_export_passes_the_largest_blocks_beside_liars(largest, beside_liars):
+    chain, environment = largest[1], {**os.environ, "XDG_STATE_HOME": str(beside_liars)}
+    with contextlib.closing(readers.Postgres()) as postgres:
+        ask = functools.partial(readers.ask, database := postgres.create())
+        export = [TALLYRUN, "export", "--postgres", database, "--network", beside_liars]
+        subprocess.run([*export, "--until", "0"], env=environment, check=True)
+        with within_its_memory(*export, env=environment) as exporter:
+            deadline = time.monotonic() + len(chain.pages) * 2 * PATIENCE
+            while int(ask("SELECT height FROM progress")) < len(chain.pages):
+                assert exporter.poll() is None and time.monotonic() < deadline
+                time.sleep(0.2)
+        assert int(ask("SELECT count(*) FROM transactions")) == chain.transactions
+        assert int(ask("SELECT count(*) FROM lapsed_instructions")) == chain.endings
+
+
+@pytest.mark.parametrize("sdk", ["java", "python"])
+def test_a_follower_passes_the_largest_blocks_beside_liars(largest, beside_liars, sdk):
+    chain, programs = largest[1], Path(readers.__file__).parent
+    command = [sys.executable, programs / "follow.py"]
+    if sdk == "java":
+        # Compiled beforehand, since the compiler's memory is not the follower's.
+        compiler = ["javac", "-cp", readers.JARS, "-d", beside_liars, programs / "Follow.java"]
+        subprocess.run(compiler, check=True)
+        command = ["java", "-cp", f"{readers.JARS}:{beside_liars}", *SMALL_JVM, "Follow"]
+    with within_its_memory(*command, beside_liars, len(chain.pages)) as follower:
+        assert follower.stdout.readline().split() == [str(chain.transactions), str(chain.endings)]

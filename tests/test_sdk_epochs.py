@@ -1,4 +1,7 @@
-"""The Python SDK follows changes of validators from the genesis alone."""
+"""The Python SDK follows seats that leave and return, and verifies their changes offline.
+
+test_proven_reads.py takes each of its reads across one change of epoch.
+"""
 
 from dataclasses import replace
 
@@ -21,7 +24,7 @@ async def change(network, client: t.Client, reconfiguration) -> None:
     eventually(lambda: network.get(0, "/v1/status")["epoch"] > epoch)
 
 
-async def test_results_reads_blocks_and_expiries_are_proven_after_changes(network):
+async def test_results_and_expiries_are_proven_after_changes_of_validators(network):
     async with t.Client(network.genesis, network.urls) as client:
         first = client.sign([PAYMENT], [PAYER])
         old = await client.submit(first)
@@ -33,12 +36,6 @@ async def test_results_reads_blocks_and_expiries_are_proven_after_changes(networ
         assert list(client.verifier.record.validators) == [0, 2, 3]
         changes = client.verifier.changes
 
-    async with t.Client(network.genesis, network.urls) as reader:
-        assert (await reader.account(50)).proof.certificate.checkpoint.epoch == 2
-    async with t.Client(network.genesis, network.urls) as follower:
-        async for executed in follower.follow():
-            if executed.height == new.height:
-                break
     async with t.Client(network.genesis, network.urls, lifetime=0.1) as late:
         unsent = late.sign([PAYMENT], [PAYER])
         assert [it.epoch for it in (await late.lookup(unsent)).statements] == [2]

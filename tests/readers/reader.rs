@@ -1,0 +1,94 @@
+//! Makes one read with the Rust SDK, for `tests/test_proven_reads.py`. The argument is a
+//! `Question` of `tests/readers/__init__.py` in JSON, and a `Reading` is printed.
+
+use std::{error::Error, sync::Arc, time::Duration};
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tallyrun_client::{Client, Config, Signer, Verdict, Verifier, protocol::*};
+
+#[derive(Deserialize)]
+struct Question {
+    read: String,
+    genesis: String,
+    urls: Vec<String>,
+    #[serde(with = "hex")]
+    epochs: Vec<u8>,
+    has_pass: bool,
+    within_ms: u64,
+    #[serde(with = "hex")]
+    envelope: Vec<u8>,
+    height: Height,
+    notice: u64,
+    checkpoint: Digest,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let question: Question = serde_json::from_str(&std::env::args().nth(1).ok_or("ask one")?)?;
+    let verifier = Verifier::new(&serde_json::from_slice(&std::fs::read(&question.genesis)?)?)?;
+    verifier.follow(codec::decode::<Vec<_>>(&question.epochs)?)?;
+    let key = Arc::new(development::party_key(PartyId(0))) as Arc<dyn Signer>;
+    let config = Config { reader: question.has_pass.then_some(key), ..Config::new(&question.urls) };
+    let client = Client::new(verifier.clone(), config)?;
+    let (answer, error) = match read(&client, &question).await {
+        Ok(answer) => (answer, None),
+        Err(error) => (Value::Null, Some(error.to_string())),
+    };
+    let (epochs, min_height) = (codec::encode(verifier.epochs().changes()), client.min_height());
+    let epochs = hex::encode(epochs);
+    println!(
+        "{}",
+        json!({ "answer": answer, "error": error, "epochs": epochs, "min_height": min_height })
+    );
+    Ok(())
+}
+
+async fn read(client: &Client, question: &Question) -> Result<Value, Box<dyn Error>> {
+    let within = Duration::from_millis(question.within_ms);
+    let envelope = Envelope::parse(question.envelope.clone().into())?;
+    let proof = match question.read.as_str() {
+        "submit" => return verdict(client.submit(&envelope, within).await),
+        "result" | "expiry" => return verdict(client.lookup(&envelope, within).await),
+        "result by id" => return verdict(client.lookup_id(envelope.id(), within).await),
+        "account" => client.account(AccountId(100), within).await?.proof,
+        "ending" => {
+            let Transaction::Instruct(sale) = &envelope.content().entries[0].transaction else {
+                return Err("the envelope has no instruction".into());
+            };
+            client.ending(sale, within).await?.proof
+        }
+        "notices" => client.notices(PartyId(0), question.notice).next(within).await?.proof,
+        "blocks" => client.follow(question.height, 0).next(within).await?.proof,
+        "renewal" => client.proof_of(question.height, within).await?,
+        "trust" => {
+            client.trust(question.checkpoint, within).await?;
+            return Ok(json!("followed"));
+        }
+        "epochs" => {
+            let mut last_failure = None;
+            for validator in 0..question.urls.len() {
+                match client.learn_epochs(validator, Epoch(u64::MAX)).await {
+                    Ok(()) => return Ok(json!("followed")),
+                    Err(failure) => last_failure = Some(failure),
+                }
+            }
+            return Err(last_failure.ok_or("there is no validator")?.into());
+        }
+        other => return Err(format!("there is no read called {other}").into()),
+    };
+    Ok(place(&proof))
+}
+
+fn verdict(verdict: Verdict) -> Result<Value, Box<dyn Error>> {
+    match verdict {
+        Verdict::Certified(certified) => Ok(place(&certified.proof)),
+        Verdict::Expired(_) => Ok(json!("expired")),
+        Verdict::Refused(_) => Ok(json!("refused")),
+        Verdict::Unknown(failure) => Err(failure.unwrap_or("not known".into()).into()),
+    }
+}
+
+fn place(proof: &CheckpointProof) -> Value {
+    json!([proof.checkpoint().height, proof.checkpoint().time])
+}

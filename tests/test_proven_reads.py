@@ -1,0 +1,480 @@
+"""One table: every proven read, by every reader, across a change of epoch and against forgeries.
+
+The network has had one change of epoch. Each read is made of something from before it and of
+something from after it, with reads open to all and with reads for parties only. The truth comes
+from an honest validator's JSON, which no reader has a part in reading.
+"""
+
+import contextlib
+import functools
+import inspect
+import itertools
+import json
+import re
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass, replace
+
+import pytest
+
+import readers
+import tallyrun as t
+from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
+from false_api import false_api
+from readers import ACCOUNT, MEMBER, Question, Reading
+from retired_quorum import RetiredQuorum
+from tallyrun._codec import decode_as, encode
+from tallyrun._hashing import digest
+from tallyrun.keys import read_pass
+from tallyrun.proofs import Checkpoint, Fate
+
+GOVERNOR = t.SecretKey(digest("development-governor", b""))
+BOTH, NOW = ("old", "new"), ("new",)
+
+FALSE_PROOFS = [
+    RetiredQuorum.signed_at_its_own_height,
+    RetiredQuorum.signed_at_an_old_height,
+    RetiredQuorum.signed_with_the_time_of_today,
+    RetiredQuorum.linked_from_the_first_height,
+    RetiredQuorum.linked_to_a_far_height,
+    RetiredQuorum.linked_to_a_false_close,
+    RetiredQuorum.spliced_onto_the_true_close,
+    RetiredQuorum.signed_in_a_false_epoch,
+]
+FALSE_EXPIRY, FALSE_CHANGES = RetiredQuorum.statement_of_expiry, RetiredQuorum.false_changes
+# A pass has no part in checking a proof. So where only parties may read, these stand for the rest.
+SAMPLE = {
+    RetiredQuorum.signed_with_the_time_of_today,
+    RetiredQuorum.linked_from_the_first_height,
+    FALSE_EXPIRY,
+    FALSE_CHANGES,
+}
+
+
+@dataclass(frozen=True)
+class Row:
+    eras: tuple[str, ...]
+    forgeries: list[Callable]
+    calls: dict[str, list[str]]
+    """The readers that can make this read, and what each of them calls it."""
+
+
+def sdks(rust: str, python: str, java: str, **others: str) -> dict[str, list[str]]:
+    named = {"rust": rust, "python": python, "java": java, **others}
+    return {reader: calls.split() for reader, calls in named.items() if calls}
+
+
+SENDING = "transfer instruct cancel trade sweep upkeep govern submit sign"
+TABLE = {
+    "submit": Row(
+        NOW,
+        FALSE_PROOFS,
+        sdks("submit submit_with_receipts", "submit", "submit", command_line=SENDING),
+    ),
+    "result": Row(
+        BOTH,
+        [*FALSE_PROOFS, FALSE_EXPIRY],
+        sdks("lookup", "lookup", "lookup", command_line="result"),
+    ),
+    "result by id": Row(
+        BOTH, FALSE_PROOFS, sdks("lookup_id", "lookup", "lookup", command_line="result")
+    ),
+    "expiry": Row(BOTH, [FALSE_EXPIRY], sdks("lookup", "lookup", "lookup", command_line="result")),
+    "account": Row(
+        NOW,
+        FALSE_PROOFS,
+        sdks("account account_from", "account", "account", command_line="account"),
+    ),
+    "ending": Row(
+        BOTH, FALSE_PROOFS, sdks("ending ending_by_id", "ending", "ending", command_line="ending")
+    ),
+    "notices": Row(BOTH, FALSE_PROOFS, sdks("notices", "notices", "notices")),
+    "blocks": Row(
+        BOTH, FALSE_PROOFS, sdks("blocks follow", "blocks follow", "blocks", export="export")
+    ),
+    "renewal": Row(("old",), FALSE_PROOFS, sdks("proof_of", "proof_of", "", command_line="verify")),
+    "trust": Row(NOW, [FALSE_CHANGES], sdks("trust", "trust", "trust", command_line="epoch")),
+    "epochs": Row(NOW, [FALSE_CHANGES], sdks("learn_epochs", "", "", command_line="epoch")),
+}
+CELLS = [(read, reader) for read, row in TABLE.items() for reader in row.calls]
+
+# All else that a client offers. It asks no validator, or gives one's word and says so.
+UNPROVEN = {
+    "rust": "new sign sign_with verifier committee min_height raise_min_height survey status "
+    "unverified instructions",
+    "python": "open close sign survey instructions unverified",
+    "java": "builder sign prove pendingOf pendingFor minHeight epochs close",
+    "command_line": "devnet instructions assets parties mandates motions governors status pass "
+    "keys genesis config init node completions help",
+}
+
+# The API's paths whose answers hold a proof, and the types of those answers.
+ANSWERS = {
+    "/v1/envelopes": Fate,
+    "/v1/envelopes/{id}": Fate,
+    "/v1/accounts/{id}": t.CertifiedAccount,
+    "/v1/endings/{id}": t.CertifiedNotice | None,
+    "/v1/members/{id}/notices": tuple[t.CertifiedNotice, ...],
+    "/v1/blocks": tuple[t.CertifiedBlock, ...],
+    "/v1/epochs": readers.Changes,
+}
+# An error must name what was wrong with the answer, and not only say that the time is up.
+CLEAR = re.compile(
+    "false answer|rests on the keys|not in office|do not lead|something other than|too few"
+    "|not known here|does not verify|no chain of epochs"
+)
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+@dataclass(frozen=True)
+class Era:
+    """What there is to read of one epoch."""
+
+    envelope: t.Envelope
+    """It gives an instruction and cancels it, so it has a result, an ending and a notice."""
+    height: int
+    notice: int
+    unsent: t.Envelope
+    """It has expired within the epoch."""
+
+
+class World:
+    def __init__(self, network: Devnet, is_open: bool) -> None:
+        self.network, self.genesis, self.is_open = network, network.genesis, is_open
+        self._pass = read_pass(MEMBER, self.genesis.network, now_ms() + 3_600_000)
+        seed = digest("development-party", b"\0")
+        assert t.SecretKey(seed).public == MEMBER.public
+        key = f'purpose = "party"\ndevelopment = true\nseed = "{seed.hex()}"\n'
+        (network.folder / "member.key").write_text(key)
+
+        with t.BlockingClient(t.Client(self.genesis, network.urls, reader=MEMBER)) as client:
+            client.submit(self.payment())
+            self.eras = {"old": self._live_through_an_era(client, notice=0)}
+            self.saved_in_the_old_epoch = {
+                read: self.saved(read, "old") for read in ("result", "ending", "account", "expiry")
+            }
+            receipt = json.dumps(self.saved_in_the_old_epoch["result"])
+            (network.folder / "receipt.json").write_text(receipt)
+            parameters = self.genesis.parameters
+            parameters = replace(parameters, max_skew_ms=parameters.max_skew_ms + 1)
+            decision = t.Propose(t.Reconfigure(t.SetParameters(parameters)))
+            client.submit(client.sign([decision], [GOVERNOR]))
+            eventually(lambda: all(self.get("/v1/status", nth)["epoch"] == 1 for nth in range(4)))
+            self.eras["new"] = self._live_through_an_era(client, notice=1)
+        self.changes = decode_as(readers.Changes, self.forward("/v1/epochs?after=0")[1])
+        self.end = self.changes[0].certificate.checkpoint
+        self.retired = RetiredQuorum(self.genesis, self.changes[0])
+
+    def payment(self) -> t.Envelope:
+        return self._sign([t.Transfer(ACCOUNT, 200, t.CASH, 1)], now_ms() + 60_000)
+
+    def question(self, read: str, era: str, **details: object) -> Question:
+        """By a reader that knows of the change of epoch, and has all honest validators to ask."""
+        facts = self.eras[era]
+        envelope = {"submit": self.payment(), "expiry": facts.unsent}.get(read, facts.envelope)
+        question = Question(
+            read=read,
+            genesis=str(self.network.folder / "genesis.json"),
+            urls=self.network.urls,
+            epochs=readers.save(self.changes),
+            # Submitting takes no pass, so verifying the result must take none either.
+            has_pass=read not in ("submit", "trust", "epochs"),
+            within_ms=PATIENCE * 1000,
+            envelope=bytes(envelope).hex(),
+            height=facts.height,
+            notice=facts.notice,
+            checkpoint=self.end.id.hex(),
+        )
+        return replace(question, **details)
+
+    def check(self, question: Question, reading: Reading) -> None:
+        """The reader has found the truth, and remembers nothing else."""
+        word = {"expiry": "expired", "trust": "followed", "epochs": "followed"}.get(question.read)
+        if word:
+            assert reading.answer == word, reading
+        else:
+            assert isinstance(reading.answer, list), reading
+            height = (
+                reading.answer[0] if question.read in ("submit", "account") else question.height
+            )
+            [block] = self.get(f"/v1/blocks?height={height}&limit=1")
+            assert reading.answer == readers.place(block["proof"])
+        ends = [change.certificate.checkpoint for change in readers.load(reading.epochs)]
+        assert ends == [self.end]
+        assert self.get(f"/v1/blocks?height={max(reading.min_height, 1)}&limit=1")
+
+    def saved(self, read: str, era: str) -> dict:
+        """What a reader would keep of an answer, as the API gives it."""
+        facts = self.eras[era]
+        if read == "expiry":
+            path = f"/v1/envelopes/{facts.unsent.id.hex()}?expiry={facts.unsent.content.expiry}"
+            statements = [self.get(path, validator)["expired"] for validator in range(2)]
+            return {"envelope": envelope_json(facts.unsent), "expired": statements}
+        paths = {
+            "result": f"/v1/envelopes/{facts.envelope.id.hex()}",
+            "ending": f"/v1/endings/{facts.envelope.content.entries[0].transaction.id.hex()}",
+            "account": f"/v1/accounts/{ACCOUNT}?min_height={facts.height}",
+        }
+        return self.get(paths[read])
+
+    def get(self, path: str, validator: int = 0) -> dict:
+        status, body = self.forward(path, validator=validator, accept="application/json")
+        assert status == 200, body
+        return json.loads(body)
+
+    def forward(
+        self, path: str, body: bytes = b"", validator: int = 0, accept: str | None = None
+    ) -> tuple[int, bytes]:
+        binary = "application/octet-stream"
+        headers = {"Accept": accept or binary, "Content-Type": binary}
+        headers["Authorization"] = f"Bearer {self._pass}"
+        request = urllib.request.Request(self.network.urls[validator] + path, body or None, headers)
+        try:
+            with urllib.request.urlopen(request, timeout=PATIENCE) as answer:
+                return answer.status, answer.read()
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, refusal.read()
+
+    def _live_through_an_era(self, client: t.BlockingClient, notice: int) -> Era:
+        sale = t.Instruction(0, t.Side.DELIVER, ACCOUNT, 1, 101, 1, 0, f"T-{notice}", 2 * now_ms())
+        # The envelopes expire within their epoch, of which its validators could then say anything.
+        while True:
+            envelope = self._sign([sale, sale.cancellation], now_ms() + 1_500)
+            if isinstance(result := client.submit(envelope, timeout=PATIENCE), t.Certified):
+                break
+        unsent = self._sign([sale], envelope.content.expiry)
+        path = f"/v1/envelopes/{unsent.id.hex()}?expiry={unsent.content.expiry}"
+        eventually(lambda: all("expired" in self.get(path, nth) for nth in range(4)))
+        return Era(envelope, result.height, notice, unsent)
+
+    def _sign(self, transactions: list, expiry: int) -> t.Envelope:
+        entries = [t.Entry("", False, transaction) for transaction in transactions]
+        return t.Envelope.sign(self.genesis.network, expiry, time.time_ns(), entries, [MEMBER])
+
+
+class Liars:
+    """Four validators that repeat an honest one, with a forgery in place of its proof."""
+
+    def __init__(self, world: World, url: str) -> None:
+        self._world, self._url = world, url
+
+    def urls(self, forgery: Callable) -> list[str]:
+        return [f"{self._url}/{forgery.__name__}/{validator}" for validator in range(4)]
+
+    @staticmethod
+    def answer(world: World, target: str, body: bytes) -> tuple[int, bytes]:
+        name, validator, path = re.fullmatch(r"/(\w+)/(\d)(/.*)", target).groups()
+        forgery = getattr(RetiredQuorum, name)
+        route = re.sub(r"/[0-9a-f]+(?=/|$)", "/{id}", path.partition("?")[0])
+        if route == "/v1/epochs":
+            is_done = "after=2" in path
+            return 200, encode(() if is_done else world.retired.false_changes(), readers.Changes)
+        if forgery is FALSE_EXPIRY and (asked := re.search(r"/(\w{64})\?.*expiry=(\d+)", path)):
+            subject = bytes.fromhex(asked[1]), int(asked[2])
+            return 200, encode(forgery(world.retired, int(validator), *subject), Fate)
+        if route == "/v1/blocks":
+            path = re.sub(r"&limit=\d+", "", path) + "&limit=1"
+        status, truth = world.forward(path, body)
+        if status != 200 or route not in ANSWERS:
+            return status, truth
+
+        def falsify(answer: object) -> object:
+            if isinstance(answer, tuple):
+                return tuple(map(falsify, answer[:1]))
+            if not hasattr(answer, "proof"):
+                return answer
+            return replace(answer, proof=forgery(world.retired, answer.proof.checkpoint))
+
+        return 200, encode(falsify(decode_as(ANSWERS[route], truth)), ANSWERS[route])
+
+
+@pytest.fixture(scope="module", params=["anyone", "parties"])
+def world(request, tmp_path_factory):
+    with Devnet(tmp_path_factory.mktemp("network"), "--accounts", "300") as network:
+        for validator in range(4) if request.param == "parties" else []:
+            network.kill(validator)
+            network.start(validator, api={"readers": "parties"})
+            network.wait_until_healthy(validator)
+        yield World(network, is_open=request.param == "anyone")
+
+
+@pytest.fixture(scope="module")
+def liars(world):
+    with false_api(functools.partial(Liars.answer, world)) as url:
+        yield Liars(world, url)
+
+
+@pytest.fixture(scope="module")
+def java():
+    with contextlib.closing(readers.Java()) as java:
+        yield java
+
+
+@pytest.fixture(scope="module")
+def postgres():
+    with contextlib.closing(readers.Postgres()) as postgres:
+        yield postgres
+
+
+@pytest.fixture
+def ask(request, reader, world) -> Callable[[Question], Reading]:
+    if reader == "export":
+        return readers.Export(request.getfixturevalue("postgres"), world.network.urls)
+    return request.getfixturevalue("java") if reader == "java" else getattr(readers, reader)
+
+
+def for_each(cases: Iterable[tuple], check: Callable[..., None]) -> None:
+    """Runs them side by side, since each mostly waits, and reports every one that fails."""
+    with ThreadPoolExecutor(18) as threads:
+        runs = {case: threads.submit(check, *case) for case in cases}
+    failures = [
+        f"{[getattr(part, '__name__', part) for part in case]}: {run.exception()!r:.600}"
+        for case, run in runs.items()
+        if run.exception()
+    ]
+    if failures:
+        pytest.fail("\n".join(failures), pytrace=False)
+
+
+@pytest.mark.parametrize(("read", "reader"), CELLS)
+def test_a_read_crosses_a_change_of_epoch(world, read, ask):
+    def check(era: str, knowledge: str) -> None:
+        known = world.changes if knowledge == "knows of the change" else ()
+        question = world.question(read, era, epochs=readers.save(known), within_ms=20_000)
+        world.check(question, ask(question))
+
+    knowledge = ["has only the genesis", "knows of the change"]
+    for_each(itertools.product(TABLE[read].eras, knowledge), check)
+
+
+@pytest.mark.parametrize(("read", "reader"), CELLS)
+def test_a_retired_quorum_proves_nothing(world, liars, read, ask, full_size):
+    # Trusting a checkpoint is how a reader that has only the genesis finds the true epochs.
+    known = readers.save(() if read == "trust" else world.changes)
+
+    def check(era: str, forgery: Callable) -> None:
+        question = world.question(read, era, urls=liars.urls(forgery), epochs=known)
+        # A reader that has only liars to ask gets no answer, however long it is given.
+        for within_ms in (400 << doublings for doublings in range(6)):
+            reading = ask(replace(question, within_ms=within_ms))
+            assert reading.answer is None, f"it believed {reading.answer}"
+            assert reading.epochs == known and reading.min_height <= world.end.height + 1, reading
+            if CLEAR.search(reading.error):
+                break
+        else:
+            raise AssertionError(f"this does not say what was wrong: {reading.error}")
+
+        question = replace(question, urls=[question.urls[0], *world.network.urls])
+        world.check(question, ask(question))
+
+    forgeries = [it for it in TABLE[read].forgeries if world.is_open or full_size or it in SAMPLE]
+    for_each(itertools.product(TABLE[read].eras, forgeries), check)
+
+
+def verify(world: World, saved: dict) -> subprocess.CompletedProcess:
+    with readers.shell(world.question("result", "new")) as user:
+        (user.folder / "saved.json").write_text(json.dumps(saved))
+        return user.run("verify", user.folder / "saved.json", "--network", user.folder)
+
+
+@pytest.mark.parametrize("read", ["result", "ending", "account", "expiry"])
+def test_verify_takes_what_is_proven_today_and_nothing_that_retired_keys_signed(world, read):
+    def check(era: str, forgery: Callable | None) -> None:
+        saved = world.saved(read, era)
+        if forgery is FALSE_EXPIRY:
+            unsent = world.eras[era].unsent
+            statements = (
+                forgery(world.retired, nth, unsent.id, unsent.content.expiry) for nth in (0, 1)
+            )
+            saved["expired"] = [as_json(statement) for statement in statements]
+        elif forgery:
+            holder = saved.get("certified", saved)
+            holder["proof"] = as_json(forgery(world.retired, checkpoint_of(holder["proof"])))
+        done = verify(world, saved)
+        assert (done.returncode == 0) == (forgery is None), done.stdout + done.stderr
+        assert forgery is None or CLEAR.search(done.stdout + done.stderr), done.stderr
+
+    forgeries = [FALSE_EXPIRY] if read == "expiry" else FALSE_PROOFS
+    for_each(itertools.product(TABLE[read].eras, [None, *forgeries]), check)
+    # Nothing tells a proof that was saved in the old epoch from one that its keys made today.
+    done = verify(world, world.saved_in_the_old_epoch[read])
+    assert done.returncode == 7 and "keys of epoch 0, which has ended" in done.stdout, done
+
+
+def test_an_audit_crosses_a_change_of_epoch(world):
+    def audit() -> dict:
+        config = world.network.folder / "validator-1/config.toml"
+        return json.loads(
+            subprocess.check_output([TALLYRUN, "audit", "--json", "--config", config])
+        )
+
+    eventually(lambda: int(audit()["certified"]) >= world.eras["new"].height)
+
+
+def test_every_call_of_a_client_has_a_row_or_is_known_to_be_unproven():
+    def calls(pattern: str, text: str) -> set[str]:
+        return set(re.findall(pattern, text, re.MULTILINE))
+
+    rust = "".join(path.read_text() for path in (ROOT / "crates/client/src").glob("*.rs"))
+    rust = "".join(re.findall(r"^impl Client \{.*?^\}", rust, re.MULTILINE | re.DOTALL))
+    java = (ROOT / "sdk/java/src/main/java/org/tallyrun/Client.java").read_text()
+    routines = inspect.getmembers(t.Client, inspect.isroutine)
+    usage = subprocess.check_output([TALLYRUN, "--help"], text=True)
+    offered = {
+        "rust": calls(r"^    pub (?:async )?fn (\w+)", rust),
+        "python": {name for name, _ in routines if not name.startswith("_")},
+        "java": calls(r"^  public [^=(]* (\w+)\(", java),
+        "command_line": calls(r"^  ([a-z-]+)  ", usage) - {"export", "audit"},
+    }
+    for reader, names in offered.items():
+        in_the_table = {name for row in TABLE.values() for name in row.calls.get(reader, [])}
+        assert names == in_the_table | set(UNPROVEN[reader].split()), reader
+
+
+def test_the_liars_forge_every_proof_of_the_api(world):
+    document = world.get("/openapi.json")
+    schemas = {name: json.dumps(it) for name, it in document["components"]["schemas"].items()}
+
+    def holds_a_certificate(text: str) -> bool:
+        names = set(re.findall(r"#/components/schemas/(\w+)", text))
+        return "StateCertificate" in names or any(holds_a_certificate(schemas[n]) for n in names)
+
+    proven = {path for path, it in document["paths"].items() if holds_a_certificate(json.dumps(it))}
+    # No reader here uses the stream, which has the same blocks as the pages.
+    assert proven == {*ANSWERS, "/v1/blocks/stream"}
+
+
+def checkpoint_of(proof: dict) -> Checkpoint:
+    fields = [*proof["links"], proof["certificate"]["checkpoint"]][0]
+    return Checkpoint(
+        **{name: bytes.fromhex(it) if isinstance(it, str) else it for name, it in fields.items()}
+    )
+
+
+def as_json(value: object) -> dict:
+    def convert(pairs: list[tuple[str, object]]) -> dict:
+        fields = {name: it.hex() if isinstance(it, bytes) else it for name, it in pairs}
+        if "checkpoint" in fields:
+            quorum = {"signers": list(dict(pairs)["signers"]), "signature": fields["signature"]}
+            return {"checkpoint": fields["checkpoint"], "quorum": quorum}
+        return fields
+
+    return asdict(value, dict_factory=convert)
+
+
+def envelope_json(envelope: t.Envelope) -> dict:
+    """Of one that holds an instruction alone."""
+    content, [entry] = as_json(envelope.content), envelope.content.entries
+    content["signers"] = [key.hex() for key in envelope.content.signers]
+    content["nonce"] = str(content["nonce"])
+    terms = as_json(entry.transaction)
+    transaction = {"instruct": terms | {name: str(terms[name]) for name in ("quantity", "cash")}}
+    content["entries"] = [{"reference": "", "linked": False, "transaction": transaction}]
+    return {"content": content, "signatures": [it.hex() for it in envelope.signatures]}
