@@ -68,6 +68,21 @@ that are merely busy. To get enough misses to count, we lowered the limit to 3.5
 
 The second row shows no gain. Its misses were failed views, and any change draws those anew.
 
+## What 75,000 seeds found
+
+Seeds 0 to 44,999 ran at a398df3, and those up to 74,999 with the first of the two mends below.
+
+- In seed 40587 a validator lost its vote for an epoch, dropped its unordered envelopes, got its vote back and ordered later ones. Then
+  an old disk brought the dropped ones back, out of their order, because it now knew that it would vote again. We made it drop them
+  whatever it knows. That was too much: in seed 56409 a validator that was two epochs behind dropped an envelope that it had just taken.
+  It now keeps them if the epochs began after its start, which is rule 10's test.
+- 42 seeds missed their 5 s, or 0.6 in a thousand. At adf62e6 it was 8 of 7,400, and with our first version of the walk 15 of about
+  as many. In those that we read, a change fell together with restarts and two or three failed views. One faulty view may take 3 s, so the
+  protocol's bounds do not imply the limit. We left it as it is. Checking a suspect's signatures as soon as the others cannot make a
+  quorum took the 11 misses in the table above to 2.
+- Seed 9748 took 11.2 s. Two of four validators had had slow clocks and disbelieved the correction, so every turn of an honest leader
+  whose clock was right failed. That has nothing to do with epochs, and is not mended.
+
 ## The model checker
 
 It had its own version of what commits, and a lost disk was always an empty one. It now asks the real block tree, the real start-up

@@ -2,7 +2,7 @@
 
 use tallyrun_consensus::{Action, Certificates, Event, Message, Record, Recovered};
 use tallyrun_protocol::{
-    Block, Checkpoint, Digest, Epoch, Height, SeatStatus, StateCertificate, Tip,
+    Block, Checkpoint, Digest, Epoch, Height, Qc, SeatStatus, StateCertificate, Tip,
 };
 
 use crate::{
@@ -68,15 +68,29 @@ fn rule_10_a_start_that_finds_a_closing_block_gives_no_height_to_answer_from() {
     }
 }
 
-/// Had it been running, it would have dropped the envelope on losing its vote, and taken later ones since.
+fn join(node: &mut Node, epoch: u64, qc: Option<Qc>) {
+    let (nonce, certificates) = (nonce(node), Certificates { qc, tc: None });
+    for from in [1, 2] {
+        node.hear(from, epoch, Message::ProbeReply { nonce, certificates: certificates.clone() });
+    }
+}
+
+/// An earlier run may have dropped the envelope on losing its vote, and taken later ones since. That
+/// cannot be if this run joined the first epoch.
 #[test]
 fn an_old_disk_brings_back_no_envelope_from_before_an_epoch_without_a_vote() {
-    for (status, is_carried_over) in [(SeatStatus::Voting, true), (SeatStatus::Observing, false)] {
+    use SeatStatus::{Observing, Voting};
+    for (status, joins, is_carried_over) in
+        [(Voting, false, true), (Observing, false, false), (Observing, true, true)]
+    {
         let mut node = Node::new(3);
         let batches = vec![node.s.batch(0, Tip::START, "old")];
         let disk = Recovered { batches, ..Recovered::default() };
         node.replica = Node::start(&node.s, node.replica.epochs().clone(), disk);
-        for status in [status, SeatStatus::Voting] {
+        if joins {
+            join(&mut node, 0, None);
+        }
+        for status in [status, Voting] {
             node.learn_the_end(|next| next.seats[0].status = status);
             node.s.committee = node.replica.epochs().latest().clone();
             node.chain.push(altered(node.chain.last().unwrap(), |block| {
@@ -85,15 +99,11 @@ fn an_old_disk_brings_back_no_envelope_from_before_an_epoch_without_a_vote() {
         }
         node.replica.handle(node.s.now, Event::Restore(node.chain.last().unwrap().clone()));
         node.wait(0);
-        let nonce = nonce(&mut node);
-        for from in [1, 2] {
-            let qc = Some(node.s.qc(node.chain.last().unwrap()));
-            node.hear(
-                from,
-                2,
-                Message::ProbeReply { nonce, certificates: Certificates { qc, tc: None } },
-            );
+        if !joins {
+            let qc = node.s.qc(node.chain.last().unwrap());
+            join(&mut node, 2, Some(qc));
         }
+        node.wait(DELAY_MS);
         let is_sealed = |it: &Action| matches!(it, Action::Append(Record::Batch(batch)) if batch.epoch == Epoch(2));
         assert_eq!(node.actions.iter().any(is_sealed), is_carried_over, "{status:?}");
     }
