@@ -15,7 +15,7 @@ wake-ups are.
 
     cargo run --release -p tallyrun-net --example mesh -- --seconds 5 [options]
 
-starts 100 processes with `continents` delays. Each broadcasts 11 urgent frames of 200 B and 20 lazy
+(an example that was last there at adf62e6) starts 100 processes with `continents` delays. Each broadcasts 11 urgent frames of 200 B and 20 lazy
 ones of 1,000 B a second, and so receives 3,070. The figures are means over the processes, as the
 median (and range) of six runs on an otherwise idle 32-core EPYC virtual machine, at e231ec1.
 "Added" is what a vote took beyond the injected delay; 10 ms of it is the jitter's median.

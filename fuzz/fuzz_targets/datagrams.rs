@@ -45,7 +45,7 @@ enum Step<'a> {
         index: u8,
         fill: u8,
     },
-    /// Gives the peer something to ask for and to report on.
+    /// Gives the peer something to report on.
     Send {
         bytes: u16,
         urgent: bool,
@@ -113,6 +113,6 @@ fuzz_target!(|steps: Vec<Step>| {
     }
     bound(0, "allocations", allocations, 8 + received / 2);
     bound(1, "bytes allocated", allocated, 4_096 + 100 * received + own);
-    // A frame may go twice and be asked for twice, and a report goes whenever time has passed.
-    bound(2, "bytes sent", sent, own * 9 / 2 + CAPACITY * (1 + waits));
+    // A frame may go twice, and twice more as often, and a report goes whenever time has passed.
+    bound(2, "bytes sent", sent, own * 13 / 2 + CAPACITY * (1 + waits));
 });

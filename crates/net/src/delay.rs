@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::RngExt;
+use serde::de::value;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::ValidatorId;
 
@@ -35,14 +36,6 @@ pub enum DelayProfile {
 }
 
 impl DelayProfile {
-    fn name(self) -> &'static str {
-        match self {
-            Self::None => "none",
-            Self::Continents => "continents",
-            Self::ContinentsHalf => "continents-half",
-        }
-    }
-
     fn scale(self, continents_ms: u64) -> Duration {
         match self {
             Self::None => Duration::ZERO,
@@ -54,20 +47,15 @@ impl DelayProfile {
 
 impl fmt::Display for DelayProfile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.name())
+        self.serialize(f)
     }
 }
 
 impl FromStr for DelayProfile {
-    type Err = String;
+    type Err = value::Error;
 
-    fn from_str(name: &str) -> Result<Self, String> {
-        [Self::None, Self::Continents, Self::ContinentsHalf]
-            .into_iter()
-            .find(|profile| profile.name() == name)
-            .ok_or_else(|| {
-                format!("no delay profile {name:?}: use none, continents or continents-half")
-            })
+    fn from_str(name: &str) -> Result<Self, value::Error> {
+        Self::deserialize(value::StrDeserializer::new(name))
     }
 }
 
@@ -117,21 +105,17 @@ pub(crate) struct DelayLine {
     frames: BTreeMap<(Instant, u64), (ValidatorId, Bytes)>,
     pushed: u64,
     /// For each peer, its latest arrival time, which no later frame may precede.
-    latest: Vec<Instant>,
+    latest: BTreeMap<ValidatorId, Instant>,
 }
 
 impl DelayLine {
-    pub(crate) fn new(delays: Delays, me: ValidatorId, validators: usize, now: Instant) -> Self {
-        Self { delays, me, frames: BTreeMap::new(), pushed: 0, latest: vec![now; validators] }
-    }
-
-    pub(crate) fn make_room(&mut self, seats: usize, now: Instant) {
-        self.latest.resize(seats, now);
+    pub(crate) fn new(delays: Delays, me: ValidatorId) -> Self {
+        Self { delays, me, frames: BTreeMap::new(), pushed: 0, latest: BTreeMap::new() }
     }
 
     pub(crate) fn push(&mut self, from: ValidatorId, frame: Bytes, received: Instant) {
         let jitter = self.delays.max_jitter().mul_f64(rand::rng().random());
-        let latest = &mut self.latest[from.index()];
+        let latest = self.latest.entry(from).or_insert(received);
         *latest = (received + self.delays.one_way(from, self.me) + jitter).max(*latest);
         self.frames.insert((*latest, self.pushed), (from, frame));
         self.pushed += 1;
@@ -156,7 +140,7 @@ mod tests {
     fn each_frame_gets_the_delay_and_its_own_jitter() {
         let delays = Delays { profile: DelayProfile::Continents, jitter_multiplier: 3 };
         let start = Instant::now();
-        let mut line = DelayLine::new(delays, ValidatorId(6), 10, start);
+        let mut line = DelayLine::new(delays, ValidatorId(6));
         let mut waits = Vec::new();
         for second in 0..500 {
             let now = start + Duration::from_secs(second);
@@ -174,8 +158,7 @@ mod tests {
     #[test]
     fn jitter_never_reorders_a_link() {
         let start = Instant::now();
-        let mut line =
-            DelayLine::new(DelayProfile::ContinentsHalf.into(), ValidatorId(0), 2, start);
+        let mut line = DelayLine::new(DelayProfile::ContinentsHalf.into(), ValidatorId(0));
         for n in 0..200 {
             line.push(ValidatorId(1), Bytes::from(vec![n]), start + MS * n.into());
         }

@@ -1,6 +1,7 @@
 //! Where the handles and the hub meet: frames on their way out and in, and the state of each link.
 //! Nothing here does I/O, so the one lock is only ever held briefly.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,8 @@ pub(crate) struct Shared {
 pub(crate) struct Peer {
     pub outbox: Outbox,
     pub status: LinkStatus,
+    /// Where to dial it, as last looked up.
+    pub addresses: Vec<SocketAddr>,
     pub black_holed: bool,
     pub tamper: Option<Tamper>,
     pub vacant: bool,

@@ -38,9 +38,9 @@ pub struct LinkStatus {
     /// The peer's parcels of frames that lost a packet, and were rebuilt from parity without a wait.
     /// A small parcel is sent twice instead, and it cannot be told which copy came.
     pub repaired_by_parity: u64,
-    /// Its parcels that we had to ask for, which took a round trip.
+    /// Our parcels that it reported lacking and was sent again, which took a round trip.
     pub repaired_by_request: u64,
-    /// Its parcels that never arrived.
+    /// The peer's parcels that never arrived.
     pub unrepaired: u64,
     /// How much of the thread's time it has taken, and how often it has had to wait for that.
     pub usage: crate::Usage,

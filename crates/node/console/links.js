@@ -7,7 +7,7 @@ const HEADS = [
   "Round trip",
   "Packets lost",
   "Repaired by parity",
-  "Asked for again",
+  "Sent again",
   "Never repaired",
   "May send",
   "State",

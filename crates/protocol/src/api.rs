@@ -282,7 +282,8 @@ pub struct PeerLink {
     pub packets_lost: u64,
     /// Losses in the peer's traffic that parity repaired without a wait.
     pub repaired_by_parity: u64,
-    /// Those that took a round trip.
+    /// Losses in our traffic that took a round trip.
     pub repaired_by_request: u64,
+    /// Losses in the peer's traffic that were never repaired.
     pub unrepaired: u64,
 }

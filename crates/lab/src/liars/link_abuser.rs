@@ -1,8 +1,10 @@
 //! Lies in the links' own datagrams, below the messages. `docs/links.md` has their layout.
 //!
 //! It goes on voting, so that nobody has a reason to ignore it. Beside that it sends the packets that
-//! cost most to take, asks for everything again, confirms nothing, and has its victims ask for parcels
-//! that never were. Every other one of the gang also reports that its path is full.
+//! cost most to take, and reports that it lacks every parcel, so that each is sent as often as it can be.
+//! Every other one of the gang also reports that its path is full.
+
+use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes};
 use tallyrun_net::Tamper;
@@ -11,17 +13,13 @@ use tallyrun_net::Tamper;
 const STRIDE: u32 = 16;
 /// As many as a parcel may hold. An empty frame takes four bytes.
 const JUNK_FRAMES: usize = 256;
-/// Within what a receiver keeps track of.
-const PHANTOM_PARCELS: u32 = 2_000;
-/// As many as fit in a datagram.
-const REQUESTS: u32 = 120;
+/// It reports the parcels of this many reports ago, by when they have been sent again twice.
+const LAG: usize = 8;
 
 const SHARD: u8 = 0;
-const REPORT: u8 = 1;
-const REQUEST: u8 = 2;
 
 pub(super) fn abuse(feigns_congestion: bool) -> Tamper {
-    let mut newest = None;
+    let (mut newest, mut progress) = (None, VecDeque::from([0; LAG]));
     Box::new(move |honest| {
         let (header, mut records) = honest.split_at(8);
         let (mut own, mut more) = (header.to_vec(), Vec::new());
@@ -36,17 +34,16 @@ pub(super) fn abuse(feigns_congestion: bool) -> Tamper {
                     newest = Some(parcel);
                     more.extend((parcel + 1..parcel + STRIDE).map(|number| junk(header, number)));
                 }
-            } else if kind == REPORT {
-                let [kept, finished, complete, echo, held, transit, sent, received, marked] =
-                    [(); 9].map(|()| records.get_u32_le());
+            } else {
+                let [kept, complete, echo, held, transit, sent, received, marked, _, _] =
+                    [(); 10].map(|()| records.get_u32_le());
                 let (queue, marked) =
                     if feigns_congestion { (echo, received) } else { (0, marked) };
-                let parcels = [kept * STRIDE, finished * STRIDE + PHANTOM_PARCELS, 0];
+                progress.push_back(complete);
+                let parcels = [kept * STRIDE, progress.pop_front().unwrap_or_default()];
                 let measures = [echo, held, transit.wrapping_add(queue), sent, received, marked];
                 parcels.into_iter().chain(measures).for_each(|number| own.put_u32_le(number));
-                more.push(requests(header, complete));
-            } else {
-                own.put((&mut records).take(8));
+                own.put_u64_le(0);
             }
         }
         [own].into_iter().chain(more).map(Bytes::from).collect()
@@ -61,16 +58,5 @@ fn junk(header: &[u8], parcel: u32) -> Vec<u8> {
     datagram.put_u32_le(length as u32);
     datagram.put_u16_le(length as u16);
     datagram.put_bytes(0, 2 + length);
-    datagram
-}
-
-/// Asks for all of the last parcels that have come, and for each of them several times.
-fn requests(header: &[u8], complete: u32) -> Vec<u8> {
-    let mut datagram = header.to_vec();
-    for nth in 0..REQUESTS {
-        datagram.push(REQUEST);
-        datagram.put_u32_le(complete.saturating_sub(nth / 4));
-        datagram.put_u32_le(u32::MAX);
-    }
     datagram
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tallyrun_protocol::Urgency::Prompt;
 
-use super::datagram::{Header, Measures, Record, Report, Request, Shard, Writer};
+use super::datagram::{Header, Measures, Record, Report, Shard, Writer};
 use super::parity::Shape;
 use super::{Channel, MOST_FRAMES};
 use crate::LinkStatus;
@@ -21,8 +21,10 @@ fn worst(kind: &Record) -> Vec<fn(&mut Writer, u32)> {
         let shape = Shape { length, shard_bytes: bytes as u16 };
         out.shard(&Shard { parcel, shape, index: index as u16, bytes: &vec![0; bytes] });
     }
-    fn report(out: &mut Writer, kept: u32, finished: u32) {
-        out.report(&Report { kept, finished, complete: 0, measures: Measures::default() });
+    /// It has heard all that we have sent, and lacks every parcel from `complete` on.
+    fn report(out: &mut Writer, kept: u32, complete: u32, ms: u32) {
+        let measures = Measures { echo: ms * 1_000, ..Measures::default() };
+        out.report(&Report { kept, complete, delivered: 0, measures });
     }
     match kind {
         Record::Shard(_) => vec![
@@ -36,14 +38,10 @@ fn worst(kind: &Record) -> Vec<fn(&mut Writer, u32)> {
             |out, nth| shard(out, nth, (LONGEST, 512), 0),
             |out, nth| shard(out, nth / 2_048, (LONGEST, 512), nth % 2_048 * 2),
         ],
-        // Parcels that never were, the same ones or ever new ones.
-        Record::Report(_) => {
-            vec![|out, _| report(out, 0, 4_096), |out, nth| report(out, 0, nth * 4_096)]
-        }
-        Record::Request(_) => vec![
-            |out, nth| out.request(&Request { parcel: nth / 150, group: Request::ALL, members: 0 }),
-            |out, nth| out.request(&Request { parcel: nth / 150, group: 0, members: u16::MAX }),
-        ],
+        // There are about 33 reports in a datagram, and one datagram in a millisecond.
+        Record::Report(_) => vec![|out, nth| report(out, nth * 4_096, 0, 0), |out, nth| {
+            report(out, 0, (nth / 34).saturating_sub(200), nth / 34)
+        }],
     }
 }
 
@@ -53,7 +51,6 @@ fn no_record_costs_much_more_than_its_bytes_and_no_peer_more_than_triples_what_i
     let kinds = [
         Record::Shard(Shard { parcel: 0, shape, index: 0, bytes: &[] }),
         Record::Report(Report::default()),
-        Record::Request(Request { parcel: 0, group: 0, members: 0 }),
     ];
     for (case, write) in kinds.iter().flat_map(worst).enumerate() {
         let (mut now, mut nth, mut sent) = (Instant::now(), 0, 0);
@@ -88,7 +85,7 @@ fn no_record_costs_much_more_than_its_bytes_and_no_peer_more_than_triples_what_i
                 sent += reply.len();
             }
         }
-        // An honest peer is sent four shards for every three, since one is parity.
-        assert!(sent < 3 * 5_000 * OWN_BYTES * 4 / 3, "case {case}: {sent} bytes were sent");
+        // An honest peer is sent four shards for every three, since one is parity, and their headers.
+        assert!(sent < 3 * 5_000 * OWN_BYTES * 7 / 5, "case {case}: {sent} bytes were sent");
     }
 }

@@ -6,12 +6,10 @@ use super::parity::Shape;
 
 const SHARD: u8 = 0;
 const REPORT: u8 = 1;
-const REQUEST: u8 = 2;
 
 const HEADER_BYTES: usize = 8;
 const SHARD_HEADER_BYTES: usize = 13;
-const REPORT_BYTES: usize = 37;
-const REQUEST_BYTES: usize = 9;
+const REPORT_BYTES: usize = 41;
 /// An honest peer ends the connection long before it reaches this number.
 const LAST_PARCEL: u32 = u32::MAX - 1;
 
@@ -49,7 +47,6 @@ pub(super) struct Header {
 pub(super) enum Record<'a> {
     Shard(Shard<'a>),
     Report(Report),
-    Request(Request),
 }
 
 #[derive(Debug, PartialEq)]
@@ -61,28 +58,14 @@ pub(super) struct Shard<'a> {
     pub bytes: &'a [u8],
 }
 
-/// Asks for some data shards of a parcel again.
-#[derive(Clone, Debug, PartialEq)]
-pub(super) struct Request {
-    pub parcel: u32,
-    pub group: u16,
-    /// A bit for each of the group's members, the first lowest.
-    pub members: u16,
-}
-
-impl Request {
-    /// Stands for the group when nothing has come of a parcel, and asks for all of it.
-    pub(crate) const ALL: u16 = u16::MAX;
-}
-
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Report {
-    /// The reporter's parcels from this one on can still be asked for.
+    /// The reporter will not send its parcels below this one again.
     pub kept: u32,
-    /// Its parcels below this one have been sent in full, with their parity.
-    pub finished: u32,
     /// It needs nothing more of the other side's parcels below this one.
     pub complete: u32,
+    /// A bit for each parcel from `complete` on that it has in full, the first lowest.
+    pub delivered: u64,
     pub measures: Measures,
 }
 
@@ -128,21 +111,17 @@ fn parse_record<'a>(input: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
             Ok(Record::Shard(Shard { parcel, shape, index, bytes }))
         }
         REPORT => {
-            let mut numbers = [0; 9];
+            let mut numbers = [0; 8];
             for number in &mut numbers {
                 *number = input.try_get_u32_le()?;
             }
-            let [kept, finished, complete, echo, held, transit, sent, received, marked] = numbers;
-            if kept.max(finished) > LAST_PARCEL {
+            let [kept, complete, echo, held, transit, sent, received, marked] = numbers;
+            if kept > LAST_PARCEL {
                 return Err(Malformed::Shape);
             }
             let measures = Measures { echo, held, transit, sent, received, marked };
-            Ok(Record::Report(Report { kept, finished, complete, measures }))
-        }
-        REQUEST => {
-            let parcel = input.try_get_u32_le()?;
-            let (group, members) = (input.try_get_u16_le()?, input.try_get_u16_le()?);
-            Ok(Record::Request(Request { parcel, group, members }))
+            let delivered = input.try_get_u64_le()?;
+            Ok(Record::Report(Report { kept, complete, delivered, measures }))
         }
         kind => Err(Malformed::Kind(kind)),
     }
@@ -182,10 +161,6 @@ impl Writer {
         self.room() >= REPORT_BYTES
     }
 
-    pub(crate) fn fits_request(&self) -> bool {
-        self.room() >= REQUEST_BYTES
-    }
-
     fn begin(&mut self, kind: u8) -> &mut Vec<u8> {
         if self.bytes.is_empty() {
             self.bytes.reserve_exact(self.capacity);
@@ -206,19 +181,13 @@ impl Writer {
     }
 
     pub(crate) fn report(&mut self, report: &Report) {
-        let Report { kept, finished, complete, .. } = *report;
+        let Report { kept, complete, delivered, .. } = *report;
         let Measures { echo, held, transit, sent, received, marked } = report.measures;
         let out = self.begin(REPORT);
-        for number in [kept, finished, complete, echo, held, transit, sent, received, marked] {
+        for number in [kept, complete, echo, held, transit, sent, received, marked] {
             out.put_u32_le(number);
         }
-    }
-
-    pub(crate) fn request(&mut self, request: &Request) {
-        let out = self.begin(REQUEST);
-        out.put_u32_le(request.parcel);
-        out.put_u16_le(request.group);
-        out.put_u16_le(request.members);
+        out.put_u64_le(delivered);
     }
 
     pub(crate) fn finish(self) -> Bytes {
@@ -230,19 +199,17 @@ impl Writer {
 mod tests {
     use super::*;
 
-    fn sample() -> (Bytes, [Record<'static>; 3]) {
+    fn sample() -> (Bytes, [Record<'static>; 2]) {
         let shape = Shape::checked(4, 4).unwrap();
         let shard = Shard { parcel: 9, shape, index: 1, bytes: b"abcd" };
         let measures = Measures { echo: 4, held: 5, transit: 6, sent: 7, received: 8, marked: 9 };
-        let report = Report { kept: 1, finished: 2, complete: 3, measures };
-        let request = Request { parcel: 8, group: 3, members: 5 };
-        let capacity = HEADER_BYTES + SHARD_HEADER_BYTES + 4 + REPORT_BYTES + REQUEST_BYTES;
+        let report = Report { kept: 1, complete: 2, delivered: 3, measures };
+        let capacity = HEADER_BYTES + SHARD_HEADER_BYTES + 4 + REPORT_BYTES;
         let mut writer = Writer::new(Header { stamp: 77, sent: 78 }, capacity);
         writer.shard(&shard);
         writer.report(&report);
-        writer.request(&request);
         assert_eq!(writer.room(), 0);
-        (writer.finish(), [Record::Shard(shard), Record::Report(report), Record::Request(request)])
+        (writer.finish(), [Record::Shard(shard), Record::Report(report)])
     }
 
     fn records(datagram: &[u8]) -> Result<Vec<Record<'_>>, Malformed> {
@@ -257,8 +224,7 @@ mod tests {
         Shape { length: 17, shard_bytes: 1 }.encode(&mut parcel);
         let records = [
             "4d0000004e0000000009000000040000000400010061626364",
-            "01010000000200000003000000040000000500000006000000070000000800000009000000",
-            "020800000003000500",
+            "0101000000020000000400000005000000060000000700000008000000090000000300000000000000",
         ];
         assert_eq!(hex(&sample().0), records.concat());
         assert_eq!(hex(&parcel[17..]), "1110");
@@ -276,6 +242,6 @@ mod tests {
     fn a_datagram_cut_within_a_record_is_malformed() {
         let (datagram, _) = sample();
         let whole = (0..datagram.len()).filter(|&end| records(&datagram[..end]).is_ok());
-        assert!(whole.eq([8, 25, 62]));
+        assert!(whole.eq([8, 25]));
     }
 }

@@ -63,18 +63,6 @@ impl Admission {
     }
 }
 
-/// Of unfinished handshakes, oldest first, the one to drop for a newcomer: the oldest of the place
-/// that has the most. All whose address is unproven (`None`) count as one place. A flood then
-/// displaces only itself.
-pub(super) fn victim(mut places: impl Iterator<Item = Option<Place>> + Clone) -> Option<usize> {
-    let mut counts = HashMap::<_, usize>::new();
-    for place in places.clone() {
-        *counts.entry(place).or_default() += 1;
-    }
-    let most = counts.values().max();
-    places.position(|place| counts.get(&place) == most)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -117,12 +105,5 @@ mod tests {
         let forged = (0..99).map(|_| admission.judge(v4(7), false, now));
         assert_eq!(forged.filter(|verdict| *verdict == Verdict::ProveAddress).count(), 89);
         assert_eq!(admission.judge(v4(7), true, now), Verdict::Answer);
-    }
-
-    #[test]
-    fn a_flood_of_handshakes_displaces_only_its_own() {
-        let subscriber = (0..7).map(|host| Some(v6(1, host)));
-        assert_eq!(victim([Some(v4(1))].into_iter().chain(subscriber)), Some(1));
-        assert_eq!(victim([Some(v4(1)), None, None].into_iter()), Some(1));
     }
 }

@@ -116,8 +116,8 @@ fn the_slow_links_of_all_faulty_peers_and_one_more_make_no_backlog() {
     let mut world =
         World::connected(10, Conditions { narrow_only_up_to: Some(4), ..narrow(SECOND, SECOND) });
     world.work(10 * SECOND, 25_000);
-    let rates = (1..10).map(|id| world.link(SENDER, ValidatorId(id)).bytes_per_second);
-    assert!(rates.map(|rate| rate < 500_000).eq((1..10).map(|id| id <= 4)));
+    let slowed = (1..10).map(|id| world.link(SENDER, ValidatorId(id)).last_slowdown.is_some());
+    assert!(slowed.eq((1..10).map(|id| id <= 4)));
     assert!(world.backlog().wait < 10 * MS && !world.backlog().is_slowed);
 
     world.conditions.narrow_only_up_to = None;
@@ -127,9 +127,7 @@ fn the_slow_links_of_all_faulty_peers_and_one_more_make_no_backlog() {
 
 #[test]
 fn batches_wait_for_a_full_line_and_are_not_thrown_away() {
-    // Heavy loss can make QUIC shorten its packets, which loses the parcels that are already cut.
-    let conditions = Conditions { longest_packet: Some(1_200), ..narrow(100 * MS, SECOND) };
-    let mut world = World::connected(10, conditions);
+    let mut world = World::connected(10, narrow(100 * MS, SECOND));
     world.work(4 * SECOND, 11_000);
     world.time_until(|world| world.undelivered(Prompt) == 0);
     assert!(world.lateness(Prompt, 1.0) > 3 * SECOND);

@@ -33,7 +33,7 @@ fn a_burst_of_losses_delays_no_vote_and_loses_no_batch() {
     let world = work(Conditions { bursts: Some((8 * MS, 997 * MS)), ..Conditions::default() });
     assert!(world.lateness(Urgent, 1.0) <= 11 * MS);
     assert!(world.lateness(Prompt, 1.0) <= 400 * MS);
-    assert!(world.link(PEER, SENDER).repaired_by_request > 0);
+    assert!(world.link(SENDER, PEER).repaired_by_request > 0);
 }
 
 #[test]

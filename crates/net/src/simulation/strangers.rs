@@ -92,7 +92,7 @@ fn a_peer_that_reads_nothing_loses_its_connection_whatever_it_reports() {
         let mut world = World::connected(2, Conditions::default());
         world.tamper(Box::new(move |honest| {
             let stamp = u32::from_le_bytes(honest[..4].try_into().unwrap());
-            let report = [0, 0, 0, stamp.wrapping_add_signed(echo_ahead_us), 0, 0, 0, 0, 0];
+            let report = [0, 0, stamp.wrapping_add_signed(echo_ahead_us), 0, 0, 0, 0, 0, 0, 0];
             vec![[&honest[..8], &[1], report.map(u32::to_le_bytes).as_flattened()].concat().into()]
         }));
         world.conditions.cut = [true, false];
