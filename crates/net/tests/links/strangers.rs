@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
+use socket2::{Domain, Protocol, Socket, Type};
 use tallyrun_net::{Config, Error, Network, Trouble};
 use tallyrun_protocol::Urgency::Urgent;
 use tallyrun_protocol::{Digest, SecretKey};
@@ -71,6 +72,25 @@ async fn a_stranger_who_overflows_the_listening_socket_costs_a_link_no_packet() 
     assert_eq!(b.next().await.1, "vote");
     until(|| b.sender.stray_packets() > 0).await;
     assert!(b.sender.stray_packets() < 20_000);
+    assert_eq!(a.link(ACCEPTOR).packets_lost, 0);
+}
+
+/// Sending such an error takes a raw socket, so this shows nothing where those are not allowed.
+#[tokio::test]
+async fn a_strangers_icmp_errors_cost_a_link_no_packet() {
+    let Ok(raw) = Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::ICMPV4)) else { return };
+    let [a, mut b] = connected(|_| {}).await;
+    // "Port unreachable", which quotes the headers of a packet from the one to the other.
+    let mut error = vec![3, 3, 0, 0, 0, 0, 0, 0, 0x45, 0, 0, 28, 0, 0, 0, 0, 64, 17, 0, 0];
+    error.extend([127, 0, 0, 1, 127, 0, 0, 1]);
+    error.extend([a.address.port(), b.address.port(), 8, 0].map(u16::to_be_bytes).as_flattened());
+    let sum: u32 = error.chunks(2).map(|two| u32::from(two[0]) << 8 | u32::from(two[1])).sum();
+    error.splice(2..4, (!((sum % 0xffff) as u16)).to_be_bytes());
+    for _ in 0..50 {
+        raw.send_to(&error, &a.address.into()).unwrap();
+        a.sender.send(ACCEPTOR, "vote".into(), Urgent);
+        b.next().await;
+    }
     assert_eq!(a.link(ACCEPTOR).packets_lost, 0);
 }
 
