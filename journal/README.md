@@ -19,7 +19,7 @@ it, so many of its mechanisms have been replaced.
 | [Ten blocks a second](block-rate.md) | A leader proposes shortly before its own vote. |
 | [Executing ahead](executing-ahead.md) | A block is executed before its commit, so that its endorsement is the second round of voting. |
 | [Liveness](liveness.md) | Four mechanisms with bounds replace eight heuristics. The first is that an honest leader's turn cannot be made to fail. |
-| [One budget for each peer](peer-budget.md) | A peer pays in measured time for all that it causes, and a hundredfold for a check that fails. |
+| [One budget for each peer](peer-budget.md) | A peer pays in measured time for all that it causes, and dearly for a check that fails. |
 | [Junk in a lane](junk.md) | A lane may carry only as many bytes as its paid ones have earned. |
 | [Epochs](epochs.md) | To change the validators, a fresh core goes on from a closing block as if that were a genesis. |
 | [Retired keys](retired-keys.md) | An epoch that has ended is proven by hashes alone, along a skip list of checkpoints. |

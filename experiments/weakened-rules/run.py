@@ -210,7 +210,8 @@ WEAKENINGS = {
     "lanes: never fetch a gap": [
         ("steps/availability.rs", "self.lanes.gap(lane, base)", "SAME.filter(|_| !WEAK)"),
     ],
-    "budget: charge nobody for pairings": [
+    "budget: check whatever a suspect sends, and charge nobody for pairings": [
+        ("steps/mod.rs", "if self.is_suspect(from) {", "if !WEAK && self.is_suspect(from) {"),
         ("../../node/src/ordering/turns.rs", "self.taken += time + pairings;", "self.taken += if WEAK { time } else { time + pairings };"),
         ("../../node/src/ordering/turns.rs", "let time = pairing * charge.pairings as u32;", "if WEAK { return; } SAME"),
     ],

@@ -1,7 +1,7 @@
 //! Who pays for which pairings, and how many of them one step can take.
 
 use tallyrun_consensus::{Certificates, Charge, Message, Vote};
-use tallyrun_protocol::{Block, Digest, Statement, ValidatorId, View};
+use tallyrun_protocol::{Block, Digest, Qc, Statement, ValidatorId, View};
 
 use crate::stage::Stage;
 
@@ -35,11 +35,13 @@ fn a_false_tc_is_refuted_in_a_few_pairings_wherever_its_false_group_is_and_its_s
         let mut tc = s.tc(view, &Vec::from_iter(claims));
         tc.groups[false_claim as usize].1.signature =
             s.sign(30, Statement::Checkpoint(Digest::ZERO));
-        s.show(30, Certificates { qc: qc.clone(), tc: Some(tc) });
+        // Each has another sender, since a suspect's would not be looked at.
+        let sender = view as u16 - 999;
+        s.show(sender, Certificates { qc: qc.clone(), tc: Some(tc) });
         let pairings = s.pairings() as u64;
         assert_eq!(
             s.core.take_charges(),
-            [Charge { peer: ValidatorId(30), pairings, failed: true }]
+            [Charge { peer: ValidatorId(sender), pairings, failed: true }]
         );
         total += pairings;
     }
@@ -85,11 +87,22 @@ fn bad_votes_that_come_one_by_one_do_not_each_cost_a_whole_search() {
 }
 
 #[test]
-fn a_true_certificate_costs_its_sender_nothing_and_counts_even_from_a_suspect() {
+fn a_true_certificate_costs_its_sender_nothing() {
     let (mut s, b10) = voting();
-    s.hear(30, Message::Batch(s.batch(1, b10.cut[1], "not its lane")));
     s.show(30, s.certificates(&b10, Some(11)));
-    assert_eq!((s.view(), s.suspects(), s.core.take_charges()), (12, vec![30], vec![]));
+    assert_eq!((s.view(), s.core.take_charges()), (12, vec![]));
+}
+
+#[test]
+fn a_good_signature_in_an_overdue_view_earns_a_suspect_no_second_false_certificate() {
+    let (mut s, b10) = voting();
+    let false_qc = Certificates { qc: Some(Qc { view: View(1_000), ..s.qc(&b10) }), tc: None };
+    s.show(30, false_qc.clone());
+    s.hear(30, s.vote(30, &s.tip));
+    s.wait(s.status().timeout_ms);
+    assert_eq!(s.pairings(), 2);
+    s.show(30, false_qc);
+    assert_eq!((s.pairings(), s.suspects()), (0, vec![30]));
 }
 
 #[test]

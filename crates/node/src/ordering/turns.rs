@@ -15,7 +15,7 @@ use tallyrun_protocol::ValidatorId;
 use crate::runtime::fair_queue::FairQueue;
 
 /// After this much work for peers the core acts on what it has, and the links are read again.
-const TURN: Duration = Duration::from_millis(5);
+const TURN: Duration = Duration::from_millis(1);
 
 /// `T` is one bounded step of a peer's work. None is dropped: a peer that is over its budget waits.
 pub struct Turns<T> {

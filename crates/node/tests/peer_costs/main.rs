@@ -12,13 +12,14 @@ mod subject;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use tallyrun_consensus::Message;
+use tallyrun_consensus::{Message, Vote};
 use tallyrun_node::{
     Hooks, PeerMessage, backfill_message as backfill,
     snapshot_message::{self as snapshots, Reply},
 };
 use tallyrun_protocol::{
-    AccountId, AssetId, Committee, Epoch, Height, PartyId, Transaction, ValidatorId, development,
+    AccountId, AssetId, Committee, Digest, Epoch, Height, PartyId, Transaction, ValidatorId, View,
+    development,
 };
 
 use cases::{Case, LIARS, Maker, SENDER};
@@ -65,7 +66,7 @@ fn no_kind_of_frame_costs_more_than_its_limit_or_a_pairing_that_nobody_pays_for(
 }
 
 #[tokio::test]
-async fn false_tcs_from_f_liars_make_them_wait_and_no_honest_peer() {
+async fn false_tcs_and_votes_from_f_liars_make_them_wait_and_no_honest_peer() {
     let mut network = Network::lay_out(VALIDATORS);
     network.start(0, Hooks::default());
     let (layout, genesis) = (&network.layout, &network.layout.genesis);
@@ -81,7 +82,12 @@ async fn false_tcs_from_f_liars_make_them_wait_and_no_honest_peer() {
         liars.push(Seat::link(layout, liar).await);
     }
     liars.iter().for_each(|liar| (0..100).for_each(|_| liar.send(message.frame())));
+    // Too few others are there for a quorum, so the suspects' votes are checked.
+    let (view, block, signature) = (View(100), Digest::ZERO, seat::sign(0..1, &Digest::ZERO));
+    let false_vote =
+        PeerMessage::Consensus(Epoch(0), Message::Vote(Vote { view, block, signature }));
     let metrics = eventually(async || {
+        liars.iter().for_each(|liar| liar.send(false_vote.frame()));
         honest.probe().await;
         let (_, metrics) = network.exchange(0, "GET /metrics HTTP/1.0", &[]).await;
         let waits =
