@@ -35,7 +35,7 @@ def clone():
 def test_the_readmes_trades_settle_and_reach_the_console_and_postgresql(clone, page):
     (_, two_commands), *rest = examples("README.md")
     start, run_tests = (line.partition("#")[0].strip() for line in two_commands.splitlines())
-    assert f"\n{run_tests} " in (ROOT / ".ci/run").read_text()
+    assert f"{run_tests} --locked" in map(str.strip, (ROOT / ".ci/run").read_text().splitlines())
     script = 'DB="postgresql://$PGUSER:$PGPASSWORD@$PGHOST:$PGPORT/$PGDATABASE"\n' + "".join(
         code if language == "sh" else f"python <<'EOF'\n{code}EOF\n" for language, code in rest
     )
