@@ -5,6 +5,7 @@ and 12.5 s once a third of the validators had died. The answer is to send live t
 parity and at a rate. A loss then costs 10 ms and no bandwidth. With 100 validators and that loss, the same two
 waits are now about 1.1 s and 1.6 to 2.0 s. One case is not solved: [all uplinks being too small at once](#a-full-uplink).
 
+The rate controller and the Reed-Solomon code of this page have [since been replaced](links-rate.md).
 [The links' page](../docs/links.md) describes the design, and [an older entry](links-cpu.md) how their CPU was
 kept low. Every wait below is the worst member's p99 in milliseconds under the `market` workload, from one run
 unless it says otherwise.
