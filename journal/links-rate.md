@@ -86,10 +86,9 @@ Stateless resets needed a secret that outlasts both a restart and a change of ke
 We first sent all packets by the listening socket, which gets no ICMP errors. But then all links share one send buffer, which by Linux's default holds less than one
 broadcast to 99 peers. That socket is now only the second attempt.
 
-RESULTS
 ## The constants
 
-`crates/net` had 76 constants and has 80, and it is **not smaller**, as it was meant to be: SIZE
+`crates/net` had 76 constants and has 80, and it is **not smaller**, as it was meant to be.
 Reed-Solomon, the requests, the table of costs, the resets and the eviction of handshakes went. The line, the fresh ports and the peers' accounts, which now cover their frames too, came.
 
 | Gone | Was for |

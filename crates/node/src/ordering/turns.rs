@@ -16,6 +16,9 @@ use crate::runtime::fair_queue::FairQueue;
 
 /// After this much work for peers the core acts on what it has, and the links are read again.
 const TURN: Duration = Duration::from_millis(1);
+/// A peer with more steps waiting is not read. Its budget alone would not see to that, since a thread
+/// that gets less than a whole core never spends it.
+const MOST_WAITING: usize = 256;
 
 /// `T` is one bounded step of a peer's work. None is dropped: a peer that is over its budget waits.
 pub struct Turns<T> {
@@ -36,6 +39,9 @@ impl<T> Turns<T> {
         let step = if self.taken < TURN { self.queue.pop(&self.budget.lock(), now) } else { None };
         if step.is_none() {
             self.taken = Duration::ZERO;
+            for peer in self.queue.deeper_than(MOST_WAITING) {
+                self.budget.lock().stop_reading(peer, now);
+            }
         }
         step
     }
@@ -59,5 +65,24 @@ impl<T> Turns<T> {
         } else {
             self.budget.lock().charge(Payer::Peer(charge.peer), time, now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_whose_steps_pile_up_is_not_read_although_it_has_used_little() {
+        let (now, [flooder, honest]) = (Instant::now(), [0, 1].map(ValidatorId));
+        let mut turns = Turns::new(Arc::new(Mutex::new(Budget::new("test"))));
+        (0..2 * MOST_WAITING).for_each(|_| turns.queue.push(flooder, (), Duration::ZERO));
+        (0..2).for_each(|_| turns.queue.push(honest, (), Duration::ZERO));
+        while let Some((peer, ())) = turns.next(now) {
+            turns.took(peer, TURN, Duration::ZERO, now);
+        }
+        let is_read = |peer| turns.budget.lock().unread_until(Payer::Peer(peer), now).is_none();
+        assert_eq!([flooder, honest].map(is_read), [false, true]);
+        assert!(turns.next_turn(now) == Some(now));
     }
 }

@@ -55,6 +55,11 @@ impl<T> FairQueue<T> {
         if queue.len() > depth.max(1) { queue.pop_front().map(|(item, _)| item) } else { None }
     }
 
+    /// The peers that have more than `depth` items.
+    pub(crate) fn deeper_than(&self, depth: usize) -> impl Iterator<Item = ValidatorId> {
+        self.turns.iter().copied().filter(move |peer| self.queues[peer.index()].len() > depth)
+    }
+
     pub(crate) fn discard(&mut self, peer: ValidatorId) {
         self.queues.get_mut(peer.index()).into_iter().for_each(VecDeque::clear);
         self.turns.retain(|&waiting| waiting != peer);
