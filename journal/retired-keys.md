@@ -58,6 +58,18 @@ up to a million below it, in 20,000 trials (`experiments/run skip-lists/lengths`
 - Every proof now takes the short way, so a seal can no longer be too long for a frame, and the limit for that has gone. So have
   `could_have_ordered`, and the argument `since` in three SDKs and the command line.
 
+## What a trusted checkpoint did not vouch for
+
+A new client takes a recent closing checkpoint from somebody it trusts, and accepts only epochs that lead there. A second review found
+that this pinned the validators but not the history. A record of an epoch says nothing of how the one before it ended. So a retired
+quorum could close its epoch on a block of its own and name the *true* next record. Every later change still verified, up to the trusted
+one, and the client then proved invented results by hashes, for good, and called the honest ones stale.
+
+Each checkpoint now names the one that closed the epoch before (`opened_by`), and a change is believed only if that is the end which
+the reader knows. It costs 32 bytes in every checkpoint. We did not build the two alternatives. Trusting a hash of all changes in place
+of a checkpoint needs no new field, but somebody who was deceived in this way would never notice, and would pass the deceit on. Links
+down the skip list from each end to the one before would add 8 KB to every change, and need history that may be pruned.
+
 ## What it costs
 
 A saved receipt stops counting when its epoch ends, and must be renewed once by a validator that holds the heights between it and

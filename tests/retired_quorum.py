@@ -65,11 +65,13 @@ class RetiredQuorum:
         """The first hands the network to one validator, and by the second that one goes on."""
         first, *others = self._change.next.seats
         seats = (first, *(replace(seat, status=SeatStatus.OBSERVING) for seat in others))
-        changes = []
+        changes, opened_by = [], bytes(32)
         for epoch, signers in enumerate([_QUORUM, range(1)]):
             record = replace(self._change.next, epoch=epoch + 1, seats=seats)
             last = replace(self._end, height=epoch + 1, epoch=epoch, next_epoch=record.id)
+            last = replace(last, opened_by=opened_by)
             changes.append(t.EpochChange(self._certify(last, signers), record))
+            opened_by = last.id
         return tuple(changes)
 
     def statement_of_expiry(self, validator: int, envelope: bytes, expiry: int) -> ExpiryStatement:

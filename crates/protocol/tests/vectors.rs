@@ -284,6 +284,7 @@ fn certify(committee: &Committee, results_root: Digest, state_root: Digest) -> C
         state_root,
         previous: Digest([4; 32]),
         skip: Digest([5; 32]),
+        opened_by: Digest([6; 32]),
         ..Checkpoint::default()
     };
     let next = Checkpoint {

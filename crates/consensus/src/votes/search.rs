@@ -11,6 +11,7 @@ use crate::{safety::verifier::Verifier, votes::tally::Signed};
 
 /// A certificate that signatures are being gathered for.
 #[derive(Clone, Copy, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "there are only a few at a time")]
 pub(crate) enum Goal {
     Qc(View, Digest),
     Tc(View),

@@ -8,8 +8,11 @@ use tallyrun_protocol::{ValidatorId, bls};
 
 pub(crate) type Signed = (ValidatorId, bls::Signature);
 
+/// Boxed, because a map takes room for eleven entries even in a round that one liar has to itself.
+type Entry<Claim> = Box<(Claim, bls::Signature)>;
+
 pub(crate) struct Tally<Round, Claim> {
-    rounds: BTreeMap<Round, BTreeMap<ValidatorId, (Claim, bls::Signature)>>,
+    rounds: BTreeMap<Round, BTreeMap<ValidatorId, Entry<Claim>>>,
     filed: Vec<BTreeSet<Round>>,
     depth: usize,
 }
@@ -28,9 +31,9 @@ impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
     ) -> Option<(Claim, bls::Signature)> {
         let filed = &mut self.filed[from.index()];
         if !filed.insert(round) {
-            return Some(self.rounds[&round][&from]);
+            return Some(*self.rounds[&round][&from]);
         }
-        self.rounds.entry(round).or_default().insert(from, (claim, signature));
+        self.rounds.entry(round).or_default().insert(from, Box::new((claim, signature)));
         if filed.len() > self.depth
             && let Some(oldest) = filed.pop_first()
         {
@@ -46,7 +49,7 @@ impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
 
     pub(crate) fn claims(&self, round: Round) -> impl Iterator<Item = (Claim, Signed)> {
         let entries = self.rounds.get(&round).into_iter().flatten();
-        entries.map(|(&from, &(claim, signature))| (claim, (from, signature)))
+        entries.map(|(&from, entry)| (entry.0, (from, entry.1)))
     }
 
     /// The signatures on `claim`, if there are at least `needed`.

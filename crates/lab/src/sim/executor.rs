@@ -24,7 +24,7 @@ impl Tentative {
             if block.parent != last.block {
                 break;
             }
-            last = succession.checkpoint(block, last.id());
+            last = succession.checkpoint(block, &last);
             if executed.is_none() {
                 return Some(last);
             }

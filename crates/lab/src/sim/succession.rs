@@ -93,7 +93,8 @@ impl Succession {
     }
 
     /// What executing the block comes to. The roots stand in for a ledger's.
-    pub fn checkpoint(&self, block: &Block, previous: Digest) -> Checkpoint {
+    pub fn checkpoint(&self, block: &Block, parent: &Checkpoint) -> Checkpoint {
+        let previous = parent.id();
         Checkpoint {
             height: block.height,
             block: block.id(),
@@ -104,6 +105,7 @@ impl Succession {
             previous,
             skip: Digest::ZERO,
             epoch: block.epoch,
+            opened_by: parent.next_opened_by(),
             ending: block.time >= self.terms[block.epoch.0 as usize].due,
             next_epoch: block
                 .is_closing()

@@ -40,7 +40,10 @@ impl Thief {
         if epoch >= first_open {
             return Vec::new();
         }
-        let keys = Keys { cast, committee: cast.succession.committee(epoch) };
+        let before = epoch.0.checked_sub(1).map(Epoch);
+        let opening = before.and_then(|before| victim.core.epochs().end_of(before));
+        let opened_by = opening.map_or(Digest::ZERO, |end| end.checkpoint.id());
+        let keys = Keys { cast, committee: cast.succession.committee(epoch), opened_by };
         let Some(base) = keys.base(chain, victim.committed) else { return Vec::new() };
         let blocks = keys.forge_chain(base, dice);
         keys.present(blocks, dice)
@@ -51,6 +54,8 @@ impl Thief {
 struct Keys<'a> {
     cast: &'a Cast,
     committee: &'a Arc<Committee>,
+    /// As in the epoch's true checkpoints, or a forgery would be turned down for that alone.
+    opened_by: Digest,
 }
 
 impl Keys<'_> {
@@ -148,7 +153,8 @@ impl Keys<'_> {
     }
 
     fn checkpoint(&self, block: &Block) -> Checkpoint {
-        self.cast.succession.checkpoint(block, Digest::ZERO)
+        let parent = Checkpoint { opened_by: self.opened_by, ..Checkpoint::default() };
+        self.cast.succession.checkpoint(block, &parent)
     }
 
     fn certificate(&self, checkpoint: Checkpoint) -> StateCertificate {

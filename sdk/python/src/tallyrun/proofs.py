@@ -79,6 +79,7 @@ class Checkpoint:
     previous: Bytes32
     skip: Bytes32
     epoch: U64
+    opened_by: Bytes32
     ending: bool
     next_epoch: Bytes32 | None
 

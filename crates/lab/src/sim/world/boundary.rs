@@ -64,6 +64,7 @@ impl World {
             swapped.next.parameters.max_skew_ms += 1;
             invented.next.epoch = invented.next.epoch + 1;
             let last = &mut invented.certificate.checkpoint;
+            last.opened_by = last.id();
             (last.epoch, last.height) = (latest.next.epoch, last.height + 1);
             last.next_epoch = Some(tallyrun_protocol::Identify::identify(&invented.next));
             messages
