@@ -76,7 +76,8 @@ mod tests {
 
     use super::*;
     use crate::{
-        Entry, Envelope, GenesisError, Malformed, Timestamp, Transaction, development, ed25519,
+        Credentials, Decision, Entry, Envelope, GenesisError, Malformed, MotionId, Reconfiguration,
+        Timestamp, Transaction, development, ed25519,
     };
 
     const PARTY: PartyId = PartyId(0);
@@ -126,6 +127,29 @@ mod tests {
         let bad = rotations(&[&[proven(); 8][..], &[false_proof]].concat()).unwrap();
         assert!(good.is_well_signed() && !bad.is_well_signed());
         assert_eq!(ed25519::check_envelopes(&[&good, &bad], [7; 32]), [true, false]);
+    }
+
+    #[test]
+    fn a_false_proof_of_a_newcomers_voting_key_spoils_a_proposal_and_an_approval() {
+        let [genuine, other] = [4, 5].map(|seat| {
+            let keys = development::validator_keys(ValidatorId(seat));
+            Credentials::new(Digest::ZERO, None, &keys, Some("elm.example:7640".into()))
+        });
+        let forged = Credentials { possession: other.possession, ..genuine.clone() };
+        for (credentials, holds) in [(genuine, true), (forged, false)] {
+            let (name, credentials) = ("elm".into(), credentials.into());
+            let change = Reconfiguration::AdmitObserver { name, credentials };
+            let decision = Decision::Reconfigure { change };
+            let proposal = Transaction::Propose { decision: decision.clone().into() };
+            let approval = Transaction::Approve { motion: MotionId(0), decision: decision.into() };
+            for transaction in [proposal, approval] {
+                let (entries, key) = (vec![Entry::new(transaction)], development::party_key(PARTY));
+                let envelope =
+                    Envelope::sign(Digest::ZERO, Timestamp(0), 0, entries, &[&key]).unwrap();
+                assert_eq!(envelope.is_well_signed(), holds);
+                assert_eq!(ed25519::all_well_signed(&[&envelope], [7; 32]), holds);
+            }
+        }
     }
 
     #[test]

@@ -183,11 +183,12 @@ impl<'a> Checker<'a> {
         let Some(sent) = sent else {
             let member = signers.iter().find(|signer| signer.0 < MEMBERS);
             let ours = member.is_none_or(|member| self.record.members.contains(member));
-            // What the liar `costly` has its member pay for, the issuer signs too.
-            if ours
-                && !signers.contains(&ISSUER)
-                && result.outcomes.iter().any(|outcome| !outcome.is_failure())
-            {
+            // The liar `costly` has a member and the issuer sign instructions, which stay pending.
+            let is_costly = member.is_some() && signers.contains(&ISSUER);
+            let is_harmless = |outcome: &Outcome| {
+                outcome.is_failure() || is_costly && *outcome == Outcome::Pending
+            };
+            if ours && !result.outcomes.iter().all(is_harmless) {
                 broke(P7, format_args!("moved assets, but no member sent it"));
             }
             return;

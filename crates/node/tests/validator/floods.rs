@@ -64,7 +64,7 @@ async fn an_account_stays_readable_whatever_an_issuer_sends_it() {
             network.settle(0, &network.sign(assets.into_iter().map(dust), &key)).await.height();
     }
     let read = network.client(0).account_from(victim, height, PATIENCE).await.unwrap();
-    assert!(read.state.account.unwrap().holdings.len() > 12_500);
+    assert!(read.state.account.unwrap().holdings.len() > 14_000);
     let parties: Vec<PartyStatus> = network.get(0, "/v1/parties").await.unwrap();
     assert_eq!(parties[42].used.holdings, 10, "the dust does not count against the victim");
 }

@@ -94,16 +94,19 @@ fn timers_that_are_too_long_make_a_faulty_view_too_long() {
     let mute = strategy(&[(Who::Liars, "Proposal", Act::Withhold)]);
     // A liar that was benched as the network started never leads, and which ones are depends on the
     // network's id. So each validator is the liar in turn.
-    let is_caught = |liar| {
+    let is_caught = |liar, max_delay_ms| {
         let patient = |cast: &mut Cast| {
             for part in &mut cast.parts {
-                (part.role, part.config.max_delay_ms) = (Role::Honest, 2_000);
+                (part.role, part.config.max_delay_ms) = (Role::Honest, max_delay_ms);
             }
             cast.corrupt(ValidatorId(liar), Role::Puppet);
         };
         harm(&mute, patient, |_| {}).breaks(Aim::FaultyView)
     };
-    assert!((0..ARENA.validators).any(is_caught));
+    let caught =
+        |max_delay_ms| (0..ARENA.validators).filter(|&liar| is_caught(liar, max_delay_ms)).count();
+    assert!(caught(2_000) >= usize::from(ARENA.validators) - 2, "at most two are benched");
+    assert_eq!(caught(ARENA.delta_ms), 0);
 }
 
 #[test]
