@@ -42,6 +42,8 @@ enum Step<'a> {
     ReceiveShard {
         parcel: u8,
         shards: u8,
+        /// How much longer each shard is than the shortest.
+        longer: u8,
         index: u8,
         fill: u8,
     },
@@ -64,12 +66,12 @@ fuzz_target!(|steps: Vec<Step>| {
     for step in steps {
         let datagram = match step {
             Step::Receive(bytes) => Some(bytes.to_vec()),
-            Step::ReceiveShard { parcel, shards, index, fill } => {
+            Step::ReceiveShard { parcel, shards, longer, index, fill } => {
                 let mut bytes = vec![0; 9];
                 bytes.extend([parcel, 0, 0, 0]);
-                bytes.extend((512 * u32::from(shards)).to_le_bytes());
-                bytes.extend([0, 2, index, 0]);
-                bytes.extend([fill; 512]);
+                bytes.extend(((512 + u32::from(longer)) * u32::from(shards)).to_le_bytes());
+                bytes.extend([longer, 2, index, 0]);
+                bytes.extend(vec![fill; 512 + usize::from(longer)]);
                 Some(bytes)
             }
             Step::Send { bytes, urgent } => {

@@ -89,3 +89,38 @@ fn no_record_costs_much_more_than_its_bytes_and_no_peer_more_than_triples_what_i
         assert!(sent < 3 * 5_000 * OWN_BYTES * 7 / 5, "case {case}: {sent} bytes were sent");
     }
 }
+
+/// A late shard of a parcel that has since been cut anew does the same by accident.
+#[test]
+fn a_shard_of_another_shape_completes_no_parcel() {
+    let now = Instant::now();
+    let (mut channel, mut frames) = (Channel::new(LONGEST as usize, now), Vec::new());
+    for (length, shard_bytes, index) in [(1_024, 512, 1), (600, 600, 0)] {
+        let mut datagram = Writer::new(Header { stamp: 0, sent: 0 }, CAPACITY);
+        let (shape, bytes) = (Shape { length, shard_bytes }, &vec![0; shard_bytes.into()]);
+        datagram.shard(&Shard { parcel: 0, shape, index, bytes });
+        channel.receive(&datagram.finish(), now, &mut frames, &mut LinkStatus::default()).unwrap();
+    }
+    assert!(frames.is_empty());
+}
+
+#[test]
+fn a_peer_that_never_says_what_it_has_makes_us_keep_only_some_seconds_of_parcels() {
+    const FRAME_BYTES: usize = 100_000;
+    let mut now = Instant::now();
+    let (mut channel, mut outbox) = (Channel::new(LONGEST as usize, now), Outbox::default());
+    let cost = allocation_counter::measure(|| {
+        for tenth in 0..1_000 {
+            outbox.push(vec![0; FRAME_BYTES].into(), Prompt, Duration::ZERO, now);
+            while channel.next_datagram(&[Class::Data], (CAPACITY, 0), &mut outbox, now).is_some() {
+            }
+            let mut datagram = Writer::new(Header { stamp: 0, sent: 0 }, CAPACITY);
+            let measures = Measures { echo: tenth * 100_000, ..Measures::default() };
+            datagram.report(&Report { measures, ..Report::default() });
+            let status = &mut LinkStatus::default();
+            channel.receive(&datagram.finish(), now, &mut Vec::new(), status).unwrap();
+            now += Duration::from_millis(100);
+        }
+    });
+    assert!(cost.bytes_max < 100 * FRAME_BYTES as u64, "it held {} bytes", cost.bytes_max);
+}
