@@ -147,6 +147,12 @@ impl Exchange {
             .max(budget.unread_until(Payer::StrangersAt(id), now))
     }
 
+    /// Whether the peer is over its own budget, or has filled its part of the inbox.
+    pub(crate) fn must_wait(&self, id: ValidatorId, now: Instant) -> bool {
+        self.peers[id.index()].inbox_is_full()
+            || self.budget.lock().unread_until(Payer::Peer(id), now).is_some()
+    }
+
     pub(crate) fn deliver(&mut self, from: ValidatorId, frame: Bytes) {
         let peer = self.peer(from);
         peer.inbox_bytes += frame.len() + ENTRY_BYTES;

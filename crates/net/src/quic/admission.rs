@@ -2,6 +2,7 @@
 //!
 //! Anyone may use the first half of each second's allowance. Beyond it a dialler must prove its
 //! address, since the source of a packet is easily forged, and its place must have had only a few.
+//! A validator's own place has its few even when others have used up the allowance.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
@@ -23,6 +24,15 @@ impl From<IpAddr> for Place {
     }
 }
 
+/// What is known of the address that a first packet comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Source {
+    Unproven,
+    Proven,
+    /// Proven, and where the roster puts the validator that the dialler claims to be.
+    Validator,
+}
+
 #[derive(Debug, PartialEq)]
 pub(super) enum Verdict {
     Answer,
@@ -42,21 +52,22 @@ impl Admission {
         Self { half, second_began: now, total: 0, by_place: HashMap::new() }
     }
 
-    pub(crate) fn judge(&mut self, place: Place, proven: bool, now: Instant) -> Verdict {
+    pub(crate) fn judge(&mut self, place: Place, source: Source, now: Instant) -> Verdict {
         if now >= self.second_began + Duration::from_secs(1) {
             *self = Self::new(self.half, now);
         }
         if self.total >= self.half {
-            if !proven {
+            if source == Source::Unproven {
                 return Verdict::ProveAddress;
             }
-            if self.total >= 2 * self.half || self.by_place.get(&place) >= Some(&FEW) {
+            let is_used_up = self.total >= 2 * self.half && source != Source::Validator;
+            if is_used_up || self.by_place.get(&place) >= Some(&FEW) {
                 return Verdict::Ignore;
             }
         }
         self.total += 1;
         // Otherwise a forger could spend a validator's few.
-        if proven {
+        if source != Source::Unproven {
             *self.by_place.entry(place).or_default() += 1;
         }
         Verdict::Answer
@@ -77,7 +88,9 @@ mod tests {
 
     fn answered(admission: &mut Admission, places: impl Iterator<Item = Place>) -> usize {
         let now = admission.second_began;
-        places.filter(|place| admission.judge(*place, true, now) == Verdict::Answer).count()
+        places
+            .filter(|place| admission.judge(*place, Source::Proven, now) == Verdict::Answer)
+            .count()
     }
 
     #[test]
@@ -86,7 +99,10 @@ mod tests {
         let mut admission = Admission::new(10, now);
         assert_eq!(answered(&mut admission, (0..99).map(|_| v4(0))), 10);
         assert_eq!(answered(&mut admission, (1..99).map(v4)), 10);
-        assert_eq!(admission.judge(v4(0), false, now + Duration::from_secs(1)), Verdict::Answer);
+        assert_eq!(
+            admission.judge(v4(0), Source::Unproven, now + Duration::from_secs(1)),
+            Verdict::Answer
+        );
     }
 
     #[test]
@@ -99,11 +115,21 @@ mod tests {
     }
 
     #[test]
+    fn a_third_of_the_validators_cannot_use_up_the_handshake_of_one_that_restarts() {
+        let mut admission = Admission::new(100 + 32, Instant::now());
+        let now = admission.second_began;
+        while admission.judge(v4(0), Source::Unproven, now) == Verdict::Answer {}
+        answered(&mut admission, (0..FEW).flat_map(|_| (0..33).map(v4)));
+        let verdicts = (0..99).map(|_| admission.judge(v4(99), Source::Validator, now));
+        assert_eq!(verdicts.filter(|verdict| *verdict == Verdict::Answer).count(), FEW);
+    }
+
+    #[test]
     fn forged_sources_leave_a_validator_its_handshake() {
         let now = Instant::now();
         let mut admission = Admission::new(10, now);
-        let forged = (0..99).map(|_| admission.judge(v4(7), false, now));
+        let forged = (0..99).map(|_| admission.judge(v4(7), Source::Unproven, now));
         assert_eq!(forged.filter(|verdict| *verdict == Verdict::ProveAddress).count(), 89);
-        assert_eq!(admission.judge(v4(7), true, now), Verdict::Answer);
+        assert_eq!(admission.judge(v4(7), Source::Proven, now), Verdict::Answer);
     }
 }

@@ -75,6 +75,45 @@ async fn a_stranger_who_overflows_the_listening_socket_costs_a_link_no_packet() 
     assert_eq!(a.link(ACCEPTOR).packets_lost, 0);
 }
 
+/// A packet misses its link's socket if it goes to another of the machine's addresses, or to the peer
+/// port while the link has a fresh one. Other systems have only one loopback address.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_peer_that_writes_to_the_listening_socket_pays_for_that_and_escapes_no_pause() {
+    use std::time::{Duration, Instant};
+
+    let ([first, _], mut config) = plan::<2>();
+    let second = Network::bind("0.0.0.0:0".parse().unwrap()).unwrap();
+    let relay = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let (liar, port) = (first.local_addr(), second.local_addr().port());
+    config.validators[0].as_mut().unwrap().1 = "127.0.0.1:1".into();
+    config.validators[1].as_mut().unwrap().1 = relay.local_addr().unwrap().to_string();
+    let (a, mut b) = (Node::start(first, &config, &key(0)), Node::start(second, &config, &key(1)));
+    let (aim, host) = tokio::sync::watch::channel([127, 0, 0, 1]);
+    tokio::spawn(async move {
+        let mut packet = [0; 1_500];
+        while let Ok((length, from)) = relay.recv_from(&mut packet).await {
+            let to = if from == liar { (*host.borrow(), port).into() } else { liar };
+            relay.send_to(&packet[..length], to).await.unwrap();
+        }
+    });
+    until(|| a.link(ACCEPTOR).last_heard.is_some()).await;
+
+    aim.send([127, 0, 0, 9]).unwrap();
+    a.sender.send(ACCEPTOR, "vote".into(), Urgent);
+    b.next().await;
+    let charged_to_ourselves = b.receiver.budget().lock().usage(ACCEPTOR).time;
+
+    b.receiver.budget().lock().fine(DIALLER, Duration::from_secs(3_600), 1, Instant::now());
+    let strays = b.sender.stray_packets();
+    until(|| {
+        a.sender.send(ACCEPTOR, "flood".into(), Urgent);
+        b.sender.stray_packets() > strays + 20 || b.link(DIALLER).frames_received > 20
+    })
+    .await;
+    assert_eq!((b.link(DIALLER).frames_received, charged_to_ourselves), (1, Duration::ZERO));
+}
+
 /// Sending such an error takes a raw socket, so this shows nothing where those are not allowed.
 #[tokio::test]
 async fn a_strangers_icmp_errors_cost_a_link_no_packet() {
