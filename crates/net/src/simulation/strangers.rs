@@ -90,13 +90,54 @@ fn a_forged_packet_counts_for_no_mark_and_earns_no_token_that_resets_a_link() {
 fn a_peer_that_reads_nothing_loses_its_connection_whatever_it_reports() {
     for echo_ahead_us in [-500_000, 60_000_000] {
         let mut world = World::connected(2, Conditions::default());
-        world.tamper(Box::new(move |honest| {
-            let stamp = u32::from_le_bytes(honest[..4].try_into().unwrap());
-            let report = [0, 0, stamp.wrapping_add_signed(echo_ahead_us), 0, 0, 0, 0, 0, 0, 0];
-            vec![[&honest[..8], &[1], report.map(u32::to_le_bytes).as_flattened()].concat().into()]
-        }));
+        world.tamper(
+            PEER,
+            Box::new(move |honest| {
+                let stamp = u32::from_le_bytes(honest[..4].try_into().unwrap());
+                let report = [0, 0, stamp.wrapping_add_signed(echo_ahead_us), 0, 0, 0, 0, 0, 0, 0];
+                vec![
+                    [&honest[..8], &[1], report.map(u32::to_le_bytes).as_flattened()]
+                        .concat()
+                        .into(),
+                ]
+            }),
+        );
         world.conditions.cut = [true, false];
         world.work(SECOND, 1_000);
         assert!(world.time_until(|world| !world.link(SENDER, PEER).connected) < 6 * SECOND);
     }
+}
+
+/// They say that they have lost everything. One of them may claim instead to have been sent nothing, so
+/// that a single packet looks like a large share.
+#[test]
+fn faulty_peers_reports_of_loss_do_not_slow_the_line() {
+    for (batch_bytes, silent) in [(300, None), (12_000, Some(4))] {
+        let mut world = World::connected(10, Conditions::default());
+        for liar in [4, 8, 9] {
+            let lie = move |honest: bytes::Bytes| {
+                // These peers send nothing but reports, which end with counts of packets and a bitmap.
+                let mut report = honest.to_vec();
+                report[if silent == Some(liar) { 29 } else { 33 }..37].fill(0);
+                vec![report.into()]
+            };
+            world.tamper(ValidatorId(liar), Box::new(lie));
+        }
+        for _ in 0..50 {
+            world.work(100 * MS, batch_bytes);
+            assert!(!world.backlog().is_slowed, "with batches of {batch_bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn a_link_that_could_not_move_to_a_fresh_port_still_comes_back_between_the_peer_ports() {
+    let usual = Conditions { only_peer_ports: true, ..Conditions::default() };
+    let mut world = World::connected(2, usual);
+    world.move_link(SENDER, PEER);
+    world.move_link(PEER, SENDER);
+    world.conditions.cut = [true; 2];
+    world.run(7 * SECOND);
+    world.conditions = usual;
+    assert!(world.time_until(World::is_connected) < 3 * SECOND);
 }
