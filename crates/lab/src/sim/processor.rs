@@ -82,7 +82,10 @@ impl Thread {
             };
             let decoding =
                 self.prices.message + self.prices.byte * codec::encoded_len(message) as u32;
-            let (from, checking) = (*from, self.prices.pairing * message.most_pairings() as u32);
+            let (from, checking) = (
+                *from,
+                self.turns.price(message.most_pairings(), self.prices.pairing).unwrap_or_default(),
+            );
             self.turns.queue.push(from, (event, decoding), decoding + checking);
         }
         others

@@ -19,6 +19,8 @@ const TURN: Duration = Duration::from_millis(1);
 /// A peer with more steps waiting is not read. Its budget alone would not see to that, since a thread
 /// that gets less than a whole core never spends it.
 const MOST_WAITING: usize = 256;
+/// An honest proposal takes up to this many pairings: its QC, its state certificate and a TC's groups.
+const USUAL_PAIRINGS: usize = 4;
 
 /// `T` is one bounded step of a peer's work. None is dropped: a peer that is over its budget waits.
 pub struct Turns<T> {
@@ -32,6 +34,11 @@ pub struct Turns<T> {
 impl<T> Turns<T> {
     pub fn new(budget: Arc<Mutex<Budget>>) -> Self {
         Self { queue: FairQueue::default(), budget, taken: Duration::ZERO }
+    }
+
+    /// What checking a message may take, if that is so long that it should let others go first.
+    pub fn price(&self, most_pairings: usize, pairing: Duration) -> Option<Duration> {
+        (most_pairings > USUAL_PAIRINGS).then(|| pairing * most_pairings as u32)
     }
 
     /// The next step of this turn. After `None`, the next call begins another turn.

@@ -13,14 +13,16 @@ use tallyrun_protocol::ValidatorId;
 
 /// Many liars who have used nothing yet could each get one long step in ahead of an honest peer. So
 /// what a step is expected to take counts as used, this many times over. With a much larger weight, a
-/// flood of short steps could do the same to an honest peer's long one.
+/// flood of short steps could do the same to an honest peer's long one. Waiting works this off, because
+/// on a machine that is short of time even a flooder stays within its share.
 const PRICE_WEIGHT: u32 = 8;
 
 pub struct FairQueue<T> {
     /// Each item with its price: the longest that it is expected to take.
     queues: Vec<VecDeque<(T, Duration)>>,
-    /// The peers whose queues are not empty, in the order in which equals go.
-    turns: VecDeque<ValidatorId>,
+    /// The peers whose queues are not empty, in the order in which equals go. Each has the time since
+    /// which its first item has been passed over.
+    turns: VecDeque<(ValidatorId, Option<Instant>)>,
 }
 
 impl<T> Default for FairQueue<T> {
@@ -44,42 +46,51 @@ impl<T> FairQueue<T> {
         self.queues.resize_with(self.queues.len().max(peer.index() + 1), VecDeque::new);
         let queue = &mut self.queues[peer.index()];
         if queue.is_empty() {
-            self.turns.push_back(peer);
+            self.turns.push_back((peer, None));
         }
         queue
     }
 
     /// Takes out the peer's oldest item, if it has more than `depth`.
     pub(crate) fn displace(&mut self, peer: ValidatorId, depth: usize) -> Option<T> {
-        let queue = &mut self.queues[peer.index()];
-        if queue.len() > depth.max(1) { queue.pop_front().map(|(item, _)| item) } else { None }
+        (self.queues[peer.index()].len() > depth.max(1)).then(|| self.take_first(peer))
+    }
+
+    fn take_first(&mut self, peer: ValidatorId) -> T {
+        self.queues[peer.index()].pop_front().expect("the peer has items").0
     }
 
     /// The peers that have more than `depth` items.
     pub(crate) fn deeper_than(&self, depth: usize) -> impl Iterator<Item = ValidatorId> {
-        self.turns.iter().copied().filter(move |peer| self.queues[peer.index()].len() > depth)
+        self.turns
+            .iter()
+            .map(|&(peer, _)| peer)
+            .filter(move |peer| self.queues[peer.index()].len() > depth)
     }
 
     pub(crate) fn discard(&mut self, peer: ValidatorId) {
         self.queues.get_mut(peer.index()).into_iter().for_each(VecDeque::clear);
-        self.turns.retain(|&waiting| waiting != peer);
+        self.turns.retain(|&(waiting, _)| waiting != peer);
     }
 
     /// The next item of the peer that is least ahead of its share, unless all are too far ahead.
     pub(crate) fn pop(&mut self, budget: &Budget, now: Instant) -> Option<(ValidatorId, T)> {
-        let rank = |(place, &peer): (usize, &ValidatorId)| {
+        let rank = |(place, (peer, since)): (usize, &mut (ValidatorId, Option<Instant>))| {
+            let (peer, waited) = (*peer, now - *since.get_or_insert(now));
             let debt =
                 Some(budget.debt(Payer::Peer(peer), now)).filter(|&debt| debt <= Budget::BURST)?;
             let (_, price) = self.queues[peer.index()][0];
             // However high its price, an item goes before those of a peer that is near its limit.
-            Some((debt + (price * PRICE_WEIGHT).min(Budget::BURST / 2), place))
+            Some((
+                debt + (price * PRICE_WEIGHT).min(Budget::BURST / 2).saturating_sub(waited),
+                place,
+            ))
         };
-        let (_, place) = self.turns.iter().enumerate().filter_map(rank).min()?;
-        let peer = self.turns.remove(place)?;
-        let queue = &mut self.queues[peer.index()];
-        let (item, _) = queue.pop_front().expect("a peer has a turn only while it has items");
-        if !queue.is_empty() {
-            self.turns.push_back(peer);
+        let (_, place) = self.turns.iter_mut().enumerate().filter_map(rank).min()?;
+        let (peer, _) = self.turns.remove(place)?;
+        let item = self.take_first(peer);
+        if !self.queues[peer.index()].is_empty() {
+            self.turns.push_back((peer, None));
         }
         Some((peer, item))
     }
@@ -87,7 +98,7 @@ impl<T> FairQueue<T> {
     /// When there will next be something to pop, unless all queues are empty.
     pub(crate) fn next_turn(&self, budget: &Budget, now: Instant) -> Option<Instant> {
         let least_debt =
-            self.turns.iter().map(|&peer| budget.debt(Payer::Peer(peer), now)).min()?;
+            self.turns.iter().map(|&(peer, _)| budget.debt(Payer::Peer(peer), now)).min()?;
         Some(now + least_debt.saturating_sub(Budget::BURST))
     }
 }
@@ -152,6 +163,18 @@ mod tests {
     fn a_short_step_goes_before_a_volley_of_long_ones_and_a_long_one_soon_passes_a_flood() {
         assert_eq!(wait_behind_liars(COST, Duration::from_micros(10)), Duration::ZERO);
         assert!(wait_behind_liars(Duration::from_micros(10), COST / 5) < 2 * COST);
+    }
+
+    #[test]
+    fn a_long_step_is_not_starved_by_a_flooder_that_stays_within_its_share() {
+        let (start, [flooder, honest]) = (Instant::now(), [0, 1].map(ValidatorId));
+        let (mut queue, budget) = (FairQueue::default(), Budget::new("test"));
+        queue.push(honest, (), COST);
+        let mut next = |tenths: u32| {
+            queue.push(flooder, (), Duration::ZERO);
+            queue.pop(&budget, start + COST * tenths / 10)
+        };
+        assert!((0..=10 * PRICE_WEIGHT).any(|tenths| next(tenths) == Some((honest, ()))));
     }
 
     #[test]
