@@ -9,7 +9,7 @@ use tallyrun_consensus::{
 use tallyrun_node::{PeerMessage, backfill_message as backfill, snapshot_message as snapshots};
 use tallyrun_protocol::{
     Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, CheckpointProof, Committee, Digest,
-    Epoch, EpochChange, EpochRecord, Genesis, Height, Identify, Qc, Release, Signature,
+    Epoch, EpochChange, EpochRecord, Genesis, Height, Identify, Qc, Release, Schedule, Signature,
     StateCertificate, Statement, Tip, ValidatorId, View, bls, codec, development, leader_election,
     validity::genesis_block,
 };
@@ -182,6 +182,8 @@ impl Maker<'_> {
         let long = Block::new(BlockBody { cut: self.fill(Tip::START), ..BlockBody::clone(&first) });
         let tiny =
             BlockBody { cut: Vec::new(), schedule: Default::default(), ..BlockBody::clone(&first) };
+        let schedule = Schedule { benched: self.fill(ValidatorId(0)), ..Default::default() };
+        let benched = Block::new(BlockBody { schedule, ..BlockBody::clone(&first) });
         let seal = || {
             let certificate =
                 StateCertificate { checkpoint: Checkpoint::default(), quorum: self.junk() };
@@ -192,6 +194,10 @@ impl Maker<'_> {
             lie("a proposal with a false state certificate", propose(junk[0].clone())),
             lie("a proposal that is a frame full of lanes", propose(long)),
             lie("a page of blocks with a false QC", Message::Blocks { blocks: junk, qc: false_qc }),
+            lie(
+                "a page that is one block with a frame full of benched",
+                Message::Blocks { blocks: vec![benched], qc: None },
+            ),
             lie(
                 "a frame full of tiny blocks",
                 Message::Blocks { blocks: self.fill(Block::new(tiny)), qc: None },
