@@ -30,6 +30,7 @@ it, so many of its mechanisms have been replaced.
 | Page | The decision |
 |---|---|
 | [Admission](admission.md) | Refuse early and explicitly, and the heaviest party first. |
+| [Overload](overload.md) | Order only what one quorum holds, admit only as fast as results come, and share by one rule. |
 | [Standbys](standbys.md) | A few validators hold each envelope, and admit it if the chain passes it by. |
 | [Quotas](quotas.md) | What a party can cost is bounded by rules of the ledger, which the governors can change. |
 | [Work](work.md) | An envelope counts as the larger of its bytes and its time, and that bounds a block's results too. |

@@ -7,8 +7,8 @@ validator.
 **The answer.** A validator refuses everybody while too much work has waited too long for execution, which is called a
 *backlog*. Before that, a party may have only a multiple of the lane's remaining room pending. And once work comes in
 faster than it can be executed, each validator keeps to its own part of what the network can do.
-[The architecture](../docs/architecture.md#admission) has the rules as they stand, with some that were added later for
-[unpaid bytes](quotas.md#bytes-that-nobody-pays-for) and for a full uplink.
+
+**Since then,** [one window and one rule for sharing](overload.md) have replaced all but the backlog.
 
 ## Two bounds on lag
 

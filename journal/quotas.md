@@ -53,6 +53,8 @@ spend the member's credit elsewhere with copies, which is why a little is kept b
 
 ## What is still open: a liar's copies of many members' envelopes
 
+**Since then,** the parties [share the lane's credit](overload.md#one-rule-for-sharing), so that no number of them closes it.
+
 Each party's credit is less than the lane's, but the credits of two parties are more. A validator or an observer
 sees every batch before it commits, so one liar can hand the envelopes of all members to an honest validator's API.
 A stranger cannot, because the API shows an envelope only once it has a result, and then a copy is not admitted.

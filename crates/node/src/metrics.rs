@@ -30,6 +30,7 @@ pub(crate) struct Metrics {
     unpaid_work: Family<Label<u16>, Counter>,
     pub limited: Limited,
     refusals: Family<Label<String>, Counter>,
+    no_room: Family<Label<&'static str>, Counter>,
     undone_blocks: Family<Label<&'static str>, Counter>,
     holds: Family<Label<&'static str>, Counter>,
     stage_seconds: Family<Label<&'static str>, Histogram>,
@@ -87,6 +88,7 @@ impl Default for Metrics {
             unpaid_work: Family::default(),
             limited: Limited::default(),
             refusals: Family::default(),
+            no_room: Family::default(),
             undone_blocks: Family::default(),
             holds: Family::default(),
             stage_seconds,
@@ -98,6 +100,10 @@ impl Metrics {
     pub(crate) fn refused(&self, code: Code) {
         let code = serde_json::to_string(&code).expect("a code is a string").replace('"', "");
         self.refusals.get_or_create(&[("code", code)]).inc();
+    }
+
+    pub(crate) fn lacked_room(&self, reason: &'static str) {
+        self.no_room.get_or_create(&[("reason", reason)]).inc();
     }
 
     /// `paid` is how much work of these batches was paid for, by lane.
@@ -127,6 +133,7 @@ impl Metrics {
         page.register("sync_seconds", "Time to sync the log", self.sync_seconds.clone());
         page.register("api_limited", "Clients held to their limits", self.limited.0.clone());
         page.register("refusals", "Submissions that were refused", self.refusals.clone());
+        page.register("no_room", "Envelopes that found no room, and why", self.no_room.clone());
         let help = "Ordered work that no party paid for, by the lane that carried it";
         page.register("unpaid_work", help, self.unpaid_work.clone());
         let BackfillMetrics { missing_heights, filled_heights, failed_requests } =

@@ -24,7 +24,7 @@
 //! | `credits`, `rescues` | `execute`: room for a party's admissions, and a standby's | `api` |
 //! | `snapshot_store` | `snapshots` and `transfer`: files | `queries`, `execute` |
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -93,7 +93,7 @@ pub(crate) fn deal(parts: Parts) -> Result<Dealt> {
     let certification = Arc::new(Certification::new(metrics.stages.certificate.clone()));
     let tickets = Arc::new(Tickets::default());
     let holds = Arc::new(Holds::new(me, committee.seats()));
-    let credits = Arc::new(Mutex::new(Credits::new(&genesis.parameters, genesis.validators.len())));
+    let credits = Arc::new(Mutex::new(Credits::new(Instant::now())));
     let rescues = Arc::new(Mutex::new(RescueBudget::new(committee.size())));
     let snapshot_store = Arc::new(SnapshotStore::new(&config.data));
 

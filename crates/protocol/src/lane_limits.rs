@@ -69,14 +69,14 @@ impl LaneLimits {
 }
 
 /// An author has no use for more than this, and a liar should not save up more.
-pub fn most_credit(parameters: &Parameters, first: u64) -> u64 {
+fn most_credit(parameters: &Parameters, first: u64) -> u64 {
     first.max(2 * parameters.max_lane_work)
 }
 
-/// It is enough for any one envelope.
+/// It is enough for any one envelope, although an honest author lets no party have more than half.
 pub fn first_credit(parameters: &Parameters, lanes: usize) -> u64 {
     let share = FIRST_BLOCKS * parameters.max_block_work / lanes.max(1) as u64;
-    share.max(Envelope::MAX_BYTES as u64 + 2 * BatchBody::BASE_WORK)
+    share.max(2 * (Envelope::MAX_BYTES as u64 + 2 * BatchBody::BASE_WORK))
 }
 
 #[cfg(test)]
@@ -107,7 +107,7 @@ mod tests {
     #[test]
     fn lanes_of_junk_get_their_first_credit_and_a_trickle_while_the_others_get_all_they_ask() {
         let ordered = minute(|_| 200_000, |lane| lane >= 33);
-        assert!(ordered[..33].iter().all(|&work| work < 420_000));
+        assert!(ordered[..33].iter().all(|&work| work < 650_000));
         assert!(ordered[33..].iter().all(|&work| work == 300 * 200_000));
     }
 

@@ -2,5 +2,6 @@
 
 pub(crate) mod assembly;
 pub(crate) mod author;
+pub(crate) mod holdings;
 pub(crate) mod lanes;
 pub(crate) mod limits;

@@ -35,6 +35,8 @@ pub(crate) enum Metric {
     /// Of all members together, in the worst single second.
     WorstSecondP99Ms,
     Throughput,
+    /// Results a second by when they came, whenever their transactions were sent.
+    Goodput,
     CertifiedShare,
     /// Of the members that offer each envelope until it expires.
     PatientCertifiedShare,

@@ -79,6 +79,11 @@ impl Metric {
             Self::Throughput => {
                 (all.offered > 0).then(|| all.certified() as f64 / window.seconds.len() as f64)
             }
+            Self::Goodput => {
+                let results =
+                    window.seconds.clone().filter_map(|at| window.findings.delivered.get(at));
+                (all.offered > 0).then(|| results.sum::<u64>() as f64 / window.seconds.len() as f64)
+            }
             Self::CertifiedShare => all.share(all.certified()),
             Self::PatientCertifiedShare => {
                 let is_patient = |member| plan.scenario.load.patience_of(member).is_none();

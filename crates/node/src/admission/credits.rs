@@ -1,171 +1,167 @@
-//! Keeps one party from using up the own lane's credit.
+//! Keeps parties from using up the own lane's credit.
 //!
 //! A lane may be ordered only as far as its [credit](tallyrun_protocol::lane_limits) allows, and earns
 //! more only with work that was paid for. But a party can hand an honest validator envelopes that
 //! nobody will pay for: ones that expire a moment later, or that it also gives to other validators. No
 //! check at the ingress can tell those from good ones.
 //!
-//! So each payer has a credit here that works like the lane's, and is a little smaller. Whatever it
-//! wastes, the lane has some left for the others, who treble that with each result.
+//! So a payer *owes* the lane what it has had admitted, less what its envelopes have earned, and the
+//! credit is [shared](super::shares) by those debts. Whatever some waste, the rest have room to earn more.
 
-use std::{collections::HashMap, time::Instant};
+use std::time::{Duration, Instant};
 
 use tallyrun_ledger::Holder;
-use tallyrun_protocol::{
-    BatchBody, Envelope, Parameters,
-    api::{Code, Problem},
-    lane_limits::{EARNED_PER_PAID, REFILL_MS, first_credit, most_credit},
+use tallyrun_protocol::lane_limits::{EARNED_PER_PAID, REFILL_MS};
+
+use crate::admission::{
+    purpose::Purpose,
+    refusal::{Reason, Refusal},
+    shares::Shares,
 };
 
-use crate::{admission::purpose::Purpose, api::problem::retry};
-
-/// In sixteenths of a lane's credit. All that a party can spend, also with its recovery key, stays
-/// below the whole.
-const PARTY_PART: u64 = 12;
-const OTHER_PAYER_PART: u64 = 1;
-/// Whoever sees a party's envelopes early can spend its credit by submitting copies. So a party has
-/// this much more, for rescues alone.
-const RESERVE_PART: u64 = 1;
-/// A payer's credit comes back at half the rate of the lane's, so that the lane's recovers.
-const PAYER_REFILL_MS: u64 = 2 * REFILL_MS;
-const LARGEST_WORK: u64 = Envelope::MAX_BYTES as u64 + BatchBody::BASE_WORK;
+const FADE_PERIOD: Duration = Duration::from_secs(1);
+/// Debts fade at half the rate at which the lane's credit comes back, so that the lane's recovers.
+const FADE_PARTS: u64 = 2 * REFILL_MS / FADE_PERIOD.as_millis() as u64;
 
 pub(crate) struct Credits {
-    /// The lane's first credit, and the most that it can save up.
-    lane: (u64, u64),
-    payers: HashMap<Holder, Credit>,
-}
-
-struct Credit {
-    work: u64,
-    refilled: Instant,
+    /// Whoever sees a party's envelopes early can run up its debt by submitting copies. That must not
+    /// keep the party from being rescued, so rescues have debts of their own.
+    debts: Shares<(Holder, Purpose)>,
+    faded: Instant,
 }
 
 impl Credits {
-    pub(crate) fn new(parameters: &Parameters, validators: usize) -> Self {
-        let mut credits = Self { lane: (0, 0), payers: HashMap::new() };
-        credits.follow(parameters, validators);
-        credits
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { debts: Shares::default(), faded: now }
     }
 
-    /// A lane's credit depends on these, and an epoch may change them.
-    pub(crate) fn follow(&mut self, parameters: &Parameters, validators: usize) {
-        let first = first_credit(parameters, validators);
-        self.lane = (first, most_credit(parameters, first));
-    }
-
+    /// `credit` is what the lane will have left once all that it has taken is ordered.
     pub(crate) fn check(
-        &mut self,
-        payer: Holder,
+        &self,
+        (payer, purpose): (Holder, Purpose),
         work: u64,
-        purpose: Purpose,
-        now: Instant,
-    ) -> Result<(), Problem> {
-        let kept_back = if purpose == Purpose::Rescue { 0 } else { self.reserve(payer) };
-        let credit = self.of(payer, now).work.saturating_sub(kept_back);
-        if work <= credit {
+        credit: u64,
+    ) -> Result<(), Refusal> {
+        if self.debts.allows(&(payer, purpose), work, credit) {
             return Ok(());
         }
-        let reason = format!(
-            "{payer} has credit for {credit} work at this validator, and this envelope takes {work}; \
+        Reason::Credit.refuse(format!(
+            "{payer} has had its share of this validator's credit, of which {credit} work is left; \
              envelopes earn credit when they get a result, unless another validator ordered them first"
-        );
-        Err(retry(Code::RateLimited, reason, 100))
+        ))
     }
 
     /// The payer's envelope has gone into the own lane.
-    pub(crate) fn spend(&mut self, payer: Holder, work: u64, now: Instant) {
-        let credit = self.of(payer, now);
-        credit.work = credit.work.saturating_sub(work);
+    pub(crate) fn spend(&mut self, debtor: (Holder, Purpose), work: u64) {
+        self.debts.take(debtor, work);
     }
 
     /// The payer has paid for an envelope that the own lane carried.
-    pub(crate) fn earn(&mut self, payer: Holder, work: u64, now: Instant) {
-        let most = self.part(payer, self.lane.1);
-        let credit = self.of(payer, now);
-        credit.work = most.min(credit.work + EARNED_PER_PAID * work);
-    }
-
-    fn reserve(&self, payer: Holder) -> u64 {
-        if matches!(payer, Holder::Party(_)) { self.lane.0 / 16 * RESERVE_PART } else { 0 }
-    }
-
-    fn part(&self, payer: Holder, whole: u64) -> u64 {
-        match payer {
-            Holder::Party(_) => LARGEST_WORK.max(whole / 16 * PARTY_PART) + self.reserve(payer),
-            _ => whole / 16 * OTHER_PAYER_PART,
+    pub(crate) fn earn(&mut self, payer: Holder, work: u64) {
+        for purpose in [Purpose::Submission, Purpose::Rescue] {
+            self.debts.give_back(&(payer, purpose), EARNED_PER_PAID * work);
         }
     }
 
-    fn of(&mut self, payer: Holder, now: Instant) -> &mut Credit {
-        let first = self.part(payer, self.lane.0);
-        let credit = self.payers.entry(payer).or_insert(Credit { work: first, refilled: now });
-        let elapsed_ms = now.saturating_duration_since(credit.refilled).as_millis() as u64;
-        let refill = first.saturating_mul(elapsed_ms) / PAYER_REFILL_MS;
-        if refill > 0 {
-            credit.work = credit.work.max(first.min(credit.work + refill));
-            credit.refilled = now;
+    /// Call it with each block.
+    pub(crate) fn fade(&mut self, now: Instant) {
+        if now >= self.faded + FADE_PERIOD {
+            self.faded = now;
+            self.debts.fade(FADE_PARTS);
         }
-        credit
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tallyrun_protocol::{LaneLimits, PartyId, Tip, ValidatorId};
+    use tallyrun_protocol::{Envelope, LaneLimits, Parameters, PartyId, Tip, ValidatorId};
 
     use super::{Purpose::*, *};
 
-    const WASTER: Holder = Holder::Party(PartyId(1));
-    const HONEST: Holder = Holder::Party(PartyId(2));
+    const HONEST: Holder = Holder::Party(PartyId(99));
 
-    /// Spends all of the payer's credit, and returns how much that was.
-    fn exhaust(credits: &mut Credits, payer: Holder, purpose: Purpose, now: Instant) -> u64 {
-        let mut spent = 0;
-        while credits.check(payer, 1_000, purpose, now).is_ok() {
-            credits.spend(payer, 1_000, now);
-            spent += 1_000;
+    /// The lane of validator 0, which starts fresh.
+    struct Lane {
+        credits: Credits,
+        limits: LaneLimits,
+        cut: Vec<Tip>,
+        now: Instant,
+    }
+
+    impl Lane {
+        fn among(validators: usize) -> Self {
+            let limits = LaneLimits::first(&Parameters::for_validators(validators), validators);
+            let (cut, now) = (vec![Tip::START; validators], Instant::now());
+            Self { credits: Credits::new(now), limits, cut, now }
         }
-        spent
+
+        fn check(&self, debtor: (Holder, Purpose), work: u64) -> Result<(), Refusal> {
+            self.credits.check(debtor, work, self.limits.of(ValidatorId(0)) - self.cut[0].work)
+        }
+
+        /// Takes envelopes of `work` for as long as it may, and returns how much that was.
+        fn exhaust(&mut self, debtor: (Holder, Purpose), work: u64) -> u64 {
+            let before = self.cut[0].work;
+            while self.check(debtor, work).is_ok() {
+                self.credits.spend(debtor, work);
+                self.cut[0].work += work;
+            }
+            self.cut[0].work - before
+        }
+
+        /// A second passes, in which the honest party has paid for so much.
+        fn execute(&mut self, work: u64) {
+            let (size, mut paid) = (self.cut.len(), vec![0; self.cut.len()]);
+            paid[0] = work;
+            let parameters = Parameters::for_validators(size);
+            self.limits = self.limits.after((&parameters, size), &self.cut, &paid, 1_000);
+            self.now += FADE_PERIOD;
+            self.credits.earn(HONEST, work);
+            self.credits.fade(self.now);
+        }
     }
 
     #[test]
-    fn a_party_that_wastes_all_it_can_with_both_its_keys_leaves_the_lane_open() {
+    fn a_third_of_the_parties_wasting_all_they_can_for_ten_minutes_leave_the_lane_open() {
         for validators in [4, 16, 100] {
-            let parameters = Parameters::for_validators(validators);
-            let (mut credits, start) = (Credits::new(&parameters, validators), Instant::now());
-            let mut limits = LaneLimits::first(&parameters, validators);
-            let (mut cut, paid) = (vec![Tip::START; validators], vec![0; validators]);
-            for second in 0..3_600 {
-                let now = start + Duration::from_secs(second);
-                cut[0].work += exhaust(&mut credits, WASTER, Rescue, now)
-                    + exhaust(&mut credits, Holder::Recovery(PartyId(1)), Rescue, now);
-                assert!(limits.of(ValidatorId(0)) > cut[0].work + 25_000);
-                limits = limits.after((&parameters, validators), &cut, &paid, 1_000);
+            let mut lane = Lane::among(validators);
+            for _ in 0..600 {
+                for waster in (0..33).map(|id| Holder::Party(PartyId(id))) {
+                    for work in [100_000, 5_000, 200] {
+                        lane.exhaust((waster, Submission), work);
+                    }
+                }
+                assert_eq!(lane.check((HONEST, Submission), 400), Ok(()));
+                lane.execute(0);
             }
-            assert_eq!(credits.check(HONEST, LARGEST_WORK, Submission, start), Ok(()));
         }
     }
 
     #[test]
     fn copies_that_a_liar_submits_leave_room_for_a_rescue() {
-        let (mut credits, now) =
-            (Credits::new(&Parameters::for_validators(100), 100), Instant::now());
-        exhaust(&mut credits, HONEST, Submission, now);
-        assert_eq!(credits.check(HONEST, 20_000, Rescue, now), Ok(()));
+        let mut lane = Lane::among(100);
+        lane.exhaust((HONEST, Submission), 1_000);
+        assert_eq!(lane.check((HONEST, Rescue), 20_000), Ok(()));
     }
 
     #[test]
-    fn a_party_that_pays_trebles_its_credit_until_it_can_fill_the_lane() {
-        let (parameters, now) = (Parameters::for_validators(100), Instant::now());
-        let mut credits = Credits::new(&parameters, 100);
+    fn a_fresh_lane_takes_the_largest_envelope() {
+        for validators in [4, 100, 300] {
+            assert_eq!(
+                Lane::among(validators).check((HONEST, Submission), Envelope::MAX_WORK),
+                Ok(())
+            );
+        }
+    }
+
+    #[test]
+    fn a_party_that_pays_doubles_its_credit_until_it_can_fill_the_lane() {
+        let mut lane = Lane::among(100);
         let rounds = [(); 5].map(|()| {
-            let spent = exhaust(&mut credits, HONEST, Submission, now);
-            credits.earn(HONEST, spent, now);
+            let spent = lane.exhaust((HONEST, Submission), 1_000);
+            lane.execute(spent);
             spent / 1_000
         });
-        assert_eq!(rounds, [262, 786, 2_358, 3_145, 3_145]);
+        assert_eq!(rounds, [262, 524, 1_048, 2_096, 2_097]);
     }
 }

@@ -1,7 +1,7 @@
 //! The two ways in which an envelope comes to the own lane.
 
 /// Why this validator is to order an envelope.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Purpose {
     /// The client asked it to.
     Submission,

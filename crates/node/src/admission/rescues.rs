@@ -3,14 +3,14 @@
 //! If many envelopes are overdue by mistake, their copies slow the chain, which makes more of them
 //! overdue. So all validators' rescues together may add only a quarter to the chain's recent work.
 
-use std::collections::HashMap;
-
 use tallyrun_protocol::PublicKey;
+
+use crate::admission::shares::Shares;
 
 /// Each block makes the sums forget this part of themselves, so they cover some ten seconds.
 const MEMORY_BLOCKS: u64 = 64;
-/// Rescues may be one in this many of the chain's work.
-const SHARE: u64 = 4;
+/// The budget is one in this many of the chain's work. Parties of one size stop at half of it.
+const SHARE: u64 = 2;
 /// What is allowed beside that, so that a chain with little work still has room for a member.
 const FLOOR_WORK: u64 = 128 << 10;
 
@@ -19,14 +19,13 @@ pub struct RescueBudget {
     /// The chain's running total at the last executed block.
     executed_work: Option<u64>,
     recent_work: u64,
-    spent: u64,
-    spent_by: HashMap<PublicKey, u64>,
+    spent: Shares<PublicKey>,
 }
 
 impl RescueBudget {
     pub fn new(validators: usize) -> Self {
-        let (validators, spent_by) = (validators as u64, HashMap::new());
-        Self { validators, executed_work: None, recent_work: 0, spent: 0, spent_by }
+        let (validators, spent) = (validators as u64, Shares::default());
+        Self { validators, executed_work: None, recent_work: 0, spent }
     }
 
     pub fn set_validators(&mut self, validators: usize) {
@@ -34,29 +33,24 @@ impl RescueBudget {
     }
 
     pub fn executed(&mut self, total_work: u64) {
-        let fade = |sum: u64| sum - sum.div_ceil(MEMORY_BLOCKS);
         let before = self.executed_work.replace(total_work).unwrap_or(total_work);
-        self.recent_work = fade(self.recent_work) + total_work.saturating_sub(before);
-        self.spent_by.retain(|_, spent| {
-            *spent = fade(*spent);
-            *spent > 0
-        });
-        self.spent = self.spent_by.values().sum();
+        self.recent_work -= self.recent_work.div_ceil(MEMORY_BLOCKS);
+        self.recent_work += total_work.saturating_sub(before);
+        self.spent.fade(MEMORY_BLOCKS);
     }
 
-    /// A party may have spent as much as is left, and no more. So one that has everything rescued
-    /// stops at half of the budget, and does not take the standbys away from the others.
+    /// The budget is [shared](super::shares), so that a party that has everything rescued does not take
+    /// the standbys away from the others. One envelope may overdraw it, or a large one had no standby.
     pub fn allows(&self, party: &PublicKey) -> bool {
         let budget = FLOOR_WORK + self.recent_work / self.validators / SHARE;
-        self.spent + self.spent_by.get(party).unwrap_or(&0) < budget
+        self.spent.allows(party, 1, budget.saturating_sub(self.spent.total()))
     }
 
     /// Only for an envelope whose signatures hold, or a stranger could spend a party's budget.
     pub fn spend(&mut self, party: PublicKey, work: u64) -> bool {
         let allowed = self.allows(&party);
         if allowed {
-            self.spent += work;
-            *self.spent_by.entry(party).or_default() += work;
+            self.spent.take(party, work);
         }
         allowed
     }
@@ -72,10 +66,9 @@ mod tests {
     }
 
     #[test]
-    fn a_party_gets_half_of_what_the_others_leave() {
+    fn a_party_that_has_everything_rescued_leaves_rescues_for_the_others() {
         let mut budget = RescueBudget::new(4);
-        assert_eq!([0, 1].map(|party| exhaust(&mut budget, party)), [64 << 10, 32 << 10]);
-        assert_eq!(exhaust(&mut budget, 2), 16 << 10);
+        assert_eq!([0, 1, 2].map(|party| exhaust(&mut budget, party) >> 10), [64, 22, 11]);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use tallyrun_client::Verdict;
-use tallyrun_consensus::{Message, Now};
+use tallyrun_consensus::{LaneAcks, Message, Now};
 use tallyrun_node::{
     Hooks, Interceptor, Outgoing, PeerMessage, backfill_message,
     config::{DelayProfile, History},
@@ -15,7 +15,7 @@ use tallyrun_node::{
 };
 use tallyrun_protocol::{
     CertifiedAccount, CertifiedBlock, Decision, Entry, Epoch, EpochChange, Height, Parameters,
-    PartyId, Reconfiguration, Release, Transaction, ValidatorId,
+    PartyId, Reconfiguration, Release, Tip, Transaction, ValidatorId,
     api::{Fate, Status, ValidatorStatus},
     codec, development,
 };
@@ -111,6 +111,8 @@ pub(crate) async fn record(folder: &Path) {
     let changes = changes.into_iter().map(Arc::new).collect();
     frames.keep(PeerMessage::Consensus(Epoch(0), Message::FetchEpochs { after: Epoch(0) }));
     frames.keep(PeerMessage::Consensus(Epoch(1), Message::Epochs(changes)));
+    let acks = LaneAcks { tips: vec![(ValidatorId(0), Tip::START)], vouched: Vec::new() };
+    frames.keep(PeerMessage::Consensus(Epoch(0), Message::LaneAcks(acks)));
     frames.keep(PeerMessage::Release(Release::current()));
 
     let data = network.config(0).data.clone();

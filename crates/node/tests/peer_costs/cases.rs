@@ -255,7 +255,10 @@ impl Maker<'_> {
             lie("a frame full of empty batches", Message::Batches(self.fill(empties(0)))),
             lie(
                 "a frame full of acknowledgements",
-                Message::LaneAcks(LaneAcks { tips: self.fill((ValidatorId(0), Tip::START)) }),
+                Message::LaneAcks(LaneAcks {
+                    vouched: Vec::new(),
+                    tips: self.fill((ValidatorId(0), Tip::START)),
+                }),
             ),
         ]
     }

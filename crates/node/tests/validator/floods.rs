@@ -12,7 +12,6 @@ const FLOODER: PartyId = PartyId(7);
 
 async fn running() -> Network {
     let mut network = Network::lay_out(1);
-    network.config(0).api.limits.party_transactions_per_second = 10_000_000.try_into().unwrap();
     network.start_the_rest().await;
     network
 }

@@ -101,8 +101,9 @@ async fn a_validator_fills_in_history_across_the_largest_block() {
         // Less than the block takes as JSON.
         config.api.limits.memory_mib = 128.try_into().unwrap();
         let paused = paused.clone();
-        let hooks =
-            sieve(move |message, _| matches!(message, Message::Batch(_)) || !paused.load(Relaxed));
+        let hooks = sieve(move |message, _| {
+            matches!(message, Message::Batch(_) | Message::LaneAcks(_)) || !paused.load(Relaxed)
+        });
         network.start(validator, hooks);
     }
     network.start_the_rest().await;

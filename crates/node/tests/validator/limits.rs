@@ -5,8 +5,8 @@ use std::{fs, num::NonZeroU64};
 use tallyrun_client::{self as client, Client, ReadError, Verdict, Verifier};
 use tallyrun_node::config::{Api, Readers, Tls};
 use tallyrun_protocol::{
-    AccountId, AssetId, Content, Digest, Entry, Envelope, EpochChange, PartyId, ReadPass,
-    SecretKey, Signature, Timestamp, Transaction, ValidatorId,
+    Content, Digest, Envelope, EpochChange, PartyId, ReadPass, SecretKey, Signature, Timestamp,
+    ValidatorId,
     api::{Code, Problem},
     development,
 };
@@ -16,7 +16,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::network::{Network, PATIENCE, PAYEE, PAYER, eventually, parse};
+use crate::network::{Network, PATIENCE, PAYER, eventually, parse};
 
 async fn running_with(change: impl FnOnce(&mut Api)) -> Network {
     let mut network = Network::lay_out(1);
@@ -27,29 +27,6 @@ async fn running_with(change: impl FnOnce(&mut Api)) -> Network {
 
 fn client(network: &Network, config: client::Config) -> Client {
     Client::new(Verifier::new(&network.layout.genesis).unwrap(), config).unwrap()
-}
-
-/// Many payments from the account, signed by its member and the venue.
-fn bulk(network: &Network, from: AccountId) -> Envelope {
-    let transaction = Transaction::Transfer { from, to: PAYEE, asset: AssetId::CASH, quantity: 1 };
-    let entries = vec![Entry::new(transaction); 1_000];
-    let keys = [development::member_of(from), development::VENUE].map(development::party_key);
-    network.client(0).sign(entries, &keys.each_ref()).unwrap()
-}
-
-#[tokio::test]
-async fn a_party_alone_can_use_up_its_rate() {
-    let network =
-        running_with(|api| api.limits.party_transactions_per_second = NonZeroU64::MIN).await;
-    let first = bulk(&network, PAYER);
-    let forged = Envelope::new(first.content().clone(), vec![Signature([1; 64]); 2]).unwrap();
-    assert_eq!(network.submit(0, "none", forged.bytes()).await, Err(Code::BadSignature));
-    network.settle(0, &first).await;
-
-    let second = network.submit(0, "none", bulk(&network, PAYER).bytes()).await;
-    assert_eq!(second, Err(Code::RateLimited));
-    network.settle(0, &first).await;
-    network.settle(0, &bulk(&network, AccountId(102))).await;
 }
 
 /// A network in which loopback is an address like any other, with a fiftieth of a core.

@@ -178,7 +178,8 @@ impl fmt::Display for Finding {
             }
         };
         let load = if arena.busy { "busy" } else { "quiet" };
-        writeln!(f, " ({} validators, {load})\n{strategy}", arena.validators)?;
+        let lines = if arena.congested { ", congested" } else { "" };
+        writeln!(f, " ({} validators, {load}{lines})\n{strategy}", arena.validators)?;
         write!(f, "  {}", replay(*seed, *arena, strategy, aim))
     }
 }

@@ -15,7 +15,7 @@ use crate::sim::{
     world::World,
 };
 
-const ARENA: Arena = Arena { seed: 1, validators: 4, delta_ms: 240, busy: false };
+const ARENA: Arena = Arena { seed: 1, validators: 4, delta_ms: 240, busy: false, congested: false };
 
 /// The liar is silent, or it would pass on what the honest are slow to send.
 fn slow(kind: &str) -> Strategy {

@@ -41,6 +41,9 @@ pub(crate) struct Arena {
     /// Whether honest lanes take a fair part of each block. Otherwise they are nearly idle, which is
     /// several times faster to simulate.
     pub busy: bool,
+    /// Whether the validators are told that their lines are full, and so keep to the rules for a
+    /// congestion. Messages still take at most Δ.
+    pub congested: bool,
 }
 
 impl Arena {
@@ -49,7 +52,7 @@ impl Arena {
         let sizes = [(4, 20), (5, 2), (7, 6), (10, 4)];
         let &(size, _) = sizes.choose_weighted(dice, |size| size.1).expect("sizes are listed");
         let validators = validators.unwrap_or(size);
-        Self { seed, validators, delta_ms, busy: dice.random_ratio(1, 6) }
+        Self { seed, validators, delta_ms, busy: dice.random_ratio(1, 6), congested: seed % 5 == 4 }
     }
 
     /// Returns the harm, and how long the trial lasted. An error is a broken promise of safety.
@@ -61,14 +64,19 @@ impl Arena {
 
     pub(super) fn play(&self, world: &mut World, strategy: &Strategy) -> Checked<Harm> {
         let first = start(world)?;
-        world.run_for(strategy.seconds * 1_000)?;
+        for _ in 0..strategy.seconds {
+            if self.congested {
+                world.fill_lines();
+            }
+            world.run_for(1_000)?;
+        }
         // What is under way is waited for until it is plainly too late.
         let height = world.chain.head().block.height + 1;
         let is_proven =
             |world: &mut World| world.honest().all(|it| it.answerable_since(height).is_some());
         world.run_until(OVERTIME * self.delta_ms, is_proven)?;
         check_memory(world)?;
-        Ok(bounds::judge(world, self.delta_ms, first))
+        Ok(bounds::judge(world, self, first))
     }
 
     fn build(&self, strategy: &Strategy) -> World {

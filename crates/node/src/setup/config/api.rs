@@ -62,8 +62,6 @@ pub struct Limits {
     pub connections: usize,
     /// How long a client may take to send a request or to take an answer, and may stay idle.
     pub slow_client_ms: u64,
-    /// Charged to the first signer that is a party, once every signature has been checked.
-    pub party_transactions_per_second: NonZeroU64,
     pub address_connections: usize,
     /// The processor time that one address may use on the API's threads, and as much again on those
     /// that read history.
@@ -80,7 +78,6 @@ impl Default for Limits {
             memory_mib: const { NonZeroUsize::new(256).unwrap() },
             connections: 4_096,
             slow_client_ms: 30_000,
-            party_transactions_per_second: const { NonZeroU64::new(500_000).unwrap() },
             address_connections: 512,
             address_cpu_ms_per_second: const { NonZeroU64::new(250).unwrap() },
             shared_addresses: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
