@@ -1,11 +1,100 @@
 # Overload
 
-**The problem.** With every uplink cut to less than the load needs, nothing committed for 16 to 19 s. Liars caused the same with large forks.
+**The problem.** With every uplink cut to less than the load needs, nothing committed for 16 to 19 s, although nobody was hostile. Liars could cause
+the same with large forks of their lanes. And admission had grown to eleven limiters, six of which shared something among parties, each by a formula of its own.
+
+**The answer.** A leader orders on trust only about what a lane has lately carried, and on full lines only what one quorum holds. A validator under overload admits
+only as fast as it gets results. One rule shares every scarce thing. [The protocol](../docs/protocol.md#3-what-one-lane-can-cost-the-others-is-bounded) and
+[the architecture](../docs/architecture.md#the-room) have the rules.
+
+## The stall
+
+With ten uplinks at 8 Mbit/s, about 85% of the batch bytes that arrived had arrived before. Four things fed each other.
+
+1. A failed view taught nothing, since a lane was marked late only when its whole block had arrived.
+2. A quorum held each lane, but no quorum held the block, since each lane was late for another third.
+3. Work was thrown away. Links dropped batches after 1.5 s, and what was fetched for a failed block was forgotten.
+4. Nothing bounded what was ordered on trust.
+
+A prototype mended these, with fitted constants and two openings for liars. What follows is where the product differs from it.
+
+## Who may declare a congestion
+
+| Sign | Verdict |
+|---|---|
+| A view fails although it had a block (the prototype) | It is quick, and all see it. But any liar can give it, and it cost everybody about 200 ms for 30 s. |
+| **More than f lanes are late** | Taken. One of them must be honest. |
+| **Our own line is full** | Taken. The links know within a second, and it lasts as long as the cause. |
+
+My first guess was that a wait of Δ/2 in the links' queues would do for the last. But the window empties those queues, so the congestion lapsed, and the flood came back. The links'
+word that they are slowed was not enough either: they test now and then whether the line has grown, and call it free for up to five seconds. One validator took 640 KB more in such a
+second, which was half a minute of its line. So a congestion also lasts while the window is full.
+
+## Whom a block does without
+
+The prototype left out the f voters that lacked most bytes. Liars who claim to lack only one honest lane then stay in the quorum, and hold that lane up. Now it leaves out those
+who lack the *oldest* batches, so a claim holds a lane no longer than some honest voter is behind.
+
+No such order is proof against liars who also withhold. Let f lying lanes each be missing at another f honest voters, and let the f liars claim to lack an honest lane. The leader sees f+1 lanes
+that look alike, and of which no two fit into one quorum. So it must in the end order what no one quorum holds, and it does that after 5 s.
+
+## What the simulator found
+
+- **Acknowledgements are not in order.** At first the last one counted. The adversary delayed a busy honest lane by 3.2Δ within a hundred seeds. Now a leader takes the best of a voter's
+  last eight, and a voter says apart which lanes it still vouches for, so that an old word about those can do no harm.
+- **After an outage lanes are late too,** but what is missing is lost, and not on its way. Asking for one hole at a time, and only every 8Δ, made about one seed in 400 miss the 5 s of recovery. That patience is now only for a validator whose own line is full, and it asks for all holes at once.
+
+The adversary's bounds are wider in every fifth search, in which the validators are told that their lines are full: 5 s more for a batch, and 8Δ in place of 2Δ between requests. The other four in five keep the old bounds.
+
+Voters no longer acknowledge the lanes of silent authors. Without it the forecast for a killed third was 1,770 and 1,873 ms, against 1,773 and 1,875.
+
+## How much trust
+
+I first gave idle lanes an eighth of a block together, which is 64 KiB each among 16, so that a start or a burst would never wait. Then I made `large-forker` begin its forks with batches that fit. Five
+such forks make a leader send 3 MB at once, which overflows a line of 150 Mbit/s, and its links then slow down for seconds. The worst member waited 15 to 20 s. With 8 KiB it is 0.4 MB.
+
+## The limiters
+
+| Before | Now | Why |
+|---|---|---|
+| A limit for each address | The same | Strangers have no party. |
+| The daily quota | The same | It is the ledger's, and bounds the disks. |
+| The queue at the ingress | The same | It is a queue's bound, and no policy. |
+| The backlog | The same | A window cannot hold back what other lanes order, and memory must be bounded. |
+| Room in the lane | A term of the room | Peers keep only so much of a lane. |
+| Strain, with a measured speed of execution | The window | Results tell the speed. |
+| The uplink's 200 ms | The window | The line's rate only caps it, since the results from before a line shrank promise too much. |
+| A party's share of the lane | The one rule | |
+| A payer's credit, with three parts and a refill | The one rule, on the lane's real credit | Two parties' parts were more than the whole. |
+| A party's half of the rescues | The one rule | The budget stays, since a starved client makes everything look overdue. |
+| A party's transactions a second | Gone | It refused while there was room, and under overload the rule refuses the heaviest anyway. |
+
+The window counts time and not blocks. Under a burst the blocks are first huge and then empty, so a window of eight blocks would swing with them. Its 8Δ are twice a healthy result.
 
 ## One rule for sharing
 
-[The architecture](../docs/architecture.md#sharing-it-among-parties) has the rule.
+| Rule | What k parties leave | Verdict |
+|---|---|---|
+| Each may hold four times what is left (before) | 5^-k | Two leave a 25th, and 33 nothing. |
+| A fixed part for each | Much | With 100 parties no part holds a large envelope. |
+| **Leave as much as you and your like hold** | 1/(k+1) | Taken. |
+
+The proof is short. Sort the holdings, h₁ ≥ h₂ ≥ …, and let Gⱼ be the whole less the j largest. When the last of those j took its last, it left at least j·hⱼ, so Gⱼ ≥ j·hⱼ. Then
+Gⱼ₋₁ = Gⱼ + hⱼ ≤ Gⱼ·(j+1)/j, and the product of these is k+1.
+
+A lone party gets only half, so a lane's first credit is now at least two of the largest envelopes: 525 KB among 100 validators, where it was 335. The limit in the test of junk lanes rose with it, from 420 to 650 KB.
+
+Execution is shared by transactions, and all else by work. I first counted work everywhere, although [an earlier page](admission.md#when-execution-really-cannot-keep-up) records that very mistake, and
+more than 1% of what the small members sent beside a giant was refused.
+
+## Figures
+
+`scenarios/narrow-curve.toml` measures the goodput at 1, 2, 4 and 9 times what the lines carry.
 
 ## What is left
 
-[The protocol](../docs/protocol.md#the-bounds) lists what liars can still do with large batches.
+- Liars can give a large batch to f+1 honest validators and acknowledge it themselves, or first raise their trust with work that a member pays for. Only signed acknowledgements, on which one may vote without
+  the data, would end that, and they change the rule for voting. No liar of the lab does this yet.
+- On a lane that has never been used, 33 parties that waste all they can leave a 34th room for about 400 bytes at first.
+- The simulator has no bandwidth and no window. The adversary searches the rules for ordering, and only real runs try admission.
+- Prefix votes, as in Raptr, need a new proof of safety. Relaying by erasure codes helps one heavy lane, and adds bytes when all lines are full. Neither was built.

@@ -1,4 +1,4 @@
-"""Shows a known weakness: copies of honest members' envelopes can close an honest lane.
+"""Shows that copies of honest members' envelopes do not close an honest lane.
 
 Eight members submit to validator 0. A liar, which as a validator sees their batches before they
 commit, hands each envelope to validator 1 as well. Nobody pays for those copies. A ninth member,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tallyrun_node::Hooks;
 use tallyrun_protocol::{
-    Content, Digest, Envelope, SecretKey, Signature, Timestamp,
+    Content, Digest, Envelope, PartyId, SecretKey, Signature, Timestamp,
     api::{Code, Fate},
     development,
 };
@@ -109,4 +109,31 @@ async fn a_disk_that_is_nearly_full_refuses_new_work() {
     network.until(0, |status| status.certified.0 > 0).await;
     let envelope = network.payment(1, 60_000);
     assert_eq!(network.submit(0, "none", envelope.bytes()).await, Err(Code::DiskFull));
+}
+
+/// Execution drops their envelopes here, as it does when another validator has ordered them first.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_members_who_waste_all_they_can_leave_the_lane_open_to_a_third() {
+    let keys = [20, 21].map(|member| development::party_key(PartyId(member)));
+    let (mut network, wasters) = (Network::lay_out(4), keys.each_ref().map(|key| key.public()));
+    for validator in 0..4 {
+        let before_block = Box::new(move |_: &_, envelopes: &mut Vec<Envelope>| {
+            envelopes.retain(|envelope| !wasters.contains(envelope.payer()));
+        });
+        network.start(validator, Hooks { before_block: Some(before_block), ..Hooks::default() });
+    }
+    network.start_the_rest().await;
+
+    let payment = network.payment(1, 60_000).content().entries[0].transaction.clone();
+    for key in &keys {
+        eventually(async || {
+            let envelope = network.sign(vec![payment.clone(); 10_000], key);
+            let answer = network.submit(1, "none", envelope.bytes()).await;
+            (answer == Err(Code::RateLimited)).then_some(())
+        })
+        .await;
+    }
+    network.settle(1, &network.payment(1, 60_000)).await;
+    let (_, metrics) = network.exchange(1, "GET /metrics HTTP/1.0", &[]).await;
+    assert!(metrics.contains("tallyrun_no_room_total{reason=\"credit\"} 2"), "{metrics}");
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::LazyLock};
 
 use rand::SeedableRng;
-use tallyrun_consensus::{Config, Message};
-use tallyrun_protocol::{Aggregate, EpochChange, Parameters, StateCertificate, ValidatorId};
+use tallyrun_consensus::{Config, LaneAcks, Message};
+use tallyrun_protocol::{Aggregate, EpochChange, Parameters, StateCertificate, Tip, ValidatorId};
 
 use crate::sim::{
     Dice,
@@ -44,7 +44,7 @@ impl Catalog {
         let mut world = World::new(cast, Network::without_delays(4), load, Dice::seed_from_u64(0));
         world.gang = Some(gang);
 
-        let rare = about_epochs(&world);
+        let rare = rare_messages(&world);
         let mut kinds = BTreeMap::<_, (Message, BTreeMap<_, _>)>::new();
         for step in 0..80 {
             if step % 20 == 5 {
@@ -76,15 +76,17 @@ impl Catalog {
     }
 }
 
-/// A run of one epoch has no use for these.
-fn about_epochs(world: &World) -> [Message; 2] {
+/// A quiet run of one epoch has no use for these.
+fn rare_messages(world: &World) -> [Message; 3] {
     let (checkpoint, cast) = (world.chain.head().checkpoint, &world.cast);
     let signer = ValidatorId(0);
     let signature = cast.keys(signer).voting.sign(&checkpoint.id());
     let quorum = Aggregate { signers: [signer].into_iter().collect(), signature };
     let (certificate, next) =
         (StateCertificate { checkpoint, quorum }, cast.committee.record().clone());
+    let tips = Vec::from_iter(cast.committee.validators().map(|lane| (lane, Tip::START)));
     [
+        Message::LaneAcks(LaneAcks { vouched: tips.clone(), tips }),
         Message::FetchEpochs { after: next.epoch },
         Message::Epochs(vec![EpochChange { certificate, next }.into()]),
     ]
