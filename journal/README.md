@@ -32,6 +32,8 @@ it, so many of its mechanisms have been replaced.
 | [Admission](admission.md) | Refuse early and explicitly, and the heaviest party first. |
 | [Overload](overload.md) | Order only what one quorum holds, admit only as fast as results come, and share by one rule. |
 | [Standbys](standbys.md) | A few validators hold each envelope, and admit it if the chain passes it by. |
+| [A window, a watch and a lottery](client-window.md) | A client sends little to whoever refuses, pings only its leads, and draws its standbys from all validators. |
+| [Passes](passes.md) | A request shows who is asking, by a signature on the validator's URL, so a copy cannot pass for the original. |
 | [Quotas](quotas.md) | What a party can cost is bounded by rules of the ledger, which the governors can change. |
 | [Work](work.md) | An envelope counts as the larger of its bytes and its time, and that bounds a block's results too. |
 | [Motions, governors and seats](governance.md) | A decision closes the open motions on its subject, and a seat can end only a few epochs. |

@@ -10,6 +10,8 @@ suspend the party. At each validator a party also has its own part of the lane's
 bytes that it can have ordered without paying. [The ledger](../docs/ledger.md#quotas) has the rules, and
 [the manual](../docs/operating.md#what-one-party-can-cost) adds up what they allow.
 
+**Since then,** [passes](passes.md) have closed what this page leaves open, and the lab's liar `copier` has replaced its script.
+
 ## Who pays
 
 A limit at the API would be simpler, but a member's own validator need not apply it. The hard part of a

@@ -11,6 +11,8 @@ three near *standbys*. A standby only holds the envelope, and admits it to its o
 The judgement thus moves from the client, which sees only results, to validators, which see every proposal. This arrived
 in f7268ed, and [the architecture](../docs/architecture.md#standbys) has the rule.
 
+**Since then,** standbys are [drawn from all validators](client-window.md#standbys-that-cannot-all-be-liars), and no longer from the near ones.
+
 ## The options
 
 | Option | Why not |

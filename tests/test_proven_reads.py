@@ -29,7 +29,7 @@ from readers import ACCOUNT, MEMBER, Question, Reading
 from retired_quorum import RetiredQuorum
 from tallyrun._codec import decode_as, encode
 from tallyrun._hashing import digest
-from tallyrun.keys import read_pass
+from tallyrun.keys import sign_pass
 from tallyrun.proofs import Checkpoint, Fate
 
 GOVERNOR = t.SecretKey(digest("development-governor", b""))
@@ -148,7 +148,7 @@ class Era:
 class World:
     def __init__(self, network: Devnet, is_open: bool) -> None:
         self.network, self.genesis, self.is_open = network, network.genesis, is_open
-        self._pass = read_pass(MEMBER, self.genesis.network, now_ms() + 3_600_000)
+        self._pass = sign_pass(MEMBER, self.genesis.network, now_ms() + 3_600_000, "")
         seed = digest("development-party", b"\0")
         assert t.SecretKey(seed).public == MEMBER.public
         key = f'purpose = "party"\ndevelopment = true\nseed = "{seed.hex()}"\n'

@@ -9,7 +9,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyrun_consensus::{Evidence, Message, Safety};
 use tallyrun_node::{Config, KeyFile};
 use tallyrun_protocol::{
-    Certified, CertifiedAccount, CertifiedBlock, Committee, Envelope, Genesis, ReadPass,
+    Certified, CertifiedAccount, CertifiedBlock, Committee, Envelope, Genesis, Pass,
     StateCertificate,
     api::{Fate, Problem, Status},
     codec,
@@ -28,7 +28,7 @@ fuzz_target!(|input: &[u8]| {
         3 => case.check::<Problem>(drop),
         4 => case.check::<Status>(drop),
         5 => case.check(|envelope: Envelope| assert!(envelope.content().id() == envelope.id())),
-        6 => case.check(|pass: ReadPass| _ = pass.is_authentic(COMMITTEE.network())),
+        6 => case.check(|pass: Pass| _ = pass.is_authentic(COMMITTEE.network())),
         7 => case.check(|genesis: Genesis| _ = (genesis.check(), Committee::new(&genesis))),
         8 => case.check(|state: StateCertificate| assert!(state.verify(&COMMITTEE).is_err())),
         9 => case.check(|read: CertifiedAccount| _ = read.is_in(read.proof.checkpoint())),

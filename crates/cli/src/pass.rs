@@ -6,22 +6,26 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use tallyrun_client::now;
 use tallyrun_node::KeyFile;
-use tallyrun_protocol::ReadPass;
+use tallyrun_protocol::Pass;
 
 use crate::{
     network::NetworkArg,
     output::{Exit, Output},
 };
 
-/// Print a read pass, for the console or curl where only admitted parties may read
+/// Print a pass, which tells a validator who is asking, for the console or curl
 ///
-/// Whoever holds it can read the ledger until it expires, and can do nothing else.
+/// Whoever holds it can read the ledger until it expires. With --url it can also submit envelopes on the
+/// key's credit at that validator. It cannot sign one.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   curl -H \"Authorization: Bearer $(tallyrun pass member.key)\" https://one.example:8640/v1/assets")]
 pub(crate) struct Args {
     /// The secret key of a party, a governor or a validator
     key: PathBuf,
+    /// The validator to submit to, as network.json has it
+    #[arg(long)]
+    url: Option<String>,
     /// How long the pass lasts; at most a day
     #[arg(long, default_value = "8h", value_parser = humantime::parse_duration, value_name = "TIME")]
     lifetime: Duration,
@@ -29,11 +33,12 @@ pub(crate) struct Args {
     network: NetworkArg,
 }
 
-pub(crate) fn run(Args { key, lifetime, network }: Args, output: Output) -> Result<Exit> {
-    let longest = Duration::from_millis(ReadPass::MAX_LIFETIME_MS);
+pub(crate) fn run(Args { key, url, lifetime, network }: Args, output: Output) -> Result<Exit> {
+    let longest = Duration::from_millis(Pass::MAX_LIFETIME_MS);
     ensure!(lifetime <= longest, "validators refuse a pass that lasts for more than a day");
     let key = KeyFile::read(&key)?.reader_key();
-    let pass = ReadPass::sign(network.read()?.0.network, &key, now() + lifetime.as_millis() as u64);
+    let (expiry, url) = (now() + lifetime.as_millis() as u64, url.unwrap_or_default());
+    let pass = Pass::sign(network.read()?.0.network, &key, expiry, &url);
     output.print(&json!({ "pass": pass.to_string(), "expiry": pass.expiry }), pass);
     Ok(Exit::Done)
 }

@@ -14,6 +14,10 @@ impl<T: Clone> Latest<T> {
         Self(Mutex::default())
     }
 
+    pub(crate) fn peek(&self) -> Option<T> {
+        self.0.lock().get().cloned()
+    }
+
     pub(crate) async fn get<F: Future<Output = T>>(
         &self,
         is_fresh: impl FnOnce(&T) -> bool,

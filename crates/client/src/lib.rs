@@ -1,12 +1,14 @@
 //! The Rust SDK: signs, retries, fails over, and believes nothing that it has not verified.
 //!
 //! ```no_run
-//! use std::time::Duration;
+//! use std::{sync::Arc, time::Duration};
 //! use tallyrun_client::{Client, Config, Verdict, Verifier, protocol::*};
 //!
 //! # async fn pay(genesis: Genesis, key: SecretKey) -> Result<(), Box<dyn std::error::Error>> {
 //! let urls = ["http://127.0.0.1:7000", "http://127.0.0.1:7001"];
-//! let client = Client::new(Verifier::new(&genesis)?, Config::new(urls))?;
+//! let key = Arc::new(key);
+//! let config = Config { reader: Some(key.clone()), ..Config::new(urls) };
+//! let client = Client::new(Verifier::new(&genesis)?, config)?;
 //!
 //! let (from, to) = (AccountId(100), AccountId(101));
 //! let transaction = Transaction::Transfer { from, to, asset: AssetId::CASH, quantity: 12_50 };

@@ -1,38 +1,60 @@
-//! Keeps a fresh read pass at hand.
+//! Keeps a fresh pass at hand, for one validator.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use http::HeaderValue;
-use tallyrun_protocol::{Digest, ReadPass, Timestamp};
+use tallyrun_protocol::{Digest, Pass, Timestamp};
+use tokio::time::timeout;
 
 use crate::{Signer, latest::Latest, now, signer};
 
-/// A pass is replaced at half of this, which leaves room for clocks that disagree.
+/// A pass is replaced at half of this, which leaves room for clocks that disagree. With 100 validators
+/// that is one signature in three seconds.
 const LIFETIME_MS: u64 = 600_000;
+/// A signer that has failed is not asked again for so long, since a device may lock after a few tries.
+const RETRY_MS: u64 = 1_000;
+/// Ample for a signing service in the same region.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// Tasks that wait for a signer which hangs must not pile up.
+const LONGEST_SIGNING: Duration = Duration::from_secs(30);
 
 pub(crate) struct Passes {
     network: Digest,
     signer: Arc<dyn Signer>,
-    current: Latest<Result<(Timestamp, HeaderValue), String>>,
+    url: Digest,
+    /// With the time at which it is to be replaced.
+    current: Latest<(Timestamp, Result<HeaderValue, String>)>,
 }
 
 impl Passes {
-    pub(crate) fn new(network: Digest, signer: Arc<dyn Signer>) -> Self {
-        Self { network, signer, current: Latest::new() }
+    pub(crate) fn new(network: Digest, signer: Arc<dyn Signer>, url: &str) -> Arc<Self> {
+        Arc::new(Self { network, signer, url: Pass::hash_of(url), current: Latest::new() })
     }
 
-    /// The value for `Authorization`.
     pub(crate) async fn current(&self) -> Result<HeaderValue, String> {
-        let is_fresh = |last: &Result<(Timestamp, _), _>| {
-            last.as_ref().is_ok_and(|(expiry, _)| expiry.since(now()) >= LIFETIME_MS / 2)
-        };
         let sign = || async {
-            let (key, expiry) = (self.signer.public(), now() + LIFETIME_MS);
-            let claim = ReadPass::claim(self.network, key, expiry);
-            let signed = signer::checked(&*self.signer, claim).await;
-            let pass = ReadPass { key, expiry, signature: signed.map_err(|it| it.to_string())? };
-            Ok((expiry, format!("Bearer {pass}").try_into().expect("a pass is hexadecimal")))
+            let pass = self.sign().await;
+            (now() + if pass.is_ok() { LIFETIME_MS / 2 } else { RETRY_MS }, pass)
         };
-        Ok(self.current.get(is_fresh, sign).await?.1)
+        self.current.get(|(until, _)| now() < *until, sign).await.1
+    }
+
+    /// An envelope is better sent without a pass than held up by a signer that is slow or has failed.
+    pub(crate) async fn if_at_hand(self: &Arc<Self>) -> Option<HeaderValue> {
+        if let Some((_, pass)) = self.current.peek().filter(|(until, _)| now() < *until) {
+            return pass.ok();
+        }
+        // In a task of its own, so that a slow signer's pass is there for later envelopes.
+        let passes = self.clone();
+        let signing = async move { timeout(LONGEST_SIGNING, passes.current()).await };
+        timeout(PATIENCE, tokio::spawn(signing)).await.ok()?.ok()?.ok()?.ok()
+    }
+
+    async fn sign(&self) -> Result<HeaderValue, String> {
+        let (key, expiry, url) = (self.signer.public(), now() + LIFETIME_MS, self.url);
+        let signed = signer::checked(&*self.signer, Pass::claim(self.network, key, expiry, url));
+        let signature = signed.await.map_err(|error| error.to_string())?;
+        let pass = Pass { key, expiry, url, signature };
+        Ok(pass.to_string().try_into().expect("a pass is hexadecimal"))
     }
 }

@@ -11,8 +11,8 @@ use tallyrun_protocol::{
     CertifiedBlock, CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Committee,
     Credentials, Decision, Digest, End, Ending, Entry, Envelope, EnvelopeResult, Epochs,
     ExpiryStatement, Genesis, Height, Holding, Instruction, KeyUse, MandateLimits, MotionId,
-    Notice, Opening, Outcome, Parameters, PartyId, ProvenKey, Quotas, ReadPass, Reconfiguration,
-    Role, Side, StateCertificate, StateSummary, Timestamp, Transaction, ValidatorId,
+    Notice, Opening, Outcome, Parameters, PartyId, Pass, ProvenKey, Quotas, Reconfiguration, Role,
+    Side, StateCertificate, StateSummary, Timestamp, Transaction, ValidatorId,
     api::{Fate, Receipt},
     bls, codec,
     development::{self, VENUE, party_key, validator_keys},
@@ -92,7 +92,7 @@ fn vectors() -> Value {
         "instruction": { "json": instruction(), "id": instruction().id() },
         "notices": Vec::from_iter(certified_notices),
         "block": bytes(&block),
-        "read_pass": ReadPass::sign(genesis.network(), &party_key(PartyId(0)), EXPIRY).to_string(),
+        "pass": Pass::sign(genesis.network(), &party_key(PartyId(0)), EXPIRY, "https://one.example:8640/").to_string(),
     })
 }
 

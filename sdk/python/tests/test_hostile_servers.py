@@ -64,6 +64,33 @@ def test_a_submission_ends_unknown(name):
     assert "\x1b" not in str(astuple(verdict)[0])
 
 
+def test_a_silent_home_is_replaced_by_one_that_answers_the_roll_call():
+    async def watch() -> list[bytes]:
+        requests: asyncio.Queue[bytes] = asyncio.Queue()
+
+        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with contextlib.closing(writer), contextlib.suppress(EOFError, asyncio.CancelledError):
+                head = await reader.readuntil(b"\r\n\r\n")
+                requests.put_nowait(b"hold" if b"hold=true" in head else head[:4])
+                if head.startswith(b"HEAD"):
+                    writer.writelines(http(200, b""))
+                await reader.read()
+
+        with socket.create_server(("127.0.0.1", 0)) as accepts_but_never_reads:
+            other = await asyncio.start_server(serve, "127.0.0.1", 0)
+            ports = [it.getsockname()[1] for it in (accepts_but_never_reads, other.sockets[0])]
+            urls = [f"http://127.0.0.1:{port}" for port in ports]
+            async with t.Client(GENESIS, urls) as client, asyncio.timeout(60):
+                envelope = client.sign([t.Sweep(1, 2, 0)], KEYS)
+                submission = asyncio.create_task(client.submit(envelope))
+                seen = [await requests.get() for _ in range(3)]
+                submission.cancel()
+            other.close()
+        return seen
+
+    assert asyncio.run(watch()) == [b"hold", b"HEAD", b"POST"]
+
+
 def test_a_result_whose_epoch_nobody_will_prove_is_no_refusal():
     result = fate(FATES["certified"][0])
     certificate = result.proof.certificate

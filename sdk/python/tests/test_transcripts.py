@@ -15,7 +15,8 @@ TRANSCRIPTS = Path(__file__).parents[3] / "crates/client/tests/transcripts"
 class Replay:
     """Has a method for each command."""
 
-    def network(self, _now, validators):
+    def network(self, _now, validators, max_faulty=None):
+        self.max_faulty = int(max_faulty or (int(validators) - 1) // 3)
         self.roster = Roster(0, range(100, 100 + int(validators)))
         self.named, self.unnamed, self.lots = {}, [], itertools.count(2)
         return ""
@@ -77,6 +78,14 @@ class Replay:
         self.roster.pinged(int(validator), False, now)
         return ""
 
+    def readers(self, now):
+        return " ".join(map(str, self.roster.ranked(now)))
+
+    def fault(self, now, validator):
+        self.roster.blame(int(validator), "failed", now, now)
+        waits = itertools.count(0, 1_000)
+        return str(next(ms for ms in waits if not self.roster.is_avoided(int(validator), now + ms)))
+
     def rounds(self, now):
         return str(sum(bool(delivery.poll(now)) for delivery in self.unnamed))
 
@@ -85,7 +94,7 @@ class Replay:
         return self._settle(unnamed, int(ordered), now)
 
     def _begin(self, size, now, gives_up):
-        terms = Terms(size, (len(self.roster) - 1) // 3, next(self.lots), 60_000, gives_up)
+        terms = Terms(size, self.max_faulty, next(self.lots), 60_000, gives_up)
         return Delivery(self.roster, terms, now)
 
     def _settle(self, deliveries, ordered, now):

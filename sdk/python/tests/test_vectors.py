@@ -110,8 +110,9 @@ def test_proofs_of_possession_are_the_same():
     assert t.Approve(3, t.ChangeGovernors((governor,), GENESIS.governors.keys, 1)) in sent
 
 
-def test_a_read_pass_is_the_same():
-    assert KEYS[0].read_pass(GENESIS.network, EXPIRY) == VECTORS["read_pass"]
+def test_a_pass_is_the_same():
+    url = "https://one.example:8640/"
+    assert KEYS[0].sign_pass(GENESIS.network, EXPIRY, url) == VECTORS["pass"]
 
 
 def test_fates_decode_and_verify():

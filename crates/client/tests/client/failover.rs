@@ -31,6 +31,16 @@ async fn a_paused_home_is_passed_over() {
 }
 
 #[tokio::test]
+async fn a_silent_home_is_replaced_long_before_its_connection_is_given_up() {
+    // These take envelopes as leads, and do nothing as standbys.
+    let mut stage = Stage::new([Act::ForgeAccount(|_, _| {}); 4]).await;
+    let (_accepts_but_never_reads, url) = listen().await;
+    stage.config.urls[0] = url;
+    settle(&stage.client()).await;
+    assert_eq!(*stage.failures.lock(), []);
+}
+
+#[tokio::test]
 async fn a_standby_rescues_the_same_bytes_from_a_censor_which_is_then_left() {
     for act in [Act::Censor, Act::FreeRide, Act::FalseReceipt] {
         let stage = Stage::with_home(act).await;

@@ -1,8 +1,8 @@
 use futures::future::BoxFuture;
-use tallyrun_client::{SignError, Signer};
-use tallyrun_protocol::{Digest, PartyId, PublicKey, SecretKey, Signature, development};
+use tallyrun_client::{SignError, Signer, Verdict};
+use tallyrun_protocol::{Digest, PartyId, PublicKey, SecretKey, Signature, api::Fate, development};
 
-use crate::stage::{Act, Stage, envelope};
+use crate::stage::{AMPLE, Act, Stage, envelope};
 
 #[tokio::test]
 async fn a_signer_is_asked_for_its_signature_and_a_wrong_one_is_caught() {
@@ -26,4 +26,24 @@ async fn a_signer_is_asked_for_its_signature_and_a_wrong_one_is_caught() {
     assert!(client.sign_with(entries.clone(), &[&device]).await.unwrap().is_well_signed());
     device.key = other;
     assert!(matches!(client.sign_with(entries, &[&device]).await, Err(SignError::BadSignature(_))));
+}
+
+#[tokio::test]
+async fn a_signer_of_passes_that_hangs_holds_up_no_envelope() {
+    struct Unplugged;
+    impl Signer for Unplugged {
+        fn public(&self) -> PublicKey {
+            development::party_key(PartyId(0)).public()
+        }
+
+        fn sign(&self, _: Digest) -> BoxFuture<'_, Result<Signature, SignError>> {
+            Box::pin(std::future::pending())
+        }
+    }
+    let mut stage = Stage::with_home(Act::Honest).await;
+    stage.config.reader = Some(std::sync::Arc::new(Unplugged));
+    // This one has its result at once, so nothing is read.
+    stage.script.lock().acts[0] = Act::ForgeFate(|_, result, _| Fate::Certified(result.into()));
+    let client = stage.client();
+    assert!(matches!(client.submit(&envelope(&client), AMPLE).await, Verdict::Certified(_)));
 }

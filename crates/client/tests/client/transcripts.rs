@@ -5,11 +5,12 @@ use std::{
     ops::RangeFrom,
 };
 
-use tallyrun_client::policy::{Attempt, Delivery, Reply, Role, Roster, Terms};
+use tallyrun_client::policy::{Attempt, Delivery, Fault, Reply, Role, Roster, Terms};
 use tallyrun_protocol::api::Problem;
 
 struct Replay {
     validators: usize,
+    max_faulty: usize,
     roster: Roster,
     named: HashMap<String, (Delivery, Vec<Attempt>)>,
     unnamed: Vec<Delivery>,
@@ -28,19 +29,28 @@ fn name_of(attempt: &Attempt) -> String {
 impl Replay {
     fn new(validators: usize) -> Self {
         let roster = Roster::new(0, (100..).take(validators));
-        Self { validators, roster, named: HashMap::new(), unnamed: Vec::new(), lots: 2.. }
+        let max_faulty = (validators - 1) / 3;
+        Self {
+            validators,
+            max_faulty,
+            roster,
+            named: HashMap::new(),
+            unnamed: Vec::new(),
+            lots: 2..,
+        }
     }
 
     fn begin(&mut self, bytes: u64, gives_up: u64, now: u64) -> Delivery {
-        let (max_faulty, lot) = ((self.validators - 1) / 3, self.lots.next().unwrap());
+        let (max_faulty, lot) = (self.max_faulty, self.lots.next().unwrap());
         let terms = Terms { bytes, max_faulty, expires: 60_000, gives_up, lot };
         Delivery::new(terms, &mut self.roster, now)
     }
 
     fn run(&mut self, now: u64, command: &[&str]) -> String {
         match *command {
-            ["network", validators] => {
+            ["network", validators, ref faulty @ ..] => {
                 *self = Self::new(number(validators) as usize);
+                self.max_faulty = faulty.first().map_or(self.max_faulty, |f| number(f) as usize);
                 String::new()
             }
             ["send", name, ref patience @ ..] => {
@@ -95,6 +105,13 @@ impl Replay {
                     self.roster.pinged(number(validator) as usize, outcome == "pong", now);
                 }
                 String::new()
+            }
+            ["readers"] => Vec::from_iter(self.roster.ranked(now).map(|v| v.to_string())).join(" "),
+            ["fault", validator] => {
+                let validator = number(validator) as usize;
+                self.roster.blame(validator, Fault::Failed, now, now);
+                let mut waits = (0..).step_by(1_000);
+                waits.find(|ms| !self.roster.is_avoided(validator, now + ms)).unwrap().to_string()
             }
             ["rounds"] => {
                 let polls = self.unnamed.iter_mut().map(|it| it.poll(&mut self.roster, now));

@@ -36,6 +36,12 @@ pub(crate) struct Address {
     pub peer_port: u16,
 }
 
+impl Address {
+    pub(crate) fn api_url(&self) -> String {
+        format!("http://{}:{}", self.host, self.api_port)
+    }
+}
+
 /// Where on this machine, and in what network, a fleet is to stand.
 pub(crate) struct Ground<'a> {
     pub genesis: &'a Genesis,
@@ -181,6 +187,7 @@ impl Site {
             neighbours: ground.own.len(),
         };
         let (path, mut config) = seat.furnish(ground.data)?;
+        config.api.urls = vec![own.api_url()];
         // The members of one machine share its address, so it gets the time of all of theirs.
         let members = development::MEMBERS.div_ceil(ground.addresses.len() as u64);
         let time = &mut config.api.limits.address_cpu_ms_per_second;
@@ -218,6 +225,7 @@ impl Site {
         if let Some(kind) = plan.liars.get(&id) {
             arguments.push(format!("--liar={kind}"));
             arguments.extend(plan.liars.keys().map(|liar| format!("--gang={liar}")));
+            arguments.extend(ground.addresses.iter().map(|to| format!("--api={}", to.api_url())));
         }
         let log = ground.logs.join(format!("validator-{id}.log"));
         if !resumed {

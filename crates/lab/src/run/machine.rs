@@ -59,8 +59,7 @@ pub(crate) fn play(
     let cores = thread::available_parallelism()?.get();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads((cores / 4).clamp(2, 8)).enable_all().build()?;
-    let urls =
-        Vec::from_iter(addresses.iter().map(|to| format!("http://{}:{}", to.host, to.api_port)));
+    let urls = Vec::from_iter(addresses.iter().map(Address::api_url));
     let findings = runtime.block_on(async {
         let mut run = Run::new(plan, genesis, urls, fleet.emulator.clone())?;
         fleet.founders(&run.plan).try_for_each(|site| site.process.lock().start())?;

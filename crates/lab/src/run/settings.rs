@@ -11,13 +11,13 @@ pub(crate) fn differences(config: &Config) -> Result<BTreeSet<String>> {
     let Config { genesis, key, data, peers, api, .. } = config;
     let [genesis, key, data] = [genesis, key, data].map(|path| path.display().to_string());
     let (peer_address, api_address) = (peers.listen.to_string(), api.listen.to_string());
-    let addresses = peers.addresses.clone();
+    let (addresses, urls) = (peers.addresses.clone(), api.urls.clone());
     let chosen = toml::toml! {
         genesis = genesis
         key = key
         data = data
         peers = { listen = peer_address, addresses = addresses }
-        api = { listen = api_address }
+        api = { listen = api_address, urls = urls }
     };
     let shipped: Config = chosen.try_into()?;
     let mut found = BTreeSet::new();

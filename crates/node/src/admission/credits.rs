@@ -5,8 +5,11 @@
 //! nobody will pay for: ones that expire a moment later, or that it also gives to other validators. No
 //! check at the ingress can tell those from good ones.
 //!
-//! So a payer *owes* the lane what it has had admitted, less what its envelopes have earned, and the
+//! So whoever asks *owes* the lane what it has had admitted, less what its envelopes have earned, and the
 //! credit is [shared](super::shares) by those debts. Whatever some waste, the rest have room to earn more.
+//!
+//! One liar can send copies in the name of every payer, but not with their passes. So all that comes
+//! without a pass has debts of its own, which together stop at half of the credit.
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +17,7 @@ use tallyrun_ledger::Holder;
 use tallyrun_protocol::lane_limits::{EARNED_PER_PAID, REFILL_MS};
 
 use crate::admission::{
-    purpose::Purpose,
+    asker::Asker,
     refusal::{Reason, Refusal},
     shares::Shares,
 };
@@ -24,61 +27,63 @@ const FADE_PERIOD: Duration = Duration::from_secs(1);
 const FADE_PARTS: u64 = 2 * REFILL_MS / FADE_PERIOD.as_millis() as u64;
 
 pub(crate) struct Credits {
-    /// Whoever sees a party's envelopes early can run up its debt by submitting copies. That must not
-    /// keep the party from being rescued, so rescues have debts of their own.
-    debts: Shares<(Holder, Purpose)>,
+    with_pass: Shares<Holder>,
+    without_pass: Shares<Holder>,
     faded: Instant,
 }
 
 impl Credits {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { debts: Shares::default(), faded: now }
+        Self { with_pass: Shares::default(), without_pass: Shares::default(), faded: now }
     }
 
     /// `credit` is what the lane will have left once all that it has taken is ordered.
-    pub(crate) fn check(
-        &self,
-        (payer, purpose): (Holder, Purpose),
-        work: u64,
-        credit: u64,
-    ) -> Result<(), Refusal> {
-        if self.debts.allows(&(payer, purpose), work, credit) {
+    pub(crate) fn check(&self, asker: Asker, work: u64, credit: u64) -> Result<(), Refusal> {
+        let (debts, room) = if asker.has_pass {
+            (&self.with_pass, credit)
+        } else {
+            (&self.without_pass, credit.saturating_sub(self.without_pass.total()))
+        };
+        if debts.allows(&asker.holder, work, room) {
             return Ok(());
         }
         Reason::Credit.refuse(format!(
-            "{payer} has had its share of this validator's credit, of which {credit} work is left; \
+            "{asker} has had its share of this validator's credit, of which {room} work is left; \
              envelopes earn credit when they get a result, unless another validator ordered them first"
         ))
     }
 
-    /// The payer's envelope has gone into the own lane.
-    pub(crate) fn spend(&mut self, debtor: (Holder, Purpose), work: u64) {
-        self.debts.take(debtor, work);
+    /// The asker's envelope has gone into the own lane.
+    pub(crate) fn spend(&mut self, asker: Asker, work: u64) {
+        self.debts_of(asker).take(asker.holder, work);
     }
 
-    /// The payer has paid for an envelope that the own lane carried.
-    pub(crate) fn earn(&mut self, payer: Holder, work: u64) {
-        for purpose in [Purpose::Submission, Purpose::Rescue] {
-            self.debts.give_back(&(payer, purpose), EARNED_PER_PAID * work);
-        }
+    /// That envelope has been paid for, as one that the own lane carried.
+    pub(crate) fn earn(&mut self, asker: Asker, work: u64) {
+        self.debts_of(asker).give_back(&asker.holder, EARNED_PER_PAID * work);
+    }
+
+    fn debts_of(&mut self, asker: Asker) -> &mut Shares<Holder> {
+        if asker.has_pass { &mut self.with_pass } else { &mut self.without_pass }
     }
 
     /// Call it with each block.
     pub(crate) fn fade(&mut self, now: Instant) {
         if now >= self.faded + FADE_PERIOD {
             self.faded = now;
-            self.debts.fade(FADE_PARTS);
+            self.with_pass.fade(FADE_PARTS);
+            self.without_pass.fade(FADE_PARTS);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyrun_protocol::{Envelope, LaneLimits, Parameters, PartyId, Tip, ValidatorId};
+    use tallyrun_protocol::{Envelope, LaneLimits, Parameters, Tip, ValidatorId};
 
-    use super::{Purpose::*, *};
+    use super::*;
 
-    const HONEST: Holder = Holder::Party(PartyId(99));
+    const HONEST: Asker = Asker::party(99);
 
     /// The lane of validator 0, which starts fresh.
     struct Lane {
@@ -95,12 +100,12 @@ mod tests {
             Self { credits: Credits::new(now), limits, cut, now }
         }
 
-        fn check(&self, debtor: (Holder, Purpose), work: u64) -> Result<(), Refusal> {
+        fn check(&self, debtor: Asker, work: u64) -> Result<(), Refusal> {
             self.credits.check(debtor, work, self.limits.of(ValidatorId(0)) - self.cut[0].work)
         }
 
         /// Takes envelopes of `work` for as long as it may, and returns how much that was.
-        fn exhaust(&mut self, debtor: (Holder, Purpose), work: u64) -> u64 {
+        fn exhaust(&mut self, debtor: Asker, work: u64) -> u64 {
             let before = self.cut[0].work;
             while self.check(debtor, work).is_ok() {
                 self.credits.spend(debtor, work);
@@ -126,31 +131,50 @@ mod tests {
         for validators in [4, 16, 100] {
             let mut lane = Lane::among(validators);
             for _ in 0..600 {
-                for waster in (0..33).map(|id| Holder::Party(PartyId(id))) {
+                for waster in (0..33).map(Asker::party) {
                     for work in [100_000, 5_000, 200] {
-                        lane.exhaust((waster, Submission), work);
+                        lane.exhaust(waster, work);
                     }
                 }
-                assert_eq!(lane.check((HONEST, Submission), 400), Ok(()));
+                assert_eq!(lane.check(HONEST, 400), Ok(()));
                 lane.execute(0);
             }
         }
     }
 
     #[test]
-    fn copies_that_a_liar_submits_leave_room_for_a_rescue() {
+    fn copies_in_the_name_of_every_party_leave_half_of_the_credit_to_those_with_a_pass() {
         let mut lane = Lane::among(100);
-        lane.exhaust((HONEST, Submission), 1_000);
-        assert_eq!(lane.check((HONEST, Rescue), 20_000), Ok(()));
+        let first = lane.limits.of(ValidatorId(0));
+        for work in [20_000, 2_000, 200] {
+            for payer in 0..100 {
+                lane.exhaust(Asker { has_pass: false, ..Asker::party(payer) }, work);
+            }
+        }
+        assert!(lane.cut[0].work <= first / 2);
+        assert_eq!(lane.check(HONEST, first / 5), Ok(()));
+    }
+
+    #[test]
+    fn what_a_party_earns_with_its_pass_pays_for_no_copies() {
+        let (mut lane, copier) = (Lane::among(100), Asker { has_pass: false, ..HONEST });
+        let copied = lane.exhaust(copier, 1_000);
+        lane.credits.earn(HONEST, copied);
+        assert_eq!(lane.exhaust(copier, 1_000), 0);
+    }
+
+    #[test]
+    fn a_few_that_waste_without_a_pass_leave_room_for_another_without_one() {
+        let mut lane = Lane::among(100);
+        let without_pass = |party| Asker { has_pass: false, ..Asker::party(party) };
+        (0..5).for_each(|waster| _ = lane.exhaust(without_pass(waster), 200));
+        assert_eq!(lane.check(without_pass(99), 400), Ok(()));
     }
 
     #[test]
     fn a_fresh_lane_takes_the_largest_envelope() {
         for validators in [4, 100, 300] {
-            assert_eq!(
-                Lane::among(validators).check((HONEST, Submission), Envelope::MAX_WORK),
-                Ok(())
-            );
+            assert_eq!(Lane::among(validators).check(HONEST, Envelope::MAX_WORK), Ok(()));
         }
     }
 
@@ -158,7 +182,7 @@ mod tests {
     fn a_party_that_pays_doubles_its_credit_until_it_can_fill_the_lane() {
         let mut lane = Lane::among(100);
         let rounds = [(); 5].map(|()| {
-            let spent = lane.exhaust((HONEST, Submission), 1_000);
+            let spent = lane.exhaust(HONEST, 1_000);
             lane.execute(spent);
             spent / 1_000
         });

@@ -3,9 +3,7 @@
 //! If many envelopes are overdue by mistake, their copies slow the chain, which makes more of them
 //! overdue. So all validators' rescues together may add only a quarter to the chain's recent work.
 
-use tallyrun_protocol::PublicKey;
-
-use crate::admission::shares::Shares;
+use crate::admission::{asker::Asker, shares::Shares};
 
 /// Each block makes the sums forget this part of themselves, so they cover some ten seconds.
 const MEMORY_BLOCKS: u64 = 64;
@@ -19,7 +17,7 @@ pub struct RescueBudget {
     /// The chain's running total at the last executed block.
     executed_work: Option<u64>,
     recent_work: u64,
-    spent: Shares<PublicKey>,
+    spent: Shares<Asker>,
 }
 
 impl RescueBudget {
@@ -41,13 +39,13 @@ impl RescueBudget {
 
     /// The budget is [shared](super::shares), so that a party that has everything rescued does not take
     /// the standbys away from the others. One envelope may overdraw it, or a large one had no standby.
-    pub fn allows(&self, party: &PublicKey) -> bool {
+    pub fn allows(&self, party: &Asker) -> bool {
         let budget = FLOOR_WORK + self.recent_work / self.validators / SHARE;
         self.spent.allows(party, 1, budget.saturating_sub(self.spent.total()))
     }
 
     /// Only for an envelope whose signatures hold, or a stranger could spend a party's budget.
-    pub fn spend(&mut self, party: PublicKey, work: u64) -> bool {
+    pub fn spend(&mut self, party: Asker, work: u64) -> bool {
         let allowed = self.allows(&party);
         if allowed {
             self.spent.take(party, work);
@@ -60,8 +58,8 @@ impl RescueBudget {
 mod tests {
     use super::*;
 
-    fn exhaust(budget: &mut RescueBudget, party: u8) -> u64 {
-        let spent = std::iter::repeat_with(|| budget.spend(PublicKey([party; 32]), 1_024));
+    fn exhaust(budget: &mut RescueBudget, party: u64) -> u64 {
+        let spent = std::iter::repeat_with(|| budget.spend(Asker::party(party), 1_024));
         1_024 * spent.take_while(|&allowed| allowed).count() as u64
     }
 

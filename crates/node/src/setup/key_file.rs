@@ -105,7 +105,7 @@ impl KeyFile {
         Ok(SecretKey::from_seed(self.seed))
     }
 
-    /// What signs read passes: a party's key, or a validator's identity key.
+    /// What signs passes: a party's key, or a validator's identity key.
     pub fn reader_key(&self) -> SecretKey {
         match self.purpose {
             Purpose::Validator => ValidatorKeys::from_seed(self.seed).identity,

@@ -7,6 +7,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use tallyrun_ledger::Holder;
 use tallyrun_protocol::{Entry, Envelope, NEWEST_PROTOCOL, Timestamp, Transaction};
 use tokio::time::sleep;
 
@@ -59,5 +60,6 @@ async fn declare(
     let envelope =
         Envelope::sign(committee.network(), expiry, rand::random(), entries, &[&keys.identity])?;
     let ticket = Arc::new(shared.tickets.take(envelope.id()));
-    Ok(ingress.admit(envelope, Purpose::Submission, ticket, address).await?)
+    let voucher = Some(Holder::Validator(shared.me));
+    Ok(ingress.admit(envelope, (Purpose::Submission, voucher), ticket, address).await?)
 }

@@ -5,7 +5,7 @@ use std::{fs, num::NonZeroU64};
 use tallyrun_client::{self as client, Client, ReadError, Verdict, Verifier};
 use tallyrun_node::config::{Api, Readers, Tls};
 use tallyrun_protocol::{
-    Content, Digest, Envelope, EpochChange, PartyId, ReadPass, SecretKey, Signature, Timestamp,
+    Content, Digest, Envelope, EpochChange, PartyId, Pass, SecretKey, Signature, Timestamp,
     ValidatorId,
     api::{Code, Problem},
     development,
@@ -140,20 +140,20 @@ async fn restricted_reads_need_a_good_pass() {
     let network = running_with(|api| api.readers = Readers::Parties).await;
     let (id, hour) = (network.layout.genesis.network(), client::now() + 3_600_000);
     let member = development::party_key(PartyId(0));
-    let read = async |path: &str, pass: ReadPass| {
+    let read = async |path: &str, pass: Pass| {
         let head = format!("GET {path} HTTP/1.0\r\nauthorization: Bearer {pass}");
         parse::<serde_json::Value>(network.exchange(0, &head, &[]).await).map(drop)
     };
-    let good = ReadPass::sign(id, &member, hour);
+    let good = Pass::sign(id, &member, hour, "");
     let operator = development::validator_keys(ValidatorId(0)).identity;
     assert_eq!(read("/v1/accounts/1", good).await, Ok(()));
-    assert_eq!(read("/v1/accounts/1", ReadPass::sign(id, &operator, hour)).await, Ok(()));
+    assert_eq!(read("/v1/accounts/1", Pass::sign(id, &operator, hour, "")).await, Ok(()));
     for bad in [
-        ReadPass::sign(id, &SecretKey::from_seed([9; 32]), hour),
-        ReadPass::sign(Digest::ZERO, &member, hour),
-        ReadPass::sign(id, &member, network.layout.genesis.time),
-        ReadPass::sign(id, &member, hour + ReadPass::MAX_LIFETIME_MS),
-        ReadPass { expiry: hour + 1, ..good },
+        Pass::sign(id, &SecretKey::from_seed([9; 32]), hour, ""),
+        Pass::sign(Digest::ZERO, &member, hour, ""),
+        Pass::sign(id, &member, network.layout.genesis.time, ""),
+        Pass::sign(id, &member, hour + Pass::MAX_LIFETIME_MS, ""),
+        Pass { expiry: hour + 1, ..good },
     ] {
         assert_eq!(read("/v1/accounts/1", bad).await, Err(Code::Forbidden));
     }

@@ -42,9 +42,9 @@ def checked_signature(signer: Signer, signed: bytes) -> bytes:
     return signature
 
 
-def read_pass(signer: Signer, network: bytes, expiry: int) -> str:
-    claim = signer.public + encode(expiry, U64)
-    return (claim + checked_signature(signer, digest("read-pass", network + claim))).hex()
+def sign_pass(signer: Signer, network: bytes, expiry: int, url: str) -> str:
+    claim = signer.public + encode(expiry, U64) + digest("url", encode(url.rstrip("/"), str))
+    return (claim + checked_signature(signer, digest("pass", network + claim))).hex()
 
 
 class SecretKey:
@@ -86,6 +86,9 @@ class SecretKey:
         signed = digest("possession", network + encode(usage, KeyUse) + self.public)
         return ProvenKey(self.public, self.sign(signed))
 
-    def read_pass(self, network: bytes, expiry: int) -> str:
-        """The bearer token that lets its holder read as this party until ``expiry``."""
-        return read_pass(self, network, expiry)
+    def sign_pass(self, network: bytes, expiry: int, url: str = "") -> str:
+        """The bearer token that lets its holder read as this party until ``expiry``.
+
+        At the validator with this ``url`` it can also submit envelopes on this party's credit.
+        """
+        return sign_pass(self, network, expiry, url)

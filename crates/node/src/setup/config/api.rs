@@ -15,6 +15,8 @@ use super::share_of_cores;
 #[serde(default, deny_unknown_fields)]
 pub struct Api {
     pub listen: SocketAddr,
+    /// Each URL by which members reach it, which their passes name. By default that of `listen`.
+    pub urls: Vec<String>,
     pub threads: NonZeroUsize,
     pub readers: Readers,
     /// Without it the API is plain HTTP.
@@ -26,6 +28,7 @@ impl Default for Api {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 8640).into(),
+            urls: Vec::new(),
             threads: share_of_cores(4),
             readers: Readers::Anyone,
             tls: None,
@@ -39,7 +42,7 @@ impl Default for Api {
 #[serde(rename_all = "snake_case")]
 pub enum Readers {
     Anyone,
-    /// Parties, governors and validators, by their read passes.
+    /// Parties, governors and validators, by their passes.
     Parties,
 }
 

@@ -266,7 +266,10 @@ public final class Client implements AutoCloseable {
       return this;
     }
 
-    /** An admitted key, for validators that answer reads from parties only. */
+    /**
+     * An admitted key, which signs passes. Some validators answer no reads without one, and all
+     * charge envelopes that come without one to a credit that a liar's copies can use up.
+     */
     public Builder reader(Signer signer) {
       this.reader = signer;
       return this;
