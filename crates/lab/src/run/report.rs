@@ -97,6 +97,8 @@ pub(crate) struct Latency {
     pub p999: Option<f64>,
     pub max: Option<f64>,
     pub worst_member_p99: Option<f64>,
+    /// The same among the members whose home validator does not lie.
+    pub honest_home_p99: Option<f64>,
     pub worst_10s_p99: Option<f64>,
 }
 
@@ -175,6 +177,7 @@ impl Report {
                 p999: all.wait_ms(999),
                 max: all.wait_ms(1_000),
                 worst_member_p99: window.worst_member_p99(),
+                honest_home_p99: window.worst_p99_of(|member| plan.is_honest(plan.home_of(member))),
                 worst_10s_p99: window.worst_10s_p99(),
             },
             receipt_latency_ms: ReceiptLatency {

@@ -22,7 +22,12 @@ impl Window<'_> {
     }
 
     pub(crate) fn worst_member_p99(&self) -> Option<f64> {
-        worst(self.members().map(|(_, tally)| tally.wait_ms(990)))
+        self.worst_p99_of(|_| true)
+    }
+
+    pub(crate) fn worst_p99_of(&self, counts: impl Fn(PartyId) -> bool) -> Option<f64> {
+        let counted = self.members().filter(|&(member, _)| counts(member));
+        worst(counted.map(|(_, tally)| tally.wait_ms(990)))
     }
 
     pub(crate) fn worst_10s_p99(&self) -> Option<f64> {
