@@ -100,10 +100,6 @@ A fixed random sample for each client would keep fewer connections open. But amo
 member is the one that counts. So a busy client now has a connection to every validator. It pings such a one only every 3 s, and only while
 a request is open on it.
 
-## Real runs
-
-REAL
-
 ## Every rule has its transcript
 
 Both SDKs replay [the same transcripts](../crates/client/tests/transcripts). We removed or changed 63 conditions of the Python policy, one

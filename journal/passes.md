@@ -35,10 +35,6 @@ There already was a pass for reading, so the URL became one more field of that. 
 
 A hold's pass is checked only if it comes to a rescue, and a pass's signature only the first time.
 
-## What it gives
-
-FIGURES
-
 ## What is left
 
 - A member that gives its client no key has no protection. A liar can have it refused at up to f validators, and it then goes to others.
