@@ -85,6 +85,19 @@ fn a_forged_packet_counts_for_no_mark_and_earns_no_token_that_resets_a_link() {
     assert!(world.recording.unwrap().iter().all(|it| it.to != forged.from));
 }
 
+#[test]
+fn a_link_that_strangers_besiege_moves_to_a_fresh_port_and_is_never_down() {
+    let mut world = World::connected(2, Conditions::default());
+    world.run(SECOND);
+    world.move_link(SENDER, PEER);
+    for _ in 0..20 {
+        world.work(100 * MS, 1_000);
+        assert!(world.is_connected());
+    }
+    assert!(world.route(SENDER, PEER).unwrap().fresh_port.is_some());
+    assert_eq!(world.link(PEER, SENDER).connections, 2);
+}
+
 /// QUIC would keep every packet that we sent it.
 #[test]
 fn a_peer_that_reads_nothing_loses_its_connection_whatever_it_reports() {

@@ -92,6 +92,24 @@ async fn a_handshake_that_hangs_is_given_up() {
     until(|| a.link(ACCEPTOR).connected).await;
 }
 
+/// As behind a NAT with a stale entry for the listening port.
+#[tokio::test]
+async fn a_peer_that_never_answers_is_dialled_from_a_fresh_port() {
+    let ([first, second], mut config) = plan();
+    let address = second.local_addr();
+    drop(second);
+    let nat = UdpSocket::bind(address).await.unwrap();
+    let mut a = Node::start(first, &config, &key(0));
+    eventually(async { while nat.recv_from(&mut [0; 1500]).await.unwrap().1 == a.address {} })
+        .await;
+    drop(nat);
+    config.validators[0].as_mut().unwrap().1 = "127.0.0.1:9".into();
+    let b = Node::start(Network::bind(address).unwrap(), &config, &key(1));
+    until(|| b.link(DIALLER).connected).await;
+    b.sender.send(DIALLER, "vote".into(), Urgent);
+    assert_eq!(a.next().await.1, "vote");
+}
+
 /// Other systems have only one loopback address.
 #[cfg(target_os = "linux")]
 #[tokio::test]
