@@ -86,9 +86,40 @@ Stateless resets needed a secret that outlasts both a restart and a change of ke
 We first sent all packets by the listening socket, which gets no ICMP errors. But then all links share one send buffer, which by Linux's default holds less than one
 broadcast to 99 peers. That socket is now only the second attempt.
 
+The first version of cutting a parcel anew let a shard of another shape panic the receiver. The `datagrams` fuzzer finds that in seconds, and had not been run again after the change.
+
+## Results
+
+Each is from one run unless it gives several figures, without LTO, on a machine that was very busy.
+
+| | At adf62e6 | Now |
+|---|---|---|
+| `detour`, 4 validators, 25,000 tx/s: the worst second | infinite | 1,312; 1,072 |
+| Seconds to settle at 40,000 tx/s after a cut that heals 50 ms longer | 18 | 2.2; 2.2 |
+| The same after half of the packets were lost on that longer route | | 1.7 |
+| The same after the first crash with a new key | 32 | 2.2; 1.8 |
+| A step of the clock by 300 ms | links crawl for 50 s | nothing |
+| Seconds until the links are back after a new address; after a restart behind a NAT | over 150; over 200 | under 7; under 2 |
+| One validator sends the packets that cost most: the longest gap between commits | 21,038 | 536 |
+| Four that read nothing and report what they like: what the victim sends | 910 Mbit/s | under 0.1 |
+| ICMP errors on every link and two floods at every port: the wait, which is 880 without | 29,824, from ICMP alone | 912 |
+| `narrow-one-uplink`: the TCP flow's part of its fair share, which must be 0.25 | 0.31 to 0.52 | 0.42; 0.55; **0.07** |
+| `liars --liars link-abuser --loss 0.1`, where the aim is 2,500 | | **6,368; 5,536** |
+
+**The TCP flow's share is not reliable.** A flow that is just starting keeps a third of our packets lost for seconds, however far we slow down. The
+test rightly finds that this loss is not ours, and we then send as if it would last. Staying wary for longer after such a test gave 0.20 and 0.17, and made false alarms
+last longer, so it is not in the code.
+
+**The abusers miss their aim through the protocol.** Honest links keep their round trips, memory stays flat, and an honest validator sends 1.5 times as much as without liars.
+But a liar that is over its budget is heard seconds late, by each validator differently, and until it is passed over it is a slow leader with a late lane. The first
+run was far worse, with no commit for 31 s: a thread that gets less than two thirds of a core never spends its budget, so the liars' frames piled up without bound. A peer with 256 waiting is now not read.
+
+**A policer whose bucket is smaller than a batch is no better than before.** In the simulation about a third of the batches are on time, because each backlog has the rate
+rise until it overflows the bucket again. Stating the rate is the answer to that.
+
 ## The constants
 
-`crates/net` had 76 constants and has 80, and it is **not smaller**, as it was meant to be.
+`crates/net` had 76 constants and has about as many, and it is **not smaller**, as it was meant to be. Without tests it went from 4,467 lines to about 4,700.
 Reed-Solomon, the requests, the table of costs, the resets and the eviction of handshakes went. The line, the fresh ports and the peers' accounts, which now cover their frames too, came.
 
 | Gone | Was for |
@@ -116,12 +147,13 @@ Reed-Solomon, the requests, the table of costs, the resets and the eviction of h
 | `GROUP_SHARDS` | 16 | At 0.1% lost, one group in 7,000 needs a round trip, for 6% more bytes. |
 | `LEAST_SHARD_BYTES`, `MOST_FRAMES`, `LONGEST_PACKET`, `LAST_PARCEL` | 512; 256; 1,500; 2³² - 2 | What no honest peer exceeds, so that a packet's work is bounded. |
 | `MOST_RESENDS`, `LAST_CHANCE` | 2, was 3; 700 ms | A third of the peers then cannot double what we send; and the last copy leaves after an overflow has ended. |
+| `KEPT_FOR` | 6 s | As long as a connection waits for any answer, so that no report decides how much we keep. |
 | `FREE_BYTES` | 200 | Acknowledgements must not use up the credit for bulk frames. |
 | `DATA_STALE_AFTER` | 10 s, was 1.5 | A batch is not said again, and the later ones are useless without it. |
 | `ABANDON_AFTER` | 6 s, was 30 | Twice the silence after which a link is down, and soon enough after a new address. |
 | `HANDSHAKE_TIMEOUT` | 4 s, was 8 | It now bounds the unfinished handshakes by itself. |
 | `LISTENING_BUFFER_BYTES` | 512 KiB, was 4 MiB | Holds every validator's first packet, and no flood for long. |
-| `STEP`, `SHARE`, `WASTED_PARTS`, `READING_MARGIN` | 0.2 ms; two thirds; 100; 50 ms | 33 attackers' steps take under 10 ms together. The others are [the budget's](../crates/net/src/budget.rs). |
+| `STEP`, `TURN` | 0.2 ms; 1 ms | No frame waits long for the reading of others. [The budget](../crates/net/src/budget.rs) explains its own three. |
 
 | As before | Reason |
 |---|---|
