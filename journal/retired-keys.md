@@ -53,6 +53,8 @@ up to a million below it, in 20,000 trials (`experiments/run skip-lists/lengths`
   every block, and a read on an idle chain could no longer be answered from the last committed state while an empty block is
   tentative. A snapshot carries them whole, and its own checkpoint vouches for them.
 - **A seal is renewed when it is offered,** not when its epoch ends, so no file is ever rewritten.
+- **A seal is checked again when its snapshot has arrived.** A node that returns after long may choose an offer a moment before it
+  hears of the later epochs. An honest download that an epoch's end overtakes is wasted that way, but epochs are rare.
 - **Signatures of an ended epoch are still checked where they are stored,** in blocks and seals. That proves nothing. It only keeps
   a liar from planting false ones, for which we would later be blamed by a peer that does not know of the end yet.
 - Every proof now takes the short way, so a seal can no longer be too long for a frame, and the limit for that has gone. So have

@@ -54,7 +54,7 @@ pub fn audit(config: &Config, mut progress: impl FnMut(Height)) -> Result<Audit>
     let mut replay = Replay {
         epochs,
         uncertified: VecDeque::from([state.checkpoint()]),
-        audit: Audit { from, height: from, certified: from, ..Audit::default() },
+        audit: Audit { from, height: from, ..Audit::default() },
         config,
         genesis,
         history,

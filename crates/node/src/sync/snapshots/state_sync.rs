@@ -168,6 +168,15 @@ impl Transfer<'_> {
         };
         (self.distrusted, self.patience) = (BTreeSet::new(), FIRST_PATIENCE);
 
+        // A node that comes back after long may have chosen this before it heard of the later epochs.
+        let epochs = self.shared.epochs.lock().clone();
+        if !seal.is_genuine(&epochs) {
+            tracing::info!(
+                height = height.0,
+                "the snapshot's epoch has ended; asking for offers again"
+            );
+            return Ok(());
+        }
         self.report(Some(Search::Saving { height }));
         if let Err(error) = self.save(&mut state, &seal) {
             tracing::warn!(height = height.0, "cannot save the fetched snapshot: {error:#}");
