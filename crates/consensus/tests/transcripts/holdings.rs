@@ -104,8 +104,8 @@ fn a_lane_that_is_vouched_for_keeps_its_trust_however_old_the_acknowledgements_a
     assert_eq!(ordered(&s)[1], 1);
 }
 
-/// Lane 1's batch is older than lane 2's by `age_ms`. Validators 1 to 3 say that they lack only the
-/// older, and 7 to 9 only the newer. So a quorum holds each, but no quorum holds both.
+/// Lane 1's batch is older than lane 2's by `age_ms`. Validators 7 to 9 say that they lack only the
+/// older, and 1 to 3 only the newer. So a quorum holds each, but no quorum holds both.
 fn ordered_when_no_quorum_holds_both(is_congested: bool, age_ms: u64) -> Vec<u64> {
     let (mut s, b10, _) = before_turn(0);
     let older = send(&mut s, 1, Tip::START, 100);
@@ -120,9 +120,9 @@ fn ordered_when_no_quorum_holds_both(is_congested: bool, age_ms: u64) -> Vec<u64
     let mut events = Vec::from_iter(is_congested.then_some(Event::LineIsFull));
     for from in 1..10 {
         let held = match from {
-            1..4 => [Tip::START, newer.tip()],
+            1..4 => [older.tip(), Tip::START],
             4..7 => [older.tip(), newer.tip()],
-            _ => [older.tip(), Tip::START],
+            _ => [Tip::START, newer.tip()],
         };
         events
             .extend([acks(held), s.vote(from, &b10)].map(|message| Stage::message(from, message)));
@@ -234,6 +234,8 @@ fn on_full_lines_a_batch_is_asked_of_the_leader_and_then_of_nobody_until_it_is_o
     congest(&mut s);
     let b10 = s.block_ordering(&s.tip, 10, &[s.batch(2, Tip::START, "on its way")]);
     s.propose(&b10);
+    let voter = b10.author.0 % 3 + 1;
+    s.hear(voter, s.vote(voter, &b10));
     s.wait(DELAY_MS / 2);
     s.certify(&b10);
     s.wait(QUEUE_DELAYS * DELAY_MS - 1);
