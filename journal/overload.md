@@ -28,7 +28,7 @@ A prototype mended these, with fitted constants and two openings for liars. What
 
 My first guess was that a wait of Δ/2 in the links' queues would do for the last. But the window empties those queues, so the congestion lapsed, and the flood came back. The links'
 word that they are slowed was not enough either: they test now and then whether the line has grown, and call it free for up to five seconds. One validator took 640 KB more in such a
-second, which was half a minute of its line. So a congestion also lasts while the window is full.
+second, which was half a minute of its line. So a line that was full also counts as full while the window is.
 
 ## Whom a block does without
 
