@@ -104,7 +104,7 @@ Each is from one run unless it gives several figures, without LTO, on a machine 
 | Four that read nothing and report what they like: what the victim sends | 910 Mbit/s | under 0.1 |
 | ICMP errors on every link and two floods at every port: the wait, which is 880 without | 29,824, from ICMP alone | 912 |
 | `narrow-one-uplink`: the TCP flow's part of its fair share, which must be 0.25 | 0.31 to 0.52 | 0.42; 0.55; **0.07** |
-| `liars --liars link-abuser --loss 0.1`, where the aim is 2,500 | | **6,368; 5,536** |
+| `liars --liars link-abuser --loss 0.1`, where the aim is 2,500 | | **6,368; 5,536; 13,440** |
 
 **The TCP flow's share is not reliable.** A flow that is just starting keeps a third of our packets lost for seconds, however far we slow down. The
 test rightly finds that this loss is not ours, and we then send as if it would last. Staying wary for longer after such a test gave 0.20 and 0.17, and made false alarms
@@ -113,6 +113,7 @@ last longer, so it is not in the code.
 **The abusers miss their aim through the protocol.** Honest links keep their round trips, memory stays flat, and an honest validator sends 1.5 times as much as without liars.
 But a liar that is over its budget is heard seconds late, by each validator differently, and until it is passed over it is a slow leader with a late lane. The first
 run was far worse, with no commit for 31 s: a thread that gets less than two thirds of a core never spends its budget, so the liars' frames piled up without bound. A peer with 256 waiting is now not read.
+The last figure is at 80d08ab. Another run there, in which other work left each ordering thread a tenth of a core, had no commit for 20 s and certified only 57%.
 
 **A policer whose bucket is smaller than a batch is no better than before.** In the simulation about a third of the batches are on time, because each backlog has the rate
 rise until it overflows the bucket again. Stating the rate is the answer to that.
