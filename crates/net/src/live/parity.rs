@@ -80,3 +80,47 @@ impl Shape {
 pub(super) fn xor(sum: &mut [u8], shard: &[u8]) {
     sum.iter_mut().zip(shard).for_each(|(sum, byte)| *sum ^= byte);
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::live::datagram::Shard;
+    use crate::live::incoming::Incoming;
+    use crate::{LinkStatus, MAX_FRAME_BYTES};
+
+    #[test]
+    fn the_loss_of_any_one_shard_in_each_group_is_repaired() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..200 {
+            let frame = Vec::from_iter((0..rng.random_range(1_401..60_000)).map(|_| rng.random()));
+            let mut buffer = [&(frame.len() as u32).to_le_bytes()[..], &frame].concat();
+            let shape = Shape::choose(buffer.len(), 1_401);
+            shape.encode(&mut buffer);
+            let (mut incoming, mut frames) = (Incoming::new(MAX_FRAME_BYTES), Vec::new());
+            for group in 0..shape.groups() {
+                let mut shards = Vec::from_iter(shape.members(group).chain([shape.data() + group]));
+                shards.swap_remove(rng.random_range(0..shards.len()));
+                for index in shards {
+                    let shard =
+                        Shard { parcel: 0, shape, index, bytes: &buffer[shape.place(index)] };
+                    incoming.take(&shard, &mut frames, &mut LinkStatus::default()).unwrap();
+                }
+            }
+            assert!(frames == [frame]);
+        }
+    }
+
+    #[test]
+    fn every_shape_that_is_chosen_is_accepted_and_has_little_parity() {
+        let lengths = (1..5_000).chain([42_000, MAX_FRAME_BYTES + 4]);
+        for (length, longest) in lengths.flat_map(|length| [(length, 1_079), (length, 1_400)]) {
+            let shape = Shape::choose(length, longest);
+            assert_eq!(Shape::checked(shape.length, shape.shard_bytes), Some(shape));
+        }
+        let parity = |length| Shape::choose(length, 1_400).parity();
+        assert_eq!([5_000, 42_000, MAX_FRAME_BYTES].map(parity), [4..5, 30..32, 11_984..12_733]);
+    }
+}

@@ -68,6 +68,16 @@ fn history_moves_at_megabytes_a_second_and_delays_no_vote() {
     assert!(world.lateness(Urgent, 1.0) <= 11 * MS);
 }
 
+/// So many short frames have packets end at every place in a frame, and in its length.
+#[test]
+fn bulk_frames_are_read_however_the_packets_split_them() {
+    let mut world = World::connected(2, Conditions { loss: 0.01, ..Conditions::default() });
+    let sizes = (0..20_000).map(|nth| 8 + nth % 7);
+    sizes.clone().for_each(|bytes| world.broadcast(bytes, Bulk));
+    world.run(3 * SECOND);
+    assert!(world.delivered(Bulk).map(|delivery| delivery.bytes).eq(sizes));
+}
+
 #[test]
 fn lazy_frames_share_the_packet_of_a_vote_and_of_its_repeat() {
     let mut world = World::connected(2, Conditions::default());

@@ -97,6 +97,18 @@ async fn a_flooder_is_held_to_its_budget_and_others_are_heard() {
     assert_eq!((b.link(DIALLER).frames_received, waits > 0), (100, true));
 }
 
+/// With so many others using their shares, one long frame takes more than its sender's.
+#[tokio::test]
+async fn the_time_that_a_flood_takes_is_what_makes_its_sender_wait() {
+    let [flooder, b] = connected(|_| {}).await;
+    for other in (2..100).map(ValidatorId) {
+        b.receiver.budget().lock().fine(other, Duration::from_secs(3_600), 1, Instant::now());
+    }
+    flooder.sender.send(ACCEPTOR, vec![0; MAX_FRAME_BYTES].into(), Bulk);
+    until(|| b.link(DIALLER).usage.waits[WaitReason::OverShare as usize] > 0).await;
+    assert_eq!(b.link(DIALLER).frames_received, 0);
+}
+
 #[tokio::test]
 async fn a_paused_peer_is_read_later_and_loses_nothing() {
     let [a, mut b] = connected(|_| ()).await;
