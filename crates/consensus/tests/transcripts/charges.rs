@@ -117,3 +117,23 @@ fn the_votes_of_suspects_are_checked_as_soon_as_the_others_cannot_make_a_quorum(
     s.hear(20, s.timeout(20, 10, &s.tip));
     assert_eq!(s.view(), 11);
 }
+
+/// The answer is urgent, and many times as long as the probe, so it could crowd all batches off the line.
+#[test]
+fn a_flood_of_probes_gets_few_answers_and_holds_up_nobody_elses() {
+    let mut s = Stage::new();
+    let answered = |s: &Stage| {
+        Vec::from_iter(s.sent().filter_map(|(_, message)| match message {
+            Message::ProbeReply { nonce, .. } => Some(*nonce),
+            _ => None,
+        }))
+    };
+    for nonce in 1..=1_000 {
+        s.hear(3, Message::Probe { nonce });
+        s.wait(1);
+    }
+    s.hear(2, Message::Probe { nonce: 0 });
+    assert!(answered(&s).len() < 40 && answered(&s).contains(&0), "{}", answered(&s).len());
+    s.wait(100);
+    assert!(answered(&s).contains(&1_000));
+}
