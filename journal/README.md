@@ -64,6 +64,7 @@ it, so many of its mechanisms have been replaced.
 |---|---|
 | [The links](links.md) | Live traffic goes as QUIC datagrams with parity, so that a lost packet costs no round trip. |
 | [The links' rate](links-rate.md) | Every slowdown is a test, one rate serves the whole line, and XOR replaces Reed-Solomon. |
+| [The links under attack](links-under-attack.md) | What a review found: a panic, answers that nobody rationed, and packets charged to the wrong peer. |
 | [The links' CPU](links-cpu.md) | All sockets are read together on a tick, and batches ride with votes. |
 | [Upgrades](upgrades.md) | Validators declare on the ledger what they support, and a cargo feature supplies the release to rehearse with. |
 | [Threads](validator-threads.md) | There are few threads, all with the same priority, and work crosses between them a block at a time. |
