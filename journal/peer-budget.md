@@ -28,10 +28,10 @@ its batches too, and later at one validator than at another. So the liars' lanes
 |---|---|---|
 | `forecast --processors --seconds 30`: blocks a second | 3.2 | 4.5 |
 | The same: p99, ms | 1,623 | 1,177 |
-| `run scenarios/liars.toml --loss 0.1`: blocks a second | 3.1 | 3.7, at a fifth of the load |
-| The same: worst member's p99, ms | 3,136 | 1,800, likewise |
+| `run scenarios/liars.toml --loss 0.1`: blocks a second | 3.1 | 4.4 |
+| The same: worst member's p99, ms | 3,136 | 1,480 |
 
-Without liars that run gave 5.5 and 1,016. With fines alone and 100 validators on one full machine, 42% of the load was never certified. And a driver
+Each is one run. Without liars it gave 5.5 and 1,016, and as many bytes on the links. On a machine that other work kept full, the chosen rule gave 7,840 ms. A driver
 that ignores the charges, as the review's test does, was halted again. So the rule stays. It is what keeps an attack cheap, and the budget is what bounds it if such a
 rule has a gap. What did go is the clearing of suspects, the timer for their deferred signatures, and two of the three copies of the accounts.
 
@@ -75,7 +75,7 @@ Times are the thread's own. Pairings are counted, and each adds about 1.4 ms. Ea
 A query is answered on another thread, under a budget of its own. With 11 MB of history, the longest answer was 8.2 MB of batches, and a page of history was 2.3 MB.
 
 The fuzz target `peer_costs` starts from small copies of these frames, and keeps whatever takes more pairings, allocations or memory than any frame of its kind before.
-In half an hour on one core it broke no limit. But it found a page of blocks that allocates five times as much as the worst that we had made by hand. The block that is
+In half an hour on one core, at about 8eec235, it broke no limit. But it found a page of blocks that allocates five times as much as the worst that we had made by hand. The block that is
 all benched validators, which we added to the table after that, does the same.
 
 ## How long an honest peer waits
@@ -85,7 +85,33 @@ all benched validators, which we added to the table after that, does the same.
 One real validator has a genesis of 100, and 33 liars send it one of the frames above as fast as it takes them. Ten honest peers each send a batch, a QC and a probe twenty times a second.
 What is timed is the whole way to the probe's answer, which takes 4.4 ms when nobody attacks. The aim is 20 ms for 99 in 100, and 100 ms for all.
 
-At 8eec235, with turns of 5 ms, five attacks at a time on an otherwise idle EPYC of 32 cores, no message took over 94 ms. But 18 of the 27 attacks missed the 20 ms, the worst with 48.
+At 8eec235, with turns of 5 ms, five attacks at a time on an otherwise idle EPYC of 32 cores, no message took over 94 ms. But 18 of the 26 attacks missed the 20 ms, the worst with 48.
+
+**The aim is still missed.** At 8338c7a, for 7 s each, four at a time and beside a network of 16, 9 of 23 attacks missed the 20 ms, and one the 100.
+
+| The liars send | Median, ms | p99 | Longest |
+|---|---|---|---|
+| Nothing | 4.7 | 10.5 | 31 |
+| Batches of empty envelopes, empty batches, pieces, pages of history, releases | 6.5 to 6.6 | 11 to 12 | 36 |
+| Probes or queries | 6.2 to 8.9 | 14 to 17 | 42 |
+| False QCs | 7.4 | 26 | 49 |
+| False TCs | 7.6 to 7.9 | 33 to 35 | 71 |
+| TCs, proposals or blocks that are one long list | 6.9 to 9.7 | 30 to 36 | 57 |
+| Offers of snapshots that are all links | 7.2 | 49 | 81 |
+| False epochs that are all seats | 7.1 | 98 | 131 |
+| All of these | 7.0 | 20.4 | 52 |
+
+We have not found where the rest goes. The opening volley, in which each liar has a whole budget, weighs much in so short a run. And this validator has no quorum, so it
+checks the good votes that the liars send between their frames, four pairings at a time.
+
+## With 100 real validators
+
+**This fails on one machine.** `run scenarios/liars.toml --loss 0.1 --validators 100` on 32 cores is at the machine's limit without liars: 3.5 blocks a second, and a p99 of 2,304 ms.
+With 33 `false-certifier`s at 8338c7a the machine was full, the median was 30 s, and members were left without answers, which the lab reports as violations of P5. Fines alone had failed in the same way.
+
+We have not separated the causes. The liars' volleys to 67 peers each take the same machine's time, as do 67 searches of 133 pairings. But the logs also show many silent leaders and missing batches,
+so the wait that follows a liar's first offence, which is 4 s or more at this size, probably adds to it. The forecast below, in which each validator has its own processor, shows such a loss too, but no stall.
+A smaller fine is the first thing to try, and a run on many machines the way to tell.
 
 ## The simulator
 
