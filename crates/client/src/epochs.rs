@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tallyrun_protocol::{Digest, Epoch, Epochs};
-use tokio::time::timeout;
+use tokio::{task::yield_now, time::timeout};
 
 use crate::{Client, Failure};
 
@@ -47,6 +47,8 @@ impl Client {
                 let before = epochs.latest().epoch();
                 for change in self.changes_after(validator, before).await.ok()? {
                     epochs.extend(change).ok()?;
+                    // Invented epochs verify too, and a page of them must not hold up the true ones.
+                    yield_now().await;
                 }
                 (epochs.latest().epoch() > before).then_some(())?;
             }
