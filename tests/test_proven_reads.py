@@ -408,6 +408,32 @@ def test_verify_takes_what_is_proven_today_and_nothing_that_retired_keys_signed(
     assert done.returncode == 7 and "keys of epoch 0, which has ended" in done.stdout, done
 
 
+def test_a_deceived_command_cannot_replace_the_epochs_that_another_has_learnt(world):
+    def answer(path: str, _: bytes) -> tuple[int, bytes]:
+        if "after=0" not in path:
+            return 200, encode((), readers.Changes)
+        # While this command waits for the liar, another finds the truth.
+        user.run("epoch", "--trust", world.end.id.hex(), "--network", world.network.folder)
+        return 200, encode(world.retired.false_changes(), readers.Changes)
+
+    with false_api(answer) as url:
+        question = world.question("epochs", "new", urls=[url] * 4, epochs=readers.save(()))
+        with readers.shell(question) as user:
+            assert json.loads(user.run("epoch", *user.options).stdout)["epoch"] == 2
+            world.check(question, user.reading(answer="followed"))
+
+
+def test_an_audit_holds_a_folder_to_the_ends_of_epochs_that_its_user_knows(world):
+    def audit(known: readers.Changes) -> subprocess.CompletedProcess:
+        with readers.shell(world.question("epochs", "new", epochs=readers.save(known))) as user:
+            return user.run("audit", "--config", world.network.folder / "validator-1/config.toml")
+
+    assert audit(world.changes).returncode == 0
+    # To a user who knows this other end, the folder is one that the retired keys have made up.
+    done = audit(world.retired.false_changes()[:1])
+    assert done.returncode == 1 and "differs from the certificate" in done.stdout, done
+
+
 def test_an_audit_crosses_a_change_of_epoch(world):
     def audit() -> dict:
         config = world.network.folder / "validator-1/config.toml"

@@ -1,13 +1,13 @@
 //! Replays a data folder's chain on one thread, and compares every root and certificate with it.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{
-    Block, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, Epochs, Genesis,
-    Height, StateCertificate, ed25519,
+    Block, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, EpochChange, Epochs,
+    Genesis, Height, StateCertificate, ed25519,
 };
 use tallyrun_state::{Divergence, Executed, Execution, State};
 use tallyrun_store::{Error, Reader};
@@ -37,13 +37,28 @@ pub struct Audit {
 
 /// The validator may be running, and is then audited as far as it has written to its disk.
 /// `progress` hears of each height that has been replayed.
-pub fn audit(config: &Config, mut progress: impl FnMut(Height)) -> Result<Audit> {
+pub fn audit(config: &Config, progress: impl FnMut(Height)) -> Result<Audit> {
+    audit_knowing(config, Vec::new(), progress)
+}
+
+/// The same for an auditor who knows of changes of epoch from elsewhere. They overrule the folder's,
+/// since one that retired keys have made up would leave out their retirement.
+pub fn audit_knowing(
+    config: &Config,
+    known: Vec<Arc<EpochChange>>,
+    mut progress: impl FnMut(Height),
+) -> Result<Audit> {
     let genesis = genesis_file::read(&config.genesis)?;
     let history = Reader::inspect(&config.data, genesis.network())?;
     let held = history.committed_heights();
     // Read after the chain, since an epoch is stored before its first block.
     let mut epochs = Epochs::new(Committee::new(&genesis)?.into());
-    identity::extend(&mut epochs, Reader::inspect_epochs(&config.data, genesis.network())?)?;
+    let stored = Reader::inspect_epochs(&config.data, genesis.network())?;
+    // On their own first, so that only a damaged folder is blamed for being so.
+    identity::extend(&mut epochs.clone(), stored.clone())?;
+    for change in known.into_iter().chain(stored) {
+        epochs.extend(change).context("the folder and what is remembered differ on the epochs")?;
+    }
     let state = match *held.start() {
         Height(0 | 1) => State::genesis(&genesis, config.balances.as_deref())?,
         first => SnapshotStore::new(&config.data).oldest_reaching(first, &genesis)?.with_context(|| {
