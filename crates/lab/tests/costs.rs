@@ -8,8 +8,6 @@ use tallyrun_protocol::{CertifiedBlock, Envelope, Parameters};
 /// For a thousand units of work.
 const MOST_ALLOCATIONS: u64 = 1_500;
 const MOST_BYTES_ALLOCATED: u64 = 200_000;
-/// A payment that rebuilds the trees of two large accounts is known to cost more than its work.
-const MOST_BYTES_FOR_TREES: u64 = 650_000;
 const MOST_SIGNATURES: u64 = 11;
 /// A pairing takes as long as this many signatures.
 const SIGNATURES_IN_A_PAIRING: usize = 150;
@@ -41,11 +39,6 @@ fn the_worst_of_every_kind_of_transaction_costs_no_more_than_its_work_pays_for()
             };
             let most_result_bytes =
                 CertifiedBlock::MAX_BYTES as u64 * 1_000 / Parameters::MAX_BLOCK_WORK;
-            let most_bytes = if case.name.ends_with("rebuilds two trees") {
-                MOST_BYTES_FOR_TREES
-            } else {
-                MOST_BYTES_ALLOCATED
-            };
             for (what, count, most) in [
                 (
                     "allocations",
@@ -55,7 +48,7 @@ fn the_worst_of_every_kind_of_transaction_costs_no_more_than_its_work_pays_for()
                 (
                     "bytes allocated",
                     allocated.bytes_total.saturating_sub(idle.bytes_total),
-                    most_bytes,
+                    MOST_BYTES_ALLOCATED,
                 ),
                 (
                     "signatures",

@@ -79,7 +79,7 @@ impl Registry {
         now: Timestamp,
     ) -> Option<Bill<'a>> {
         let Allowance { used, quota } = self.allowance(payer, now);
-        let used = used.saturating_add(envelope.work());
+        let used = used.saturating_add(envelope.charge());
         let bill =
             Bill { envelope, payer, used: Meter::new(now, used), is_overdrawn: used > quota };
         (used <= quota.saturating_add(self.overdraft)).then_some(bill)

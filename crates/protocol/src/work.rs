@@ -10,7 +10,8 @@
 //! measurements. Every number here is a rule of the protocol, like those of [`limits`](crate::limits).
 
 use crate::{
-    BatchBody, CertifiedBlock, Content, Decision, Instruction, Notice, Parameters, Transaction,
+    BatchBody, CertifiedBlock, Content, Decision, Entry, Instruction, Notice, Parameters,
+    Transaction,
 };
 
 /// A signature, or a proof of possession of an Ed25519 key.
@@ -19,6 +20,9 @@ const SIGNATURE: u64 = 96;
 const PAYMENT: u64 = 16;
 /// An instruction or a cancellation, with the two endings that it can bring about.
 const INSTRUCTION: u64 = 48;
+/// So much of an instruction's work is not time, but bounds the endings of a block. Its payer is spared it,
+/// since an honest instruction can be shorter than its work.
+const ROOM_FOR_ENDINGS: u64 = 8;
 /// What runs alone, and changes one account or one entry of the registry.
 const UPKEEP: u64 = 32;
 /// What reads all open motions.
@@ -34,6 +38,12 @@ impl Content {
         let signers = self.signers.len();
         let transactions = self.entries.iter().map(|entry| entry.transaction.work(signers));
         BatchBody::ENVELOPE_WORK + signers as u64 * SIGNATURE + transactions.sum::<u64>()
+    }
+
+    /// The part of that which no quota counts.
+    pub(crate) fn uncharged_time(&self) -> u64 {
+        let is_instruction = |entry: &&Entry| matches!(entry.transaction, Transaction::Instruct(_));
+        ROOM_FOR_ENDINGS * self.entries.iter().filter(is_instruction).count() as u64
     }
 }
 

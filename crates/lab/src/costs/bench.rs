@@ -32,7 +32,7 @@ const SPARE_ASSETS: u64 = 1 << 14;
 /// The assets whose ids are multiples of this lie as deep in an account's tree as 21 of them can.
 pub(super) const DEEP_ASSET: u64 = 1 << 12;
 /// Member 1 has opened this many pairs of accounts. The first of each holds 21 deep assets and the second
-/// 20, which is as many as fit in a page. So moving one between them rebuilds both their trees.
+/// had as many, but now has 20, which fit in a page. So moving one between them changes both trees' shapes.
 pub(super) const BRINK_PAIRS: u64 = 2_048;
 
 pub(super) fn governor(place: u8) -> SecretKey {
@@ -60,6 +60,12 @@ pub struct Load {
 impl Load {
     pub fn work(&self) -> u64 {
         self.batch.work()
+    }
+
+    /// What it takes of its payer's quota.
+    pub fn charge(&self) -> u64 {
+        let spared = self.envelopes.iter().map(|envelope| envelope.work() - envelope.charge());
+        self.work() - spared.sum::<u64>()
     }
 
     /// All that a validator does to a batch before it executes it. What the verdict is does not matter here.
@@ -120,15 +126,21 @@ impl Bench {
         bench.prepare(&development::party_key(PartyId(1)), open)?;
         let issues = (0..2 * BRINK_PAIRS).flat_map(|nth| {
             let to = AccountId(accounts + nth);
-            (0..=21 - nth % 2).map(move |deep| Transaction::Issue {
+            (0..=21).map(move |deep| Transaction::Issue {
                 to,
                 asset: AssetId(deep * DEEP_ASSET),
-                quantity: 1,
+                quantity: if deep == 21 { 1 } else { 2 },
             })
         });
         for some in Vec::from_iter(issues).chunks(1_000) {
             bench.prepare(&development::party_key(ISSUER), some.iter().cloned())?;
         }
+        let take_one = |pair| Transaction::Sweep {
+            from: AccountId(accounts + 2 * pair + 1),
+            to: AccountId(1),
+            asset: AssetId(21 * DEEP_ASSET),
+        };
+        bench.prepare(&development::party_key(PartyId(1)), (0..BRINK_PAIRS).map(take_one))?;
         Ok(bench)
     }
 

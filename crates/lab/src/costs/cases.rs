@@ -150,7 +150,7 @@ impl Kind {
                     || case(" that opens a holding", member, Settled, Box::new(scattered));
                 let brink = || {
                     case(
-                        " that rebuilds two trees",
+                        " that reshapes two trees",
                         member,
                         Settled,
                         Box::new(move |nth, _| {
@@ -159,6 +159,16 @@ impl Kind {
                         }),
                     )
                 };
+                let deep = case(
+                    " between two deep trees",
+                    member,
+                    Settled,
+                    Box::new(move |nth, _| {
+                        let from = accounts + 4 * nth;
+                        let (from, to) = (AccountId(from), AccountId(from + 2));
+                        Transaction::Transfer { from, to, asset: AssetId(DEEP_ASSET), quantity: 1 }
+                    }),
+                );
                 vec![
                     scattered(),
                     scattered().alone(),
@@ -166,6 +176,7 @@ impl Kind {
                     scattered().with_most_signers().alone(),
                     brink().once_for_each_pair(),
                     brink().all_undone(),
+                    Case { most_per_block: BRINK_PAIRS / 2, ..deep },
                 ]
             }
             Self::Trade => {
@@ -187,7 +198,7 @@ impl Kind {
                 );
                 let brink = || {
                     case(
-                        " that rebuilds two trees",
+                        " that reshapes two trees",
                         member,
                         Settled,
                         Box::new(move |nth, _| {
@@ -220,7 +231,7 @@ impl Kind {
                     }),
                 );
                 let brink = case(
-                    " that rebuilds two trees",
+                    " that reshapes two trees",
                     member,
                     Settled,
                     Box::new(move |nth, _| {

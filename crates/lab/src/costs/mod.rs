@@ -100,7 +100,7 @@ fn time(bench: &mut Bench, case: &Case) -> Timing {
     let mut load = bench.load(case, BatchBody::MAX_WORK);
     let checking = thread_time(|| load.check());
     let executing = bench.execution_time(&load);
-    let work = load.work() as f64;
+    let work = load.charge() as f64;
     Timing {
         work_of_each: work / load.transactions as f64,
         checking: checking.as_nanos() as f64 / work,

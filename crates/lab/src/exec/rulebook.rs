@@ -174,7 +174,7 @@ impl Rulebook {
             }
         };
         let lanes = parameters.max_lane_work * self.genesis.validators.len() as u64;
-        let total = *used + envelope.work();
+        let total = *used + envelope.charge();
         if total.saturating_sub(quota) > lanes + parameters.max_uncertified_work {
             return None;
         }

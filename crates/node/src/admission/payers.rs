@@ -24,7 +24,7 @@ pub(crate) fn payer_of(
         return Err(refuse(Code::Suspended, message));
     }
     let Allowance { used, quota } = registry.allowance(payer, now);
-    let work = envelope.work();
+    let work = envelope.charge();
     if used.saturating_add(work) > quota {
         let message = format!(
             "{payer} has used {used} of its {quota} work a day, and this envelope takes {work}; \

@@ -211,3 +211,28 @@ fn a_share_that_another_adds_raises_no_count_and_a_sweep_frees_the_room_that_it_
     chain.run(&[key(50)], &[sweep(50, 1, 200)]);
     assert_eq!(used(&chain, 50).holdings, bought - 1);
 }
+
+#[test]
+fn ordinary_instructions_take_no_more_quota_than_their_bytes() {
+    let mut chain = Chain::new(200, 1);
+    let valid_until = chain.state.checkpoint().time + 60_000;
+    let instruct = |number: u64| {
+        Transaction::Instruct(Box::new(Instruction {
+            member: PartyId(20),
+            side: Side::Deliver,
+            account: AccountId(20),
+            counterparty: PartyId(21),
+            asset: AssetId(21),
+            quantity: 1,
+            cash: 1,
+            trade: format!("{number:028}").parse().unwrap(),
+            valid_until,
+            hold: false,
+        }))
+    };
+    let envelope = chain.envelope(&[key(20)], &Vec::from_iter((0..500).map(instruct)), false);
+    let size = BatchBody::least_work(envelope.bytes());
+    assert!(envelope.work() > size);
+    chain.execute(&[envelope]);
+    assert_eq!(used(&chain, 20).work_per_day, size);
+}
