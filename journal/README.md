@@ -35,6 +35,7 @@ it, so many of its mechanisms have been replaced.
 | [A window, a watch and a lottery](client-window.md) | A client sends little to whoever refuses, pings only its leads, and draws its standbys from all validators. |
 | [Passes](passes.md) | A request shows who is asking, by a signature on the validator's URL, so a copy cannot pass for the original. |
 | [Quotas](quotas.md) | What a party can cost is bounded by rules of the ledger, which the governors can change. |
+| [Heavy lanes](heavy-lanes.md) | A block's f heaviest lanes are held to a multiple of the others, which bounds what liars who pay can order. |
 | [Work](work.md) | An envelope counts as the larger of its bytes and its time, and that bounds a block's results too. |
 | [Motions, governors and seats](governance.md) | A decision closes the open motions on its subject, and a seat can end only a few epochs. |
 | [Limits on the API](api-limits.md) | A client's address is charged for the time and memory that it uses, not for the number of its requests. |

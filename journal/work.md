@@ -12,14 +12,15 @@ within one member's quota. We ran both again at adf62e6.
 **The answer.** An envelope's *work* is the larger of its bytes and its time, which a fixed table gives
 ([`work.rs`](../crates/protocol/src/work.rs)). Quotas, lanes and blocks all count that one number. A block has at most 8 MiB
 of it, and no transaction brings about more than two endings, so its results are bounded too. Pairings are checked with
-the signatures. [Two things are still open](#what-is-still-open).
+the signatures. [One thing is still open](#what-is-still-open).
 
 ## The choices
 
 **The larger of the two, not their sum.** A sum would have made every honest envelope dearer. With the larger, an envelope of
 payments of 16 bytes or more counts exactly what it did. An instruction counts 48. One with a real trade id and a reference
-is longer than that, but the lab's take about 43 bytes, so its large envelopes of instructions count up to an eighth more than
-before. Its time would allow 40. We kept 48 because the largest block grows as that number falls.
+is longer than that, but the lab's take about 43 bytes, so its large envelopes of instructions needed up to an eighth more quota than
+before. Its time allows 40, but the largest block would then grow by a sixth, and the export needs 443 of its 512 MiB already. So lanes and
+blocks count 48, and a quota counts 40 (`Envelope::charge`).
 
 **The author states the work.** Ordering must know a batch's work, and must not parse two million transactions a second. We
 considered three ways, and built only the last.
@@ -59,51 +60,52 @@ repeat a transaction that works only once, a case links it to one that fails: th
 
 | Case | Work of each | Checking, ns a unit | Executing, ns a unit | Times the yardstick |
 |---|---|---|---|---|
-| The yardstick: envelopes of one trade | 281 | 64 | 9 | 1.00 |
-| `transfer` that opens a holding | 16 | 6 | 104 | 1.46 |
-| `transfer` that opens a holding, one to an envelope | 184 | 52 | 13 | 0.89 |
-| `transfer` that opens a holding, 128 signers | 17 | 20 | 122 | 1.49 |
-| `transfer` that opens a holding, 128 signers, one to an envelope | 12380 | 93 | 1 | 1.24 |
-| `transfer` that rebuilds two trees | 16 | 7 | 408 | 5.58 |
-| `transfer` that rebuilds two trees, all undone | 16 | 5 | 61 | 0.92 |
-| `trade` that opens a holding | 16 | 6 | 93 | 1.36 |
-| `trade` by the last of 129 venues, 128 signers | 83 | 9 | 86 | 1.32 |
-| `trade` that rebuilds two trees | 16 | 7 | 397 | 5.55 |
-| `trade` that rebuilds two trees, all undone | 16 | 6 | 67 | 1.00 |
-| `sweep` that moves a holding | 16 | 6 | 97 | 1.44 |
-| `sweep` that rebuilds two trees | 16 | 7 | 545 | 5.70 |
-| `instruct` that holds and expires | 48 | 4 | 87 | 1.22 |
-| `instruct` that holds and is matched | 48 | 4 | 59 | 0.85 |
+| The yardstick: envelopes of one trade | 281 | 59 | 9 | 1.00 |
+| `transfer` that opens a holding | 16 | 6 | 85 | 1.35 |
+| `transfer` that opens a holding, one to an envelope | 184 | 47 | 13 | 0.88 |
+| `transfer` that opens a holding, 128 signers | 17 | 12 | 82 | 1.39 |
+| `transfer` that opens a holding, 128 signers, one to an envelope | 12380 | 86 | 0 | 1.25 |
+| `transfer` that reshapes two trees | 16 | 7 | 141 | 2.18 |
+| `transfer` that reshapes two trees, all undone | 16 | 6 | 42 | 0.71 |
+| `transfer` between two deep trees | 16 | 9 | 146 | 2.30 |
+| `trade` that opens a holding | 16 | 6 | 80 | 1.28 |
+| `trade` by the last of 129 venues, 128 signers | 83 | 8 | 93 | 1.43 |
+| `trade` that reshapes two trees | 16 | 7 | 184 | 2.73 |
+| `trade` that reshapes two trees, all undone | 16 | 6 | 50 | 0.80 |
+| `sweep` that moves a holding | 16 | 6 | 117 | 1.74 |
+| `sweep` that reshapes two trees | 16 | 6 | 189 | 2.67 |
+| `instruct` that holds and expires | 40 | 4 | 88 | 1.26 |
+| `instruct` that holds and is matched | 40 | 4 | 60 | 0.95 |
 | `cancel` of nothing | 48 | 2 | 3 | 0.07 |
-| `cancel` of the instruction before | 48 | 3 | 35 | 0.54 |
-| `open_account` | 32 | 2 | 8 | 0.14 |
-| `open_account`, all undone | 32 | 3 | 5 | 0.08 |
-| `freeze` | 32 | 2 | 38 | 0.54 |
-| `unfreeze` between payments | 24 | 3 | 66 | 0.95 |
-| `create_asset` | 96 | 2 | 41 | 0.54 |
-| `create_asset`, each undone | 56 | 3 | 32 | 0.46 |
-| `issue` of any asset | 96 | 1 | 92 | 1.27 |
-| `redeem` of any asset | 96 | 1 | 79 | 1.11 |
-| `rotate_key`, each undone | 121 | 97 | 11 | 1.53 |
-| `set_recovery_key`, each undone | 121 | 99 | 11 | 1.52 |
-| `grant_mandate` | 32 | 3 | 7 | 0.13 |
+| `cancel` of the instruction before | 44 | 3 | 32 | 0.51 |
+| `open_account` | 32 | 2 | 7 | 0.13 |
+| `open_account`, all undone | 32 | 2 | 3 | 0.08 |
+| `freeze` | 32 | 2 | 28 | 0.44 |
+| `unfreeze` between payments | 24 | 3 | 51 | 0.80 |
+| `create_asset` | 96 | 2 | 27 | 0.42 |
+| `create_asset`, each undone | 56 | 2 | 26 | 0.41 |
+| `issue` of any asset | 96 | 1 | 84 | 1.24 |
+| `redeem` of any asset | 96 | 1 | 75 | 1.12 |
+| `rotate_key`, each undone | 121 | 95 | 11 | 1.51 |
+| `set_recovery_key`, each undone | 121 | 93 | 11 | 1.54 |
+| `grant_mandate` | 32 | 3 | 7 | 0.14 |
 | `revoke_mandate`, each undone | 24 | 3 | 6 | 0.13 |
-| `approve`, each undone | 523 | 2 | 25 | 0.30 |
-| `withdraw`, 128 signers | 1075 | 8 | 3 | 0.14 |
-| `replace_credentials`, each undone | 12315 | 48 | 21 | 0.90 |
+| `approve`, each undone | 523 | 2 | 18 | 0.29 |
+| `withdraw`, 128 signers | 1075 | 7 | 3 | 0.15 |
+| `replace_credentials`, each undone | 12315 | 47 | 18 | 0.97 |
 | `declare_protocol` | 1026 | 0 | 2 | 0.03 |
-| `admit_party`, carried out, each undone | 618 | 13 | 15 | 0.39 |
-| `set_quotas`, carried out, each undone | 521 | 1 | 15 | 0.22 |
-| `suspend`, left open, each undone, 128 signers | 546 | 8 | 14 | 0.31 |
-| `reinstate`, carried out, each undone | 521 | 1 | 18 | 0.26 |
-| `change_governors`, carried out, each undone | 1034 | 1 | 53 | 0.75 |
-| `admit_observer`, carried out, each undone | 16940 | 34 | 30 | 0.89 |
-| `change_validators`, carried out, each undone | 8725 | 0 | 55 | 0.78 |
-| `expel`, carried out, each undone | 8725 | 0 | 54 | 0.75 |
-| `set_parameters`, carried out, each undone | 8725 | 0 | 55 | 0.77 |
-| `raise_protocol` | 17427 | 0 | 3 | 0.04 |
+| `admit_party`, carried out, each undone | 618 | 12 | 15 | 0.40 |
+| `set_quotas`, carried out, each undone | 521 | 1 | 17 | 0.26 |
+| `suspend`, left open, each undone, 128 signers | 546 | 8 | 13 | 0.31 |
+| `reinstate`, carried out, each undone | 521 | 1 | 18 | 0.27 |
+| `change_governors`, carried out, each undone | 1034 | 1 | 52 | 0.77 |
+| `admit_observer`, carried out, each undone | 16940 | 34 | 28 | 0.93 |
+| `change_validators`, carried out, each undone | 8725 | 0 | 53 | 0.80 |
+| `expel`, carried out, each undone | 8725 | 0 | 52 | 0.78 |
+| `set_parameters`, carried out, each undone | 8725 | 0 | 52 | 0.78 |
+| `raise_protocol` | 17427 | 0 | 2 | 0.04 |
 
-The command exits with 1 for the three rows above 2. `crates/lab/tests/costs.rs` runs the same cases, and counts
+The command exits with 1 for the four rows above 2. `crates/lab/tests/costs.rs` runs the same cases, and counts
 allocations, signatures and bytes of results instead of time. Neither compiles if a kind of transaction is left out.
 
 The first table had four faults that the weights alone would have hidden, or made dear for everybody:
@@ -128,34 +130,28 @@ well within the bound. I had not thought of the accounts' trees at all, until I 
     cargo fuzz run -O --sanitizer none --no-trace-compares costs -- -len_control=0 -max_len=600 -max_total_time=1800
     tallyrun-lab costs --accounts 200000 fuzz/artifacts/costs/*
 
-After 159,000 runs, in 18 minutes, the slowest input of any kind took 0.84 times the yardstick. That is weak evidence. The fuzzer
+After 175,676 runs, in 19 minutes (it was stopped before its half hour), the slowest input of any kind took 0.85 times the yardstick. That is weak evidence. The fuzzer
 repeats a few entries on a ledger that we prepared, so it cannot build a costly state of its own, and it did not find the large accounts below.
 
 ## What is still open
 
 **Large accounts.** An account's securities are hashed as a tree, by the digits of their ids. A member can choose 21 whose ids
-share four octal digits, if the ledger has 86,000 assets, and then move one between two such accounts. Each payment then builds
-five levels and takes down five: 6.5 µs, or 5.6 times the yardstick. The default quota of holdings allows 95,000 such payments in a block. The table
-cannot see it, since the same bytes are an ordinary payment between other accounts. To charge every payment 48 would end two million
-trades a second, and nearly treble what honest members need. A tree that skips the levels at which nothing branches would help, but one
-more holding for each level defeats it.
+share four octal digits, if the ledger has 86,000 assets, and then move one between two such accounts. Each payment built
+five levels and took down five, which was 5.6 times the yardstick. Now a tree that has shrunk to a page is hashed as one, but kept
+until it has lost four more holdings, and forks are hashed where they lie. No digest has changed. That leaves 2.2 to 2.7 times, so **the
+bound of twice is still missed**. The test's allowance for these cases is gone, since they no longer allocate much.
 
-**A liar who pays.** Work makes a unit cost about the same whatever it is. It does not limit how fast a party may spend. The
-default parameters let the network order 40 MiB a second, which is three cores at the yardstick's own rate, and a third of the lanes may have
-43 MiB ordered but not certified. An honest validator stops admitting long before that. A liar does not, so it keeps the backlog
-up, and the honest go on refusing.
+The table's deep accounts lie side by side. Scattered among 25 million they would cost more, by our estimate 3.5 times. What remains
+is hashing and fetching six nodes on each side, as the row *between two deep trees* shows. An ordinary payment between cold accounts
+already takes 1.4 times, so no tree of that depth can meet the bound. We considered these ways, and built none:
 
-    tallyrun-lab run scenarios/liars.toml --liars costly --validators 4 --rate 2000 --seconds 30 --out out
+| Way | Why not |
+|---|---|
+| Skip the levels at which nothing branches | One more holding for each level brings them back |
+| Branch by a hash of the id, with or without a salt for each account | Members know the hash, and pick from the same half million assets |
+| Keep holdings in the order of their arrival | The depth would follow their number alone. But a proof would need that order, and so would undoing a block |
+| Charge every payment 32 | Honest members would need nearly twice the quota |
+| Charge the account's member for the nodes that were hashed | Anybody can send it the assets that deepen its tree, and then pay into it |
+| Charge the payer for the depth, at the block's end | It should meet the bound. But it needs a serial pass over all payments, and others can still make a member's own payments dearer |
 
-| Parameters: block, lane, uncertified | Worst member's p99 | Longest lag | Violations |
-|---|---|---|---|
-| The defaults: 8, 16 and 64 MiB | 25.7 s and 29.8 s | 26 and 33 blocks | none |
-| Fitted to the machine: 1, 1 and 8 MiB (`experiments/run work/small-blocks`) | 2.1 s | 3 blocks | none |
-
-The machine had four times as many busy threads as cores, and `junk` gave 3.1 s on it. So for now the governors should set the
-parameters by what their validators can execute; 1 MiB a block is still five times Quayline's load. With the default quota the liar
-lasts for ten to fifteen minutes of one core a day, where it had ten hours, and the governors can set that quota to 0.
-
-The cure is probably a lane's credit that grows only while blocks are certified promptly, as TCP's window follows delay. A block
-carries the latest certificate, so all validators could agree on that lag. But it would also answer every honest burst, and we could
-not measure that at a million transactions a second, so we did not build it.
+Liars who pay for all that they order are the subject of [Heavy lanes](heavy-lanes.md).
