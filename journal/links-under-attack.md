@@ -11,6 +11,7 @@ number that a peer supplies: what if it is the worst one? Each finding has a tes
 | One validator | Make us keep 4,096 parcels of any size | Only the 64 that its report named were ever given up. | None is kept for more than 6 s. |
 | Three of ten | Slow our line to everybody | The mean loss counted theirs, and one of them supplied the number of packets that limited it. | The mean leaves out the f worst. |
 | 33 addresses | Use up the handshakes of a validator that restarts | 33 times four is the whole reserve of a network of 100. | A validator's own address always has its four. |
+| 33 validators, with 10 Mbit/s of handshakes | Keep two honest ones from linking, for all of a test's 30 s | Liars in debt left the listening socket a fiftieth of the thread, so all that waited in it went stale. | It is sure of a quarter of the budget. |
 | A stranger | Flood a link's fresh port | Its socket took packets from anybody, and a refused handshake gave the port away. | The socket is connected. |
 | A stranger | Leave a link dead behind firewalls that admit only the peer ports | The wish to move outlived the link, so only fresh ports were tried. | It ends with the link. |
 
@@ -26,6 +27,11 @@ twice that load:
 
 Capping each link's loss at the (f+1)th worst was considered and not built. That link has usually lost one packet of twenty, so f liars
 at the cap would keep the mean above the 1% that holds a slowed line down.
+
+## The listening socket
+
+A connected socket for each attempt to dial would take honest handshakes past any flood. But a seat chooses its own address. A liar could name an
+honest peer's, and the socket that was opened for the liar, and left unread, would take that peer's packets. So it was not built.
 
 ## Probes
 
