@@ -72,6 +72,19 @@ the reader knows. It costs 32 bytes in every checkpoint. We did not build the tw
 of a checkpoint needs no new field, but somebody who was deceived in this way would never notice, and would pass the deceit on. Links
 down the skip list from each end to the one before would add 8 KB to every change, and need history that may be pruned.
 
+## Around the proofs
+
+A third review found no false proof that verifies, but four faults in what readers do around the check.
+
+- **The command line kept whichever list of epochs was longer.** A command that began before a change, and was then fed invented epochs,
+  replaced the true ones that another command had kept meanwhile. One that has missed a kept end now leaves nothing behind, not even its height.
+- **An audit knew only the epochs in the folder that it was auditing,** which a made-up folder would leave out. It now begins with those
+  that the command line remembers.
+- **Invented epochs verify too.** The search for a trusted checkpoint checked a liar's whole page, of up to 8 MiB, before it looked at anybody
+  else's answer. The validators now take turns, one change at a time.
+- **Python did not look at the signatures on a closing checkpoint that it knew.** They prove nothing to it, but a liar could spoil them, and the saved
+  answer then convinced nobody else. Python now checks them. Rust already put its own in their place.
+
 ## What it costs
 
 A saved receipt stops counting when its epoch ends, and must be renewed once by a validator that holds the heights between it and
