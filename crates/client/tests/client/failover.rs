@@ -1,10 +1,14 @@
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use tallyrun_client::{Client, Socket, Verdict};
 use tallyrun_protocol::{AccountId, api::Code};
-use tokio::{net::TcpStream, time::sleep};
+use tokio::{io::duplex, net::TcpStream, sync::mpsc, time::sleep};
 
 use crate::stage::{AMPLE, Act, Stage, envelope, listen};
 
@@ -31,13 +35,28 @@ async fn a_paused_home_is_passed_over() {
 }
 
 #[tokio::test]
-async fn a_silent_home_is_replaced_long_before_its_connection_is_given_up() {
-    // These take envelopes as leads, and do nothing as standbys.
-    let mut stage = Stage::new([Act::ForgeAccount(|_, _| {}); 4]).await;
-    let (_accepts_but_never_reads, url) = listen().await;
-    stage.config.urls[0] = url;
-    settle(&stage.client()).await;
-    assert_eq!(*stage.failures.lock(), []);
+async fn a_silent_home_brings_a_roll_call() {
+    // Far more than the envelope's leads and standbys could come to in its lifetime.
+    const VALIDATORS: usize = 200;
+    let mut stage = Stage::with_home(Act::Honest).await;
+    let (dials, mut dialled) = mpsc::unbounded_channel();
+    stage.config.urls = vec!["http://silent".into(); VALIDATORS];
+    stage.config.connector = Some(Arc::new(move |validator| {
+        let (socket, never_read) = duplex(1 << 16);
+        dials.send((validator, never_read)).ok();
+        Box::pin(async { Ok(Box::new(socket) as Box<dyn Socket>) })
+    }));
+    let (client, mut far_ends) = (stage.client(), BTreeMap::new());
+    let all_are_called = async {
+        while far_ends.len() < VALIDATORS {
+            far_ends.extend(dialled.recv().await);
+        }
+    };
+    let sent = envelope(&client);
+    tokio::select! {
+        verdict = client.submit(&sent, AMPLE / 2) => panic!("{verdict:?}"),
+        () = all_are_called => {}
+    }
 }
 
 #[tokio::test]
