@@ -100,6 +100,29 @@ A fixed random sample for each client would keep fewer connections open. But amo
 member is the one that counts. So a busy client now has a connection to every validator. It pings such a one only every 3 s, and only while
 a request is open on it.
 
+### Seed 0 was kind
+
+Fresh seeds of the same forecast gave 12,868 and 33,820 ms. In a chain that slow leaders hold up, every second envelope is older than 2 s, and
+asks for a further round of standbys. Those used up the client's budget for rounds, so the few that were really stuck got none, and waited until
+their requests timed out after 30 s.
+
+TCP has the answer: a packet is lost if a later one has arrived. An envelope that one sent a second later has *passed* now gets its round for
+nothing, and another lead with it. A chain that is slow for everybody lets no envelope pass another, so this adds nothing to an overload.
+
+| `sitter`, 40 validators, seed | Worst member's p99 before | Now | With an honest home | In the second half |
+|---|---|---|---|---|
+| 55419 | | 4,844 | 4,844 | 4,228 |
+| 53203 | | 5,344 | 5,344 | 5,484 |
+| 28464 | 12,868 | **5,688** | 4,932 | 4,932 |
+| 28465 | 33,820 | **10,020** | 6,744 | 5,012 |
+
+The last is still a miss. Its liars lead half of the first views. We think that honest validators then refuse, since nothing has committed for 2 s,
+and that the sitters, who never refuse, get everybody's envelopes. We did not trace that. On 12 s of those two seeds, it did not help to draw the extra lead
+at random, to blame a lead as soon as it is passed, or to draw standbys from the avoided too. Trusting a new lead with 2 envelopes, and avoiding it for 16 s, took
+0.6 to 1.7 s off the members with an honest home, but the worst member gained in one seed and lost in the other. That is the next thing to try.
+
+All figures on this page are forecasts. The healthy one is unchanged, with a median of 768 ms and 984 for the worst member.
+
 ## Every rule has its transcript
 
 Both SDKs replay [the same transcripts](../crates/client/tests/transcripts). We removed or changed 63 conditions of the Python policy, one

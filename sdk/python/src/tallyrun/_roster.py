@@ -59,6 +59,8 @@ class Roster:
         self._home = home
         self._records = [_Record(guess) for guess in guesses_ms]
         self._records[home].trust = 2**32 - 1
+        self.youngest_result = 0
+        """When the youngest envelope that has a result was sent."""
         self._deliveries = 0
         self._line: list[int] = []
         self._saved_results = _MOST_ROUNDS * _RESULTS_PER_ROUND
@@ -195,7 +197,8 @@ class Roster:
         if self._is_in_line(delivery):
             del self._line[self.ahead_of(delivery)]
 
-    def count_result(self) -> None:
+    def count_result(self, sent: int) -> None:
+        self.youngest_result = max(self.youngest_result, sent)
         self._saved_results = min(self._saved_results + 1, _MOST_ROUNDS * _RESULTS_PER_ROUND)
 
     def pay_for_round(self) -> bool:
