@@ -51,7 +51,7 @@ Voters no longer acknowledge the lanes of silent authors. Without it the forecas
 ## How much trust
 
 I first gave idle lanes an eighth of a block together, which is 64 KiB each among 16, so that a start or a burst would never wait. Then I made `large-forker` begin its forks with batches that fit. Five
-such forks make a leader send 3 MB at once, which overflows a line of 150 Mbit/s, and its links then slow down for seconds. The worst member waited 15 to 20 s. With 8 KiB it is 0.4 MB.
+such forks make a leader send 3 MB at once, which overflows a line of 150 Mbit/s, and its links then slow down for seconds. The worst member waited 15 to 20 s, on a busy machine. With 8 KiB it is 0.4 MB.
 
 ## The limiters
 
@@ -84,12 +84,36 @@ Gⱼ₋₁ = Gⱼ + hⱼ ≤ Gⱼ·(j+1)/j, and the product of these is k+1.
 
 A lone party gets only half, so a lane's first credit is now at least two of the largest envelopes: 525 KB among 100 validators, where it was 335. The limit in the test of junk lanes rose with it, from 420 to 650 KB.
 
-Execution is shared by transactions, and all else by work. I first counted work everywhere, although [an earlier page](admission.md#when-execution-really-cannot-keep-up) records that very mistake, and
-more than 1% of what the small members sent beside a giant was refused.
+Execution is shared by transactions, and all else by work, for the reason on [an earlier page](admission.md#when-execution-really-cannot-keep-up). I first counted work everywhere, and `overload` failed.
+It still does, so that was not the whole cause. I suspect the window's swings: when a lane's results fall, its room is nothing for light parties too, and a client that is refused once stays away for a while.
 
 ## Figures
 
-`scenarios/narrow-curve.toml` measures the goodput at 1, 2, 4 and 9 times what the lines carry.
+Each is one run at 06cc9a1 or just before, without LTO, with 0.1% lost. All shared their machine with other runs. Where the lab's own `gathering` was over 20 ms it is given, and the figure is worse than it should be.
+
+The curve is that of `scenarios/narrow-curve.toml`, with each of its four faults run apart. Goodput counts results by when they came. "Before" is adf62e6, on its old links.
+
+| Load | Half the line carries, tx/s | Goodput before | Now | Longest gap before, ms | Now | `gathering`, ms |
+|---|---|---|---|---|---|---|
+| 1x | 18,800 | 13,669 | 12,118 | 5,305 | 1,626 | 129 |
+| 2x | 9,400 | 5,044 | 7,639 | 5,176 | 2,323 | 89 |
+| 4x | 4,700 | 1,348 | 3,162 | 10,658 | 1,863 | |
+| 9x | 2,300 | 0 | 1,436 | 23,616 | 5,497 | 91 |
+
+The aims were two thirds of half the line, and at 9x no gap over 5 s. The first and last rows miss them. With earlier forms of the rules, 4x gave 1,849 and 1,932 tx/s, and 2,429 without the one quorum.
+So on the new links **no run has yet shown that the one quorum pays.** The case for it is the prototype's, in which it cut the longest gap from 4.1 s to 1.6.
+
+| Scenario | Result |
+|---|---|
+| `narrow-uplink` | **Fails.** 5,028 tx/s of 6,000, a gap of 3,502 ms, 119 expired, 0.10 of the rival's share, and a p99 of 2,896 ms afterwards. Before, the gap was 19 s. |
+| `narrow-one-uplink` | Passed once, and once left the rival 0.17 of its share, where 0.25 is asked. |
+| `overload` | **Fails,** in two runs of two. Over 1% of what the small members sent beside the giant was refused, and the p99 after the burst was 2,960 and 2,320 ms. |
+| `backlog` | Its bounds on lag held. The p99 afterwards missed, at 2,080 and 4,288 ms, with a `gathering` of 109. |
+| `regional`, `burst`, `mass-expiry` | Pass. |
+| `mayhem --matched` | Passes, but one recovery took 5.8 s. |
+| `large-forker`, 16 validators, 150 Mbit/s | **Misses 2.5 s.** No view fails any more, but the worst member waited 3,296 ms with a `gathering` of 79, and 11,200 with one of 181. |
+| Forecast, 100 healthy validators | A worst member's p99 of 1,000 ms, against 1,004 without these rules. |
+| Two members who send each envelope to two validators | A third got 30 results of 30 within 5 s. Before, it got none. |
 
 ## What is left
 
