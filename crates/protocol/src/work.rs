@@ -7,7 +7,7 @@
 //!
 //! Time is not measured here, since all validators must agree. Each kind of transaction has the work of
 //! the worst that it can do in any state, whether or not it succeeds. `journal/work.md` has the
-//! measurements. Every number here is a rule of the protocol, like those of [`limits`](crate::limits).
+//! measurements. Every number here is a rule of the protocol, like those of `limits.rs`.
 
 use crate::{
     BatchBody, CertifiedBlock, Content, Decision, Entry, Instruction, Notice, Parameters,
