@@ -37,7 +37,7 @@ impl RescueBudget {
         self.spent.fade(MEMORY_BLOCKS);
     }
 
-    /// The budget is [shared](super::shares), so that a party that has everything rescued does not take
+    /// The budget is shared like all room, so that a party that has everything rescued does not take
     /// the standbys away from the others. One envelope may overdraw it, or a large one had no standby.
     pub fn allows(&self, party: &Asker) -> bool {
         let budget = FLOOR_WORK + self.recent_work / self.validators / SHARE;
