@@ -121,7 +121,19 @@ and that the sitters, who never refuse, get everybody's envelopes. We did not tr
 at random, to blame a lead as soon as it is passed, or to draw standbys from the avoided too. Trusting a new lead with 2 envelopes, and avoiding it for 16 s, took
 0.6 to 1.7 s off the members with an honest home, but the worst member gained in one seed and lost in the other. That is the next thing to try.
 
-All figures on this page are forecasts. The healthy one is unchanged, with a median of 768 ms and 984 for the worst member.
+## Real runs
+
+These had `--loss 0.1`, on a machine that was busy with other work, and ran once each. The members' `gathering` stayed under 20 ms. Runs with 40
+validators or more did not fit beside that work, and are still to be made.
+
+| `tallyrun-lab run` | The old client | The new |
+|---|---|---|
+| `regional --validators 10 --rate 10000 --seconds 12`: median; worst member's p99; µs for a transaction | 788; 1,024; 48.5 | 792; 1,032; 50.0 |
+| `quayline-giant` likewise, for 10 s, where one member sends 70% | 760; 1,072; 36.3 | 760; 1,040; 35.8 |
+| `silent-third --validators 16 --seconds 27`: the worst second; the worst from 10 s after the fault | | 2,176; 1,328 |
+| `liars --liars sitter --validators 16 --seconds 30`: worst member's p99; with an honest home | | **5,984**; 4,928 |
+
+So the client costs validators about what it did, and no less. With 100 validators it has more connections, and we have not measured those.
 
 ## Every rule has its transcript
 

@@ -35,6 +35,13 @@ There already was a pass for reading, so the URL became one more field of that. 
 
 A hold's pass is checked only if it comes to a rescue, and a pass's signature only the first time.
 
+## What it gives
+
+`tallyrun-lab run scenarios/liars.toml --liars copier --validators 16 --seconds 25 --loss 0.1` ran at 6a410f6. No envelope was refused even once, and
+the worst member's p99 was 1,152 ms, against 1,016 without liars. All disks together grew by 142, 114, 105 and 108 MB in periods of 5 s, against 68.
+So they grow twice as fast while the first credit lasts, and then 1.6 times. Four earlier runs, on a machine that was too busy, had refusals
+that members then got past, mostly because execution lagged. One of those, with 40 validators, was so starved that envelopes expired.
+
 ## What is left
 
 - A member that gives its client no key has no protection. A liar can have it refused at up to f validators, and it then goes to others.
