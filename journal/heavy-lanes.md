@@ -51,7 +51,7 @@ transactions a second in large envelopes, but only 9,000 with an envelope for ea
 
 ## Measurements
 
-All are the worst member's p99, in runs of 20 to 30 s. A *busy* machine had two to four times as many running threads as cores.
+All are the worst member's p99, in runs of 15 to 70 s. A *busy* machine had two to four times as many running threads as cores.
 
 | Run | Machine | Rule | Result |
 |---|---|---|---|
@@ -62,8 +62,17 @@ All are the worst member's p99, in runs of 20 to 30 s. A *busy* machine had two 
 | `censor`, 40, for comparison | the same | with 1 MiB | 1.9 s |
 | `peak` | the same | with 1 MiB | 0.84 s |
 | `costly`, 4 | busy | today's, but no standby for 5 s once crowded | 5.7 s |
+| `costly`, 4 | 32 virtual cores, idle | today's | **1.64 s** |
+| `costly`, 16 | the same | today's | **2.18 s** |
+| `costly`, 40 | the same | today's | **11.6 s, a miss** |
+| `peak`; `burst`, with its member that sends 70% | the same | today's | 0.92; 0.99 s |
+
+Each is one run. The earlier runs on the idle machine had an older admission, and their host kept the cores waiting far more, so they do not
+compare with the last four rows. We have not run `junk` among 100, or a forecast at a million transactions a second, with this rule.
 
 ## What is left
 
 The rule bounds the liars' work, but does not make it free: it is still up to a core of every validator. Where many validators share
 one machine, that is more than they have, and ordering and links slow down too. Lateness is counted in blocks, so it does not see that.
+We take that for the cause of the miss among 40, but have not shown it. In that run execution waited only 30 ms, an envelope waited 1.2 s for
+its proposal, and 9,327 holds were refused. It needs a run with a machine for each validator.

@@ -117,7 +117,8 @@ The first table had four faults that the weights alone would have hidden, or mad
 | One holding that comes and goes, at the 21st | 4.3 | The account's tree was rebuilt each time. Now it shrinks only when it is hashed |
 | A few envelopes of many signers or pairings | | Signatures went to more threads only from 128 *envelopes* on, however many each had |
 
-We have not yet measured what weighing costs ordinary traffic. It adds one pass over each envelope's entries.
+Weighing adds a pass or two over each envelope's entries. We have no fair measurement of that yet. `exec --workload market` ran 0.75 to 0.77 million
+transactions a second serially, and 1.01 to 1.11 million at adf62e6. But only the old build had link-time optimisation, and the machine was very busy.
 
 I had guessed that instructions would be the hard case, at 6.4 µs each. With their expiry they take about 4.4 here, and are
 well within the bound. I had not thought of the accounts' trees at all, until I read their code for something else.
