@@ -5,4 +5,5 @@ pub(crate) mod backfill;
 pub(crate) mod epochs;
 pub(crate) mod queries;
 mod rationing;
+pub(crate) mod replies;
 pub(crate) mod snapshots;

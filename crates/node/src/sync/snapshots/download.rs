@@ -16,7 +16,7 @@ use tallyrun_state::{Rebuild, State, Vetting};
 use super::message::{PIECE_BYTES, Piece, PieceId};
 
 /// How many pieces are asked of one source at a time.
-const WINDOW: usize = 16;
+pub(super) const WINDOW: usize = 16;
 /// How many of a source's chunks may go beyond their first piece at a time. The end of each is not
 /// proven yet, so this bounds what a liar can make us hold.
 const LONG_CHUNKS: usize = 2;

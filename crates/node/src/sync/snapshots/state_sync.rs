@@ -7,10 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::{
-        Arc,
-        mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
-    },
+    sync::{Arc, mpsc::RecvTimeoutError},
     time::{Duration, Instant},
 };
 
@@ -21,7 +18,7 @@ use tallyrun_state::{Seal, State};
 use tallyrun_store::Disk;
 
 use super::{
-    download::Download,
+    download::{Download, WINDOW},
     message::{Reply, Request},
     search::Search,
     store::{Origin, SnapshotStore},
@@ -34,6 +31,7 @@ use crate::{
     },
     ordering::peer_message::PeerMessage,
     runtime::published::{Reader, Writer},
+    sync::replies,
 };
 
 /// How long to gather offers, and how often to consider asking for them.
@@ -50,11 +48,11 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(60);
 /// Fetching an empty block from peers takes about as long as replaying this much work.
 const BLOCK_WORK: u64 = 32 << 10;
 
-pub(crate) type Replies = Receiver<(ValidatorId, Reply)>;
+pub(crate) type Replies = replies::Receiver<Reply>;
 
-/// A reply that finds the queue full is dropped, and asked for again.
-pub(crate) fn queue(validators: usize) -> (SyncSender<(ValidatorId, Reply)>, Replies) {
-    mpsc::sync_channel(256 + validators)
+/// It has room for all that a source is asked at a time, and for as many answers that come late.
+pub(crate) fn queue() -> (replies::Sender<Reply>, Replies) {
+    replies::queue(2 * WINDOW)
 }
 
 /// What this thread shares with others.
@@ -244,6 +242,7 @@ impl Transfer<'_> {
         sources: &[ValidatorId],
     ) -> Result<Option<State>, Stopped> {
         let started = Instant::now();
+        self.replies.expect(sources);
         let mut download = Download::new(&self.shared.genesis, checkpoint, sources, started);
         while !download.has_ended() && !self.has_executed(&checkpoint) {
             if started.elapsed() > self.patience.mul_f64(GRACE + download.achievement()) {
@@ -265,7 +264,7 @@ impl Transfer<'_> {
     }
 
     fn receive(&self, within: Duration) -> Result<Option<(ValidatorId, Reply)>, Stopped> {
-        match self.replies.recv_timeout(within) {
+        match self.replies.receive(within) {
             Err(RecvTimeoutError::Disconnected) => Err(Stopped),
             received => Ok(received.ok()),
         }
