@@ -4,12 +4,15 @@
 use std::sync::Arc;
 
 use quick_cache::{Weighter, sync::Cache};
-use tallyrun_protocol::{Height, api::Problem};
+use tallyrun_protocol::{CertifiedBlock, Height, Parameters, api::Problem};
 
 use crate::execution::certification::ExecutedBlock;
 
+/// No block has more results and endings. An envelope's network, signer and signature take 128 bytes.
+const LARGEST_BLOCK: u64 = Parameters::MAX_BLOCK_WORK / 128 + CertifiedBlock::MAX_ENDINGS as u64;
 /// How many results and endings the old blocks in memory may hold together, at some 200 bytes each.
-const MAX_CACHED_RESULTS: u64 = 1 << 17;
+/// The cache refuses an item that would take more than 97% of it.
+const MAX_CACHED_RESULTS: u64 = LARGEST_BLOCK + LARGEST_BLOCK / 16;
 
 pub(crate) struct OldBlocks(Cache<Height, Arc<ExecutedBlock>, ByResults>);
 
@@ -43,5 +46,28 @@ impl OldBlocks {
         load: impl FnOnce() -> Result<Arc<ExecutedBlock>, Problem>,
     ) -> Result<Arc<ExecutedBlock>, Problem> {
         self.0.get_or_insert_with(&height, load)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::{Checkpoint, Digest, EnvelopeResult};
+
+    use super::*;
+
+    #[test]
+    fn a_block_that_weighs_as_much_as_the_largest_is_kept() {
+        let result = EnvelopeResult {
+            envelope: Digest::ZERO,
+            first_index: 0,
+            outcomes: Vec::new(),
+            created: Vec::new(),
+            swept: Vec::new(),
+        };
+        let mut block = ExecutedBlock::loaded(Checkpoint::default());
+        block.results = vec![result; LARGEST_BLOCK as usize];
+        let blocks = OldBlocks::default();
+        blocks.get_or_load(Height(1), || Ok(block.into())).unwrap();
+        assert!(blocks.get(Height(1)).is_some());
     }
 }
