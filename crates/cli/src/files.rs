@@ -1,6 +1,9 @@
 //! Reading and writing the JSON and CSV files that users handle, with errors that name them.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    path::Path,
+};
 
 use anyhow::{Context, Result, anyhow};
 use serde::{Serialize, de::DeserializeOwned};
@@ -20,10 +23,11 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     replace(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
 }
 
-/// A reader sees the old file or the new one, never a part.
+/// A reader sees the old file or the new one, never a part, even after a power cut.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     let partial = path.with_added_extension("partial");
     fs::write(&partial, bytes)
+        .and_then(|()| File::open(&partial)?.sync_all())
         .and_then(|()| fs::rename(&partial, path))
         .with_context(|| format!("cannot write {}", path.display()))
 }

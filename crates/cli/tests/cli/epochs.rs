@@ -9,6 +9,7 @@ use std::{
 use rustix::process::Signal;
 use serde_json::Value;
 use tallyrun_node::ports;
+use tallyrun_protocol::{EpochChange, codec};
 
 use crate::{
     ceremony::{NAMES, found},
@@ -191,4 +192,33 @@ fn a_next_key_can_be_read_by_whoever_can_read_the_present_one() {
         fs::metadata(shell.path(name)).map(|file| (file.uid(), file.gid(), file.mode())).unwrap()
     };
     assert_eq!(access("validator.key.next"), access("validator.key"));
+}
+
+#[test]
+fn a_damaged_memory_of_epochs_stops_a_command_and_is_not_taken_for_an_empty_one() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    let key = "net/validator-1/validator.key";
+    shell.ok(&format!("keys new {key}.next --validator"));
+    shell.write("next.json", &shell.ok(&format!("keys credentials {key}.next --seat 1")));
+    shell.ok(&format!("upkeep replace-credentials 1 next.json --key {key}"));
+    let epoch = shell.json("epoch --wait-for 1");
+    shell.write("read.json", &shell.ok("account 20 --json"));
+
+    let network: Value = serde_json::from_str(&shell.read("net/network.json")).unwrap();
+    let name = format!("state/tallyrun/{}.epochs", network["network"].as_str().unwrap());
+    let sound = fs::read(shell.path(&name)).unwrap();
+    let mut changes: Vec<EpochChange> = codec::decode(&sound).unwrap();
+    changes[0].certificate.checkpoint.work += 1;
+    for damaged in [&[], &sound[..sound.len() / 2], &codec::encode(&changes)] {
+        fs::write(shell.path(&name), damaged).unwrap();
+        for line in ["account 20", "verify read.json", "audit --config net/validator-0/config.toml"]
+        {
+            shell.fails(line, &name);
+        }
+    }
+
+    fs::remove_file(shell.path(&name)).unwrap();
+    shell.ok(&format!("epoch --trust {}", epoch["checkpoint"].as_str().unwrap()));
+    shell.ok("verify read.json");
 }
