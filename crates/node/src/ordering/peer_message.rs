@@ -1,11 +1,13 @@
 //! What a frame between validators holds.
 
-use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 use tallyrun_consensus::{Message, MessageKind};
-use tallyrun_protocol::{Epoch, Release, codec};
+use tallyrun_protocol::{
+    Epoch, Release,
+    codec::{self, DecodeError},
+};
 
 use crate::sync::{
     backfill,
@@ -26,6 +28,15 @@ pub enum PeerMessage {
     /// In place of [`Message::Batch`], from protocol version 2 on. A new kind goes above this one.
     #[cfg(feature = "next-protocol")]
     CompactBatch(Epoch, Box<crate::upgrade::compact_batch::CompactBatch>),
+}
+
+/// Why a frame holds no message. A peer can cause this at will, so it must not cost a backtrace.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum BadFrame {
+    #[error("it is too long for its kind, or a long page of blocks that was not asked for")]
+    TooLong,
+    #[error(transparent)]
+    Undecodable(#[from] DecodeError),
 }
 
 impl PeerMessage {
@@ -54,8 +65,8 @@ impl PeerMessage {
     }
 
     /// A list whose items take far more memory than bytes is refused by its count, before they are decoded.
-    pub fn parse(frame: &[u8]) -> Result<Self> {
-        Ok(codec::decode(frame)?)
+    pub fn parse(frame: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode(frame)
     }
 
     /// The message in the form that its epoch's protocol version gives it.

@@ -6,9 +6,10 @@
 
 use std::sync::Once;
 
-use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Batch, BatchBody, Committee, Digest};
+
+use crate::ordering::peer_message::BadFrame;
 
 const SINCE_PROTOCOL: u32 = 2;
 
@@ -31,12 +32,14 @@ impl CompactBatch {
         })
     }
 
-    pub fn expand(self) -> Result<Batch> {
+    pub(crate) fn expand(self) -> Result<Batch, BadFrame> {
         static FIRST: Once = Once::new();
         FIRST.call_once(|| tracing::info!("receiving compact batches"));
         let Self { network, rest } = self;
         let added = (rest.envelopes.len() * network.0.len()) as u64;
-        ensure!(added <= BatchBody::MAX_WORK, "a compact batch would be too large");
+        if added > BatchBody::MAX_WORK {
+            return Err(BadFrame::TooLong);
+        }
         let envelopes = rest.envelopes.iter().map(|it| [&network.0[..], it].concat().into());
         Ok(Batch::new(BatchBody { envelopes: envelopes.collect(), ..rest }))
     }

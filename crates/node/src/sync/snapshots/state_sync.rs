@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
+    fs, io,
     sync::{Arc, mpsc::RecvTimeoutError},
     time::{Duration, Instant},
 };
@@ -166,18 +166,9 @@ impl Transfer<'_> {
         };
         (self.distrusted, self.patience) = (BTreeSet::new(), FIRST_PATIENCE);
 
-        // A node that comes back after long may have chosen this before it heard of the later epochs.
-        let epochs = self.shared.epochs.lock().clone();
-        if !seal.is_genuine(&epochs) {
-            tracing::info!(
-                height = height.0,
-                "the snapshot's epoch has ended; asking for offers again"
-            );
-            return Ok(());
-        }
         self.report(Some(Search::Saving { height }));
         if let Err(error) = self.save(&mut state, &seal) {
-            tracing::warn!(height = height.0, "cannot save the fetched snapshot: {error:#}");
+            tracing::warn!(height = height.0, "the fetched snapshot is not kept: {error:#}");
             return Ok(());
         }
         let took_ms = started.elapsed().as_millis();
@@ -191,6 +182,13 @@ impl Transfer<'_> {
         let draft = self.shared.snapshot_store.make_room(Origin::Fetched)?;
         let snapshot = state.snapshot().context("a new state has no other snapshot")?;
         snapshot.save_paced(&draft, || self.disk.check_room().map_err(io::Error::other))?;
+        // A node that comes back after long may have chosen this before it heard of the later epochs.
+        // Writing takes long too, so the check comes last.
+        let epochs = self.shared.epochs.lock().clone();
+        if !seal.is_genuine(&epochs) {
+            fs::remove_file(&draft)?;
+            anyhow::bail!("its epoch has ended meanwhile");
+        }
         self.shared.snapshot_store.add(&draft, seal.clone())
     }
 
