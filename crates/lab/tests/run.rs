@@ -156,7 +156,13 @@ fn after_a_long_stall_a_busy_member_gets_the_proof_of_every_envelope() {
         phase = [{ name = 'one giant', at = 0, lasts = 6, dominant_share = 1 }]";
     fs::write(folder.path().join("stall.toml"), scenario).unwrap();
     succeeds(lab(folder.path(), &["run", "stall.toml", "--out=out"]).output().unwrap());
-    assert!(report(folder.path())["latency_ms"]["p50"].as_f64().is_none_or(|ms| ms > 3_000.0));
+    let report = report(folder.path());
+    // Most envelopes are refused, which makes the median wait infinite, and that is written as null.
+    let median = report["latency_ms"].get("p50").unwrap();
+    assert!(median.is_null() || median.as_f64().unwrap() > 3_000.0, "{median}");
+    let by_second = report["timeline"]["certified"].as_array().unwrap();
+    let late: u64 = by_second[4..].iter().map(|count| count.as_u64().unwrap()).sum();
+    assert!(late >= 100, "certified in each second: {by_second:?}");
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
