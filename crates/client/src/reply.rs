@@ -33,7 +33,7 @@ impl Reply for Fate {
     async fn verify(&mut self, verifier: &Verifier) -> Result<Height, ProofError> {
         match self {
             Self::Certified(result) => verifier.verify(slice::from_mut(&mut **result)).await,
-            Self::Expired(statement) => verifier.epochs().verify_expiry(statement).and(UNPROVEN),
+            Self::Expired(statement) => verifier.verify_expiry(statement).and(UNPROVEN),
             Self::Unknown | Self::Pending | Self::Committed(_) => UNPROVEN,
         }
     }
