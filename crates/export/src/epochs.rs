@@ -37,7 +37,11 @@ pub(crate) async fn remember(
     for change in verifier.epochs().changes_after(*stored) {
         let (epoch, height) = (change.next.epoch, change.certificate.checkpoint.height + 1);
         let insert = "INSERT INTO epochs VALUES ($1, $2, $3) ON CONFLICT DO NOTHING";
-        sql.execute(insert, &[&bigint(epoch.0), &bigint(height.0), &codec::encode(change)]).await?;
+        let proof = codec::encode(change);
+        if sql.execute(insert, &[&bigint(epoch.0), &bigint(height.0), &proof]).await? == 0 {
+            // Another exporter was first. If it stored another end, one of us was deceived by retired keys.
+            recall(sql, verifier).await?;
+        }
         *stored = epoch;
     }
     Ok(())
