@@ -85,6 +85,17 @@ A third review found no false proof that verifies, but four faults in what reade
 - **Python did not look at the signatures on a closing checkpoint that it knew.** They prove nothing to it, but a liar could spoil them, and the saved
   answer then convinced nobody else. Python now checks them. Rust already put its own in their place.
 
+A fourth review looked for the same faults in other readers, and found four more.
+
+- **The Rust client forgot a closing checkpoint if the next epoch's proof was withheld.** It called that answer stale, and then believed
+  the same keys when they said that a settled payment had expired. It now remembers the end, as Python did and as a validator does.
+  The command line and the export store only whole changes, so they remember such an end only while they run.
+- **`epoch --trust` succeeded although it had kept nothing,** if a deceived command had ended first or the folder could not be written.
+  Later commands then believed the retired keys. It now keeps the epochs at once, and fails if it cannot.
+- **`verify --epochs` passed over true epochs** that contradicted remembered ones, and verified a forgery. It now says that they differ.
+- **A deceived exporter added its invented epochs** to the true ones that another had stored, and no exporter could use that database again.
+  One that finds an epoch stored already now compares it with its own.
+
 ## What it costs
 
 A saved receipt stops counting when its epoch ends, and must be renewed once by a validator that holds the heights between it and

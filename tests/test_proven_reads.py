@@ -12,6 +12,7 @@ import itertools
 import json
 import re
 import subprocess
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -421,6 +422,87 @@ def test_a_deceived_command_cannot_replace_the_epochs_that_another_has_learnt(wo
         with readers.shell(question) as user:
             assert json.loads(user.run("epoch", *user.options).stdout)["epoch"] == 2
             world.check(question, user.reading(answer="followed"))
+
+
+@pytest.mark.parametrize("reader", ["python", "command_line"])
+@pytest.mark.parametrize("forgery", [RetiredQuorum.signed_at_an_old_height, FALSE_EXPIRY])
+def test_a_closing_checkpoint_retires_its_keys_although_the_next_epoch_is_withheld(
+    world, ask, forgery
+):
+    def answer(target: str, body: bytes) -> tuple[int, bytes]:
+        _, _, _, path = target.split("/", 3)
+        if path.startswith("v1/epochs"):
+            has_seen_the_end.set()
+            return 200, encode((), readers.Changes)
+        if has_seen_the_end.is_set():
+            return Liars.answer(world, target, body)
+        return world.forward(f"/{path}", body)
+
+    has_seen_the_end = threading.Event()
+    with false_api(answer) as url:
+        urls, known = Liars(world, url).urls(forgery), readers.save(())
+        reading = ask(world.question("result", "old", urls=urls, epochs=known, within_ms=2000))
+    assert reading.answer is None, f"it believed {reading.answer}"
+
+
+def test_trusting_a_checkpoint_fails_if_a_deceived_command_was_remembered_first(world, liars):
+    def answer(path: str, _: bytes) -> tuple[int, bytes]:
+        # While the truth is held up, another command is given invented epochs, and ends.
+        with readers.shell(replace(question, urls=liars.urls(FALSE_CHANGES))) as elsewhere:
+            user.run("epoch", *elsewhere.options)
+        return world.forward(path)
+
+    with false_api(answer) as url:
+        question = world.question("trust", "new", urls=[url] * 4, epochs=readers.save(()))
+        with readers.shell(question) as user:
+            done = user.run("epoch", "--trust", world.end.id.hex(), *user.options)
+            assert readers.load(user.reading().epochs) == world.retired.false_changes()
+            assert done.returncode == 1 and str(user.remembered("epochs")) in done.stderr, done
+
+
+def test_trusting_a_checkpoint_fails_if_it_cannot_be_remembered(world):
+    with readers.shell(world.question("trust", "new", epochs=readers.save(()))) as user:
+        user.remembered("epochs.lock").mkdir()
+        done = user.run("epoch", "--trust", world.end.id.hex(), *user.options)
+        assert done.returncode == 1 and "cannot remember" in done.stderr, done
+
+
+def test_verify_does_not_pass_over_given_epochs_that_contradict_the_remembered(world):
+    saved = world.saved("account", "new")
+    forged = world.retired.signed_in_a_false_epoch(checkpoint_of(saved["proof"]))
+    invented = readers.save(world.retired.false_changes())
+    with readers.shell(world.question("epochs", "new")) as auditor:
+        true_epochs = auditor.run("epoch", *auditor.options).stdout
+    with readers.shell(world.question("epochs", "new", epochs=invented)) as user:
+        files = {name: user.folder / f"{name}.json" for name in ("saved", "epochs")}
+        files["saved"].write_text(json.dumps(saved | {"proof": as_json(forged)}))
+        files["epochs"].write_text(true_epochs)
+        done = user.run("verify", files["saved"], "--epochs", files["epochs"], *user.options)
+        assert done.returncode == 1 and "differ on how epoch 0 ended" in done.stderr, done
+
+
+def test_a_deceived_exporter_cannot_add_to_the_epochs_that_another_has_stored(world, postgres):
+    def export(urls: list[str], until: int) -> subprocess.CompletedProcess:
+        question = world.question("blocks", "new", urls=urls, epochs=readers.save(()))
+        with readers.shell(question) as user:
+            return user.run("export", "--postgres", database, "--until", until, *user.options)
+
+    def answer(target: str, body: bytes) -> tuple[int, bytes]:
+        # While this exporter waits for the liar, another crosses the true end of the epoch.
+        with one_at_a_time:
+            export(world.network.urls, world.end.height + 1)
+        return Liars.answer(world, target, body)
+
+    database, one_at_a_time = postgres.create(), threading.Lock()
+    # This leaves the database as it would have been before the first epoch ended.
+    export(world.network.urls, 2)
+    readers.ask(database, "DELETE FROM epochs")
+    with false_api(answer) as url:
+        deceived = export(Liars(world, url).urls(RetiredQuorum.signed_in_a_false_epoch), 3)
+    assert "contradicts what is known" in deceived.stderr, deceived
+    honest = export(world.network.urls, world.eras["new"].height)
+    assert honest.returncode == 0, honest.stderr
+    assert readers.ask(database, "SELECT epoch FROM epochs") == "1"
 
 
 def test_an_audit_holds_a_folder_to_the_ends_of_epochs_that_its_user_knows(world):

@@ -38,6 +38,7 @@ pub(crate) async fn show(
     let client = &session.client;
     if let Some(checkpoint) = trust {
         client.trust(checkpoint, session.timeout).await?;
+        session.memory.keep_trusted(&session.verifier.epochs(), checkpoint)?;
     }
     let ask = |place| timeout(PATIENCE, client.learn_epochs(place, Epoch(u64::MAX)));
     let deadline = Instant::now() + session.timeout;
