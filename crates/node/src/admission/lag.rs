@@ -1,4 +1,4 @@
-//! How far execution is behind the commits, and how fast the own lane gets its results.
+//! How far execution is behind the commits, and how fast results come.
 
 use std::collections::VecDeque;
 
@@ -14,14 +14,28 @@ pub(crate) struct Totals {
     pub own_lane: u64,
 }
 
+/// How many were executed: of the own lane, and of all lanes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Transactions {
+    pub own: u64,
+    pub all: u64,
+}
+
+/// What has been executed in some time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Results {
+    pub own_work: u64,
+    pub transactions: Transactions,
+}
+
 /// Times are in `Now::ms`.
 #[derive(Default)]
 pub(crate) struct Lag {
     executed: Totals,
     /// When the unexecuted work was committed, and up to where.
     commits: VecDeque<(u64, Totals)>,
-    /// When the own lane has lately got results, and its total before them.
-    results: VecDeque<(u64, u64)>,
+    /// When each of the last blocks was executed.
+    results: VecDeque<(u64, Results)>,
 }
 
 impl Lag {
@@ -34,13 +48,15 @@ impl Lag {
         }
     }
 
-    pub(crate) fn executed(&mut self, work: u64, now_ms: u64) {
+    pub(crate) fn executed(&mut self, work: u64, transactions: Transactions, now_ms: u64) {
+        let before = self.executed.own_lane;
         self.executed.chain = work;
         while let Some((_, totals)) = self.commits.pop_front_if(|(_, totals)| totals.chain <= work)
         {
-            self.results.push_back((now_ms, self.executed.own_lane));
             self.executed.own_lane = totals.own_lane;
         }
+        let own_work = self.executed.own_lane.saturating_sub(before);
+        self.results.push_back((now_ms, Results { own_work, transactions }));
     }
 
     pub(crate) fn work(&self) -> u64 {
@@ -56,10 +72,19 @@ impl Lag {
         self.executed.own_lane
     }
 
-    /// How much of that has been executed since then. What is older is forgotten.
-    pub(crate) fn own_results_since(&mut self, since_ms: u64) -> u64 {
+    pub(crate) fn results_since(&self, since_ms: u64) -> Results {
+        let recent = self.results.iter().filter(|(at_ms, _)| *at_ms >= since_ms);
+        recent.fold(Results::default(), |sum, (_, block)| Results {
+            own_work: sum.own_work + block.own_work,
+            transactions: Transactions {
+                own: sum.transactions.own + block.transactions.own,
+                all: sum.transactions.all + block.transactions.all,
+            },
+        })
+    }
+
+    pub(crate) fn forget_results_before(&mut self, since_ms: u64) {
         while self.results.pop_front_if(|(at_ms, _)| *at_ms < since_ms).is_some() {}
-        self.results.front().map_or(0, |&(_, before)| self.executed.own_lane.saturating_sub(before))
     }
 }
 
@@ -79,17 +104,21 @@ mod tests {
     fn the_lag_is_that_of_the_oldest_unexecuted_work() {
         let mut lag = committed();
         assert_eq!((lag.work(), lag.ms(1_000)), (30, 900));
-        lag.executed(10, 1_000);
+        lag.executed(10, Transactions { own: 1, all: 5 }, 1_000);
         assert_eq!((lag.work(), lag.ms(1_000)), (20, 800));
-        lag.executed(30, 1_000);
+        lag.executed(30, Transactions { own: 2, all: 7 }, 1_000);
         assert_eq!((lag.work(), lag.ms(1_000)), (0, 0));
     }
 
     #[test]
-    fn the_own_lanes_results_count_from_when_they_were_executed() {
+    fn results_count_from_when_they_were_executed() {
         let mut lag = committed();
-        lag.executed(10, 1_000);
-        lag.executed(30, 2_000);
-        assert_eq!([1_000, 1_001, 2_001].map(|ms| lag.own_results_since(ms)), [3, 2, 0]);
+        lag.executed(10, Transactions { own: 1, all: 5 }, 1_000);
+        lag.executed(30, Transactions { own: 2, all: 7 }, 2_000);
+        let results = [1_000, 1_001, 2_001].map(|ms| lag.results_since(ms));
+        assert_eq!(
+            results.map(|sum| (sum.own_work, sum.transactions.own, sum.transactions.all)),
+            [(3, 3, 12), (2, 2, 7), (0, 0, 0)]
+        );
     }
 }

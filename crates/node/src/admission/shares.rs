@@ -26,10 +26,14 @@ impl<Party: Hash + Eq> Shares<Party> {
         self.total
     }
 
+    pub(crate) fn of(&self, party: &Party) -> u64 {
+        self.held.get(party).copied().unwrap_or(0)
+    }
+
     /// Whether the party may take `work` out of the `room` that is left.
     pub(crate) fn allows(&self, party: &Party, work: u64, room: u64) -> bool {
         let Some(left) = room.checked_sub(work) else { return false };
-        let level = self.held.get(party).unwrap_or(&0) + work;
+        let level = self.of(party) + work;
         let others = self.held.iter().filter(|&(other, _)| other != party);
         self.total + work <= left
             || level + others.map(|(_, &held)| held.min(level)).sum::<u64>() <= left
