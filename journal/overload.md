@@ -85,7 +85,37 @@ Gⱼ₋₁ = Gⱼ + hⱼ ≤ Gⱼ·(j+1)/j, and the product of these is k+1.
 A lone party gets only half, so a lane's first credit is now at least two of the largest envelopes: 525 KB among 100 validators, where it was 335. The limit in the test of junk lanes rose with it, from 420 to 650 KB.
 
 Execution is shared by transactions, and all else by work, for the reason on [an earlier page](admission.md#when-execution-really-cannot-keep-up). I first counted work everywhere, and `overload` failed.
-It still does, so that was not the whole cause. I suspect the window's swings: when a lane's results fall, its room is nothing for light parties too, and a client that is refused once stays away for a while.
+That was not the whole cause.
+
+## A giant keeps what it has seized
+
+`overload` still failed, and we suspected the client, whose window closes with each refusal. So we logged each refusal with its party and reason, and each validator's window ten times a second.
+The client needed no change. The window had three faults.
+
+1. **A window of a lane's own results preserves any split.** The giant's home took 600 KB before anything lagged, and then kept a window of 230 to 640 KB, while other lanes fell to 30.
+   Only the 4 KiB evened them out, which would take minutes. And a wait over 8Δ shrank all lanes alike, so the small members were refused up to 1,900 times a second.
+   Now each lane is assured an equal part of what the whole chain has executed. That is only a floor, so a busy member alone still gets all.
+2. **The window was in work, though the parties shared it in transactions.** The giant has little work for each transaction, so the more it had pending, the more transactions the same window held.
+   That fed the swings. Now results are counted in transactions too.
+3. **A window that works switches itself off.** In one run nothing lagged for 5 s, so the overload ended, and the giant's home took 700 KB at once. The lag reached 3.7 s, and everybody was refused.
+   Now a refusal keeps the window on. It does so only if the party has as much pending as it asks for, or an envelope that is too large for the window would shut itself out for ever.
+   Anybody can send such an envelope in a busy party's name, and so keep a window on. That costs little, since a window grows while nothing queues.
+
+The span for execution is 6Δ. Lighter parties may fill the window to twice its span, and by default the backlog refuses everybody at a wait of about 12Δ.
+
+Each figure is one run of `overload` with a fresh seed, without LTO or loss, on twelve cores of a shared machine. `gathering` was 16 or 17 ms in all. The limit is 4,000 ms.
+
+| Variant | Small members' p99 beside the giant, ms |
+|---|---|
+| As it was | over 1% refused |
+| An equal part of 8Δ, or three quarters of the own work in 8Δ | 4,736 |
+| An equal part of 6Δ, or half of the own work in 8Δ | over 1% refused, by the third fault |
+| An equal part of 6Δ, or three quarters of the own work in 8Δ | 2,992; 4,288 |
+| 6Δ for both, and refusals keep the window on | 4,704 |
+| **And the own results in transactions** | 3,568; 2,752; 3,600 |
+
+The margin is thin, and adf62e6 did better, with 2,336 ms when it was last recorded. The giant's home still keeps about four equal parts, and its large envelopes still make the lag swing, up to 1.4 s.
+`backlog` passes, with a p99 afterwards of 1,040 and 1,048 ms.
 
 ## Figures
 
@@ -107,8 +137,8 @@ So on the new links **no run has yet shown that the one quorum pays.** The case 
 |---|---|
 | `narrow-uplink` | **Fails.** 5,028 tx/s of 6,000, a gap of 3,502 ms, 119 expired, 0.10 of the rival's share, and a p99 of 2,896 ms afterwards. Before, the gap was 19 s. |
 | `narrow-one-uplink` | Passed once, and once left the rival 0.17 of its share, where 0.25 is asked. |
-| `overload` | **Fails,** in two runs of two. Over 1% of what the small members sent beside the giant was refused, and the p99 after the burst was 2,960 and 2,320 ms. |
-| `backlog` | Its bounds on lag held. The p99 afterwards missed, at 2,080 and 4,288 ms, with a `gathering` of 109. |
+| `overload` | **Failed,** in two runs of two, until [the window was mended](#a-giant-keeps-what-it-has-seized). Over 1% of what the small members sent beside the giant was refused, and the p99 after the burst was 2,960 and 2,320 ms. |
+| `backlog` | Its bounds on lag held. The p99 afterwards missed, at 2,080 and 4,288 ms, with a `gathering` of 109. It has since passed on quiet cores. |
 | `regional`, `burst`, `mass-expiry` | Pass. |
 | `mayhem --matched` | Passes, but one recovery took 5.8 s. |
 | `large-forker`, 16 validators, 150 Mbit/s | **Misses 2.5 s.** No view fails any more, but the worst member waited 3,296 ms with a `gathering` of 79, and 11,200 with one of 181. |
