@@ -102,6 +102,11 @@ impl Metrics {
         self.refusals.get_or_create(&[("code", code)]).inc();
     }
 
+    /// An alert misses the first increase of a counter that did not begin at zero.
+    pub(crate) fn may_lack_room(&self, reason: &'static str) {
+        self.no_room.get_or_create(&[("reason", reason)]).inc_by(0);
+    }
+
     pub(crate) fn lacked_room(&self, reason: &'static str) {
         self.no_room.get_or_create(&[("reason", reason)]).inc();
     }

@@ -33,7 +33,9 @@ use tallyrun_protocol::Epochs;
 
 use crate::{
     Config,
-    admission::{credits::Credits, holds::Holds, rescues::RescueBudget, tickets::Tickets},
+    admission::{
+        credits::Credits, holds::Holds, refusal::Reason, rescues::RescueBudget, tickets::Tickets,
+    },
     api::{self, latest::Latest},
     execution::{self, certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
     metrics::Metrics,
@@ -82,6 +84,7 @@ pub(crate) fn deal(parts: Parts) -> Result<Dealt> {
     let epochs = Writer::new(epochs);
     let known = epochs.reader();
     let metrics = Arc::new(Metrics::default());
+    Reason::names().for_each(|reason| metrics.may_lack_room(reason));
 
     let (node_status, snapshot_search) = (Writer::default(), Writer::default());
     let registry = Writer::new(Arc::new(Registry::new(&genesis)?));

@@ -1,10 +1,11 @@
 //! Why a validator has no room for an envelope. Each reason is counted under its name.
 
+use strum::VariantArray;
 use tallyrun_protocol::api::{Code, Problem};
 
 use crate::api::problem::retry;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub(crate) enum Reason {
     Disk,
     NoQuorum,
@@ -32,6 +33,10 @@ pub(crate) struct Refusal {
 }
 
 impl Reason {
+    pub(crate) fn names() -> impl Iterator<Item = &'static str> {
+        Self::VARIANTS.iter().map(|reason| reason.name())
+    }
+
     pub(crate) fn name(self) -> &'static str {
         self.terms().0
     }
