@@ -12,6 +12,7 @@ import aiohttp
 
 from ._limits import MAX_PROBLEM_BYTES
 from .errors import (
+    EpochEndedError,
     ForgeryError,
     MalformedError,
     Problem,
@@ -108,8 +109,11 @@ def clock_ms() -> int:
 
 
 def describe(validator: int, failure: TallyrunError) -> str:
-    """Also logs a false answer."""
-    if isinstance(failure, ForgeryError | MalformedError):
+    """Also logs a false or stale answer."""
+    if isinstance(failure, EpochEndedError):
+        # The validator may only be behind.
+        _log.warning("validator %d of the list gave a stale answer: %s", validator, failure)
+    elif isinstance(failure, ForgeryError | MalformedError):
         _log.warning("validator %d of the list gave a false answer: %s", validator, failure)
     return f"validator {validator} of the list: {failure}"
 
