@@ -1,5 +1,6 @@
 """Quotas, suspension and recovery keys, as a member and a governor see them through the SDK."""
 
+import re
 import time
 from dataclasses import replace
 
@@ -64,7 +65,7 @@ def test_envelopes_that_expire_at_once_do_not_close_a_validator_to_the_others(di
     def waste() -> str:
         return waster.post(waster.seal(junk, lifetime_ms=40), 1, "wait=none")[1]
 
-    eventually(lambda: "party 50 has credit for" in waste())
+    eventually(lambda: re.search("party 50.* its share of this validator's credit", waste()))
     end = time.monotonic() + 3
     while time.monotonic() < end:
         waste()
