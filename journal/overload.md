@@ -112,10 +112,12 @@ Each figure is one run of `overload` with a fresh seed, without LTO or loss, on 
 | An equal part of 6Δ, or half of the own work in 8Δ | over 1% refused, by the third fault |
 | An equal part of 6Δ, or three quarters of the own work in 8Δ | 2,992; 4,288 |
 | 6Δ for both, and refusals keep the window on | 4,704 |
-| **And the own results in transactions** | 3,568; 2,752; 3,600 |
+| **And the own results in transactions** | 3,568; 2,752; 3,600; **4,800** |
 
-The margin is thin, and adf62e6 did better, with 2,336 ms when it was last recorded. The giant's home still keeps about four equal parts, and its large envelopes still make the lag swing, up to 1.4 s.
-`backlog` passes, with a p99 afterwards of 1,040 and 1,048 ms.
+So **one run in four still misses** (seed 988769610), and adf62e6 did better, with 2,336 ms when it was last recorded. The giant's home still keeps about four equal parts, and its window swings between 2,000 and 22,000 transactions, and the lag with it, up to 1.4 s.
+We suspect that the limit on a block's heavy lanes lets that lane through in lumps. The next thing to try is a shorter span for what a lane has beyond its equal part.
+
+`backlog` passes in two runs of two, with a p99 afterwards of 1,024 to 1,048 ms. On these cores it passed before the change too, with 1,272 and 1,552, so its earlier miss was probably the busy machine's.
 
 ## Figures
 
@@ -137,7 +139,7 @@ So on the new links **no run has yet shown that the one quorum pays.** The case 
 |---|---|
 | `narrow-uplink` | **Fails.** 5,028 tx/s of 6,000, a gap of 3,502 ms, 119 expired, 0.10 of the rival's share, and a p99 of 2,896 ms afterwards. Before, the gap was 19 s. |
 | `narrow-one-uplink` | Passed once, and once left the rival 0.17 of its share, where 0.25 is asked. |
-| `overload` | **Failed,** in two runs of two, until [the window was mended](#a-giant-keeps-what-it-has-seized). Over 1% of what the small members sent beside the giant was refused, and the p99 after the burst was 2,960 and 2,320 ms. |
+| `overload` | **Failed,** in two runs of two, and [still does in one of four](#a-giant-keeps-what-it-has-seized). Over 1% of what the small members sent beside the giant was refused, and the p99 after the burst was 2,960 and 2,320 ms. |
 | `backlog` | Its bounds on lag held. The p99 afterwards missed, at 2,080 and 4,288 ms, with a `gathering` of 109. It has since passed on quiet cores. |
 | `regional`, `burst`, `mass-expiry` | Pass. |
 | `mayhem --matched` | Passes, but one recovery took 5.8 s. |
