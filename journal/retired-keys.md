@@ -96,6 +96,9 @@ A fourth review looked for the same faults in other readers, and found four more
 - **A deceived exporter added its invented epochs** to the true ones that another had stored, and no exporter could use that database again.
   One that finds an epoch stored already now compares it with its own.
 
+A fifth review found that the clients remembered *that* such an epoch had ended, but not *how*. Its retired keys could then sign another
+end, and any epochs after it. The clients now keep the closing checkpoint and refuse a change that names another, as a validator does.
+
 ## What it costs
 
 A saved receipt stops counting when its epoch ends, and must be renewed once by a validator that holds the heights between it and

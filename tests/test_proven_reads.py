@@ -445,6 +445,58 @@ def test_a_closing_checkpoint_retires_its_keys_although_the_next_epoch_is_withhe
     assert reading.answer is None, f"it believed {reading.answer}"
 
 
+@pytest.mark.parametrize("reader", ["rust", "python", "command_line"])
+def test_a_closing_checkpoint_rules_out_any_other_end_of_its_epoch(world, ask):
+    def answer(target: str, body: bytes) -> tuple[int, bytes]:
+        _, _, validator, path = target.split("/", 3)
+        if validator != "0":
+            # The liars speak only once the reader has verified the true end.
+            has_seen_the_end.wait(PATIENCE)
+            return Liars.answer(world, target, body)
+        # This one is honest, but its proof of the next epoch is lost on the way.
+        if path.startswith("v1/epochs"):
+            has_seen_the_end.set()
+            return 200, encode((), readers.Changes)
+        return world.forward(f"/{path}", body)
+
+    has_seen_the_end = threading.Event()
+    with false_api(answer) as url:
+        urls = Liars(world, url).urls(RetiredQuorum.signed_in_a_false_epoch)
+        question = world.question("result", "old", urls=urls, epochs=readers.save(()))
+        reading = ask(replace(question, within_ms=5000))
+    assert has_seen_the_end.is_set()
+    assert (reading.answer, len(readers.load(reading.epochs))) == (None, 0)
+
+
+def test_a_python_verifier_that_has_verified_an_end_takes_no_more_signatures_of_that_epoch(world):
+    [block, *_] = decode_as(ANSWERS["/v1/blocks"], world.forward("/v1/blocks?height=2&limit=1")[1])
+    verifier, unsent = t.Verifier(world.genesis), world.eras["old"].unsent
+    true = verifier.checkpoint(block.proof)
+    assert verifier.is_behind
+    with pytest.raises(t.ForgeryError, match="has ended"):
+        verifier.checkpoint(world.retired.signed_at_an_old_height(true))
+    subject = unsent.id, unsent.content.expiry
+    with pytest.raises(t.ForgeryError, match="has ended"):
+        verifier.expiry(world.retired.statement_of_expiry(0, *subject), *subject)
+    verifier.follow(world.changes)
+    assert verifier.checkpoint(block.proof) == true
+
+
+@pytest.mark.parametrize("command", ["epoch", "export"])
+def test_a_user_who_remembers_invented_epochs_is_told_how_to_forget_them(world, postgres, command):
+    words = ["epoch", "--trust", world.end.id.hex()]
+    if command == "export":
+        words = ["export", "--postgres", postgres.create(), "--until", world.eras["new"].height]
+        with readers.shell(world.question("blocks", "new")) as other:
+            assert other.run(*words, *other.options).returncode == 0
+    invented = readers.save(world.retired.false_changes())
+    with readers.shell(world.question("blocks", "new", epochs=invented)) as user:
+        done = user.run(*words, *user.options)
+        assert done.returncode == 1 and str(user.remembered("epochs")) in done.stderr, done.stderr
+        user.remembered("epochs").unlink()
+        assert user.run(*words, *user.options).returncode == 0
+
+
 def test_trusting_a_checkpoint_fails_if_a_deceived_command_was_remembered_first(world, liars):
     def answer(path: str, _: bytes) -> tuple[int, bytes]:
         # While the truth is held up, another command is given invented epochs, and ends.

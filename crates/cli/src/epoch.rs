@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Digest, Epoch, EpochChange, EpochRecord, Height};
@@ -37,7 +37,8 @@ pub(crate) async fn show(
 ) -> Result<()> {
     let client = &session.client;
     if let Some(checkpoint) = trust {
-        client.trust(checkpoint, session.timeout).await?;
+        let trusted = client.trust(checkpoint, session.timeout).await;
+        trusted.map_err(|error| anyhow!("{error}; {}", session.memory.how_to_forget()))?;
         session.memory.keep_trusted(&session.verifier.epochs(), checkpoint)?;
     }
     let ask = |place| timeout(PATIENCE, client.learn_epochs(place, Epoch(u64::MAX)));
