@@ -90,6 +90,7 @@ async fn false_tcs_and_votes_from_f_liars_make_them_wait_and_no_honest_peer() {
         liars.iter().for_each(|liar| liar.send(false_vote.frame()));
         honest.probe().await;
         let (_, metrics) = network.exchange(0, "GET /metrics HTTP/1.0", &[]).await;
+        let metrics = String::from_iter(metrics.lines().filter(|line| !line.ends_with(" 0")));
         let waits =
             |liar| format!("tallyrun_peer_waits_total{{peer=\"{liar}\",reason=\"failed_check\"}}");
         LIARS.into_iter().all(|liar| metrics.contains(&waits(liar))).then_some(metrics)
