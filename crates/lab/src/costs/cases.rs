@@ -568,7 +568,7 @@ fn own(any: u64) -> AccountId {
 }
 
 fn other_than(account: AccountId, any: u64) -> AccountId {
-    AccountId(if any == account.0 { 0 } else { any })
+    AccountId(if any == account.0 { any ^ 1 } else { any })
 }
 
 fn scattered_trade(_: u64, any: u64) -> Transaction {
