@@ -89,3 +89,19 @@ Each was compared with its earlier form in the history, by someone who had not c
 | Impostors, other networks and versions, idle strangers, stale frames, heartbeats, lazy frames (a20dec8) | Rewritten for datagrams. | As strict, or moved to the links' simulation. | Unchanged |
 | `a_handshake_that_hangs_is_given_up` (a20dec8) | QUIC repeats its first packet, so the handshake completes without being given up. | Weaker | Still so |
 | `a_read_tells_how_long_its_bytes_waited_and_never_more` (a20dec8) | Deleted, although packets are still dated by the kernel's stamps. | Weaker, and a step of the clock did slow the links. | The lab's `clock-step` runs that code under a real step. |
+
+## Checks that have become weaker since
+
+A reviewer who wrote none of them read the tests that changed with the rules on work, lanes and overload. These are weaker than they were, and
+have not been made strict again yet.
+
+| Check | What moved, and why |
+|---|---|
+| The adversary's searches | Every fifth is now congested. Those get the allowance for fetching even if nothing was fetched |
+| A lane's promised share, in `bounds.rs` | It follows the product's own limit on heavy lanes, so a limit that is too tight would excuse itself |
+| What junk lanes may order in a minute | 420 KB became 650 KB, because a lane's first credit grew |
+| Wasters of credit | With passes the test has 33, but for 10 minutes in place of 60. Without passes only 5 are tolerated |
+| Allocations for 1,000 units of work | 1,000 became 1,500 in c99804b, and the first build of an account's tree is no longer counted |
+| The lab's model of the ledger | It takes an envelope's work and charge from the product's own table |
+| The transcripts' stage | It doubles `max_uncertified_work`, so that the limits of lanes are reached before that of heavy lanes |
+| The memory of a Java follower | It failed at 533 MiB with the default collector on 22 cores. It now runs with the serial collector, as [the guide](../docs/java.md) says to |

@@ -113,6 +113,22 @@ We have not separated the causes. The liars' volleys to 67 peers each take the s
 so the wait that follows a liar's first offence, which is 4 s or more at this size, probably adds to it. The forecast below, in which each validator has its own processor, shows such a loss too, but no stall.
 A smaller fine is the first thing to try, and a run on many machines the way to tell.
 
+On 100 machines of 4 cores, at d98ad6f and 40,000 transactions a second, the same 33 liars stopped nothing. Every transaction was certified, and
+the ordering thread took 0.22 of a core against 0.19 without liars. But the p99 was 3.4 to 4.8 s in each of the first five seconds, and under
+1.75 s only from the tenth, so the worst member's was 4,608 ms over 20 s. The collapse was thus the shared machine's, and the slow start is ours.
+
+## Peers that are heard late
+
+A peer that floods its links is read only as fast as its budget allows, so all that it says arrives seconds late, and at different times for
+different validators. It is neither alive nor dead. With 5 `link-abuser`s of 16 on one machine the worst member's p99 was 13,568 ms, and with 3 of
+10 on machines of one core each it was 15,872. Members whose home was honest fared little better. Before leaders ordered on trust it was 5.5 to 6.4 s.
+
+No honest peer was made to wait for its budget. The logs show a liar's lane coming late to several honest voters, one or two of which then time out with
+`missing_batches` in an honest leader's view. The liars' votes are late too, so the view needs every honest vote, and fails. We have not found why the
+leader's answer does not reach those voters in time.
+
+A fine for undecodable frames would silence this liar, which sends empty ones. We did not add it, because the next liar would send frames that decode.
+
 ## The simulator
 
 Honest machines now have a thread on which a pairing takes 1.4 ms, a signature 0.3 ms, and a message 10 us and 3 ns a byte. Their peers' messages wait in the validator's own

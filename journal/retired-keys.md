@@ -114,3 +114,13 @@ genesis verified a checkpoint of height 5 in 403 ms on a busy machine. Nearly al
 are 1.5 MB. The proof itself has 7,270 bytes, and no proof in that epoch has more than 43 links.
 
     cargo test --release -p tallyrun-protocol --test epochs million -- --nocapture
+
+At 3b97e18, on one quiet machine of 32 cores, `reconfigure` gave the worst member 2,144 ms with 4 validators and 1,896 with 16, and `upgrade` 1,792.
+With 100 validators, which fill that machine, `reconfigure` **missed its 3,000 ms with 3,072**, and broke no promise. At adf62e6 it gave 2,032. We do not know how
+much of that is the quarter of a second for overtaken answers, and how much the processor time of the new links.
+
+## A wrong guess
+
+We expected one function to end the matter. No reviewer has broken that function. But each of four reviews in a row found something in what
+a reader *remembers* around it: which end it has seen, what it saves, and what `trust` pins. That memory lives in the Rust verifier, the Python
+verifier, the command line's files and the export's table, and each has its own rule for a rival end. One type for it, with one rule, is what we would do next.
