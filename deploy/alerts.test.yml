@@ -13,6 +13,9 @@ tests:
       - { series: tallyrun_timeouts_total, values: 3+0x240 }
       - { series: tallyrun_peers, values: 3+0x240 }
       - { series: tallyrun_peers_connected, values: 3+0x240 }
+      - { series: tallyrun_clock_offset_seconds, values: 0.2+0x240 }
+      - { series: tallyrun_certificate_expiry_seconds, values: 2000000+0x240 }
+      - { series: tallyrun_link_connections_total, values: 1+0x120 2+0x120 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 20m, exp_samples: [] }
 
@@ -53,3 +56,39 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="TallyrunSuspect", reason="double_vote"}', value: 1 }
+
+  - name: a leader is slow only if its views last long, and far longer than the others'
+    interval: 1m
+    input_series:
+      - { series: 'tallyrun_leader_views{instance="far", leader="0"}', values: 100+0x40 }
+      - { series: 'tallyrun_leader_waited_seconds{instance="far", leader="0"}', values: 17+0x40 }
+      - { series: 'tallyrun_leader_views{instance="far", leader="1"}', values: 100+0x40 }
+      - { series: 'tallyrun_leader_waited_seconds{instance="far", leader="1"}', values: 18+0x40 }
+      - { series: 'tallyrun_leader_views{instance="far", leader="2"}', values: 100+0x40 }
+      - { series: 'tallyrun_leader_waited_seconds{instance="far", leader="2"}', values: 50+0x40 }
+      - { series: 'tallyrun_leader_views{instance="near", leader="0"}', values: 100+0x40 }
+      - { series: 'tallyrun_leader_waited_seconds{instance="near", leader="0"}', values: 1+0x40 }
+      - { series: 'tallyrun_leader_views{instance="near", leader="1"}', values: 100+0x40 }
+      - { series: 'tallyrun_leader_waited_seconds{instance="near", leader="1"}', values: 1+0x40 }
+      - { series: 'tallyrun_leader_views{instance="near", leader="2"}', values: 100+0x40 }
+      - { series: 'tallyrun_leader_waited_seconds{instance="near", leader="2"}', values: 9+0x40 }
+    promql_expr_test:
+      - expr: count by (alertname, instance, leader) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="TallyrunSlowLeader", instance="far", leader="2"}', value: 1 }
+
+  - name: a doubled key, a clock that is off either way, and an old certificate raise theirs
+    interval: 5s
+    input_series:
+      - { series: 'tallyrun_link_connections_total{instance="a"}', values: 1+20x80 }
+      - { series: 'tallyrun_clock_offset_seconds{instance="a"}', values: -0.4+0x80 }
+      - { series: 'tallyrun_clock_offset_seconds{instance="b"}', values: 0.9+0x80 }
+      - { series: 'tallyrun_certificate_expiry_seconds{instance="a"}', values: 1000000+0x80 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TallyrunLinkKeepsBreaking"}', value: 1 }
+          - { labels: '{alertname="TallyrunClockOff"}', value: 2 }
+          - { labels: '{alertname="TallyrunCertificateExpiring"}', value: 1 }

@@ -134,6 +134,39 @@ groups:
           summary: "Results at {{ $labels.instance }} take {{ $value | humanizeDuration }} on average"
           runbook: docs/operating.md#slow-results
 
+      - alert: TallyrunSlowLeader
+        expr: >-
+          tallyrun_leader_waited_seconds / (tallyrun_leader_views >= 5) > 0.3
+          > ignoring (leader) group_left
+          2 * quantile without (leader) (0.5, tallyrun_leader_waited_seconds / tallyrun_leader_views)
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "At {{ $labels.instance }}, a view of validator {{ $labels.leader }} lasts {{ $value | humanizeDuration }}, over twice the usual"
+          runbook: docs/operating.md#slow-leaders
+
+      - alert: TallyrunLinkKeepsBreaking
+        expr: increase(tallyrun_link_connections_total[1m]) > 20
+        labels: { severity: critical }
+        annotations:
+          summary: "The link from {{ $labels.instance }} to validator {{ $labels.peer }} is made anew again and again; its key may be running in two places"
+          runbook: docs/operating.md#one-key-in-two-places
+
+      - alert: TallyrunClockOff
+        expr: tallyrun_clock_offset_seconds < -0.25 or tallyrun_clock_offset_seconds > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is about {{ $value | humanizeDuration }} ahead of the others'"
+          runbook: docs/operating.md#a-wrong-clock
+
+      - alert: TallyrunCertificateExpiring
+        expr: tallyrun_certificate_expiry_seconds - time() < 14 * 24 * 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          runbook: docs/installing.md#renewing-a-certificate-and-following-a-peer-that-has-moved
+
       - alert: TallyrunUpgradeDue
         expr: tallyrun_upgrade_due == 1
         labels: { severity: warning }

@@ -8,5 +8,9 @@ rule_files:
 
 scrape_configs:
   - job_name: tallyrun
+    # Take these two out if the API has no TLS. The certificate does not name this machine's loopback.
+    # From another machine, use the validator's host name, and give `ca_file` its authority instead.
+    scheme: https
+    tls_config: { insecure_skip_verify: true }
     static_configs:
       - targets: ["127.0.0.1:8640"]

@@ -19,10 +19,14 @@ it, so many of its mechanisms have been replaced.
 | [Ten blocks a second](block-rate.md) | A leader proposes shortly before its own vote. |
 | [Executing ahead](executing-ahead.md) | A block is executed before its commit, so that its endorsement is the second round of voting. |
 | [Liveness](liveness.md) | Four mechanisms with bounds replace eight heuristics. The first is that an honest leader's turn cannot be made to fail. |
-| [One budget for each peer](peer-budget.md) | A peer pays in measured time for all that it causes, and dearly for a check that fails. |
+| [What each rule of liveness is worth](rules-of-liveness.md) | Each has a transcript that fails without it. Late starters, extra turns, clocks, dead leaders in a row, and why a recovery can still take over 5 s. |
+| [Terms](terms.md) | The leader changes in every view, although one that stays for 100 s would cost slow liars more. |
+| [One budget for each peer](peer-budget.md) | A peer pays in measured time for all that it causes. |
+| [What each kind of liar cost](liars.md) | A suspect gets no turn and no trust, and a client that has been let down keeps to leads that have delivered. |
 | [Junk in a lane](junk.md) | A lane may carry only as many bytes as its paid ones have earned. |
 | [Epochs](epochs.md) | To change the validators, a fresh core goes on from a closing block as if that were a genesis. |
 | [Retired keys](retired-keys.md) | An epoch that has ended is proven by hashes alone, along a skip list of checkpoints. |
+| [What a reader remembers](readers-memory.md) | One type holds the ends of epochs and the highest height, and only a trusted checkpoint overrules it. |
 | [Catching up in an ended epoch](ended-epochs.md) | A node walks down from the closing block by hashes, keeps an id for each page, and fetches the pages again. |
 
 ## Members and admission
@@ -42,7 +46,7 @@ it, so many of its mechanisms have been replaced.
 | [Bulk files](bulk-files.md) | Each envelope is written to a journal file before it is sent, so that a second run pays nothing twice. |
 | [The Python SDK](python-sdk.md) | It is plain Python on asyncio, and shares no code with the validator. |
 | [The Java SDK](java-sdk.md) | It is a thin layer over the Rust client. |
-| [Followers](followers.md) | A page is verified before it is parsed, and only three are on their way, so a follower's memory has a bound. |
+| [Followers](followers.md) | A page is verified before it is parsed, and only a few are on their way, so a follower's memory has a bound. |
 | [One table of proven reads](proven-reads.md) | Every read of every reader meets a change of epoch and a retired quorum, in one test. |
 | [The export](export.md) | A block tells all that it moved, so the copy into PostgreSQL can run in parallel, or keep one member's part. |
 
@@ -52,6 +56,7 @@ it, so many of its mechanisms have been replaced.
 |---|---|
 | [The executor](executor.md) | A debit records a need and a change and reads nothing, which beats textbook Block-STM on a hot account. |
 | [Matched instructions](instructions.md) | Each broker sends its own side. Holds and mandates' limits are counters, so matching runs in parallel. |
+| [A whole day of instructions](whole-day.md) | An instruction can wait for a day but must be sent soon, so one that has ended is soon forgotten. |
 | [The state](state.md) | Accounts are fixed records that are hashed in SIMD batches, and a snapshot copies only what changes. |
 | [Signatures](signatures.md) | One Ed25519 library gives the verdict on every processor, although another is faster. |
 | [The log](log.md) | The log and its index are our own, because each library that we measured broke a budget. |
@@ -65,9 +70,12 @@ it, so many of its mechanisms have been replaced.
 |---|---|
 | [The links](links.md) | Live traffic goes as QUIC datagrams with parity, so that a lost packet costs no round trip. |
 | [The links' rate](links-rate.md) | Every slowdown is a test, one rate serves the whole line, and XOR replaces Reed-Solomon. |
+| [Full lines](full-lines.md) | Only lost shards are sent again, a full line stays slowed, and admission follows its queue. |
 | [The links under attack](links-under-attack.md) | What a review found: a panic, answers that nobody rationed, and packets charged to the wrong peer. |
 | [The links' CPU](links-cpu.md) | All sockets are read together on a tick, and batches ride with votes. |
+| [Processor time](processor-time.md) | Wake-ups cost more than work, so there are fewer. Why snapshots never ended at a million a second. |
 | [Upgrades](upgrades.md) | Validators declare on the ledger what they support, and a cargo feature supplies the release to rehearse with. |
+| [What operators met](operators.md) | The runbooks are tested on packaged machines, and each validator times its leaders. Why two lost disks replayed slowly. |
 | [Threads](validator-threads.md) | There are few threads, all with the same priority, and work crosses between them a block at a time. |
 
 ## Testing and measuring

@@ -48,10 +48,43 @@ times are rough. One run each, shortly after `6b1c946`:
 
 The checker found no violation in either run.
 
-## What is left
+That is 2 to 3 MiB/s, far below the 16 that we allowed for, and about what a chain of 40,000 tx/s grows by. So an absence
+of an hour took about an hour to fill in.
 
-That is 2 to 3 MiB/s, far below the 16 that we allowed for. One page of 2 MiB is fetched at a time, from one
-peer, and verified and synced before the next is asked for. At 40,000 tx/s the chain grows at about the same
-rate, so an absence of an hour would take about an hour to fill in, and a lost disk as long as the chain is
-old. The validator votes and answers meanwhile. To go faster, it could fill from several points at once,
-each under a certified checkpoint of its own.
+## Many pages at once
+
+The thread hardly used its core. It waited: one page of 2 MiB was fetched at a time, each from another peer over a link that
+had yet to get up to speed, and was synced and followed by a rest before the next was asked for.
+
+A page can be *verified* only after the one above it, but it can be *fetched* at any time. So up to 16 are now on their way, three for each
+peer at most on average, and their replies wait unread for their turn. The asker says which heights it wants, by the size of the last ones.
+If a page comes short or its source fails, the hole is asked of another. Pages are written 16 MiB at a time, or once a second.
+
+We did not fill from several certified checkpoints at once, which we had planned. It would have needed a stretch and a proof for each
+point, and the time was in the waiting and not in the hashing.
+
+The price is memory: liars who are asked ahead can each make the validator hold an unread answer of 8 MiB for each of their pages, 128 MiB in all.
+A source that is slow holds up the pages behind its own, so it is charged that time, and is asked that much less.
+A liar who answers each page promptly with one true height makes a hole each time, and so can bring filling back to about its old pace. We did not measure that.
+
+Each row is one run of `scenarios/backfill.toml` with 40,000 tx/s, the fault at 55 s of 75, and `--loss 0.1`, on twelve cores of a busy machine.
+The times run from the first write, so we add a second for the pages before it.
+
+| | Heights | Filled in within | Times the live rate |
+|---|---|---|---|
+| 2 of 7 validators | 200; 213 | 4.0; 5.5 s | 8.4; 6.6 |
+| 5 of 16, before | 151 to 201 | none had finished after 16 s | under 2.5 |
+| 5 of 16 | 187; 186; 219; 142; 52 | 7.1; 7.8; 8.6; 4.9; 2.6 s | 5.5; 5.0; 5.3; 6.0; 4.2 |
+
+The gaps are short, so much of each time goes on the links getting up to speed. When a third fill in together, the peers'
+[budgets](flooding.md#a-budget-that-falls-with-the-size-of-the-network) are the limit: from 32 validators on, each then gets 8 MiB/s, about three times the live rate.
+
+## A liar that outlasts the others
+
+A peer that had failed was not asked again until all others had failed too. A review showed what that allows. If the honest peers' replies
+are lost for some seconds, a liar is left as the only source, and it never fails as long as it gives one true height in every 30 s. With two scripted
+peers, 5 of 60 heights had come after 139 s, and the honest one had not been asked again. Now a peer comes back, with the time that it has taken, as soon as a source has taken
+30 s more. All 60 then came within 112 s, of which the loss lasted 40. Beginning afresh with all peers would have been simpler, but it forgets which of them are slow.
+
+The download of a snapshot had a fault of the same kind. Its patience doubled with every failure, also with a false chunk, which takes no time. Ten of those
+in a row let the next liar be silent for two hours. Now only a download that has run out of time doubles it.

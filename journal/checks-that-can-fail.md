@@ -92,16 +92,26 @@ Each was compared with its earlier form in the history, by someone who had not c
 
 ## Checks that have become weaker since
 
-A reviewer who wrote none of them read the tests that changed with the rules on work, lanes and overload. These are weaker than they were, and
+A reviewer who wrote none of them read the tests that changed with the rules on work, lanes and overload, and a second one those that changed with the rules on liars and full lines. These are weaker than they were, and
 have not been made strict again yet.
 
 | Check | What moved, and why |
 |---|---|
-| The adversary's searches | Every fifth is now congested. Those get the allowance for fetching even if nothing was fetched |
-| A lane's promised share, in `bounds.rs` | It follows the product's own limit on heavy lanes, so a limit that is too tight would excuse itself |
 | What junk lanes may order in a minute | 420 KB became 650 KB, because a lane's first credit grew |
-| Wasters of credit | With passes the test has 33, but for 10 minutes in place of 60. Without passes only 5 are tolerated |
+| Wasters of credit | It lasts an hour again, and 33 wasters, with passes or without, leave room to a party that has one. But a party without a pass is sure of room only beside 10 others without one, since those share half of the credit |
 | Allocations for 1,000 units of work | 1,000 became 1,500 in c99804b, and the first build of an account's tree is no longer counted |
 | The lab's model of the ledger | It takes an envelope's work and charge from the product's own table |
-| The transcripts' stage | It doubles `max_uncertified_work`, so that the limits of lanes are reached before that of heavy lanes |
 | The memory of a Java follower | It failed at 533 MiB with the default collector on 22 cores. It now runs with the serial collector, as [the guide](../docs/java.md) says to |
+| False votes in `peer_costs` | It no longer requires that the liars wait, because [fines are gone](liars.md). Each must be charged twice the honest peer's time, and 20 ms more |
+| A failed check in `peer_frames.rs` | It charges 20 pairings instead of one, for the same reason. One failed check no longer makes anybody wait |
+| What the fuzzer of datagrams lets a link send | 6.5 times its frames became 8.5 times, because an urgent frame can go four times |
+| 20,000 bulk frames | They had 3 s, and now have the simulation's two minutes. The test gained long frames and a loss of 30%, and another still gives 24 MiB 3 s |
+| A line that is too small for all links | It had to count as slowed at the end of 5 s, and now at any moment of them, since only a running test counts. The other half of that test became stricter |
+| A vote's median wait of under 20 ms on a full line | It went with the routers' marks. What is left allows 50 ms |
+| Suspects that vouch for a batch | The transcript no longer requires that honest lanes are ordered meanwhile. A suspect now counts as lacking every batch, so f suspects and one slow voter hold one up |
+| The runbooks for epochs and for governors | They kept their assertions when they moved to `test_runbooks.py`. But `cargo test` no longer runs them, and without root they are skipped |
+| A slow leader in the console | The test alters the API's answer, since a lone liar was not named in time. No test follows a slow leader from the chain to the page |
+
+Three more were, and are strict again. A congested search of the adversary gets the allowance for fetching only if something was fetched. A lane's promised
+share no longer follows the product's own limit on heavy lanes. And the transcripts' stage has the shipped `max_uncertified_work`, so the tests of a lane's limit put
+other lanes' work beside it.

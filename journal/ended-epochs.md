@@ -81,7 +81,7 @@ Seeds 0 to 44,999 ran at a398df3, and those up to 74,999 with the first of the t
   protocol's bounds do not imply the limit. We left it as it is. Checking a suspect's signatures as soon as the others cannot make a
   quorum took the 11 misses in the table above to 2.
 - Seed 9748 took 11.2 s. Two of four validators had had slow clocks and disbelieved the correction, so every turn of an honest leader
-  whose clock was right failed. That has nothing to do with epochs, and is not mended.
+  whose clock was right failed. That has nothing to do with epochs, and is [mended for corrections of up to 30 s](rules-of-liveness.md#clocks-that-are-put-right).
 
 ## The model checker
 

@@ -84,11 +84,14 @@ These were the traps.
 
 ## The old way remains
 
-`consensus.execute_on` is `"vote"` by default. With `"qc"` a validator starts later, and with `"commit"` it executes
+`consensus.execute_on` is `"vote"` by default. With `"commit"` a validator executes
 only committed blocks and never undoes one. Validators with different settings work in one network, which the simulator
-and `scenarios/mixed-execution.toml` test. The setting also lets anybody compare the three at one commit:
+and `scenarios/mixed-execution.toml` test. The setting also lets anybody compare the two at one commit:
 
     tallyrun-lab forecast --cases healthy,killed --execute-on commit
+
+A third setting, `"qc"`, began to execute a block when it had its QC. It could undo blocks as `"vote"` does and gave its results
+later, so nobody had a reason to choose it, and it is gone. It can still be run at 732dbe8.
 
 ## What has been measured
 

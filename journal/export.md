@@ -127,10 +127,41 @@ second run above, and the others from the last, at load averages of about 20 to 
 Pending instructions have a table of their own. As a view they would be a search of all instructions ever
 sent for those without an end. One that is matched within the same run never reaches that table.
 
+## Long round trips
+
+The exporter fetched one page of blocks at a time, so over a long line the database stood idle. A follower that is catching up now has
+eight short pages on their way. `delay.py` puts 250 ms between it and the validator. For one member's part, where the database is
+no limit, 6.0 million transactions were read at 121,000 a second before and 385,000 after, at a load average of about 40.
+That proxy has no slow start, which on a real line would have cost the old way more, since it took each page from another validator.
+
+## What the database spends
+
+The aim was 200,000 a second, and we missed it. The server takes 50 to 60 µs of processor time for each transaction, half for the rows and half for the balances.
+On one connection a row takes 2 µs, and its indexes 13 more, of which the two by account are half. A balance took 10 µs, and a transaction changes 1.7.
+Of the samples of waiting connections, most were for the lock on the log.
+
+Each row is one run over 6.0 million transactions and 10 million accounts, on a tmpfs, with the server, the exporter and the validator on twelve cores of a busy machine.
+
+| | `max_wal_size` | A second | Server, s | Writing rows, s | Folding, s | Log for folding, GB |
+|---|---|---|---|---|---|---|
+| Before | 32GB | 148,421 | 339 | 253 | 272 | 2.8 |
+| Now | 32GB | 134,589 | 352 | 278 | 246 | 2.0 |
+| Now, but without `MERGE`, and with every commit synced | 4GB | 106,801 | 364 | 385 | 378 | 2.9 |
+
+The runs with 32GB also had `wal_buffers=256MB` and no `wal_compression`. So the settings matter more than anything that we changed. Folding
+became a little cheaper: the server tidied a page of balances at every visit, because the page was as full as its fill factor, and an upsert locks each row first.
+Alone, one shard's step went from 702 ms to 417 and then 360. We expected that to show in the whole, and it mostly did not. And the indexes by account now include
+the height, for statements in pages, which took back the rest. A binary `COPY` would save 1 µs, and we left it.
+
+## Statements in pages
+
+A running balance for each asset makes the view sort all of an account's lines before it gives one. For a market account with 397,000 lines the first hundred
+took 1.9 s. `statement_page` finds where the page ends in the account's indexes, and took 20 ms. A page from the middle took 353 ms, at a load average over 100.
+
 ## Limits
 
-- A statement costs about 10 µs a line, and always begins at the opening, because its balances are a
-  running sum. One member's positions, over 100,000 accounts, took 6.5 s.
+- A page of a statement adds up the lines before it, at about 2 µs each, and the view takes 5 to 10 µs for each of all lines.
+  One member's positions, over 100,000 accounts, took 6.5 s.
 - We have not run it for hours, over which the indexes outgrow memory. The whole ledger takes about 310
   bytes a transaction, which is 1 TB a day at the live rate, and nothing is ever pruned.
 - The opening balances of 25M accounts took 71 to 83 s, and the exporter builds the whole opening state in

@@ -132,3 +132,31 @@ become longer, and it slowed the urgent answers to honest voters along with the 
 **What it costs.** A validator that catches up from peers with small lines gets about 2 MiB/s from each, and a burst every ten seconds, where it could have had
 their whole lines. An honest voter that needs more than its share of 2 MiB/s gets the rest as bulk, on which a lost packet costs a round trip. Each of those bursts still
 overflows the line. We have not run this with 33 flooders on real processes.
+
+## A budget that falls with the size of the network
+
+With 13 flooders among 40 real validators on one machine the worst member waited 11.6 s, because every honest validator sent its whole
+32 MiB/s. That is 270 Mbit/s each, which would also fill a small real line. We had rejected a smaller default for the sake of a validator that
+catches up from three peers. But only a network of four has so few. So the default is now 128 MiB/s divided by the number of validators, from 32 down to 4.
+The live part stays at 2 MiB/s. A download of a snapshot no longer paces itself: it asks for a piece as each one comes, so the source's budget sets the pace.
+A source that flooders keep busy can be silent for longer than the 7 s that we allowed, so that limit now grows with each attempt that fails.
+
+We first assumed that a snapshot could be drawn from 32 peers. It cannot: only one cohort holds the same snapshot, which is four peers among 40 and seven among 100.
+
+The table has the time in ms until the last validator answered again. Each figure is one run with `--loss 0.1` and a seed of its own, on twelve cores of a busy machine.
+
+| Scenario | Budget, MiB/s | Before | After |
+|---|---|---|---|
+| `rejoin`, the empty disk | 32, as before | 14,668 | 12,956 |
+| `empty-disk` | 8 | 3,839 | 4,200 |
+| `snapshots` | 8 | 3,665 | 4,550 |
+| `backfill` at 40,000 tx/s, with the fault at 55 s of 75 | 8 | 9,096 | 15,614 |
+
+The last is over that scenario's limit of 15 s, which was set for an eighth of the load, and its worst member's p99 went from 3.8 to 7.6 s.
+The first three to be back were filling in history by then, out of the same budgets as the last two.
+`snapshots` also failed once, with envelopes unanswered at its end, on cores with a load average of 170, where links went down 1,445 times. No
+peer waited over 240 ms for a budget there, so we put it down to the machine. The row above is the same seed on cores of its own.
+
+**What it costs, by arithmetic.** A snapshot of 25 million accounts takes about 19 s among 40 validators, where it could take 5. While a third flood, it takes
+four to six minutes, and blocks come at about three times the live rate of 40,000 tx/s. On a chain several times as busy, a validator that is behind
+would then not catch up until the operators raise the setting. We have run neither.

@@ -11,6 +11,8 @@ without a second execution: holds and limits are counters that are debited and n
 block say what they expect of each other. With every trade sent as two instructions, the worst member's p99 was
 1,056 ms, against 1,016 ms for plain trades.
 
+[A whole day of instructions](whole-day.md) has since changed how long they are remembered, and divided them among shards.
+
 ## How the first side learns of the end
 
 Its instruction is ended by somebody else's envelope, or by none, so there is no result of its own to wait for.

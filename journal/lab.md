@@ -97,8 +97,31 @@ The same run with 7 validators was made twice on the new links. The first time t
 2 to 4 s before any fault, members sent 3 s late on average, and the run failed every expectation. The second time it had four or five. Everything was certified and the
 longest recovery was 3.7 s, after the policer, but the worst calm still had a p99 of 6.1 s. So the scenario has not passed yet, and it has not run at its full size or on a quiet machine.
 
-## Why there are still two models of the ledger
+## One model, and a checker that follows the chain
 
-The checker has a model of payments and instructions, and the executor's soak has `rulebook`, which knows every rule. One would do, but
-`rulebook` cannot yet take the checker's place. It assumes one day and one epoch, whereas runs cross midnight and change their validators. It scans
-all kept instructions in each block, and `mass-expiry` keeps a million. And it cannot follow a few accounts on the chain's word, as the machines do that do not replay.
+**The problem.** The checker kept every envelope of a run, and read the chain back afterwards. An hour at 40,000 trades a second has 14 million
+envelopes and 245 million transactions, and the load drew all of those before it began. No validator could prune. The lab also had two models of
+the ledger, and the fuller one took an envelope's charge from the product, so a wrong weight would have been wrong in both.
+
+**One model.** The soak's `rulebook` stayed, since it knows every rule. It has learnt about midnight, keeps its instructions in a queue instead of
+scanning them, and has its own table of work. It still knows nothing of epochs: an envelope that only concerns the validators takes its
+indexes and is not judged. A machine that does not replay only books what the chain says happened to the accounts that it read.
+
+**Pairing.** A member may finish with an envelope before the checker meets it in a block, or after. Whichever comes first waits in a table for the
+other, and then both are forgotten. Every planted fault in the checker's tests is now tried in both orders.
+
+**Reads** were the hard part, because the model has only its last block's balances, and an answer may come from an earlier one. These ways
+were weighed by argument, and only the last was built.
+
+| Way | Against it |
+|---|---|
+| Stay a minute behind the chain | The retention budget would have to hold that minute, and a short run could not prune at all |
+| Keep a log that takes the model back | Four million changes a minute, for twenty reads a second |
+| Raise each read's `min_height` to the checker's height | It would no longer test that a client does not go back by itself |
+| **Hold the checker at the lowest floor** of any open read or any member | It is a second or so behind. A read that it has passed anyway fails the run |
+
+**Not in every run.** Following takes about half a core at 68,000 transactions a second, and on a cluster each machine would read the whole chain during the load.
+So it is done only where it must be: with a retention budget, or beyond ten minutes.
+
+**Changes of validators across machines.** The steps used to look at the present epoch to choose their validators, and a machine that was late would
+have chosen others. Now each works them out from the steps before, the machine that has the validator acts, and all wait for the result.

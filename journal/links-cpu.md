@@ -33,6 +33,7 @@ looks at it every few milliseconds. That halves the CPU and adds 1.7 ms to a hop
 busier Xeon, ticks of 0, 1, 3 and 6 ms took 0.081, 0.041, 0.035 and 0.036 cores and added 12.8, 13.4,
 15.3 and 18.2 ms (one run each), so little is left to gain past 2 ms. Networks of under 48 validators
 have few messages and may be on a LAN, so they wake for each arrival. Both ways remain, as a setting.
+(Since then, [the round trip counts too](processor-time.md#what-changed).)
 
 **Let batches ride with votes.** That removes 58% of the writes. The price is up to 80 ms for a batch
 when no vote comes along; `lazy_ms` sets it.

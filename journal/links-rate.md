@@ -7,6 +7,8 @@ back if the queue or the loss does not answer to it. [The links' page](../docs/l
 
 The wrong guess behind the old rule was that a path's delay is a constant plus its queue. It was never modelled.
 
+**Since then,** [repairs name shards again, and the stream for bulk frames has gone](full-lines.md).
+
 ## Six controllers that lost
 
 [`experiments/links`](../experiments/links) has them all in one patch on adf62e6. Each figure is from one run on a shared machine, without LTO,

@@ -15,6 +15,8 @@ The class is work that is charged to nobody, under a bound that another rule lif
 - Every step is short, or is short unless it brings news. The search of a spoiled sum goes four pairings at a time, and frames are refused by their lengths and counts.
 - A suspect is never cleared.
 
+**Since then,** the fine for a failed check is gone, and a suspect gets no turn as leader. [Another page](liars.md) says why.
+
 ## Options
 
 **Charge every pairing to whoever set it off.** Among 100 busy peers a share lets one get 3 ms ahead, which is two pairings. So whoever completed a quorum would

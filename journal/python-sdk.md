@@ -22,6 +22,10 @@ runs that same client on one thread.
 megabytes of well-formed outcomes, which would stop the event loop for seconds before the proof
 failed. Answers over 8 KiB are now checked on another thread, and none may pass 32 MiB.
 
+**The policy is written twice.** `_delivery`, `_roster`, `_courier` and `_hedged_read` restate what the Rust client does, and Java simply calls that. Python
+could too, but would then need a compiled wheel for each platform, and the project has no way to build those. Without them, installing would take a Rust compiler.
+So the copies stay. The same transcripts hold both deliveries to one behaviour, and the table of proven reads covers the reads.
+
 **The codec** is derived from the dataclasses' type hints, so each format is written down once and
 reads like its line in [the wire formats](../docs/wire.md).
 

@@ -89,7 +89,7 @@ A fourth review looked for the same faults in other readers, and found four more
 
 - **The Rust client forgot a closing checkpoint if the next epoch's proof was withheld.** It called that answer stale, and then believed
   the same keys when they said that a settled payment had expired. It now remembers the end, as Python did and as a validator does.
-  The command line and the export store only whole changes, so they remember such an end only while they run.
+  The command line and the export stored only whole changes, so they remembered such an end only while they ran.
 - **`epoch --trust` succeeded although it had kept nothing,** if a deceived command had ended first or the folder could not be written.
   Later commands then believed the retired keys. It now keeps the epochs at once, and fails if it cannot.
 - **`verify --epochs` passed over true epochs** that contradicted remembered ones, and verified a forgery. It now says that they differ.
@@ -122,5 +122,5 @@ much of that is the quarter of a second for overtaken answers, and how much the 
 ## A wrong guess
 
 We expected one function to end the matter. No reviewer has broken that function. But each of four reviews in a row found something in what
-a reader *remembers* around it: which end it has seen, what it saves, and what `trust` pins. That memory lives in the Rust verifier, the Python
-verifier, the command line's files and the export's table, and each has its own rule for a rival end. One type for it, with one rule, is what we would do next.
+a reader *remembers* around it: which end it has seen, what it saves, and what `trust` pins. That memory lived in the Rust verifier, the Python
+verifier, the command line's files and the export's table, and each had its own rule for a rival end. [One type](readers-memory.md) has since replaced them, and the mends above with them.

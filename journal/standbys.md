@@ -58,7 +58,7 @@ that makes more of them overdue. Three limits break that circle.
 An honest validator [never orders what it has refused](../docs/promises.md#p5-too-much-work-is-refused-not-dropped). A
 standby that kept an envelope quietly would undo that, since the client might report a refusal and the envelope settle
 afterwards. So a hold lasts exactly as long as its HTTP request. It ends with the envelope's result, with its admission
-through the usual checks, or with a refusal, and it ends when the client hangs up. The client reports a refusal only
+through the usual checks, or with a refusal, and it ends when the client hangs up ([half a second late](processor-time.md#what-changed), in Rust and Java). The client reports a refusal only
 when no hold is open.
 
 ## Choosing the standbys

@@ -43,6 +43,8 @@ One removal for each instruction would give three endings for a match: two sides
 pending side, so that side now earns both of its trade's removals, and a match earns none. That is known only after the
 transactions have run, so those removals come at the block's end.
 
+Endings have since gained references, and an instruction [counts 64](whole-day.md#how-to-forget) in lanes and blocks. The figures below are from before that.
+
 **The largest block** has 365,908 endings of at most 128 bytes, and 53 MiB in all. Our test makes one of 39.6 MB, with 361,384
 endings. To keep the bound under a link's queue of 32 MiB, an instruction would have had to count 96, twice its bytes. To raise the queue would have let each
 liar make us hold more. So a page of history now comes 8 MiB at a time, and each reply says where it belongs: one that is
@@ -131,7 +133,7 @@ well within the bound. I had not thought of the accounts' trees at all, until I 
     cargo fuzz run -O --sanitizer none --no-trace-compares costs -- -len_control=0 -max_len=600 -max_total_time=1800
     tallyrun-lab costs --accounts 200000 fuzz/artifacts/costs/*
 
-After 175,676 runs, in 19 minutes (it was stopped before its half hour), the slowest input of any kind took 0.85 times the yardstick. That is weak evidence. The fuzzer
+After 481,140 runs, in its full half hour at 1694f79, the slowest input of any kind took 0.71 times the yardstick. That is weak evidence. The fuzzer
 repeats a few entries on a ledger that we prepared, so it cannot build a costly state of its own, and it did not find the large accounts below.
 
 ## What is still open
@@ -154,5 +156,8 @@ already takes 1.4 times, so no tree of that depth can meet the bound. We conside
 | Charge every payment 32 | Honest members would need nearly twice the quota |
 | Charge the account's member for the nodes that were hashed | Anybody can send it the assets that deepen its tree, and then pay into it |
 | Charge the payer for the depth, at the block's end | It should meet the bound. But it needs a serial pass over all payments, and others can still make a member's own payments dearer |
+
+We looked again with link-time optimisation, at 83a83b9 on a busy machine, and the four rows were at 2.1 to 2.6. Hashing is about a third of their time, and the rest has no peak.
+A weight of 22 for payments in securities would bring those rows to about 2. But it would not cover the scattered accounts, and a short trade without a reference would need over a third more quota. So it stays open.
 
 Liars who pay for all that they order are the subject of [Heavy lanes](heavy-lanes.md).

@@ -38,6 +38,9 @@ class RetiredQuorum:
         old = replace(self._in_the_old_epoch(true), time=time.time_ns() // 1_000_000)
         return CheckpointProof((), self._certify(old))
 
+    def signed_at_a_far_height(self, true: Checkpoint) -> CheckpointProof:
+        return CheckpointProof((), self._certify(replace(true, epoch=0, height=10**15)))
+
     def linked_from_the_first_height(self, true: Checkpoint) -> CheckpointProof:
         invented = replace(true, time=true.time - 1)
         first = replace(self._end, height=1, time=self._genesis.time, ending=False, next_epoch=None)

@@ -3,13 +3,14 @@
 import os
 import re
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from playwright.sync_api import Page, expect
 
 import tallyrun as t
-from devnet import BINARIES, TALLYRUN, Devnet
+from devnet import BINARIES, TALLYRUN, Devnet, eventually
 
 
 @pytest.fixture
@@ -57,19 +58,19 @@ def test_a_members_instructions_holds_and_mandates_can_be_looked_up(network, pag
     grant = t.GrantMandate(0, 100, t.MandateLimits(cash_per_day=5_000_00))
     with t.BlockingClient(t.Client(network.genesis, network.urls)) as client:
         key = [t.SecretKey.development(0)]
-        client.submit(client.sign([sale, grant], key))
+        client.submit(client.sign([t.Entry("ALD/7", False, sale), grant], key))
 
         listed = re.compile(r"deliver 10 S101 for 523\.00 USD.*<b>T-1, hold")
         expect(page.locator("#latest")).to_contain_text(listed)
         expect(look_up(page, "account", 100)).to_contain_text(re.compile(r"1,000 S101\s*10 S101"))
-        expect(look_up(page, "member", 1)).to_contain_text(re.compile(r"wait for it.*deliver 10"))
+        expect(look_up(page, "member", 1)).to_contain_text(re.compile(r"for it.*deliver.*ALD/7"))
         expect(look_up(page, "member", 7)).to_contain_text("member-7")
         expect(look_up(page, "account", 107)).to_contain_text("member-7")
         expect(look_up(page, "member", 0)).to_contain_text("0.00 USD of 5,000.00 USD today")
         if folder := os.environ.get("SCREENSHOTS"):
             page.screenshot(path=Path(folder) / "Member.png", full_page=True)
         height = client.submit(client.sign([sale.cancellation], key)).height
-    expect(look_up(page, "block", height)).to_contain_text(re.compile(r"that ended.*cancelled"))
+    expect(look_up(page, "block", height)).to_contain_text(re.compile(r"ended.*ALD/7.*cancelled"))
 
 
 def test_a_dead_leader_is_obvious_and_so_is_a_lost_quorum(busy_network, page):
@@ -106,6 +107,37 @@ def test_a_suspect_is_named_with_what_it_did(network, page):
     suspicion = re.compile(r"validator-3\s*suspect\s*It sent a \w+ that does not verify")
     expect(page.locator("#standings")).to_contain_text(suspicion)
     expect_diagnosis(page, re.compile("^validator-3 is suspect"), "bad")
+
+
+def test_a_slow_leader_is_named_with_its_share_of_the_waiting(network, page):
+    page.goto(network.urls[0])
+    expect(page.locator("#leaders")).to_contain_text(re.compile(r"validator-\d.*%.*% *\d+ ms"))
+
+    # A lone liar that stalls its views soon misses one and is skipped, so this answer is altered.
+    validators = network.get(0, "/v1/validators")
+    for seat, waited_ms in zip(validators, [2_000, 3_000, 13_000, 2_000], strict=True):
+        seat["recently"] = {"views": 10, "waited_ms": waited_ms}
+    page.route("**/v1/validators", lambda route: route.fulfill(json=validators))
+    expect(page.locator("#leaders tr").nth(1)).to_have_text("validator-225.0%65.0%1,300 msslow")
+    expect(page.locator("#leaders [data-level]")).to_have_count(1)
+    expect_diagnosis(page, "Healthy", "good")
+
+
+def test_a_stall_is_shown_with_its_age_and_with_those_who_are_catching_up(network, page):
+    """No validator can be held halfway through its catching up, so that answer is altered."""
+    network.kill(2)
+    network.kill(3)
+    eventually(lambda: time.time() - network.get(0, "/v1/status")["time"] / 1000 > 6)
+    validators = [seat | {"connected": True} for seat in network.get(0, "/v1/validators")]
+    for seat in validators[2:]:
+        seat |= {"active": True, "catching_up": True}
+    page.route("**/v1/validators", lambda route: route.fulfill(json=validators))
+    page.goto(network.urls[0])
+    expect_diagnosis(page, "Stalled", "bad")
+    detail = page.locator("#diagnosis span").inner_text()
+    assert "validator-2 and validator-3 are catching up" in detail
+    assert int(re.search(r"(\d+) s old", detail).group(1)) >= 8
+    expect(page.locator("#quorum")).to_contain_text("2 of 4 up")
 
 
 def test_a_backlog_is_obvious(busy_network, page):

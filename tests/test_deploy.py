@@ -3,6 +3,7 @@
 import json
 import re
 import socket
+import ssl
 import subprocess
 import urllib.parse
 import urllib.request
@@ -19,8 +20,20 @@ GUIDE = ROOT / "docs/operating.md"
 
 @pytest.fixture
 def query(network, tmp_path):
-    """Asks a real Prometheus, which scrapes a validator that has settled and has refused."""
-    with t.BlockingClient(t.Client(network.genesis, network.urls)) as client:
+    """Asks a real Prometheus, which scrapes a validator that has TLS, has settled and refused."""
+    certificate, secret = tmp_path / "api.crt", tmp_path / "api.key"
+    issue = "openssl req -x509 -newkey rsa:2048 -noenc -days 30 -subj /CN=validator"
+    names = ["-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", secret]
+    subprocess.run([*issue.split(), *names], check=True)
+    network.kill(0)
+    network.start(0, api={"tls": {"certificate": str(certificate), "key": str(secret)}})
+    url, tls = (
+        network.urls[0].replace("http", "https"),
+        ssl.create_default_context(cafile=certificate),
+    )
+    health = ["curl", "--fail", "--silent", "--cacert", certificate, f"{url}/v1/health"]
+    eventually(lambda: subprocess.run(health).returncode == 0)
+    with t.BlockingClient(t.Client(network.genesis, [url, *network.urls[1:]], tls=tls)) as client:
         for key in [t.SecretKey.development(0), t.SecretKey.generate()]:
             client.submit(client.sign([t.Transfer(100, 101, t.CASH, 1)], [key]))
     config = (DEPLOY / "prometheus.yml").read_text().replace("5s", "250ms")
@@ -53,6 +66,8 @@ def test_promtool_accepts_the_config_and_the_alerts_fire_when_they_should():
 
 def test_a_live_validator_has_every_metric_and_fills_every_panel(query):
     eventually(lambda: query("rate(tallyrun_view[1m])"))
+    [days] = query("round((tallyrun_certificate_expiry_seconds - time()) / 86400)")
+    assert days["value"][1] == "30"
     for file in [DEPLOY / "alerts.yml", DEPLOY / "dashboard.json", GUIDE]:
         for metric in set(re.findall(r"\btallyrun_\w+", file.read_text())):
             assert query(f'{{__name__=~"{metric}(_count)?"}}'), f"{metric} in {file.name}"

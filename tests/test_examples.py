@@ -39,6 +39,8 @@ def test_the_readmes_trades_settle_and_reach_the_console_and_postgresql(clone, p
     script = 'DB="postgresql://$PGUSER:$PGPASSWORD@$PGHOST:$PGPORT/$PGDATABASE"\n' + "".join(
         code if language == "sh" else f"python <<'EOF'\n{code}EOF\n" for language, code in rest
     )
+    # A reader may well run the Python example again.
+    script += "".join(f"python <<'EOF'\n{code}EOF\n" for kind, code in rest if kind == "python")
     pipes = {"cwd": clone, "stdout": subprocess.PIPE, "text": True}
 
     with subprocess.Popen(start, shell=True, process_group=0, **pipes) as devnet:
@@ -51,6 +53,7 @@ def test_the_readmes_trades_settle_and_reach_the_console_and_postgresql(clone, p
             assert 'settled: trade "T-1": member 1 receives 10 S101 into account 101' in output
             ended = r"\[pending\]\)\nCertified\(.*\[settled\]\)\nSettled\(.*=101\)\n15$"
             assert re.search(ended, output, re.MULTILINE)
+            assert output.count("Settled(") == 2
             assert re.search(r"S101 +\| +10 \| +10\n(.*\n)?.*S101 +\| +5 \| +15\n", output)
 
             page.goto(re.search(r"http://[\d.:]+\d", ready).group())

@@ -107,13 +107,15 @@ class LargestBlocks:
         return self._block(payments, t.Outcome.UNKNOWN_ACCOUNT, ())
 
     def _of_instructions(self, height: int) -> t.CertifiedBlock:
-        """Each is pending, and comes with two endings of the longest ids and amounts."""
+        """Each is pending, and comes with two endings of the longest texts and amounts."""
         most, placeholder = 2**64 - 1, "#" * 16
-        short = entry(t.Instruction(0, t.Side.DELIVER, 0, 1, 1, 1, 1, placeholder * 2, 2**42))
+        trade = placeholder.ljust(44, "-")
+        short = entry(t.Instruction(0, t.Side.DELIVER, 0, 1, 1, 1, 1, trade, 2**42))
         terms = (2**31, 2**31 + 1, 2**18, most, most, placeholder.ljust(52, "-"), most)
-        long = encode(t.Ending(t.Instruction(2**31, t.Side.DELIVER, *terms), t.Cancelled(2**17)))
+        ended = t.Instruction(2**31, t.Side.DELIVER, *terms, send_by=most)
+        long = encode(t.Ending(ended, "r" * 35, t.Cancelled(2**17)))
         ids = (b"%08d%08d" % (height, nth) for nth in itertools.count())
-        pending = [short.replace(b"#" * 16, next(ids)) for _ in range(MAX_TRANSACTIONS // 3)]
+        pending = [short.replace(b"#" * 16, next(ids)) for _ in range(MAX_TRANSACTIONS // 4)]
         # A notice for each ending takes the most room.
         notices = tuple(
             encode(2**31, U64)

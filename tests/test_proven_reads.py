@@ -5,6 +5,7 @@ something from after it, with reads open to all and with reads for parties only.
 from an honest validator's JSON, which no reader has a part in reading.
 """
 
+import asyncio
 import contextlib
 import functools
 import inspect
@@ -28,12 +29,15 @@ from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
 from false_api import false_api
 from readers import ACCOUNT, MEMBER, Question, Reading
 from retired_quorum import RetiredQuorum
-from tallyrun._codec import decode_as, encode
+from tallyrun._codec import U64, Bytes32, decode_as, encode
 from tallyrun._hashing import digest
+from tallyrun.accounts import StateSummary
+from tallyrun.genesis import Asset
 from tallyrun.keys import sign_pass
-from tallyrun.proofs import Checkpoint, Fate
+from tallyrun.proofs import Checkpoint, CheckpointProof, Fate
 
 GOVERNOR = t.SecretKey(digest("development-governor", b""))
+ISSUER = 101
 BOTH, NOW = ("old", "new"), ("new",)
 
 FALSE_PROOFS = [
@@ -90,6 +94,7 @@ TABLE = {
         FALSE_PROOFS,
         sdks("account account_from", "account", "account", command_line="account"),
     ),
+    "assets": Row(NOW, FALSE_PROOFS, sdks("assets", "", "assets", command_line="assets")),
     "ending": Row(
         BOTH, FALSE_PROOFS, sdks("ending ending_by_id", "ending", "ending", command_line="ending")
     ),
@@ -105,19 +110,44 @@ CELLS = [(read, reader) for read, row in TABLE.items() for reader in row.calls]
 
 # All else that a client offers. It asks no validator, or gives one's word and says so.
 UNPROVEN = {
-    "rust": "new sign sign_with verifier committee min_height raise_min_height survey status "
-    "unverified instructions",
+    "rust": "new sign sign_with verifier committee min_height survey status unverified "
+    "instructions",
     "python": "open close sign survey instructions unverified",
-    "java": "builder sign prove pendingOf pendingFor minHeight epochs close",
-    "command_line": "devnet instructions assets parties mandates motions governors status pass "
+    "java": "builder sign prove pendingOf pendingFor minHeight memory close",
+    "command_line": "devnet instructions parties mandates motions governors status pass "
     "keys genesis config init node completions help",
 }
+
+
+@dataclass(frozen=True)
+class Listing:
+    asset: Asset
+    supply: U64
+
+
+@dataclass(frozen=True)
+class RegistryOutline:
+    content: Bytes32
+    assets: Bytes32
+    max_bytes: U64
+
+
+@dataclass(frozen=True)
+class CertifiedAssets:
+    """As docs/wire.md has it. The Python SDK names assets only by their ids."""
+
+    listings: tuple[Listing, ...]
+    registry: RegistryOutline
+    summary: StateSummary
+    proof: CheckpointProof
+
 
 # The API's paths whose answers hold a proof, and the types of those answers.
 ANSWERS = {
     "/v1/envelopes": Fate,
     "/v1/envelopes/{id}": Fate,
     "/v1/accounts/{id}": t.CertifiedAccount,
+    "/v1/assets": CertifiedAssets,
     "/v1/endings/{id}": t.CertifiedNotice | None,
     "/v1/members/{id}/notices": tuple[t.CertifiedNotice, ...],
     "/v1/blocks": tuple[t.CertifiedBlock, ...],
@@ -126,7 +156,7 @@ ANSWERS = {
 # An error must name what was wrong with the answer, and not only say that the time is up.
 CLEAR = re.compile(
     "false answer|rests on the keys|not in office|do not lead|something other than|too few"
-    "|not known here|does not verify|no chain of epochs"
+    "|not known here|does not verify|no chain of epochs|differs from what is remembered"
 )
 
 
@@ -157,6 +187,10 @@ class World:
 
         with t.BlockingClient(t.Client(self.genesis, network.urls, reader=MEMBER)) as client:
             client.submit(self.payment())
+            issuer = [t.SecretKey.development(ISSUER)]
+            listing = client.sign([t.CreateAsset(ISSUER, "NEW", 2)], issuer)
+            [self.new_asset] = client.submit(listing).result.created
+            client.submit(client.sign([t.Issue(ACCOUNT, self.new_asset, 10**9)], issuer))
             self.eras = {"old": self._live_through_an_era(client, notice=0)}
             self.saved_in_the_old_epoch = {
                 read: self.saved(read, "old") for read in ("result", "ending", "account", "expiry")
@@ -184,7 +218,7 @@ class World:
             read=read,
             genesis=str(self.network.folder / "genesis.json"),
             urls=self.network.urls,
-            epochs=readers.save(self.changes),
+            memory=readers.save(self.changes),
             # Submitting takes no pass, so verifying the result must take none either.
             has_pass=read not in ("submit", "trust", "epochs"),
             within_ms=PATIENCE * 1000,
@@ -197,8 +231,8 @@ class World:
 
     def check(self, question: Question, reading: Reading) -> None:
         """The reader has found the truth, and remembers nothing else."""
-        word = {"expiry": "expired", "trust": "followed", "epochs": "followed"}.get(question.read)
-        if word:
+        words = {"expiry": "expired", "trust": "followed", "epochs": "followed", "assets": "NEW 2"}
+        if word := words.get(question.read):
             assert reading.answer == word, reading
         else:
             assert isinstance(reading.answer, list), reading
@@ -207,8 +241,8 @@ class World:
             )
             [block] = self.get(f"/v1/blocks?height={height}&limit=1")
             assert reading.answer == readers.place(block["proof"])
-        ends = [change.certificate.checkpoint for change in readers.load(reading.epochs)]
-        assert ends == [self.end]
+        memory = readers.load(reading.memory)
+        assert (memory.ends, memory.closing) == ([self.end], None)
         assert self.get(f"/v1/blocks?height={max(reading.min_height, 1)}&limit=1")
 
     def saved(self, read: str, era: str) -> dict:
@@ -348,7 +382,7 @@ def for_each(cases: Iterable[tuple], check: Callable[..., None]) -> None:
 def test_a_read_crosses_a_change_of_epoch(world, read, ask):
     def check(era: str, knowledge: str) -> None:
         known = world.changes if knowledge == "knows of the change" else ()
-        question = world.question(read, era, epochs=readers.save(known), within_ms=20_000)
+        question = world.question(read, era, memory=readers.save(known), within_ms=20_000)
         world.check(question, ask(question))
 
     knowledge = ["has only the genesis", "knows of the change"]
@@ -361,12 +395,16 @@ def test_a_retired_quorum_proves_nothing(world, liars, read, ask, full_size):
     known = readers.save(() if read == "trust" else world.changes)
 
     def check(era: str, forgery: Callable) -> None:
-        question = world.question(read, era, urls=liars.urls(forgery), epochs=known)
+        question = world.question(read, era, urls=liars.urls(forgery), memory=known)
         # A reader that has only liars to ask gets no answer, however long it is given.
         for within_ms in (400 << doublings for doublings in range(6)):
             reading = ask(replace(question, within_ms=within_ms))
             assert reading.answer is None, f"it believed {reading.answer}"
-            assert reading.epochs == known and reading.min_height <= world.end.height + 1, reading
+            assert replace(readers.load(reading.memory), height=0) == readers.load(known), reading
+            if reading.earlier_height is None:
+                assert reading.min_height <= world.end.height + 1, reading
+            else:
+                assert reading.min_height == reading.earlier_height, reading
             if CLEAR.search(reading.error):
                 break
         else:
@@ -377,6 +415,41 @@ def test_a_retired_quorum_proves_nothing(world, liars, read, ask, full_size):
 
     forgeries = [it for it in TABLE[read].forgeries if world.is_open or full_size or it in SAMPLE]
     for_each(itertools.product(TABLE[read].eras, forgeries), check)
+
+
+def with_other_decimals(true: CertifiedAssets, rehashed: int) -> CertifiedAssets:
+    """It needs no keys. So many of the hashes above the list are made to fit it."""
+    *others, last = true.listings
+    listings = (*others, replace(last, asset=replace(last.asset, decimals=6)))
+    pages = (listings[first : first + 64] for first in range(0, len(listings), 64))
+    hashes = b"".join(digest("asset-page", encode(page, tuple[Listing, ...])) for page in pages)
+    registry = replace(true.registry, assets=digest("assets", hashes))
+    summary = replace(true.summary, registry=digest("registry", encode(registry)))
+    changes = [("listings", listings), ("registry", registry), ("summary", summary)]
+    return replace(true, **dict(changes[: rehashed + 1]))
+
+
+@pytest.mark.parametrize("rehashed", range(3))
+def test_no_number_of_liars_changes_what_a_payment_in_a_new_asset_pays(world, rehashed):
+    def answer(path: str, body: bytes) -> tuple[int, bytes]:
+        status, truth = world.forward(path, body)
+        if path.startswith("/v1/assets"):
+            return 200, encode(with_other_decimals(decode_as(CertifiedAssets, truth), rehashed))
+        return status, truth
+
+    def transfer(urls: list[str]) -> subprocess.CompletedProcess:
+        with readers.shell(world.question("account", "new", urls=urls)) as user:
+            terms = f"1 NEW --from {ACCOUNT} --to {payee} --key {user.key}"
+            return user.run("transfer", *terms.split(), *user.options)
+
+    payee = 210 + rehashed
+    with false_api(answer) as liar:
+        done = transfer([liar] * 4)
+        assert done.returncode == 1 and "no later one could be proven" in done.stderr, done
+        done = transfer([liar, liar, *world.network.urls[2:]])
+    height, _ = readers.place(json.loads(done.stdout)["certified"]["proof"])
+    read = world.forward(f"/v1/accounts/{payee}?min_height={height}")[1]
+    assert t.CertifiedAccount.parse(read).balance(world.new_asset) == 100
 
 
 def verify(world: World, saved: dict) -> subprocess.CompletedProcess:
@@ -418,7 +491,7 @@ def test_a_deceived_command_cannot_replace_the_epochs_that_another_has_learnt(wo
         return 200, encode(world.retired.false_changes(), readers.Changes)
 
     with false_api(answer) as url:
-        question = world.question("epochs", "new", urls=[url] * 4, epochs=readers.save(()))
+        question = world.question("epochs", "new", urls=[url] * 4, memory=readers.save(()))
         with readers.shell(question) as user:
             assert json.loads(user.run("epoch", *user.options).stdout)["epoch"] == 2
             world.check(question, user.reading(answer="followed"))
@@ -441,7 +514,7 @@ def test_a_closing_checkpoint_retires_its_keys_although_the_next_epoch_is_withhe
     has_seen_the_end = threading.Event()
     with false_api(answer) as url:
         urls, known = Liars(world, url).urls(forgery), readers.save(())
-        reading = ask(world.question("result", "old", urls=urls, epochs=known, within_ms=2000))
+        reading = ask(world.question("result", "old", urls=urls, memory=known, within_ms=2000))
     assert reading.answer is None, f"it believed {reading.answer}"
 
 
@@ -462,10 +535,111 @@ def test_a_closing_checkpoint_rules_out_any_other_end_of_its_epoch(world, ask):
     has_seen_the_end = threading.Event()
     with false_api(answer) as url:
         urls = Liars(world, url).urls(RetiredQuorum.signed_in_a_false_epoch)
-        question = world.question("result", "old", urls=urls, epochs=readers.save(()))
+        question = world.question("result", "old", urls=urls, memory=readers.save(()))
         reading = ask(replace(question, within_ms=5000))
     assert has_seen_the_end.is_set()
-    assert (reading.answer, len(readers.load(reading.epochs))) == (None, 0)
+    memory = readers.load(reading.memory)
+    assert (reading.answer, memory.changes, memory.ends) == (None, (), [world.end])
+
+
+REMEMBERING = ["rust", "python", "java", "command_line"]
+
+
+def withholding_epochs(world: World, on_question: Callable[[], None] = lambda: None):
+    """Honest validators, whose proofs of the next epoch are lost on the way."""
+
+    def answer(path: str, body: bytes) -> tuple[int, bytes]:
+        if not path.startswith("/v1/epochs"):
+            return world.forward(path, body)
+        on_question()
+        return 200, encode((), readers.Changes)
+
+    return false_api(answer)
+
+
+def until(condition: Callable[[Reading], bool], ask: Callable, question: Question) -> Reading:
+    """For a read that can only time out. It is given longer until it has got far enough."""
+    for within_ms in (400 << doublings for doublings in range(6)):
+        if condition(reading := ask(replace(question, within_ms=within_ms))):
+            return reading
+    raise AssertionError(reading)
+
+
+def is_rejected(reading: Reading) -> bool:
+    assert reading.answer is None, f"it believed {reading.answer}"
+    return bool(CLEAR.search(reading.error))
+
+
+@pytest.mark.parametrize("reader", REMEMBERING)
+def test_an_end_without_the_next_epoch_is_remembered_across_a_restart(world, liars, ask):
+    with withholding_epochs(world) as url:
+        question = world.question("result", "old", urls=[url] * 4, memory=readers.save(()))
+        saved = until(lambda reading: readers.load(reading.memory).ends, ask, question).memory
+
+    def check(forgery: Callable) -> None:
+        question = world.question("result", "old", urls=liars.urls(forgery), memory=saved)
+        assert until(is_rejected, ask, question).memory == saved
+
+    forgeries = RetiredQuorum.signed_at_an_old_height, RetiredQuorum.signed_in_a_false_epoch
+    for_each(zip([*forgeries, FALSE_EXPIRY]), check)
+    question = world.question("result", "old", memory=saved)
+    world.check(question, ask(question))
+
+
+def test_a_command_that_is_killed_has_remembered_the_end_that_it_saw(world):
+    has_seen_the_end = threading.Event()
+    with withholding_epochs(world, has_seen_the_end.set) as url:
+        question = world.question("result", "old", urls=[url] * 4, memory=readers.save(()))
+        with readers.shell(question) as user:
+            words = [TALLYRUN, "result", world.eras["old"].envelope.id.hex(), *user.options]
+            with subprocess.Popen(words, env=user.environment) as command:
+                has_seen_the_end.wait(PATIENCE)
+                command.kill()
+            assert readers.load(user.reading().memory).ends == [world.end]
+
+
+def test_an_exporter_stores_an_end_although_no_blocks_follow(world, liars, postgres):
+    export, database = readers.Export(postgres, world.network.urls), postgres.create()
+    question = world.question("blocks", "old", memory=readers.save(()))
+    assert export.complaint(question, database, 2) is None
+    readers.ask(database, "DELETE FROM memory")
+    with withholding_epochs(world) as url:
+        export.complaint(replace(question, urls=[url] * 4, within_ms=3000), database, 3)
+    assert readers.load(readers.stored_memory(database)).ends == [world.end]
+    urls = liars.urls(RetiredQuorum.signed_in_a_false_epoch)
+    assert CLEAR.search(export.complaint(replace(question, urls=urls, within_ms=3000), database, 3))
+    assert export.complaint(question, database, world.eras["new"].height) is None
+
+
+@pytest.mark.parametrize("reader", REMEMBERING)
+@pytest.mark.parametrize("deceit", ["an end", "epochs", "a height"])
+def test_trusting_a_checkpoint_replaces_all_that_retired_keys_made_a_reader_remember(
+    world, ask, deceit
+):
+    invented = world.retired.false_changes()
+    memory = {
+        "an end": t.Memory(closing=invented[0].certificate),
+        "epochs": t.Memory(invented, height=10**15),
+        "a height": t.Memory(height=10**15),
+    }[deceit]
+    deceived = bytes(memory).hex()
+    if deceit == "an end":
+        question = world.question("result", "new", memory=deceived)
+        until(lambda reading: "trust a recent checkpoint" in reading.error, ask, question)
+    question = world.question("trust", "new", memory=deceived)
+    world.check(question, trusted := ask(question))
+    question = world.question("account", "new", memory=trusted.memory)
+    world.check(question, ask(question))
+
+
+@pytest.mark.parametrize("reader", REMEMBERING)
+def test_a_height_that_retired_keys_signed_goes_when_their_epoch_is_seen_to_end(world, liars, ask):
+    urls = liars.urls(RetiredQuorum.signed_at_a_far_height)
+    deceived = ask(world.question("account", "new", urls=urls, memory=readers.save(())))
+    assert readers.load(deceived.memory).height == 10**15
+    informed = ask(world.question("result", "new", memory=deceived.memory))
+    question = world.question("account", "new", memory=informed.memory)
+    world.check(question, ask(question))
 
 
 def test_a_python_verifier_that_has_verified_an_end_takes_no_more_signatures_of_that_epoch(world):
@@ -482,39 +656,102 @@ def test_a_python_verifier_that_has_verified_an_end_takes_no_more_signatures_of_
     assert verifier.checkpoint(block.proof) == true
 
 
-@pytest.mark.parametrize("command", ["epoch", "export"])
-def test_a_user_who_remembers_invented_epochs_is_told_how_to_forget_them(world, postgres, command):
-    words = ["epoch", "--trust", world.end.id.hex()]
-    if command == "export":
-        words = ["export", "--postgres", postgres.create(), "--until", world.eras["new"].height]
-        with readers.shell(world.question("blocks", "new")) as other:
-            assert other.run(*words, *other.options).returncode == 0
-    invented = readers.save(world.retired.false_changes())
-    with readers.shell(world.question("blocks", "new", epochs=invented)) as user:
+@pytest.mark.parametrize("read", ["follow", "notices"])
+def test_a_python_follower_hands_out_nothing_that_has_waited_while_its_epoch_ended(world, read):
+    """The page is true but for its proofs, which retired keys have made."""
+
+    def answer(path: str, _: bytes) -> tuple[int, bytes]:
+        page = pages.pop() if pages else ()
+        return 200, encode(page, ANSWERS[route])
+
+    if read == "follow":
+        route, start = "/v1/blocks", (world.eras["old"].height,)
+        true = decode_as(ANSWERS[route], world.forward(f"{route}?height={start[0]}&limit=1")[1])
+    else:
+        route, start = "/v1/members/{id}/notices", (0,)
+        true = decode_as(ANSWERS[route], world.forward("/v1/members/0/notices?from=0")[1])
+    sign = world.retired.signed_at_its_own_height
+    pages = [tuple(replace(item, proof=sign(item.proof.checkpoint)) for item in true)]
+
+    async def follow(url: str) -> None:
+        async with t.Client(world.genesis, [url]) as client:
+            items = getattr(client, read)(*start, timeout=PATIENCE)
+            await anext(items)
+            client.verifier.follow(world.changes)
+            # Its only validator has nothing more to say, so whatever comes has waited.
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(anext(items), 0.2)
+
+    with false_api(answer) as url:
+        asyncio.run(follow(url))
+
+
+@pytest.mark.parametrize("reader", REMEMBERING)
+def test_no_signature_is_checked_before_the_hashes_have_led_to_the_trusted_checkpoint(world, ask):
+    """Checks take long, and retired keys can make any number of signatures that pass them."""
+    first, _ = world.retired.false_changes()
+    unsigned = replace(first, certificate=replace(first.certificate, signers=b""))
+    was_passed_over = threading.Event()
+
+    def answer(target: str, _: bytes) -> tuple[int, bytes]:
+        _, who, path = target.split("/", 2)
+        if who == "honest":
+            was_passed_over.wait(PATIENCE)
+            return world.forward(f"/{path}")
+        if "after=0" in path:
+            return 200, encode((unsigned,), readers.Changes)
+        was_passed_over.set()
+        return 200, encode((), readers.Changes)
+
+    with false_api(answer) as url:
+        urls = [f"{url}/{who}" for who in ("liar", "liar", "liar", "honest")]
+        question = world.question("trust", "new", urls=urls, memory=readers.save(()))
+        reading = ask(replace(question, within_ms=20_000))
+        was_passed_over.set()
+    world.check(question, reading)
+
+
+@pytest.mark.parametrize("deceived", ["the user", "the database"])
+def test_an_export_that_meets_invented_epochs_says_how_to_be_rid_of_them(world, postgres, deceived):
+    database, invented = postgres.create(), readers.save(world.retired.false_changes())
+    words = ["export", "--postgres", database, "--until", world.eras["new"].height]
+    with readers.shell(world.question("blocks", "new")) as user:
+        assert user.run(*words, *user.options).returncode == 0
+        if deceived == "the user":
+            user.remembered("memory").write_bytes(bytes.fromhex(invented))
+        else:
+            readers.ask(database, f"UPDATE memory SET saved = decode('{invented}', 'hex')")
         done = user.run(*words, *user.options)
-        assert done.returncode == 1 and str(user.remembered("epochs")) in done.stderr, done.stderr
-        user.remembered("epochs").unlink()
+        assert done.returncode == 1 and "tallyrun epoch --trust" in done.stderr, done.stderr
+        assert user.run("epoch", "--trust", world.end.id.hex(), *user.options).returncode == 0
+        if deceived == "the database":
+            assert "DELETE FROM memory" in user.run(*words, *user.options).stderr
+            readers.ask(database, "DELETE FROM memory")
         assert user.run(*words, *user.options).returncode == 0
 
 
-def test_trusting_a_checkpoint_fails_if_a_deceived_command_was_remembered_first(world, liars):
+def test_trusting_a_checkpoint_overrules_a_deceived_command_that_was_remembered_first(world, liars):
     def answer(path: str, _: bytes) -> tuple[int, bytes]:
         # While the truth is held up, another command is given invented epochs, and ends.
-        with readers.shell(replace(question, urls=liars.urls(FALSE_CHANGES))) as elsewhere:
-            user.run("epoch", *elsewhere.options)
+        with one_at_a_time:
+            if not kept:
+                with readers.shell(replace(question, urls=liars.urls(FALSE_CHANGES))) as elsewhere:
+                    user.run("epoch", *elsewhere.options)
+                kept.extend(readers.load(user.reading().memory).changes)
         return world.forward(path)
 
+    kept, one_at_a_time = [], threading.Lock()
     with false_api(answer) as url:
-        question = world.question("trust", "new", urls=[url] * 4, epochs=readers.save(()))
+        question = world.question("trust", "new", urls=[url] * 4, memory=readers.save(()))
         with readers.shell(question) as user:
             done = user.run("epoch", "--trust", world.end.id.hex(), *user.options)
-            assert readers.load(user.reading().epochs) == world.retired.false_changes()
-            assert done.returncode == 1 and str(user.remembered("epochs")) in done.stderr, done
+            assert tuple(kept) == world.retired.false_changes() and done.returncode == 0, done
+            world.check(question, user.reading(answer="followed"))
 
 
 def test_trusting_a_checkpoint_fails_if_it_cannot_be_remembered(world):
-    with readers.shell(world.question("trust", "new", epochs=readers.save(()))) as user:
-        user.remembered("epochs.lock").mkdir()
+    with readers.shell(world.question("trust", "new", memory=readers.save(()))) as user:
+        user.remembered("lock").mkdir()
         done = user.run("epoch", "--trust", world.end.id.hex(), *user.options)
         assert done.returncode == 1 and "cannot remember" in done.stderr, done
 
@@ -525,17 +762,43 @@ def test_verify_does_not_pass_over_given_epochs_that_contradict_the_remembered(w
     invented = readers.save(world.retired.false_changes())
     with readers.shell(world.question("epochs", "new")) as auditor:
         true_epochs = auditor.run("epoch", *auditor.options).stdout
-    with readers.shell(world.question("epochs", "new", epochs=invented)) as user:
+    with readers.shell(world.question("epochs", "new", memory=invented)) as user:
         files = {name: user.folder / f"{name}.json" for name in ("saved", "epochs")}
         files["saved"].write_text(json.dumps(saved | {"proof": as_json(forged)}))
         files["epochs"].write_text(true_epochs)
         done = user.run("verify", files["saved"], "--epochs", files["epochs"], *user.options)
-        assert done.returncode == 1 and "differ on how epoch 0 ended" in done.stderr, done
+        assert done.returncode == 1 and "on how epoch 0 ended" in done.stderr, done
+
+
+def test_renewing_a_proof_remembers_no_epochs_from_a_file(world):
+    invented = readers.save(world.retired.false_changes())
+    with readers.shell(world.question("epochs", "new", memory=invented)) as thief:
+        false_epochs = thief.run("epoch", *thief.options).stdout
+    with readers.shell(world.question("result", "old", memory=readers.save(()))) as user:
+        files = {name: user.folder / f"{name}.json" for name in ("saved", "epochs")}
+        files["saved"].write_text(json.dumps(world.saved_in_the_old_epoch["result"]))
+        files["epochs"].write_text(false_epochs)
+        words = ["verify", "--renew", files["saved"], "--epochs", files["epochs"]]
+        done = user.run(*words, *user.options)
+        assert readers.load(user.reading().memory).ends == [world.end]
+        assert done.returncode == 1 and "on how epoch 0 ended" in done.stderr, done
+
+
+def test_an_export_that_is_ahead_of_the_chain_has_not_caught_up(world, postgres):
+    words = ["export", "--postgres", database := postgres.create(), "--once"]
+    with readers.shell(world.question("blocks", "new")) as user:
+        assert user.run(*words, *user.options).returncode == 0
+    # This is how it would stand, had retired keys given it more blocks than there are.
+    for table in "progress", "shards":
+        readers.ask(database, f"UPDATE {table} SET height = 1000000000")
+    with readers.shell(world.question("blocks", "new", within_ms=1000)) as user:
+        done = user.run(*words, *user.options)
+    assert done.returncode == 1 and "cannot find out" in done.stderr, done
 
 
 def test_a_deceived_exporter_cannot_add_to_the_epochs_that_another_has_stored(world, postgres):
     def export(urls: list[str], until: int) -> subprocess.CompletedProcess:
-        question = world.question("blocks", "new", urls=urls, epochs=readers.save(()))
+        question = world.question("blocks", "new", urls=urls, memory=readers.save(()))
         with readers.shell(question) as user:
             return user.run("export", "--postgres", database, "--until", until, *user.options)
 
@@ -548,18 +811,18 @@ def test_a_deceived_exporter_cannot_add_to_the_epochs_that_another_has_stored(wo
     database, one_at_a_time = postgres.create(), threading.Lock()
     # This leaves the database as it would have been before the first epoch ended.
     export(world.network.urls, 2)
-    readers.ask(database, "DELETE FROM epochs")
+    readers.ask(database, "DELETE FROM memory")
     with false_api(answer) as url:
         deceived = export(Liars(world, url).urls(RetiredQuorum.signed_in_a_false_epoch), 3)
     assert "contradicts what is known" in deceived.stderr, deceived
     honest = export(world.network.urls, world.eras["new"].height)
     assert honest.returncode == 0, honest.stderr
-    assert readers.ask(database, "SELECT epoch FROM epochs") == "1"
+    assert readers.load(readers.stored_memory(database)).ends == [world.end]
 
 
 def test_an_audit_holds_a_folder_to_the_ends_of_epochs_that_its_user_knows(world):
     def audit(known: readers.Changes) -> subprocess.CompletedProcess:
-        with readers.shell(world.question("epochs", "new", epochs=readers.save(known))) as user:
+        with readers.shell(world.question("epochs", "new", memory=readers.save(known))) as user:
             return user.run("audit", "--config", world.network.folder / "validator-1/config.toml")
 
     assert audit(world.changes).returncode == 0

@@ -143,7 +143,7 @@ async def test_the_liar_can_neither_falsify_nor_hide_how_an_instruction_ended(ne
     async with t.Client(network.genesis, network.urls[HONEST:]) as honest:
         await honest.submit(honest.sign([*sales, *(it.cancellation for it in sales)], [MEMBER]))
 
-    endings = [t.Ending(sale, t.Cancelled(300 + n)) for n, sale in enumerate(sales)]
+    endings = [t.Ending(sale, "", t.Cancelled(300 + n)) for n, sale in enumerate(sales)]
 
     async def wait(client: t.Client, nth: int, timeout: float) -> None:
         notice = await client.ending(sales[nth], timeout=timeout)

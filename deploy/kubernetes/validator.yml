@@ -33,9 +33,9 @@ spec:
             - { name: epochs, containerPort: 7640, protocol: TCP }
             - { name: api, containerPort: 8640 }
           # There is no liveness probe. Most reasons for ill health are the network's, and a restart
-          # only adds to them. With `api.tls`, add `scheme: HTTPS`.
+          # only adds to them. Without `api.tls`, take the scheme out.
           readinessProbe:
-            httpGet: { path: /v1/health, port: api }
+            httpGet: { path: /v1/health, port: api, scheme: HTTPS }
             periodSeconds: 2
           # No limit on CPU: a validator that is throttled misses its turns.
           resources:

@@ -15,7 +15,7 @@
 # $EXPORT holds further options for the exporter, such as `--member 50`. $SERVER is the server's folder.
 set -euo pipefail
 : "${ACCOUNTS:=10000000}" "${TRANSACTIONS:=25000000}" "${EXPORT:=}"
-: "${SETTINGS:=-c shared_buffers=8GB -c max_wal_size=4GB -c wal_compression=lz4}"
+: "${SETTINGS:=-c shared_buffers=8GB -c max_wal_size=32GB -c wal_buffers=256MB}"
 build=$PWD/target/release bin=$(ls -d /usr/lib/postgresql/*/bin | tail -1)
 dir=$(realpath "$1") && shift
 : "${SERVER:=$dir/server}"

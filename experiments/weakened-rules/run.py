@@ -48,8 +48,8 @@ WEAKENINGS = {
     "2: vote twice in a view": [
         ("safety/rules.rs", "self.is_open() && Self::is_justified", "(WEAK || self.is_open()) && Self::is_justified"),
         ("steps/vote.rs", "if !self.rules.is_open() ||",
-         "if !(self.rules.is_open() || WEAK && self.pacemaker.timed_out != Some(view)) ||"),
-        ("steps/vote.rs", "self.pacemaker.turn.chosen = Some(block.id());",
+         "if !(self.rules.is_open() || WEAK && !self.pacemaker.timed_out_in(view)) ||"),
+        ("steps/vote.rs", "self.pacemaker.choose(block.id());",
          "SAME if WEAK && self.voted.as_ref() == Some(&block) { return; }"),
     ],
     "2: vote on an uncertified parent": [
@@ -156,7 +156,7 @@ WEAKENINGS = {
         ("safety/block_tree.rs", "self.within_epoch(parent).clone()", "if WEAK { parent.clone() } else { SAME }"),
     ],
     "8: endorse beyond the closing block": [
-        ("steps/endorse.rs", "self.chain.within_epoch(block).id()", "if WEAK { block.id() } else { SAME }"),
+        ("steps/endorse.rs", "self.chain.within_epoch(self.head()).id()", "if WEAK { self.head().id() } else { SAME }"),
     ],
     "8: send the last endorsement only once": [
         ("steps/endorse.rs", "if checkpoint.next_epoch.is_some()", "SAME && !WEAK"),
@@ -236,15 +236,22 @@ MODELS = ["--views 4 --restarts 1", "--views 3 --liars 0 --lost-disks 2 --restar
 MODEL_CALLS = ["safety/rules.rs", "safety/block_tree.rs", "safety/startup.rs"]
 # The model checker must catch those whose names begin so.
 MODELLED = ("5", "6: vote at once", "6: wait", "6: trust", "7")
+BUILD = {**os.environ, "CARGO_PROFILE_RELEASE_LTO": "off", "RUSTFLAGS": "-Awarnings"}
 
 
-def weakened_copy(copy, only):
+def weakened_copy(copy, weakenings, only=""):
     shutil.copytree(ROOT, copy, ignore=shutil.ignore_patterns("target", ".git"), dirs_exist_ok=True)
-    weaken(copy / "crates/consensus/src", only)
+    weaken(copy / "crates/consensus/src", weakenings, only)
 
 
-def weaken(source, only):
-    for number, (name, patches) in enumerate(WEAKENINGS.items(), 1):
+def check(weakenings):
+    with tempfile.TemporaryDirectory() as scratch:
+        weaken(shutil.copytree(ROOT / "crates", Path(scratch) / "crates") / "consensus/src", weakenings, "")
+    print(f"all {len(weakenings)} weakenings apply")
+
+
+def weaken(source, weakenings, only):
+    for number, (name, patches) in enumerate(weakenings.items(), 1):
         for file, text, replacement in patches if re.search(only, name) else []:
             code = (source / file).read_text()
             if code.count(text) != 1:
@@ -268,16 +275,13 @@ def main():
     parser.add_argument("--check", action="store_true", help="only check that every weakening applies")
     args = parser.parse_args()
     if args.check:
-        with tempfile.TemporaryDirectory() as scratch:
-            weaken(shutil.copytree(ROOT / "crates", Path(scratch) / "crates") / "consensus/src", "")
-        return print(f"all {len(WEAKENINGS)} weakenings apply")
+        return check(WEAKENINGS)
 
     copy = ROOT / "target/weakened"
-    weakened_copy(copy, args.only)
-    build = {**os.environ, "CARGO_PROFILE_RELEASE_LTO": "off", "RUSTFLAGS": "-Awarnings"}
+    weakened_copy(copy, WEAKENINGS, args.only)
     tests = ["cargo", "test", "-q", "-p", "tallyrun-consensus", "--test", "transcripts"]
     for command in (["cargo", "build", "-q", "--release", "-p", "tallyrun-lab", "-p", "tallyrun-model"], [*tests, "--no-run"]):
-        subprocess.run(command, cwd=copy, env=build, check=True)
+        subprocess.run(command, cwd=copy, env=BUILD, check=True)
     sim = [copy / "target/release/tallyrun-lab", "sim", "--seeds", args.seeds, "--validators", "4",
            "--threads", args.threads, "--max-failures", "1", *["--no-audit"] * args.no_audit]
 
@@ -286,12 +290,12 @@ def main():
     for number, name in enumerate(WEAKENINGS, 1):
         if not re.search(args.only, name):
             continue
-        how = {"cwd": copy, "env": {**build, "WEAKENED": str(number)}, "capture_output": True, "text": True}
+        how = {"cwd": copy, "env": {**BUILD, "WEAKENED": str(number)}, "capture_output": True, "text": True}
         failing = re.search(r"(\d+) failed", subprocess.run(tests, **how).stdout)[1]
         epochs = ["--epochs"] * name.startswith(("8", "9", "10")) + ["--adversary"] * name.startswith("budget")
         found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim + epochs, **how).stdout, re.M)
         # A seed that fails anyway has caught nothing.
-        unweakened = {**how, "env": {**build, "WEAKENED": "0"}}
+        unweakened = {**how, "env": {**BUILD, "WEAKENED": "0"}}
         passes = lambda seed: not subprocess.run([*sim[:3], seed, *sim[4:], *epochs], **unweakened).returncode
         found = [failure for failure in found if passes(failure[0])]
         first = min(found, key=lambda failure: int(failure[0]), default=None)

@@ -17,12 +17,11 @@ use libfuzzer_sys::{
 };
 use tallyrun_net::{
     LinkStatus,
-    internals::{Channel, Class, Outbox},
+    internals::{Channel, Class, DATAGRAM_BYTES, Outbox},
 };
 use tallyrun_protocol::Urgency;
 
 const MAX_FRAME_BYTES: usize = 100_000;
-const CAPACITY: usize = 1_200;
 
 /// libFuzzer takes a counter that is set in this section for new coverage.
 #[unsafe(link_section = "__libfuzzer_extra_counters")]
@@ -41,6 +40,7 @@ enum Step<'a> {
     /// A shard with small numbers, so that several of one parcel are likely to meet.
     ReceiveShard {
         parcel: u8,
+        is_bulk: bool,
         shards: u8,
         /// How much longer each shard is than the shortest.
         longer: u8,
@@ -50,7 +50,7 @@ enum Step<'a> {
     /// Gives the peer something to report on.
     Send {
         bytes: u16,
-        urgent: bool,
+        class: u8,
     },
     Wait {
         ms: u16,
@@ -62,20 +62,21 @@ fuzz_target!(|steps: Vec<Step>| {
     let mut channel = Channel::new(MAX_FRAME_BYTES, now);
     let (mut outbox, mut status) = (Outbox::default(), LinkStatus::default());
     let (mut received, mut own, mut sent, mut waits) = (0, 0, 0, 0);
-    let (mut allocations, mut allocated, mut frames) = (0, 0, Vec::with_capacity(CAPACITY));
+    let (mut allocations, mut allocated, mut frames) = (0, 0, Vec::with_capacity(DATAGRAM_BYTES));
     for step in steps {
         let datagram = match step {
             Step::Receive(bytes) => Some(bytes.to_vec()),
-            Step::ReceiveShard { parcel, shards, longer, index, fill } => {
-                let mut bytes = vec![0; 9];
-                bytes.extend([parcel, 0, 0, 0]);
+            Step::ReceiveShard { parcel, is_bulk, shards, longer, index, fill } => {
+                let mut bytes = vec![0; 8];
+                bytes.extend([2 * u8::from(is_bulk), parcel, 0, 0, 0]);
                 bytes.extend(((512 + u32::from(longer)) * u32::from(shards)).to_le_bytes());
                 bytes.extend([longer, 2, index, 0]);
                 bytes.extend(vec![fill; 512 + usize::from(longer)]);
                 Some(bytes)
             }
-            Step::Send { bytes, urgent } => {
-                let urgency = if urgent { Urgency::Urgent } else { Urgency::Prompt };
+            Step::Send { bytes, class } => {
+                let urgency =
+                    [Urgency::Urgent, Urgency::Prompt, Urgency::Bulk][usize::from(class % 3)];
                 own += usize::from(bytes) + 64;
                 outbox.push(vec![7; bytes.into()].into(), urgency, Duration::ZERO, now);
                 None
@@ -88,7 +89,7 @@ fuzz_target!(|steps: Vec<Step>| {
         };
         if let Some(datagram) = datagram {
             let mut is_sound = true;
-            channel.count_received(false);
+            channel.count_received();
             let cost = allocation_counter::measure(|| {
                 is_sound = channel.receive(&datagram, now, &mut frames, &mut status).is_ok();
             });
@@ -101,20 +102,20 @@ fuzz_target!(|steps: Vec<Step>| {
             }
         }
         while let Some(datagram) = (channel.next_datagram(
-            &[Class::Urgent, Class::Data],
-            (CAPACITY, 1 << 20),
+            &[Class::Urgent, Class::Data, Class::Bulk],
+            (1 << 20, false),
             &mut outbox,
             now,
         ))
-        .or_else(|| channel.next_report(CAPACITY, now))
+        .or_else(|| channel.next_report(now))
         {
-            assert!(datagram.len() <= CAPACITY);
+            assert!(datagram.len() <= DATAGRAM_BYTES);
             channel.count_sent(datagram.len());
             sent += datagram.len();
         }
     }
     bound(0, "allocations", allocations, 8 + received / 2);
     bound(1, "bytes allocated", allocated, 4_096 + 100 * received + own);
-    // A frame may go twice, and twice more as often, and a report goes whenever time has passed.
-    bound(2, "bytes sent", sent, own * 13 / 2 + CAPACITY * (1 + waits));
+    // A frame may go four times, and twice more with its parity, and a report goes whenever time has passed.
+    bound(2, "bytes sent", sent, own * 17 / 2 + DATAGRAM_BYTES * (1 + waits));
 });

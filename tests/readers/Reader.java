@@ -43,7 +43,7 @@ public class Reader {
     Duration within = Duration.ofMillis(question.get("within_ms").asLong());
     Client.Builder builder =
         Client.builder(Network.of(Path.of(question.get("genesis").asText()), urls))
-            .epochs(HEX.parseHex(question.get("epochs").asText()))
+            .memory(HEX.parseHex(question.get("memory").asText()))
             .reader(question.get("has_pass").asBoolean() ? SecretKey.development(MEMBER) : null)
             .onForgery(forgery -> {})
             .timeout(within);
@@ -54,7 +54,7 @@ public class Reader {
       } catch (Exception failure) {
         reading.put("error", failure.toString());
       }
-      reading.put("epochs", HEX.formatHex(client.epochs()));
+      reading.put("memory", HEX.formatHex(client.memory()));
       reading.put("min_height", client.minHeight());
     }
     exchange.sendResponseHeaders(200, 0);
@@ -70,6 +70,11 @@ public class Reader {
       case "account" -> {
         Account account = client.account(AccountId.parse("100")).get().orElseThrow();
         yield place(account.height(), account.time());
+      }
+      case "assets" -> {
+        var assets = List.copyOf(client.assets().get().values());
+        var last = assets.get(assets.size() - 1);
+        yield last.symbol() + " " + last.decimals();
       }
       case "ending" -> {
         Instruction sale = (Instruction) envelope.entries().get(0).transaction();

@@ -19,7 +19,6 @@ from pathlib import Path
 
 import tallyrun as t
 from devnet import BINARIES, PATIENCE, ROOT, TALLYRUN
-from tallyrun._codec import decode_as, encode
 
 MEMBER, ACCOUNT = t.SecretKey.development(0), 100
 JARS = f"{ROOT}/sdk/java/target/*"
@@ -32,8 +31,8 @@ class Question:
     genesis: str
     """The path of its file."""
     urls: list[str]
-    epochs: str
-    """The changes of epoch that the reader has saved, in hexadecimal."""
+    memory: str
+    """What the reader has saved, in hexadecimal."""
     has_pass: bool
     within_ms: int
     envelope: str
@@ -48,20 +47,22 @@ class Question:
 
 @dataclass(frozen=True)
 class Reading:
-    epochs: str = field(repr=False)
+    memory: str = field(repr=False)
     min_height: int
-    """This and ``epochs`` are what the reader remembers afterwards."""
+    """This and ``memory`` are what the reader remembers afterwards."""
     answer: list[int] | str | None = None
     """The height and the time of the checkpoint that it believes, or else a word."""
     error: str | None = None
+    earlier_height: int | None = None
+    """What it remembered before, if it had to read something else first."""
 
 
 def save(changes: Changes) -> str:
-    return encode(changes, Changes).hex()
+    return bytes(t.Memory(changes)).hex()
 
 
-def load(saved: str) -> Changes:
-    return decode_as(Changes, bytes.fromhex(saved))
+def load(saved: str) -> t.Memory:
+    return t.Memory.parse(bytes.fromhex(saved))
 
 
 def rust(question: Question) -> Reading:
@@ -86,13 +87,13 @@ class Java:
 def python(question: Question) -> Reading:
     async def run() -> Reading:
         genesis, key = t.Genesis.read(question.genesis), MEMBER if question.has_pass else None
-        async with t.Client(genesis, question.urls, reader=key) as client:
-            client.verifier.follow(load(question.epochs))
+        memory = bytes.fromhex(question.memory)
+        async with t.Client(genesis, question.urls, reader=key, memory=memory) as client:
             try:
                 outcome = {"answer": await _read_in_python(client, question)}
             except t.TallyrunError as failure:
                 outcome = {"error": str(failure)}
-            return Reading(save(client.verifier.changes), client.min_height, **outcome)
+            return Reading(bytes(client.verifier.memory).hex(), client.min_height, **outcome)
 
     return asyncio.run(run())
 
@@ -138,7 +139,7 @@ class Shell:
         self.environment = {**os.environ, "XDG_STATE_HOME": folder}
         self._memory = self.folder / "tallyrun" / network
         self._memory.parent.mkdir()
-        self.remembered("epochs").write_bytes(bytes.fromhex(question.epochs))
+        self.remembered("memory").write_bytes(bytes.fromhex(question.memory))
 
         listing = json.loads(Path(question.genesis).with_name("network.json").read_text())
         validators = [{**listing["validators"][0], "api": url} for url in question.urls]
@@ -157,9 +158,8 @@ class Shell:
         return subprocess.run(words, env=self.environment, capture_output=True, text=True)
 
     def reading(self, **outcome: object) -> Reading:
-        height = self.remembered("height")
-        min_height = int(height.read_text()) if height.exists() else 0
-        return Reading(self.remembered("epochs").read_bytes().hex(), min_height, **outcome)
+        memory = self.remembered("memory").read_bytes().hex()
+        return Reading(memory, load(memory).height, **outcome)
 
 
 @contextlib.contextmanager
@@ -182,6 +182,8 @@ def command_line(question: Question) -> Reading:
                 command = ["result", envelope.id.hex()]
             case "account":
                 command = ["account", ACCOUNT]
+            case "assets":
+                command = ["assets"]
             case "ending":
                 command = ["ending", envelope.content.entries[0].transaction.id.hex()]
             case "renewal":
@@ -196,6 +198,8 @@ def command_line(question: Question) -> Reading:
         if done.returncode in (1, 6):
             return user.reading(error=done.stdout + done.stderr)
         report = json.loads(done.stdout)
+        if question.read == "assets":
+            return user.reading(answer="{symbol} {decimals}".format(**report[-1]))
         report = report.get("proven", report)
         if proof := report.get("certified", report).get("proof"):
             return user.reading(answer=place(proof))
@@ -232,6 +236,10 @@ def ask(database: str, sql: str) -> str:
     return subprocess.check_output(["psql", database, "-XAtc", sql], text=True).strip()
 
 
+def stored_memory(database: str) -> str:
+    return ask(database, "SELECT encode(saved, 'hex') FROM memory")
+
+
 class Export:
     """It has exported all below the block in an earlier run, and knows only what that stored."""
 
@@ -244,18 +252,19 @@ class Export:
         with self._turns:
             database = self._postgres.create()
             earlier = replace(question, urls=self._honest_urls, within_ms=PATIENCE * 1000)
-            assert self._export(earlier, database, question.height - 1) is None
-            error = self._export(replace(question, epochs=save(())), database, question.height)
-        proofs = ask(database, "SELECT encode(proof, 'hex') FROM epochs ORDER BY epoch").split()
-        epochs = save(tuple(t.EpochChange.parse(bytes.fromhex(proof)) for proof in proofs))
+            assert self.complaint(earlier, database, question.height - 1) is None
+            earlier_height = load(stored_memory(database)).height
+            error = self.complaint(replace(question, memory=save(())), database, question.height)
         time = ask(
             database,
             "SELECT (extract(epoch FROM time) * 1000)::bigint FROM transactions "
             f"WHERE height = {question.height} LIMIT 1",
         )
-        return Reading(epochs, 0, [question.height, int(time)] if time else None, error)
+        answer = [question.height, int(time)] if time else None
+        memory = stored_memory(database)
+        return Reading(memory, load(memory).height, answer, error, earlier_height)
 
-    def _export(self, question: Question, database: str, until: int) -> str | None:
+    def complaint(self, question: Question, database: str, until: int) -> str | None:
         """Returns its first complaint. It would wait for a better answer for ever."""
         with shell(question) as user:
             command = [TALLYRUN, "export", "--postgres", database, "--until", str(until)]

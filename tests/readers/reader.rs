@@ -13,7 +13,7 @@ struct Question {
     genesis: String,
     urls: Vec<String>,
     #[serde(with = "hex")]
-    epochs: Vec<u8>,
+    memory: Vec<u8>,
     has_pass: bool,
     within_ms: u64,
     #[serde(with = "hex")]
@@ -27,7 +27,7 @@ struct Question {
 async fn main() -> Result<(), Box<dyn Error>> {
     let question: Question = serde_json::from_str(&std::env::args().nth(1).ok_or("ask one")?)?;
     let verifier = Verifier::new(&serde_json::from_slice(&std::fs::read(&question.genesis)?)?)?;
-    verifier.follow(codec::decode::<Vec<_>>(&question.epochs)?)?;
+    verifier.recall(&question.memory)?;
     let key = Arc::new(development::party_key(PartyId(0))) as Arc<dyn Signer>;
     let config = Config { reader: question.has_pass.then_some(key), ..Config::new(&question.urls) };
     let client = Client::new(verifier.clone(), config)?;
@@ -35,11 +35,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
         Ok(answer) => (answer, None),
         Err(error) => (Value::Null, Some(error.to_string())),
     };
-    let (epochs, min_height) = (codec::encode(verifier.epochs().changes()), client.min_height());
-    let epochs = hex::encode(epochs);
+    let (memory, min_height) = (hex::encode(verifier.memory().to_bytes()), client.min_height());
     println!(
         "{}",
-        json!({ "answer": answer, "error": error, "epochs": epochs, "min_height": min_height })
+        json!({ "answer": answer, "error": error, "memory": memory, "min_height": min_height })
     );
     Ok(())
 }
@@ -52,6 +51,12 @@ async fn read(client: &Client, question: &Question) -> Result<Value, Box<dyn Err
         "result" | "expiry" => return verdict(client.lookup(&envelope, within).await),
         "result by id" => return verdict(client.lookup_id(envelope.id(), within).await),
         "account" => client.account(AccountId(100), within).await?.proof,
+        "assets" => {
+            let listed = client.assets(within).await?.assets();
+            return Ok(json!(
+                listed.last().map(|last| format!("{} {}", last.symbol, last.decimals))
+            ));
+        }
         "ending" => {
             let Transaction::Instruct(sale) = &envelope.content().entries[0].transaction else {
                 return Err("the envelope has no instruction".into());

@@ -1,4 +1,4 @@
-//! Assets by symbol, and amounts with decimals.
+//! Assets by symbol, amounts with decimals, and whatever else it takes to put a transaction in words.
 //!
 //! One rule holds everywhere: with a symbol an amount has the asset's decimals (`12.50 USD`), and
 //! with an id it counts the smallest units (`1250 id:0`). An id always has that prefix, because
@@ -7,8 +7,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
-use tallyrun_protocol::{Asset, AssetId, Genesis, Symbol};
+use tallyrun_protocol::{Asset, AssetId, CertifiedAssets, Genesis, Symbol, ValidatorId};
 
 use crate::session::Session;
 
@@ -17,8 +16,10 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct Assets {
     by_id: Vec<Asset>,
     by_symbol: HashMap<Symbol, AssetId>,
-    /// Whether enough validators were heard to add any asset to the genesis's.
-    is_current: bool,
+    /// Whether the list is proven to be the ledger's. Otherwise it has only the genesis' assets.
+    is_whole: bool,
+    /// The names of the validators' seats.
+    seats: Vec<String>,
 }
 
 /// An asset as the user named it, which decides how its amounts are read.
@@ -30,43 +31,29 @@ pub(crate) struct Unit {
 
 impl Assets {
     pub(crate) fn of_genesis(genesis: &Genesis) -> Self {
-        Self::new(genesis.assets.clone(), false)
+        let seats = genesis.validators.iter().map(|validator| validator.name.clone());
+        Self::new(genesis.assets.clone(), seats.collect())
     }
 
-    /// Adds the assets created since the genesis. Their list comes without a proof, and a false
-    /// one would make a user pay the wrong amount, so an entry needs f+1 validators behind it.
+    /// With the assets created since the genesis, if their list is proven in time. If it is not, they
+    /// can be named only by their ids.
     pub(crate) async fn current(session: &Session) -> Self {
-        let ask = async |validator| {
-            let body = session.client.unverified(validator, "/v1/assets", LISTING_TIMEOUT).await;
-            serde_json::from_slice::<Vec<Asset>>(&body.ok()?).ok()
-        };
+        let listed = session.client.assets(LISTING_TIMEOUT).await;
+        let is_whole = listed.is_ok();
+        let assets =
+            listed.map_or_else(|_| session.genesis.assets.clone(), CertifiedAssets::assets);
         let committee = session.client.committee();
-        let listed = committee
-            .validators()
-            .map(|id| id.index())
-            .filter(|&place| place < session.network.validators.len());
-        let answers = FuturesUnordered::from_iter(listed.map(ask));
-        let mut answers = answers.filter_map(std::future::ready);
-        let (mut lists, mut assets) = (Vec::new(), session.genesis.assets.clone());
-        while let Some(list) = answers.next().await {
-            lists.push(list);
-            extend_by_agreement(&mut assets, &lists, committee.max_faulty() + 1);
-            let nothing_more = lists.iter().all(|list| list.len() <= assets.len());
-            if lists.len() >= committee.quorum() && nothing_more {
-                break;
-            }
-        }
-        Self::new(assets, lists.len() > committee.max_faulty())
+        let seats = committee.record().seats.iter().map(|seat| seat.name.clone());
+        Self { is_whole, ..Self::new(assets, seats.collect()) }
     }
 
-    fn new(by_id: Vec<Asset>, is_current: bool) -> Self {
+    fn new(by_id: Vec<Asset>, seats: Vec<String>) -> Self {
         let by_symbol = by_id.iter().zip(0..).map(|(asset, id)| (asset.symbol, AssetId(id)));
-        Self { by_symbol: by_symbol.collect(), by_id, is_current }
+        Self { by_symbol: by_symbol.collect(), by_id, is_whole: false, seats }
     }
 
-    pub(crate) fn all(&self) -> Result<&[Asset]> {
-        ensure!(self.is_current, "too few validators list the assets; see `tallyrun status`");
-        Ok(&self.by_id)
+    pub(crate) fn seat(&self, id: ValidatorId) -> String {
+        self.seats.get(id.index()).map_or(id.to_string(), |name| format!("{id} ({name})"))
     }
 
     pub(crate) fn get(&self, id: AssetId) -> Option<&Asset> {
@@ -80,8 +67,11 @@ impl Assets {
         }
         let id = name.to_uppercase().parse().ok().and_then(|symbol| self.by_symbol.get(&symbol));
         let &asset = id.with_context(|| match name.parse::<AssetId>() {
-            Ok(id) => format!("no asset has the symbol `{name}`; an id is written as `id:{id}`"),
-            Err(_) => format!("no asset is `{name}`; see `tallyrun assets`"),
+            Ok(id) => format!("`{name}` is no known symbol; an id is written as `id:{id}`"),
+            Err(_) if self.is_whole => format!("no asset is `{name}`; see `tallyrun assets`"),
+            Err(_) => {
+                format!("the genesis has no asset `{name}`, and no later one could be proven")
+            }
         })?;
         Ok(self.with_decimals(asset))
     }
@@ -111,18 +101,6 @@ impl Assets {
                 format!("{whole}.{fraction} {symbol}")
             }
             None => format!("{amount} units of asset {id}"),
-        }
-    }
-}
-
-fn extend_by_agreement(assets: &mut Vec<Asset>, lists: &[Vec<Asset>], enough: usize) {
-    loop {
-        let id = assets.len();
-        let claims = lists.iter().filter_map(|list| list.get(id));
-        let backers = |claim| claims.clone().filter(|&other| other == claim).count();
-        match claims.clone().find(|&claim| backers(claim) >= enough) {
-            Some(agreed) => assets.push(agreed.clone()),
-            None => return,
         }
     }
 }
@@ -193,15 +171,5 @@ mod tests {
         assert_eq!(assets.show(AssetId::CASH, 5), "0.05 USD");
         assert_eq!(assets.show(AssetId(7), 30), "30 S7");
         assert_eq!(assets.show(AssetId(5000), 30), "30 units of asset 5000");
-    }
-
-    #[test]
-    fn one_validator_cannot_define_an_asset() {
-        let honest = assets().by_id[..2].to_vec();
-        let mut forged = assets().by_id[..3].to_vec();
-        forged[1].decimals = 6;
-        let mut known = honest[..1].to_vec();
-        extend_by_agreement(&mut known, &[forged, honest.clone(), honest.clone()], 2);
-        assert_eq!(known, honest);
     }
 }

@@ -7,7 +7,7 @@ mod registers;
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result};
@@ -24,6 +24,7 @@ use self::{descriptor::Descriptor, registers::Parties};
 use crate::{
     assets::Assets,
     files,
+    instructions::show_time,
     network::{self, Network},
     output::{Exit, Output, table},
 };
@@ -163,15 +164,12 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
         Opening::File { .. } => state.as_ref().map(|state| state.summary().accounts),
     };
     let Genesis { name, time, validators, governors, quotas, parties, assets, .. } = genesis;
-    let opens = SystemTime::UNIX_EPOCH + Duration::from_millis(time.0);
     let count = |role| parties.iter().filter(|party| party.role == role).count();
     let [members, venues, issuers] = [Role::Member, Role::Venue, Role::Issuer].map(count);
     let warning = if genesis.is_development() { " (everybody knows its keys)" } else { "" };
 
-    let mut rows = vec![
-        ["name".into(), format!("{name}{warning}")],
-        ["opens".into(), humantime::format_rfc3339_seconds(opens).to_string()],
-    ];
+    let mut rows =
+        vec![["name".into(), format!("{name}{warning}")], ["opens".into(), show_time(*time)]];
     rows.extend(validators.iter().enumerate().map(|(id, validator)| {
         let (key, name) = (validator.identity_key, &validator.name);
         [format!("validator {id}"), format!("{key} {name}")]
@@ -198,7 +196,7 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
 /// other's assets. These rows let each check what it gets, and each issuer what it owes.
 fn opening_rows(genesis: &Genesis, state: Option<&State>) -> Vec<[String; 2]> {
     let mut rows = Vec::from_iter(genesis.parties.iter().enumerate().map(|(id, party)| {
-        [format!("{:?} {id}", party.role).to_lowercase(), format!("{} {}", party.key, party.name)]
+        [format!("{} {id}", party.role), format!("{} {}", party.key, party.name)]
     }));
     let Some(state) = state else { return rows };
     let (assets, registry) = (Assets::of_genesis(genesis), state.registry());

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Digest, Epoch, EpochChange, EpochRecord, Height};
@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     govern,
     output::{Output, table},
-    session::Session,
+    session::Connection,
 };
 
 /// Every validator is asked, since one that lags or lies may keep quiet about the latest epochs.
@@ -30,17 +30,16 @@ pub(crate) struct Report {
 }
 
 pub(crate) async fn show(
-    session: &Session,
+    connection: &Connection,
     trust: Option<Digest>,
     wanted: Epoch,
     output: Output,
 ) -> Result<()> {
-    let client = &session.client;
     if let Some(checkpoint) = trust {
-        let trusted = client.trust(checkpoint, session.timeout).await;
-        trusted.map_err(|error| anyhow!("{error}; {}", session.memory.how_to_forget()))?;
-        session.memory.keep_trusted(&session.verifier.epochs(), checkpoint)?;
+        connection.trust(checkpoint).await?;
     }
+    let session = connection.open()?;
+    let client = &session.client;
     let ask = |place| timeout(PATIENCE, client.learn_epochs(place, Epoch(u64::MAX)));
     let deadline = Instant::now() + session.timeout;
     loop {
@@ -56,7 +55,7 @@ pub(crate) async fn show(
         sleep(PAUSE).await;
     }
 
-    let epochs = session.verifier.epochs();
+    let epochs = client.verifier().epochs();
     let last = epochs.latest_checkpoint();
     let report = Report {
         record: epochs.latest().record().clone(),

@@ -6,17 +6,26 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
 use tallyrun_protocol::{
     Credentials, Decision, Genesis, MotionId, Parameters, PartyId, PartyName, ProvenKey, PublicKey,
     Quotas, Reconfiguration, Role, Transaction, ValidatorId,
 };
 
-use crate::files;
+use crate::{assets::Assets, files};
 
-#[derive(Subcommand)]
-pub(crate) enum Action {
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// Approve this open motion, instead of proposing a new one
+    #[arg(long, global = true, value_name = "ID")]
+    motion: Option<MotionId>,
+}
+
+#[derive(Clone, Subcommand)]
+enum Action {
     /// Admit a party. The approval that reaches the threshold prints its id
     AdmitParty {
         /// What to call it, for good
@@ -26,8 +35,6 @@ pub(crate) enum Action {
         role: Role,
         /// As the party printed it with `tallyrun keys prove FILE --admission ROLE`
         proven_key: ProvenKey,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Replace all of a party's quotas. `tallyrun parties` shows the present ones
     SetQuotas {
@@ -48,22 +55,16 @@ pub(crate) enum Action {
         /// How much work of envelopes it may send in a day
         #[arg(long, value_name = "N")]
         work_per_day: u64,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Stop a party's key and its mandates from authorising anything
     Suspend {
         /// The party's id
         party: PartyId,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Lift a party's suspension
     Reinstate {
         /// The party's id
         party: PartyId,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Give a newcomer a seat as an observer. The approval that reaches the threshold prints its id
     AdmitObserver {
@@ -71,8 +72,6 @@ pub(crate) enum Action {
         name: String,
         /// As the newcomer printed them with `tallyrun keys credentials FILE --address HOST:PORT`
         credentials: PathBuf,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Make observers validators, and validators observers: at most f each way, or one
     ChangeValidators {
@@ -82,15 +81,11 @@ pub(crate) enum Action {
         /// A validator that is to stop voting; repeat it for several
         #[arg(long, value_name = "ID")]
         remove: Vec<ValidatorId>,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Take a validator's or an observer's seat for good, and cut its links
     Expel {
         /// Its id
         seat: ValidatorId,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Replace the limits on ordering. `tallyrun epoch` shows the present ones
     SetParameters {
@@ -106,15 +101,11 @@ pub(crate) enum Action {
         /// How far ordering may run ahead of the certified results
         #[arg(long, value_name = "WORK")]
         max_uncertified_work: u64,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Go on to the next protocol version, once a quorum of validators supports it
     RaiseProtocol {
         /// The version
         protocol: u32,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Add or remove governors, or change their threshold. It closes all open motions
     ChangeGovernors {
@@ -127,21 +118,12 @@ pub(crate) enum Action {
         /// How many governors it is to take from then on
         #[arg(long, value_name = "N")]
         threshold: u16,
-        #[command(flatten)]
-        motion: MotionArg,
     },
     /// Take back your approval of a motion that is still open
     Withdraw {
         /// The motion's id
-        motion: MotionId,
+        id: MotionId,
     },
-}
-
-#[derive(Clone, Copy, clap::Args)]
-pub(crate) struct MotionArg {
-    /// Approve this open motion, instead of proposing a new one
-    #[arg(long, value_name = "ID")]
-    motion: Option<MotionId>,
 }
 
 pub(crate) fn role() -> impl TypedValueParser<Value = Role> {
@@ -149,87 +131,74 @@ pub(crate) fn role() -> impl TypedValueParser<Value = Role> {
         .try_map(|name| serde_json::from_value::<Role>(name.into()))
 }
 
-impl Action {
+impl Args {
     pub(crate) fn transaction(&self, genesis: &Genesis) -> Result<Transaction> {
         let next_epoch = |change| Decision::Reconfigure { change };
-        let (decision, MotionArg { motion }) = match *self {
-            Self::AdmitParty { name, role, proven_key: key, motion } => {
-                (Decision::AdmitParty { name, role, key }, motion)
+        let decision = Box::new(match self.action.clone() {
+            Action::AdmitParty { name, role, proven_key: key } => {
+                Decision::AdmitParty { name, role, key }
             }
-            Self::SetQuotas {
-                party,
-                accounts,
-                holdings,
-                assets,
-                instructions,
-                work_per_day,
-                motion,
-            } => {
+            Action::SetQuotas { party, accounts, holdings, assets, instructions, work_per_day } => {
                 let quotas = Quotas { accounts, holdings, assets, instructions, work_per_day };
-                (Decision::SetQuotas { party, quotas }, motion)
+                Decision::SetQuotas { party, quotas }
             }
-            Self::Suspend { party, motion } => (Decision::Suspend { party }, motion),
-            Self::Reinstate { party, motion } => (Decision::Reinstate { party }, motion),
-            Self::AdmitObserver { ref name, ref credentials, motion } => {
-                let (name, credentials) = (name.clone(), read_credentials(credentials)?);
-                (next_epoch(Reconfiguration::AdmitObserver { name, credentials }), motion)
+            Action::Suspend { party } => Decision::Suspend { party },
+            Action::Reinstate { party } => Decision::Reinstate { party },
+            Action::AdmitObserver { name, credentials } => {
+                let credentials = read_credentials(&credentials)?;
+                next_epoch(Reconfiguration::AdmitObserver { name, credentials })
             }
-            Self::ChangeValidators { ref add, ref remove, motion } => {
+            Action::ChangeValidators { mut add, mut remove } => {
                 // Governors who list the same ids in another order mean the same.
-                let [mut add, mut remove] = [add.clone(), remove.clone()];
                 add.sort_unstable();
                 remove.sort_unstable();
-                (next_epoch(Reconfiguration::ChangeValidators { add, remove }), motion)
+                next_epoch(Reconfiguration::ChangeValidators { add, remove })
             }
-            Self::Expel { seat, motion } => {
-                (next_epoch(Reconfiguration::Expel { validator: seat }), motion)
-            }
-            Self::SetParameters {
+            Action::Expel { seat } => next_epoch(Reconfiguration::Expel { validator: seat }),
+            Action::SetParameters {
                 max_skew_ms,
                 max_block_work,
                 max_lane_work,
                 max_uncertified_work,
-                motion,
             } => {
-                let horizon_ms = genesis.parameters.horizon_ms;
                 let parameters = Parameters {
-                    horizon_ms,
+                    horizon_ms: genesis.parameters.horizon_ms,
                     max_skew_ms,
                     max_block_work,
                     max_lane_work,
                     max_uncertified_work,
                 };
-                (next_epoch(Reconfiguration::SetParameters { parameters }), motion)
+                next_epoch(Reconfiguration::SetParameters { parameters })
             }
-            Self::RaiseProtocol { protocol, motion } => {
-                (next_epoch(Reconfiguration::RaiseProtocol { protocol }), motion)
+            Action::RaiseProtocol { protocol } => {
+                next_epoch(Reconfiguration::RaiseProtocol { protocol })
             }
-            Self::ChangeGovernors { ref add, ref remove, threshold, motion } => {
-                let (mut add, mut remove) = (add.clone(), remove.clone());
+            Action::ChangeGovernors { mut add, mut remove, threshold } => {
                 add.sort_unstable_by_key(|new| new.key);
                 remove.sort_unstable();
-                (Decision::ChangeGovernors { add, remove, threshold }, motion)
+                Decision::ChangeGovernors { add, remove, threshold }
             }
-            Self::Withdraw { motion } => return Ok(Transaction::Withdraw { motion }),
-        };
-        let decision = Box::new(decision);
-        Ok(match motion {
+            Action::Withdraw { id } => {
+                ensure!(self.motion.is_none(), "`withdraw` takes the motion's id without --motion");
+                return Ok(Transaction::Withdraw { motion: id });
+            }
+        });
+        Ok(match self.motion {
             Some(motion) => Transaction::Approve { motion, decision },
             None => Transaction::Propose { decision },
         })
     }
 }
 
-pub(crate) fn describe(decision: &Decision) -> String {
+pub(crate) fn describe(decision: &Decision, assets: &Assets) -> String {
     match *decision {
         Decision::AdmitParty { name, role, key } => {
-            let role = format!("{role:?}").to_lowercase();
             format!("admit {name} as {role}, with the key {}", key.key)
         }
         Decision::SetQuotas { party, quotas } => format!("give party {party} quotas of {quotas}"),
         Decision::Suspend { party } => format!("suspend party {party}"),
         Decision::Reinstate { party } => format!("reinstate party {party}"),
-        Decision::Reconfigure { ref change } => describe_change(change),
+        Decision::Reconfigure { ref change } => describe_change(change, assets),
         Decision::ChangeGovernors { ref add, ref remove, threshold } => format!(
             "add {} to the governors, remove {}, and let any {threshold} decide",
             list(add.iter().map(|new| new.key)),
@@ -243,15 +212,16 @@ fn list(items: impl IntoIterator<Item: ToString>) -> String {
     if names.is_empty() { "nobody".into() } else { names.join(", ") }
 }
 
-fn describe_change(change: &Reconfiguration) -> String {
+fn describe_change(change: &Reconfiguration, assets: &Assets) -> String {
+    let seats = |ids: &[ValidatorId]| list(ids.iter().map(|&id| assets.seat(id)));
     match change {
         Reconfiguration::AdmitObserver { name, credentials } => {
             format!("admit {name} as an observer, with {}", describe_credentials(credentials))
         }
         Reconfiguration::ChangeValidators { add, remove } => {
-            format!("add {} to the validators, and remove {}", list(add), list(remove))
+            format!("add {} to the validators, and remove {}", seats(add), seats(remove))
         }
-        Reconfiguration::Expel { validator } => format!("expel validator or observer {validator}"),
+        Reconfiguration::Expel { validator } => format!("expel seat {}", assets.seat(*validator)),
         Reconfiguration::SetParameters { parameters } => {
             format!("set the parameters to {}", describe_parameters(parameters))
         }

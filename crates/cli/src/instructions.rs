@@ -9,7 +9,7 @@ use serde_json::json;
 use tallyrun_client::{ReadError, now};
 use tallyrun_protocol::{
     AccountId, AssetId, CertifiedNotice, Digest, End, Ending, Entry, Height, Instruction, PartyId,
-    Side, Timestamp, TradeId, Transaction,
+    Reference, Side, Timestamp, TradeId, Transaction,
     api::{PendingInstruction, Whose},
 };
 
@@ -44,6 +44,10 @@ pub(crate) struct Terms {
     /// When it expires if it has not matched, such as 2027-03-01T16:00:00Z or, from now, 90m
     #[arg(long, value_name = "TIME", default_value = "1d", value_parser = time_or_duration)]
     valid_until: Timestamp,
+    /// The time after which it can no longer be sent, by default the end of its validity. Once it has
+    /// ended, it counts against your quota only until then. A repeat is safe only with the same time
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    send_by: Option<Timestamp>,
     /// Set your own leg aside while the instruction is pending, so that nothing else can spend it
     #[arg(long)]
     hold: bool,
@@ -77,6 +81,7 @@ impl Terms {
             trade,
             valid_until,
             hold,
+            send_by: self.send_by,
         })
     }
 }
@@ -122,6 +127,7 @@ pub(crate) fn describe(instruction: &Instruction, assets: &Assets) -> String {
         trade,
         valid_until,
         hold,
+        send_by,
     } = *instruction;
     let amount = assets.show(asset, quantity);
     let movement = match side {
@@ -133,9 +139,21 @@ pub(crate) fn describe(instruction: &Instruction, assets: &Assets) -> String {
         _ => format!("against {}", assets.show(AssetId::CASH, cash)),
     };
     let (hold, until) = (if hold { ", with a hold," } else { "," }, show_time(valid_until));
+    let send_by =
+        send_by.map_or(String::new(), |time| format!(", to be sent by {}", show_time(time)));
     format!(
-        "trade {trade:?}: member {member} {movement} member {counterparty} {payment}{hold} valid until {until}"
+        "trade {trade:?}: member {member} {movement} member {counterparty} {payment}{hold} valid until {until}{send_by}"
     )
+}
+
+/// One that the ledger has taken, and what its member calls it.
+fn describe_kept(instruction: &Instruction, reference: Reference, assets: &Assets) -> String {
+    let terms = describe(instruction, assets);
+    if reference == Reference::default() {
+        terms
+    } else {
+        format!("{terms}, reference {reference:?}")
+    }
 }
 
 pub(crate) async fn list(member: PartyId, session: &Session, output: Output) -> Result<()> {
@@ -144,8 +162,9 @@ pub(crate) async fn list(member: PartyId, session: &Session, output: Output) -> 
         .context("cannot list the instructions; see `tallyrun status`")?;
     let assets = Assets::current(session).await;
     let section = |heading: String, list: &[PendingInstruction]| {
-        let items = list.iter().map(|PendingInstruction { instruction, .. }| {
-            format!("\n  {}\n    instruction {}", describe(instruction, &assets), instruction.id())
+        let items = list.iter().map(|PendingInstruction { instruction, reference, .. }| {
+            let terms = describe_kept(instruction, *reference, &assets);
+            format!("\n  {terms}\n    instruction {}", instruction.id())
         });
         format!("{heading}: {}{}", list.len(), String::from_iter(items))
     };
@@ -207,7 +226,7 @@ impl EndingReport {
     }
 
     pub(crate) fn text(&self, assets: &Assets) -> String {
-        let Self { height, ending: Ending { instruction, end }, certified, .. } = self;
+        let Self { height, ending: Ending { instruction, reference, end }, certified, .. } = self;
         let detail = match end {
             End::Settled { index, other_account } => {
                 format!(", index {index}, with account {other_account}")
@@ -215,7 +234,8 @@ impl EndingReport {
             End::Cancelled { index } => format!(", index {index}"),
             End::Expired => String::new(),
         };
-        let (what, proof) = (describe(instruction, assets), witnesses(&certified.proof));
+        let (what, proof) =
+            (describe_kept(instruction, *reference, assets), witnesses(&certified.proof));
         format!("{}: {what}\n  height {height}{detail}, {proof}", end.name())
     }
 }

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Subcommand;
 use futures::future::join_all;
 use serde_json::json;
-use tallyrun_client::now;
+use tallyrun_client::{Failure, now};
 use tallyrun_protocol::{
     AccountId, Digest, Epoch, Height, PartyId, ValidatorId,
     api::{NextProtocol, Status},
 };
+use tokio::time::timeout;
 
 use crate::{
     assets::Assets,
@@ -92,7 +93,6 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
             let session = connection.open()?;
             let report = AccountReport::of(session.account(id, min_height).await?);
             output.print(&report, report.text(&Assets::current(&session).await));
-            Ok(Exit::Done)
         }
         Command::Result { id, connection } => {
             let session = connection.open()?;
@@ -105,43 +105,37 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
                 None => EnvelopeReport::of_id(id, client.lookup_id(id, *timeout).await),
             };
             output.print(&report, report.text(&Assets::of_genesis(&session.genesis)));
-            Ok(report.exit())
+            return Ok(report.exit());
         }
         Command::Ending { id, connection } => {
             let session = connection.open()?;
-            instructions::wait(id, &session, &Assets::current(&session).await, output).await
+            return instructions::wait(id, &session, &Assets::current(&session).await, output)
+                .await;
         }
         Command::Instructions { member, connection } => {
-            instructions::list(member, &connection.open()?, output).await.map(|()| Exit::Done)
+            instructions::list(member, &connection.open()?, output).await?;
         }
         Command::Epoch { trust, wait_for, connection } => {
-            epoch::show(&connection.open()?, trust, wait_for, output).await.map(|()| Exit::Done)
+            epoch::show(&connection, trust, wait_for, output).await?;
         }
-        Command::Mandates(connection) => {
-            registry::mandates(&connection.open()?, output).await.map(|()| Exit::Done)
-        }
+        Command::Mandates(connection) => registry::mandates(&connection.open()?, output).await?,
         Command::Assets(connection) => {
-            let assets = Assets::current(&connection.open()?).await;
-            let assets = assets.all()?;
+            let session = connection.open()?;
+            let assets = session.client.assets(session.timeout).await;
+            let assets = assets.context("cannot list the assets; see `tallyrun status`")?.assets();
             let mut rows = vec![["ID", "SYMBOL", "DECIMALS", "ISSUER"].map(String::from)];
             rows.extend(assets.iter().enumerate().map(|(id, asset)| {
                 let (symbol, decimals, issuer) = (asset.symbol, asset.decimals, asset.issuer);
                 [id.to_string(), symbol.to_string(), decimals.to_string(), issuer.to_string()]
             }));
             output.print(&assets, table(&rows));
-            Ok(Exit::Done)
         }
-        Command::Parties(connection) => {
-            registry::parties(&connection.open()?, output).await.map(|()| Exit::Done)
-        }
-        Command::Governors(connection) => {
-            registry::governors(&connection.open()?, output).await.map(|()| Exit::Done)
-        }
-        Command::Motions(connection) => {
-            registry::motions(&connection.open()?, output).await.map(|()| Exit::Done)
-        }
-        Command::Status(connection) => Ok(status(&connection.open()?, output).await),
+        Command::Parties(connection) => registry::parties(&connection.open()?, output).await?,
+        Command::Governors(connection) => registry::governors(&connection.open()?, output).await?,
+        Command::Motions(connection) => registry::motions(&connection.open()?, output).await?,
+        Command::Status(connection) => return Ok(status(&connection.open()?, output).await),
     }
+    Ok(Exit::Done)
 }
 
 /// A line on the protocol, by the validator that has executed most.
@@ -162,21 +156,34 @@ fn versions<E>(session: &Session, answers: &[Result<Status, E>]) -> Option<Strin
 }
 
 async fn status(session: &Session, output: Output) -> Exit {
+    let (client, within) = (&session.client, STATUS_TIMEOUT.min(session.timeout));
     let listings = &session.network.validators;
-    let ask = |validator| session.client.status(validator, STATUS_TIMEOUT.min(session.timeout));
+    let ask = async |place| {
+        let status = client.status(place, within).await?;
+        // Who is a validator is for the ledger to say, and not for the network's file.
+        timeout(within, client.learn_epochs(place, status.epoch)).await.ok();
+        Ok::<_, Failure>(status)
+    };
     let answers = join_all((0..listings.len()).map(ask)).await;
-    let healthy = answers.iter().flatten().filter(|status| status.health.healthy).count();
-    let quorum = session.client.committee().quorum();
+    let committee = client.committee();
+    let voting = committee.validators().filter_map(|id| answers.get(id.index())?.as_ref().ok());
+    let (healthy, quorum) =
+        (voting.filter(|status| status.health.healthy).count(), committee.quorum());
 
     let header =
         ["VALIDATOR", "API", "SOFTWARE", "VIEW", "COMMITTED", "CERTIFIED", "LAST BLOCK", "HEALTH"];
     let (mut rows, mut validators) = (vec![header.map(String::from)], Vec::new());
-    for (listing, answer) in listings.iter().zip(&answers) {
-        let (name, api, none) = (listing.name.clone(), listing.api.clone(), || "-".to_owned());
-        let error = answer.as_ref().err().map(ToString::to_string);
-        validators.push(
-            json!({ "name": name, "api": api, "status": answer.as_ref().ok(), "error": error }),
-        );
+    for (id, seat) in committee.record().occupied() {
+        let listing = listings.get(id.index());
+        let (name, api) = listing.map_or((&*seat.name, "-"), |listed| (&listed.name, &listed.api));
+        let answer = match answers.get(id.index()) {
+            Some(answer) => answer.as_ref().map_err(ToString::to_string),
+            None => Err("it is not in network.json; add it there".into()),
+        };
+        let (status, error) = (answer.as_ref().ok(), answer.as_ref().err());
+        validators.push(json!({ "name": name, "api": api, "status": status, "error": error }));
+        let role = if committee.is_validator(id) { "" } else { " (observer)" };
+        let (name, api, none) = (format!("{name}{role}"), api.to_owned(), || "-".to_owned());
         rows.push(match answer {
             Ok(status) => [
                 name,
@@ -188,16 +195,14 @@ async fn status(session: &Session, output: Output) -> Exit {
                 format!("{:.1} s ago", now().since(status.time) as f64 / 1e3),
                 status.health.reason.clone().unwrap_or("healthy".into()),
             ],
-            Err(failure) => {
-                [name, api, none(), none(), none(), none(), none(), failure.to_string()]
-            }
+            Err(failure) => [name, api, none(), none(), none(), none(), none(), failure],
         });
     }
     let (name, network) = (&session.genesis.name, session.network.network);
     let text = format!(
         "network {name} {network}\n{}\n{healthy} of {} are healthy; it takes {quorum} to commit{}",
         table(&rows),
-        listings.len(),
+        committee.size(),
         versions(session, &answers).unwrap_or_default(),
     );
     let value = json!({ "network": network, "healthy": healthy, "quorum": quorum, "validators": validators });

@@ -1,10 +1,9 @@
 //! Lists the parties, their mandates, the governors and their motions, on the word of one validator.
 
-use std::time::{Duration, SystemTime};
-
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use tallyrun_client::now;
 use tallyrun_protocol::{
     AssetId, Governors, Motion,
     api::{MandateStatus, PartyStatus},
@@ -39,7 +38,7 @@ pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
         [
             id.to_string(),
             name.to_string(),
-            format!("{role:?}").to_lowercase(),
+            role.to_string(),
             key.to_string(),
             format!("{}/{}", used.accounts, quotas.accounts),
             format!("{}/{}", used.holdings, quotas.holdings),
@@ -88,22 +87,22 @@ pub(crate) async fn governors(session: &Session, output: Output) -> Result<()> {
 pub(crate) async fn motions(session: &Session, output: Output) -> Result<()> {
     let motions: Vec<Motion> = ask(session, "motions").await?;
     let Governors { threshold, .. } = ask(session, "governors").await?;
+    let assets = Assets::current(session).await;
     let mut rows = vec![["ID", "APPROVALS", "OPEN FOR", "DECISION"].map(String::from)];
     rows.extend(motions.iter().map(|motion| {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let hours = Duration::from_millis(motion.expiry.0).saturating_sub(now).as_secs() / 3_600;
+        let hours = motion.expiry.since(now()) / 3_600_000;
         [
             motion.id.to_string(),
             format!("{} of {threshold}", motion.approvals.len()),
             format!("{} d {} h", hours / 24, hours % 24),
-            govern::describe(&motion.decision),
+            govern::describe(&motion.decision, &assets),
         ]
     }));
     output.print(&motions, table(&rows));
     Ok(())
 }
 
-async fn ask<T: DeserializeOwned>(session: &Session, what: &str) -> Result<T> {
+pub(crate) async fn ask<T: DeserializeOwned>(session: &Session, what: &str) -> Result<T> {
     let failed = || format!("cannot list the {what}; try another --validator");
     let path = format!("/v1/{what}");
     let body = session.client.unverified(session.validator, &path, session.timeout).await;

@@ -187,12 +187,13 @@ pub(crate) fn describe(transaction: &Transaction, assets: &Assets) -> String {
         Redeem { from, asset, quantity } => {
             format!("redeem {} from account {from}", assets.show(asset, quantity))
         }
-        Propose { ref decision } => format!("propose to {}", govern::describe(decision)),
+        Propose { ref decision } => format!("propose to {}", govern::describe(decision, assets)),
         Approve { motion, ref decision } => {
-            format!("approve motion {motion}, to {}", govern::describe(decision))
+            format!("approve motion {motion}, to {}", govern::describe(decision, assets))
         }
         ReplaceCredentials { validator, ref credentials } => {
-            format!("give validator {validator} {}", govern::describe_credentials(credentials))
+            let seat = assets.seat(validator);
+            format!("give seat {seat} {}", govern::describe_credentials(credentials))
         }
         DeclareProtocol { validator, protocol } => {
             format!("declare that validator {validator} supports protocol version {protocol}")

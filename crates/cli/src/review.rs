@@ -5,7 +5,7 @@
 //! shown. Each entry is shown twice: as a sentence, and whole as it is serialised, which no field
 //! can miss, because the same serialisation is what gets signed.
 
-use tallyrun_protocol::{Content, Signature, Timestamp, Transaction};
+use tallyrun_protocol::{Content, Signature, Timestamp, Transaction, printable};
 
 use crate::{assets::Assets, report::describe};
 
@@ -51,6 +51,7 @@ pub(crate) fn review(
         ),
     });
     lines.push(format!("network {network}, nonce {nonce}"));
+    // The draft's author must not be able to move the cursor, begin a line or turn text around.
     Vec::from_iter(lines.iter().map(|line| printable(line))).join("\n")
 }
 
@@ -70,15 +71,6 @@ fn caveat(transaction: &Transaction) -> Option<&'static str> {
         }
         Withdraw { .. } | ReplaceCredentials { .. } | DeclareProtocol { .. } => None,
     }
-}
-
-/// The draft's author must not be able to move the cursor, begin a line or turn text around.
-fn printable(line: &str) -> String {
-    let escape = |char: char| match char {
-        ' '..='~' => char.to_string(),
-        _ => char.escape_default().to_string(),
-    };
-    line.chars().map(escape).collect()
 }
 
 #[cfg(test)]
@@ -146,10 +138,5 @@ mod tests {
             "member": 2, "side": "deliver", "account": 2, "counterparty": 1, "asset": 1,
             "quantity": "5", "cash": "0", "trade": "T", "valid_until": 9, "hold": true,
         } })));
-    }
-
-    #[test]
-    fn text_cannot_steer_the_terminal() {
-        assert_eq!(printable("a\n\u{1b}[2K\u{202e}"), r"a\n\u{1b}[2K\u{202e}");
     }
 }

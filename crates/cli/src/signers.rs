@@ -10,12 +10,12 @@ use tallyrun_protocol::{
 
 use crate::{assets::Assets, session::Session};
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub(crate) struct Signers {
     /// A key to sign with; repeat it for several, of which the first pays for the bytes. A development network needs none
     #[arg(long = "key", env = "TALLYRUN_KEY", value_name = "FILE")]
     #[arg(global = true, help_heading = "Signing")]
-    keys: Vec<PathBuf>,
+    pub keys: Vec<PathBuf>,
 }
 
 impl Signers {

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tallyrun_protocol::{Digest, Epoch, Epochs};
-use tokio::{task::yield_now, time::timeout};
+use parking_lot::Mutex;
+use tallyrun_protocol::{Digest, Epoch};
+use tokio::time::timeout;
 
-use crate::{Client, Failure};
+use crate::{Client, Failure, Memory};
 
-/// No validator proved epochs that lead to the trusted checkpoint, or other ones were already known.
+/// No validator proved epochs that lead to the trusted checkpoint.
 #[derive(Debug, thiserror::Error)]
 #[error("no chain of epochs that leads to the checkpoint {0} was found")]
 pub struct Untrusted(pub Digest);
@@ -32,33 +33,64 @@ impl Client {
         Ok(())
     }
 
-    /// Follows the epochs as far as the [checkpoint](Epochs::latest_checkpoint) that ended one, and
-    /// along no other way. Call it before anything else, with an id from a source that you trust.
+    /// Follows the epochs as far as the checkpoint that ended one, and along no other way. Call it
+    /// before anything else, with a recent id from a source that you trust.
     ///
     /// Whoever has the keys of a quorum of long ago can invent all epochs since, and the genesis alone
-    /// cannot tell them from the real ones.
+    /// cannot tell them from the real ones. So a memory that does not lead through this checkpoint is
+    /// replaced whole. One that does is kept, or an old checkpoint would make it forget later ends.
     pub async fn trust(&self, checkpoint: Digest, within: Duration) -> Result<(), Untrusted> {
-        let leads_there = |epochs: &Epochs| {
-            epochs.changes().iter().any(|change| change.certificate.checkpoint.id() == checkpoint)
-        };
+        let known = self.0.verifier.epochs();
+        if known.lead_through(checkpoint) {
+            return Ok(());
+        }
+        let trusted = Mutex::new(known.until(Epoch(0)));
+        let next_to_end = || trusted.lock().latest().epoch();
+        // Signatures take long to check, and retired keys can make as many as they like. So only those
+        // of ends on the way are looked at, and each once, however many validators show it.
         let ask = async |validator| {
-            let mut epochs = Epochs::clone(&self.0.verifier.epochs());
-            while !leads_there(&epochs) {
-                let before = epochs.latest().epoch();
-                for change in self.changes_after(validator, before).await.ok()? {
-                    epochs.extend(change).ok()?;
-                    // Invented epochs verify too, and a page of them must not hold up the true ones.
-                    yield_now().await;
+            let way = self.way_to(checkpoint, validator).await?;
+            while !trusted.lock().lead_through(checkpoint) {
+                let before = next_to_end();
+                let page = self.changes_after(validator, before).await.ok()?;
+                for change in page {
+                    if way.contains(&change.certificate.checkpoint.id()) {
+                        trusted.lock().extend(change).ok()?;
+                    }
                 }
-                (epochs.latest().epoch() > before).then_some(())?;
+                (next_to_end() > before).then_some(())?;
             }
-            Some(epochs)
+            Some(())
         };
         let asked = FuturesUnordered::from_iter((0..self.0.links.len()).map(ask));
-        let mut found = asked.filter_map(std::future::ready);
-        if let Ok(Some(epochs)) = timeout(within, found.next()).await {
-            self.0.verifier.follow(epochs.changes().iter().cloned()).ok();
+        let found = timeout(within, asked.filter_map(std::future::ready).next()).await;
+        found.ok().flatten().ok_or(Untrusted(checkpoint))?;
+        self.0.verifier.change(|memory| {
+            if !memory.epochs().lead_through(checkpoint) {
+                *memory = Memory::of(trusted.into_inner());
+            }
+        });
+        Ok(())
+    }
+
+    /// The ids of all ends up to this one. Each names the one before, so the last vouches for them all.
+    /// Nothing else is kept, since a liar needs no keys to go on for ever.
+    async fn way_to(&self, checkpoint: Digest, validator: usize) -> Option<Vec<Digest>> {
+        let (mut way, mut epoch) =
+            (vec![Digest::ZERO], self.0.verifier.epochs().committees()[0].epoch());
+        loop {
+            let page = self.changes_after(validator, epoch).await.ok()?;
+            if page.is_empty() {
+                return None;
+            }
+            epoch = epoch + page.len() as u64;
+            for end in page.iter().map(|change| &change.certificate.checkpoint) {
+                (way.last() == Some(&end.opened_by)).then_some(())?;
+                way.push(end.id());
+                if end.id() == checkpoint {
+                    return Some(way);
+                }
+            }
         }
-        leads_there(&self.0.verifier.epochs()).then_some(()).ok_or(Untrusted(checkpoint))
     }
 }

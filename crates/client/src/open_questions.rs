@@ -1,43 +1,60 @@
-//! The questions of one read that await their answers.
+//! The questions of one read that await their answers, and what their failures come to.
 //!
 //! A read asks further validators while the first are slow, and a liar can fill its answer up to the
 //! limit and then stall. So only so many questions are open at once, which bounds the read's memory.
 
 use std::{future::poll_fn, pin::Pin, task::Poll};
 
-pub(crate) struct OpenQuestions<F> {
-    /// With the validator of each, the oldest first.
-    open: Vec<(usize, Pin<Box<F>>)>,
+use crate::{Failure, ReadError, client::Shared, policy::Fault};
+
+pub(crate) struct OpenQuestions<'a, F> {
+    shared: &'a Shared,
+    /// The oldest first.
+    open: Vec<(Asked, Pin<Box<F>>)>,
     most: usize,
+    /// They have refused for good.
+    refusers: Vec<usize>,
+    last_failure: Option<Failure>,
 }
 
-impl<F: Future> OpenQuestions<F> {
+#[derive(Clone, Copy)]
+pub(crate) struct Asked {
+    pub validator: usize,
+    pub at_ms: u64,
+}
+
+impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
     /// `most` is at least 2.
-    pub(crate) fn new(most: usize) -> Self {
-        Self { open: Vec::new(), most }
+    pub(crate) fn new(shared: &'a Shared, most: usize) -> Self {
+        Self { shared, open: Vec::new(), most, refusers: Vec::new(), last_failure: None }
     }
 
-    pub(crate) fn has(&self, validator: usize) -> bool {
-        self.open.iter().any(|(asked, _)| *asked == validator)
+    pub(crate) fn has_refused(&self, validator: usize) -> bool {
+        self.refusers.contains(&validator)
+    }
+
+    pub(crate) fn may_ask(&self, validator: usize) -> bool {
+        !self.has_refused(validator)
+            && self.open.iter().all(|(asked, _)| asked.validator != validator)
     }
 
     /// The validator on which the next question would hang up.
     pub(crate) fn in_the_way(&self) -> Option<usize> {
-        (self.open.len() == self.most).then(|| self.open[1].0)
+        (self.open.len() == self.most).then(|| self.open[1].0.validator)
     }
 
     /// Without room, this hangs up on the second oldest, and returns its validator. The oldest keeps
     /// its whole time, so that a long answer on a slow line does arrive in the end.
     pub(crate) fn put(&mut self, validator: usize, question: F) -> Option<usize> {
-        let dropped = (self.open.len() == self.most).then(|| self.open.remove(1).0);
-        self.open.push((validator, Box::pin(question)));
+        let dropped = (self.open.len() == self.most).then(|| self.open.remove(1).0.validator);
+        self.open.push((Asked { validator, at_ms: self.shared.ms() }, Box::pin(question)));
         dropped
     }
 
-    /// The next answer and its validator. It waits for ever while no question is open, and can be
-    /// cancelled.
-    pub(crate) async fn answer(&mut self) -> (usize, F::Output) {
-        poll_fn(|context| {
+    /// The next answer, which is none if its validator failed. It is an error once all have refused for
+    /// good. It waits for ever while no question is open, and can be cancelled.
+    pub(crate) async fn answer(&mut self) -> Result<(Asked, Option<T>), ReadError> {
+        let (asked, answer) = poll_fn(|context| {
             for place in 0..self.open.len() {
                 if let Poll::Ready(answer) = self.open[place].1.as_mut().poll(context) {
                     return Poll::Ready((self.open.remove(place).0, answer));
@@ -45,6 +62,26 @@ impl<F: Future> OpenQuestions<F> {
             }
             Poll::Pending
         })
-        .await
+        .await;
+        let failure = match answer {
+            Ok(answer) => return Ok((asked, Some(answer))),
+            Err(failure) => self.last_failure.insert(failure),
+        };
+        let (mut roster, now) = (self.shared.roster.lock(), self.shared.ms());
+        match failure {
+            Failure::Refused(problem) => match problem.retry_after_ms {
+                Some(pause_ms) => roster.rest(asked.validator, pause_ms, now),
+                None if self.refusers.len() + 1 == self.shared.links.len() => {
+                    return Err(ReadError::Refused(problem.clone()));
+                }
+                None => self.refusers.push(asked.validator),
+            },
+            _ => roster.blame(asked.validator, Fault::Failed, asked.at_ms, now),
+        }
+        Ok((asked, None))
+    }
+
+    pub(crate) fn timed_out(self) -> ReadError {
+        ReadError::TimedOut(self.last_failure)
     }
 }

@@ -15,7 +15,7 @@ const LIFETIME_MS: u64 = 600_000;
 const RETRY_MS: u64 = 1_000;
 /// Ample for a signing service in the same region.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// Tasks that wait for a signer which hangs must not pile up.
+/// Tasks that wait for a signer which hangs must not pile up. A signer that works, even by a person's touch, is quicker.
 const LONGEST_SIGNING: Duration = Duration::from_secs(30);
 
 pub(crate) struct Passes {

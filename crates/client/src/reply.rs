@@ -2,112 +2,75 @@
 
 use std::slice;
 
-use bytes::Bytes;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedNotice, Height, ProofError,
-    api::{Fate, PendingInstruction, Status},
-    codec,
+    CertifiedAccount, CertifiedAssets, CertifiedNotice, ProofError,
+    api::{Fate, NOTICES_PAGE_BYTES, PendingInstruction, Status},
 };
 
-use crate::{Answer, Verifier};
+use crate::{Verifier, page::MAX_PART_BYTES};
+
+/// No honest answer but a page of blocks or the assets comes near it, and a read can hold 8 of these in 64 MiB.
+pub(crate) const MAX_ANSWER_BYTES: usize = 8 << 20;
 
 /// The body of an answer.
-pub(crate) trait Reply: Sized {
-    fn decode(body: Bytes) -> Option<Self>;
+pub(crate) trait Reply {
+    const MAX_BYTES: usize = MAX_ANSWER_BYTES;
 
-    fn as_answer(&self) -> Answer<'_>;
+    /// Checks whatever proofs it has.
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError>;
 
-    /// Checks whatever proofs it has, and returns the height that they show the chain to have reached.
-    async fn verify(&mut self, verifier: &Verifier) -> Result<Height, ProofError>;
+    /// For the observer.
+    fn as_fate(&self) -> Option<&Fate> {
+        None
+    }
 }
 
 impl Reply for Fate {
-    fn decode(body: Bytes) -> Option<Self> {
-        codec::decode(&body).ok()
-    }
-
-    fn as_answer(&self) -> Answer<'_> {
-        Answer::Fate(self)
-    }
-
-    async fn verify(&mut self, verifier: &Verifier) -> Result<Height, ProofError> {
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
         match self {
             Self::Certified(result) => verifier.verify(slice::from_mut(&mut **result)).await,
-            Self::Expired(statement) => verifier.verify_expiry(statement).and(UNPROVEN),
-            Self::Unknown | Self::Pending | Self::Committed(_) => UNPROVEN,
+            Self::Expired(statement) => verifier.epochs().verify_expiry(statement),
+            Self::Unknown | Self::Pending | Self::Committed(_) => Ok(()),
         }
+    }
+
+    fn as_fate(&self) -> Option<&Fate> {
+        Some(self)
     }
 }
 
 impl Reply for CertifiedAccount {
-    fn decode(body: Bytes) -> Option<Self> {
-        codec::decode(&body).ok()
-    }
-
-    fn as_answer(&self) -> Answer<'_> {
-        Answer::Account(self)
-    }
-
-    async fn verify(&mut self, verifier: &Verifier) -> Result<Height, ProofError> {
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
         verifier.verify(slice::from_mut(self)).await
     }
 }
 
-impl Reply for Option<CertifiedNotice> {
-    fn decode(body: Bytes) -> Option<Self> {
-        codec::decode(&body).ok()
-    }
+impl Reply for CertifiedAssets {
+    /// There can be half a million, and none takes more than 32 bytes.
+    const MAX_BYTES: usize = 17 << 20;
 
-    fn as_answer(&self) -> Answer<'_> {
-        Answer::Notices(self.as_slice())
-    }
-
-    async fn verify(&mut self, verifier: &Verifier) -> Result<Height, ProofError> {
-        verifier.verify(self.as_mut_slice()).await
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
+        verifier.verify(slice::from_mut(self)).await
     }
 }
 
 impl Reply for Vec<CertifiedNotice> {
-    fn decode(body: Bytes) -> Option<Self> {
-        codec::decode(&body).ok()
-    }
+    /// A page ends with the notice, and its proof, that fills it.
+    const MAX_BYTES: usize = NOTICES_PAGE_BYTES + 2 * MAX_PART_BYTES;
 
-    fn as_answer(&self) -> Answer<'_> {
-        Answer::Notices(self)
-    }
-
-    async fn verify(&mut self, verifier: &Verifier) -> Result<Height, ProofError> {
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
         verifier.verify(self).await
     }
 }
 
 impl Reply for Vec<PendingInstruction> {
-    fn decode(body: Bytes) -> Option<Self> {
-        codec::decode(&body).ok()
-    }
-
-    fn as_answer(&self) -> Answer<'_> {
-        Answer::Instructions(self)
-    }
-
-    async fn verify(&mut self, _: &Verifier) -> Result<Height, ProofError> {
-        UNPROVEN
+    async fn verify(&mut self, _: &Verifier) -> Result<(), ProofError> {
+        Ok(())
     }
 }
 
 impl Reply for Status {
-    fn decode(body: Bytes) -> Option<Self> {
-        codec::decode(&body).ok()
-    }
-
-    fn as_answer(&self) -> Answer<'_> {
-        Answer::Status(self)
-    }
-
-    async fn verify(&mut self, _: &Verifier) -> Result<Height, ProofError> {
-        UNPROVEN
+    async fn verify(&mut self, _: &Verifier) -> Result<(), ProofError> {
+        Ok(())
     }
 }
-
-/// An answer that proves no height.
-const UNPROVEN: Result<Height, ProofError> = Ok(Height(0));

@@ -29,13 +29,13 @@ pub(crate) fn validate<S: Store, T: Transaction<S>>(
             frontier.position = position;
             let accesses = chunk.of_transaction(position);
             let result = frontier.replay(accesses, &mut journal).unwrap_or_else(|StaleRead| {
-                journal.close_on(&mut frontier, false);
+                journal.close(&mut frontier, false);
                 // The first run's versions are void, so its counters can no longer be summed up.
                 accesses.iter().for_each(|access| frontier.change(access.key, |value| value));
                 reruns += 1;
-                journal.execute_on(&mut frontier, &transactions[position])
+                journal.execute(&mut frontier, &transactions[position])
             });
-            journal.close_on(&mut frontier, result.is_ok());
+            journal.close(&mut frontier, result.is_ok());
             frontier.results[position] = result;
         }
     }

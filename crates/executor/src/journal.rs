@@ -21,7 +21,7 @@ pub fn serial<S: Store, T: Transaction<S>>(
 }
 
 /// Counters whose values are exact: the store itself, or the frontier's picture of it.
-pub(crate) trait Exact<S: Store> {
+pub trait Exact<S: Store> {
     fn base(&self) -> &S;
 
     fn change(&mut self, key: S::Key, change: impl FnOnce(u64) -> u64);
@@ -53,19 +53,6 @@ impl<S: Store> Journal<S> {
     /// Runs a transaction in place. Even if it fails, its changes stand until [`Journal::close`].
     pub fn execute<T: Transaction<S>>(
         &mut self,
-        store: &mut S,
-        transaction: &T,
-    ) -> Result<(), T::Failure> {
-        self.execute_on(store, transaction)
-    }
-
-    /// Keeps or undoes all changes since the last call.
-    pub fn close(&mut self, store: &mut S, keep: bool) {
-        self.close_on(store, keep);
-    }
-
-    pub(crate) fn execute_on<T: Transaction<S>>(
-        &mut self,
         counters: &mut impl Exact<S>,
         transaction: &T,
     ) -> Result<(), T::Failure> {
@@ -74,7 +61,8 @@ impl<S: Store> Journal<S> {
         view.shortfall.map_or(result, Err)
     }
 
-    pub(crate) fn close_on(&mut self, counters: &mut impl Exact<S>, keep: bool) {
+    /// Keeps or undoes all changes since the last call.
+    pub fn close(&mut self, counters: &mut impl Exact<S>, keep: bool) {
         if !keep {
             for &(key, value) in self.overwritten.iter().rev() {
                 counters.change(key, |_| value);

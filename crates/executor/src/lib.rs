@@ -26,7 +26,7 @@ mod versions;
 
 use std::hash::Hash;
 
-pub use journal::{Journal, serial};
+pub use journal::{Exact, Journal, serial};
 pub use team::{Engine, Executor, Team};
 
 /// How many items a loop asks memory for at once, before it works through them.

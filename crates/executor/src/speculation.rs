@@ -58,7 +58,8 @@ impl<K: Copy + Eq, F: Copy> Chunk<K, F> {
             store,
             accesses: Vec::with_capacity(4 * range.len()),
             transaction: 0,
-            own: OwnChanges::default(),
+            own_changes: Default::default(),
+            uncounted: 0,
         };
         let mut results = Vec::with_capacity(range.len());
         let mut transaction_starts = Vec::with_capacity(range.len() + 1);
@@ -122,27 +123,17 @@ struct Recorder<'a, S: Store, F> {
     store: &'a S,
     accesses: Vec<Access<S::Key, F>>,
     transaction: u32,
-    own: OwnChanges<S::Key>,
-}
-
-/// The running transaction's net changes, brought up to date only when it reads.
-struct OwnChanges<K> {
-    net: foldhash::HashMap<K, u64>,
-    /// The first access that `net` does not include.
-    next: usize,
-}
-
-impl<K> Default for OwnChanges<K> {
-    fn default() -> Self {
-        Self { net: Default::default(), next: 0 }
-    }
+    /// The running transaction's net changes, brought up to date only when it reads.
+    own_changes: foldhash::HashMap<S::Key, u64>,
+    /// The first access that those do not include.
+    uncounted: usize,
 }
 
 impl<S: Store, F> Recorder<'_, S, F> {
     fn begin(&mut self, transaction: u32) {
         self.transaction = transaction;
-        self.own.next = self.accesses.len();
-        self.own.net.clear();
+        self.uncounted = self.accesses.len();
+        self.own_changes.clear();
     }
 
     #[inline]
@@ -157,13 +148,13 @@ impl<S: Store, F> View<S, F> for Recorder<'_, S, F> {
     }
 
     fn read(&mut self, key: S::Key) -> u64 {
-        for access in &self.accesses[self.own.next..] {
-            let net = self.own.net.entry(access.key).or_default();
+        for access in &self.accesses[self.uncounted..] {
+            let net = self.own_changes.entry(access.key).or_default();
             *net = net.wrapping_add(access.delta());
         }
-        self.own.next = self.accesses.len();
+        self.uncounted = self.accesses.len();
         let before_block = self.store.shards()[S::shard_of(key)].get(key);
-        let value = before_block.wrapping_add(self.own.net.get(&key).copied().unwrap_or(0));
+        let value = before_block.wrapping_add(self.own_changes.get(&key).copied().unwrap_or(0));
         self.record(key, value, Kind::Read);
         value
     }

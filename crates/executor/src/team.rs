@@ -61,7 +61,28 @@ impl Engine for Executor {
         store: &mut S,
         transactions: &[T],
     ) -> Report<T::Failure> {
-        self.team(transactions.len()).execute(store, transactions)
+        let team = self.team(transactions.len());
+        // A lone thread always stands at the frontier, where there is nothing to guess.
+        if team.threads == 1 {
+            return serial(store, transactions);
+        }
+        assert!(u32::try_from(transactions.len()).is_ok());
+
+        let pieces = team.split(transactions.len(), self.grain.get() / 4);
+        let chunks = team.map(pieces, |range| Chunk::speculate(store, transactions, range));
+        let versions = team.map(store.shards().iter().enumerate(), |(at, shard)| {
+            Versions::build(shard, at, &chunks)
+        });
+        let (report, last_values) = frontier::validate(store, transactions, &chunks, &versions);
+        // Memory is freed fastest by the thread that allocated it.
+        team.map(chunks, drop);
+        team.map(
+            store.shards_mut().iter_mut().zip(versions).zip(last_values),
+            |((shard, versions), last_values)| {
+                versions.apply(shard, &report.results, &last_values);
+            },
+        );
+        report
     }
 }
 
@@ -97,33 +118,5 @@ impl Team<'_> {
             start = end;
         }
         pieces
-    }
-
-    fn execute<S: Store, T: Transaction<S>>(
-        &self,
-        store: &mut S,
-        transactions: &[T],
-    ) -> Report<T::Failure> {
-        // A lone thread always stands at the frontier, where there is nothing to guess.
-        if self.threads == 1 {
-            return serial(store, transactions);
-        }
-        assert!(u32::try_from(transactions.len()).is_ok());
-
-        let pieces = self.split(transactions.len(), self.executor.grain.get() / 4);
-        let chunks = self.map(pieces, |range| Chunk::speculate(store, transactions, range));
-        let versions = self.map(store.shards().iter().enumerate(), |(at, shard)| {
-            Versions::build(shard, at, &chunks)
-        });
-        let (report, last_values) = frontier::validate(store, transactions, &chunks, &versions);
-        // Memory is freed fastest by the thread that allocated it.
-        self.map(chunks, drop);
-        self.map(
-            store.shards_mut().iter_mut().zip(versions).zip(last_values),
-            |((shard, versions), last_values)| {
-                versions.apply(shard, &report.results, &last_values);
-            },
-        );
-        report
     }
 }

@@ -9,9 +9,7 @@ use std::{
 };
 
 use serde_json::Value;
-use tallyrun_protocol::Timestamp;
-
-use tallyrun_protocol::{Quotas, Role};
+use tallyrun_protocol::{Quotas, Timestamp};
 
 pub(crate) struct Nullable<T>(pub Option<T>);
 
@@ -72,14 +70,6 @@ pub(crate) fn quota_columns(quotas: Quotas) -> [(&'static str, u64); 5] {
         ("max_work_per_day", work_per_day),
         ("max_instructions", instructions),
     ]
-}
-
-pub(crate) fn role_name(role: Role) -> &'static str {
-    match role {
-        Role::Member => "member",
-        Role::Venue => "venue",
-        Role::Issuer => "issuer",
-    }
 }
 
 #[cfg(test)]

@@ -15,11 +15,9 @@ CREATE TABLE progress (
     checkpoint     text    NOT NULL
 );
 
--- Each change of the committee that the exporter has verified, which may be past `progress.height`.
-CREATE TABLE epochs (
-    epoch        bigint PRIMARY KEY,
-    first_height bigint NOT NULL,
-    proof        bytea  NOT NULL
+-- One row, with the ends of epochs that the exporters have verified, which may be past `progress.height`.
+CREATE TABLE memory (
+    saved bytea NOT NULL
 );
 
 -- The quotas' defaults are set from the genesis.
@@ -80,13 +78,14 @@ CREATE TABLE shards (
 CREATE FUNCTION shard_of(account bigint) RETURNS bigint
     LANGUAGE sql IMMUTABLE AS $$ SELECT account % 8 $$;
 
--- The spare room lets a row be updated within its page, without touching the index.
+-- The spare room lets a row be updated within its page, without touching the index. The server tidies
+-- a page whenever it is fuller than the fill factor, so that is raised once the opening rows are in.
 CREATE TABLE folded (
     account bigint      NOT NULL,
     asset   bigint      NOT NULL,
     opening numeric(20) NOT NULL DEFAULT 0,
-    amount  numeric(20) NOT NULL
-) WITH (fillfactor = 80);
+    amount  numeric(20) NOT NULL CHECK (amount >= 0)
+) WITH (fillfactor = 75);
 
 CREATE TABLE written_envelopes (
     height      bigint  NOT NULL,
@@ -115,6 +114,7 @@ CREATE TABLE written_transactions (
     trade        text COLLATE "C",
     member       bigint,
     counterparty bigint,
+    send_by      timestamptz,
     valid_until  timestamptz,
     side         text,
     hold         boolean,
@@ -123,8 +123,8 @@ CREATE TABLE written_transactions (
     PRIMARY KEY (height, index)
 );
 
-CREATE INDEX ON written_transactions (from_account) WHERE from_account IS NOT NULL;
-CREATE INDEX ON written_transactions (to_account) WHERE to_account IS NOT NULL;
+CREATE INDEX ON written_transactions (from_account, height) WHERE from_account IS NOT NULL;
+CREATE INDEX ON written_transactions (to_account, height) WHERE to_account IS NOT NULL;
 CREATE INDEX ON written_transactions (reference) WHERE reference IS NOT NULL;
 CREATE INDEX ON written_transactions (to_reference) WHERE to_reference IS NOT NULL;
 CREATE INDEX ON written_transactions (trade, member) WHERE trade IS NOT NULL;
@@ -132,11 +132,12 @@ CREATE INDEX ON written_transactions (member) WHERE kind = 'instruct' AND outcom
 CREATE INDEX ON written_transactions (height, index) WHERE kind IN ('propose', 'approve', 'withdraw');
 
 -- Instructions that are pending, and those that were cancelled or expired. A pair of members can
--- use a trade id again only after its validity, so the first four columns name one instruction.
+-- use a trade id again only after its `send_by`, so the first four columns name one instruction.
 CREATE TABLE open_instructions (
     trade        text COLLATE "C" NOT NULL,
     member       bigint      NOT NULL,
     counterparty bigint      NOT NULL,
+    send_by      timestamptz NOT NULL,
     valid_until  timestamptz NOT NULL,
     side         text        NOT NULL,
     hold         boolean     NOT NULL,
@@ -144,9 +145,10 @@ CREATE TABLE open_instructions (
     asset        bigint      NOT NULL,
     quantity     numeric(20) NOT NULL,
     cash         numeric(20) NOT NULL,
+    reference    text COLLATE "C",
     height       bigint      NOT NULL,
     index        integer     NOT NULL,
-    PRIMARY KEY (trade, member, counterparty, valid_until)
+    PRIMARY KEY (trade, member, counterparty, send_by)
 );
 
 -- Here the height and the time are those of the end. An expiry has no index.

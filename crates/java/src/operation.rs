@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyrun_client::{Client, Signer};
 use tallyrun_protocol::{
-    AccountId, Digest, Ending, Entry, Instruction, KeyUse, PartyId, ProvenKey, api::Whose,
+    AccountId, Digest, Entry, Instruction, KeyUse, PartyId, ProvenKey, api::Whose,
 };
 use tokio::{
     runtime::{Builder, Runtime},
@@ -49,6 +49,7 @@ pub(crate) enum Operation {
     Lookup { envelope: Hex },
     LookupId { id: Digest },
     Account { id: AccountId },
+    Assets {},
     Ending { instruction: Instruction },
     Instructions { member: PartyId, whose: Whose },
     Item { follower: Id, nth: u64 },
@@ -102,11 +103,14 @@ impl Operation {
             }
             Self::LookupId { id } => views::verdict(client.lookup_id(id, within).await, None),
             Self::Account { id } => views::account(&client.account(id, within).await?),
+            Self::Assets {} => json!(client.assets(within).await?.assets()),
             Self::Ending { instruction } => {
                 let certified = client.ending(&instruction, within).await?;
-                let end = certified.end_of(&instruction).expect("the client has checked that");
+                let mut endings = certified.notice.endings.iter();
+                let ending = endings.find(|ending| ending.instruction == instruction);
+                let ending = ending.expect("the client has checked that");
                 let time = certified.proof.checkpoint().time;
-                views::ending(&Ending { instruction, end }, certified.height(), time)
+                views::ending(ending, certified.height(), time)
             }
             Self::Instructions { member, whose } => {
                 json!(client.instructions(member, whose, within).await?)

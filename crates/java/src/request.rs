@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyrun_client::{Client, Config, Failure, Observation, Observer, Signer, Verifier};
-use tallyrun_protocol::{Genesis, Height, PartyId, SecretKey, Signature, codec, development};
+use tallyrun_protocol::{Genesis, Height, PartyId, SecretKey, Signature, development};
 use tokio::sync::Mutex;
 
 use crate::{
@@ -44,8 +44,8 @@ pub(crate) enum Request {
     MinHeight {
         client: Id,
     },
-    /// The changes of the committee that the client has verified, for [`Settings`] to take back.
-    Epochs {
+    /// All that the client has verified, for [`Settings`] to take back.
+    Memory {
         client: Id,
     },
     FollowBlocks {
@@ -103,8 +103,7 @@ pub(crate) struct Settings {
     max_age_ms: Option<u64>,
     authorities: Option<PathBuf>,
     reader: Option<JavaSigner>,
-    min_height: Height,
-    epochs: Option<Hex>,
+    memory: Option<Hex>,
     /// The listener that hears of each false answer.
     forgeries: Id,
 }
@@ -124,9 +123,9 @@ impl Request {
             Self::MinHeight { client } => {
                 return Ok(json!(objects::get::<Client>(client)?.min_height()));
             }
-            Self::Epochs { client } => {
-                let epochs = objects::get::<Client>(client)?.verifier().epochs();
-                return Ok(json!(hex::encode(codec::encode(&epochs.changes()))));
+            Self::Memory { client } => {
+                let memory = objects::get::<Client>(client)?.verifier().memory();
+                return Ok(json!(hex::encode(memory.to_bytes())));
             }
             Self::FollowBlocks { id, client, from } => {
                 let blocks = objects::get::<Client>(client)?.follow(from, 0);
@@ -180,13 +179,10 @@ impl Settings {
             ..defaults
         };
         let verifier = Verifier::new(&parse(&self.genesis)?).map_err(Error::invalid)?;
-        if let Some(Hex(saved)) = self.epochs {
-            let changes: Vec<_> = codec::decode(&saved).map_err(Error::invalid)?;
-            verifier.follow(changes).map_err(Error::invalid)?;
+        if let Some(Hex(saved)) = self.memory {
+            verifier.recall(&saved).map_err(Error::invalid)?;
         }
-        let client = Client::new(verifier, config).map_err(Error::invalid)?;
-        client.raise_min_height(self.min_height);
-        Ok(client)
+        Client::new(verifier, config).map_err(Error::invalid)
     }
 }
 

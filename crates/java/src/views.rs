@@ -57,7 +57,7 @@ pub(crate) fn notice(certified: &CertifiedNotice) -> Value {
 }
 
 pub(crate) fn ending(
-    Ending { instruction, end }: &Ending,
+    Ending { instruction, reference, end }: &Ending,
     height: Height,
     time: Timestamp,
 ) -> Value {
@@ -67,6 +67,7 @@ pub(crate) fn ending(
     };
     json!({
         "instruction": instruction,
+        "reference": reference,
         "kind": end.name(),
         "other_account": other_account,
         "height": height,

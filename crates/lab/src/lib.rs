@@ -9,6 +9,7 @@ pub mod liars;
 pub mod market;
 pub mod matched;
 mod reference;
+mod rulebook;
 pub mod run;
 pub mod sim;
 pub mod trace;

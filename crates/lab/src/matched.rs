@@ -24,6 +24,8 @@ pub struct Matched {
     pub abandoned: f64,
     /// From the end of the story.
     pub validity: f64,
+    /// From when an instruction is meant to be sent to its `send_by`, if it is to have one.
+    pub send_within: Option<f64>,
     /// Instructions that are given before this time and abandoned are all valid until it instead.
     pub all_expire_at: Option<f64>,
 }
@@ -36,6 +38,7 @@ impl Default for Matched {
             cancelled: 0.01,
             abandoned: 0.01,
             validity: 8.0,
+            send_within: None,
             all_expire_at: None,
         }
     }
@@ -50,7 +53,7 @@ pub struct Story {
     settings: Matched,
 }
 
-/// One transaction of a story. A run draws millions beforehand, so this is small and flat.
+/// One transaction of a story. A run keeps some seconds of these, so it is small and flat.
 #[derive(Clone, Copy)]
 pub struct Message {
     pub at_us: u64,
@@ -60,6 +63,7 @@ pub struct Message {
     /// When the story's last message is sent.
     last_us: u64,
     valid_until_ms: u32,
+    send_within_ms: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -169,7 +173,11 @@ impl Story {
 
     fn between(self, first_us: u64, last_us: u64) -> impl Iterator<Item = Message> {
         let Self {
-            terms, first, second, settings: Matched { validity, all_expire_at, .. }, ..
+            terms,
+            first,
+            second,
+            settings: Matched { validity, send_within, all_expire_at, .. },
+            ..
         } = self;
         let last = last_us as f64 / 1e6;
         let together = all_expire_at.filter(|&at| second.is_none() && last < at);
@@ -181,6 +189,7 @@ impl Story {
             terms,
             last_us,
             valid_until_ms,
+            send_within_ms: send_within.map(|seconds| (seconds * 1e3) as u32),
         };
         [message(first_us, first)].into_iter().chain(second.map(|second| message(last_us, second)))
     }
@@ -213,6 +222,7 @@ impl Message {
                 trade: format!("{number}-{}", self.last_us).parse().expect("a valid id"),
                 valid_until: start + self.valid_until_ms.into(),
                 hold,
+                send_by: self.send_within_ms.map(|ms| start + self.at_us / 1_000 + ms.into()),
             }
         };
         match self.act {

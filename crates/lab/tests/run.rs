@@ -103,6 +103,50 @@ fn the_findings_of_several_machines_merge_into_one_report() {
 }
 
 #[test]
+fn the_checker_follows_a_chain_that_every_validator_prunes_and_members_close_their_day() {
+    let folder = tempfile::tempdir().unwrap();
+    let scenario = "
+        expect = [{ metric = 'certified_share', at_least = 1 }]
+        [network]
+        validators = 4
+        accounts = 10_000
+        config.history = { retention_mib = 2, snapshot_period_ms = 1_000, snapshot_min_mib = 0 }
+        [load]
+        rate = 1_000
+        seconds = 20
+        matched = { validity = 86_400, send_within = 5 }";
+    fs::write(folder.path().join("day.toml"), scenario).unwrap();
+    succeeds(lab(folder.path(), &["run", "day.toml", "--out=out", "--keep"]).output().unwrap());
+    let files = fs::read_dir(folder.path().join("out")).unwrap().map(|file| file.unwrap().path());
+    let data = files.into_iter().find(|path| path.join("genesis.json").exists()).unwrap();
+    for validator in 0..4 {
+        let chain = data.join(format!("validator-{validator}/data/chain"));
+        assert!(chain.exists() && !chain.join("0000000000.log").exists());
+    }
+}
+
+#[test]
+fn the_validators_are_changed_across_machines() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("hosts"), "localhost validators=2\n".repeat(3)).unwrap();
+    let scenario = SMOKE.replace("smoke", "reconfigure");
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
+    let first_port = tallyrun_node::ports::reserve(12).unwrap()[0];
+    let machines = [0, 1, 2].map(|index| {
+        let own = format!("--index={index} --start={start} --first-port={first_port}");
+        let shared = "--hosts=hosts --seed=1 --out=found --small --linger=20";
+        let mut command = lab(folder.path(), &["host", &scenario]);
+        command.args(own.split(' ')).args(shared.split(' ')).spawn().unwrap()
+    });
+    for output in machines.map(|machine| machine.wait_with_output().unwrap()) {
+        let said = String::from_utf8_lossy(&output.stderr).into_owned();
+        succeeds(output);
+        assert!(said.contains("of which 0 have their first keys"), "{said}");
+    }
+    succeeds(lab(folder.path(), &["merge", "found", "--out=out"]).output().unwrap());
+}
+
+#[test]
 fn with_loss_packets_are_delayed_and_lost_or_the_lab_says_what_it_lacks() {
     let folder = tempfile::tempdir().unwrap();
     let arguments = ["run", SMOKE, "--out=out", "--rate=200", "--delays=continents", "--loss=2"];

@@ -7,10 +7,9 @@ use std::sync::{Arc, OnceLock};
 
 use rpds::RedBlackTreeSetSync;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tallyrun_protocol::{Asset, AssetId, Digest, Symbol};
+use tallyrun_protocol::{Asset, AssetId, Digest, Listing, Symbol};
 
-/// This gives the state's root its shape, so changing it makes a new version of the protocol.
-const PAGE_LEN: usize = 64;
+const PAGE_LEN: usize = Listing::PAGE_LEN;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Assets {
@@ -21,8 +20,7 @@ pub(crate) struct Assets {
 
 #[derive(Clone, Debug, Default)]
 struct Page {
-    /// Each asset, with its supply.
-    listings: Vec<(Asset, u64)>,
+    listings: Vec<Listing>,
     digest: OnceLock<Digest>,
 }
 
@@ -37,17 +35,17 @@ impl Assets {
     }
 
     /// The asset, which must exist, and its supply.
-    pub(crate) fn listing(&self, id: AssetId) -> &(Asset, u64) {
+    pub(crate) fn listing(&self, id: AssetId) -> &Listing {
         &self.pages[id.0 as usize / PAGE_LEN].listings[id.0 as usize % PAGE_LEN]
     }
 
     /// In the order of their ids.
-    pub(crate) fn listings(&self) -> impl ExactSizeIterator<Item = &(Asset, u64)> {
+    pub(crate) fn listings(&self) -> impl ExactSizeIterator<Item = &Listing> {
         (0..self.len()).map(|id| self.listing(AssetId(id as u64)))
     }
 
     pub(crate) fn supply_mut(&mut self, id: AssetId) -> &mut u64 {
-        &mut self.edit(id.0 as usize / PAGE_LEN)[id.0 as usize % PAGE_LEN].1
+        &mut self.edit(id.0 as usize / PAGE_LEN)[id.0 as usize % PAGE_LEN].supply
     }
 
     /// The asset's symbol must be new.
@@ -55,29 +53,29 @@ impl Assets {
         let id = self.len();
         self.symbols.insert_mut(asset.symbol);
         self.pages.resize_with(id / PAGE_LEN + 1, Arc::default);
-        self.edit(id / PAGE_LEN).push((asset, supply));
+        self.edit(id / PAGE_LEN).push(Listing { asset, supply });
     }
 
     pub(crate) fn pop(&mut self) -> Asset {
-        let (asset, _) = self.edit(self.pages.len() - 1).pop().expect("no page is empty");
+        let Listing { asset, .. } =
+            self.edit(self.pages.len() - 1).pop().expect("no page is empty");
         self.symbols.remove_mut(&asset.symbol);
         self.pages.truncate(self.len().div_ceil(PAGE_LEN));
         asset
     }
 
     pub(crate) fn digest(&self) -> Digest {
-        let digest_of = |page: &Arc<Page>| {
-            page.digest.get_or_init(|| Digest::of("asset-page", &page.listings)).0
-        };
-        Digest::of_bytes("assets", Vec::from_iter(self.pages.iter().map(digest_of)).as_flattened())
+        let digest_of =
+            |page: &Arc<Page>| *page.digest.get_or_init(|| Listing::digest_of_page(&page.listings));
+        Listing::digest_of_all(self.pages.iter().map(digest_of))
     }
 
     /// At least the length of their canonical bytes. No integer takes twice its size there.
     pub(crate) fn max_bytes(&self) -> u64 {
-        (2 * size_of::<(Asset, u64)>() * self.len()) as u64
+        (2 * size_of::<Listing>() * self.len()) as u64
     }
 
-    fn edit(&mut self, page: usize) -> &mut Vec<(Asset, u64)> {
+    fn edit(&mut self, page: usize) -> &mut Vec<Listing> {
         let page = Arc::make_mut(&mut self.pages[page]);
         page.digest.take();
         &mut page.listings
@@ -93,7 +91,7 @@ impl Serialize for Assets {
 impl<'de> Deserialize<'de> for Assets {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let mut assets = Self::default();
-        for (asset, supply) in Vec::<(Asset, u64)>::deserialize(from)? {
+        for Listing { asset, supply } in Vec::<Listing>::deserialize(from)? {
             if assets.has_symbol(asset.symbol) {
                 return Err(serde::de::Error::custom("two assets have one symbol"));
             }

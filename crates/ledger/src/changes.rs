@@ -28,30 +28,38 @@ pub(crate) fn next_id(taken: u64, most: u64) -> Result<u64, Outcome> {
     require(taken < most, Outcome::LedgerFull).map(|()| taken)
 }
 
-/// Each method makes a change and notes what was there before.
+/// Each method makes a change, and notes how to take it back.
 #[derive(Default)]
 pub(crate) struct Changes(Vec<Change>);
 
 enum Change {
-    OpenedAccount(PartyId),
-    CreatedAsset,
-    AdmittedParty,
+    OpenedAccount,
+    /// With whether it was frozen before.
     Frozen(AccountId, bool),
-    Supply(AssetId, u64),
-    Party(PartyId, Box<PartyRecord>),
-    /// From a member to a venue.
-    Mandate(PartyId, PartyId, Option<Box<Grant>>),
-    Succession(Succession),
-    Governors(Governors, Vec<Meter>),
-    /// With the number that the next motion was to get.
-    Motion(MotionId, Option<Box<Motion>>, MotionId),
+    /// With what takes it back.
+    InRegistry(Box<dyn FnOnce(&mut Registry)>),
 }
 
 impl Changes {
+    fn on_undo(&mut self, undo: impl FnOnce(&mut Registry) + 'static) {
+        self.0.push(Change::InRegistry(Box::new(undo)));
+    }
+
+    pub(crate) fn undo(self, books: &mut impl Books) {
+        for change in self.0.into_iter().rev() {
+            match change {
+                Change::OpenedAccount => books.unopen_account(),
+                Change::Frozen(account, frozen) => books.set_frozen(account, frozen),
+                Change::InRegistry(undo) => undo(books.registry_mut()),
+            }
+        }
+    }
+
     pub(crate) fn open_account(&mut self, books: &mut impl Books, member: PartyId) {
         books.open_account(member);
+        self.0.push(Change::OpenedAccount);
         books.registry_mut().record_mut(member).accounts += 1;
-        self.0.push(Change::OpenedAccount(member));
+        self.on_undo(move |registry| registry.record_mut(member).accounts -= 1);
     }
 
     pub(crate) fn set_frozen(&mut self, books: &mut impl Books, account: AccountId, frozen: bool) {
@@ -62,16 +70,17 @@ impl Changes {
 
     pub(crate) fn push_asset(&mut self, registry: &mut Registry, asset: Asset) {
         registry.push_asset(asset);
-        self.0.push(Change::CreatedAsset);
+        self.on_undo(Registry::pop_asset);
     }
 
     pub(crate) fn set_supply(&mut self, registry: &mut Registry, asset: AssetId, supply: u64) {
-        self.0.push(Change::Supply(asset, registry.set_supply(asset, supply)));
+        let before = registry.set_supply(asset, supply);
+        self.on_undo(move |registry| _ = registry.set_supply(asset, before));
     }
 
     pub(crate) fn push_party(&mut self, registry: &mut Registry, record: PartyRecord) {
         registry.push_party(record);
-        self.0.push(Change::AdmittedParty);
+        self.on_undo(Registry::pop_party);
     }
 
     pub(crate) fn edit_party(
@@ -82,7 +91,8 @@ impl Changes {
     ) {
         let mut record = *registry.record(party);
         edit(&mut record);
-        self.0.push(Change::Party(party, Box::new(registry.replace_party(party, record))));
+        let before = registry.replace_party(party, record);
+        self.on_undo(move |registry| _ = registry.replace_party(party, before));
     }
 
     pub(crate) fn set_mandate(
@@ -93,11 +103,12 @@ impl Changes {
         grant: Option<Grant>,
     ) {
         let before = registry.set_mandate(member, venue, grant);
-        self.0.push(Change::Mandate(member, venue, before.map(Box::new)));
+        self.on_undo(move |registry| _ = registry.set_mandate(member, venue, before));
     }
 
     pub(crate) fn set_succession(&mut self, registry: &mut Registry, succession: Succession) {
-        self.0.push(Change::Succession(std::mem::replace(&mut registry.succession, succession)));
+        let before = std::mem::replace(&mut registry.succession, succession);
+        self.on_undo(move |registry| registry.succession = before);
     }
 
     /// Those who stay keep what they have used of their quota.
@@ -107,9 +118,9 @@ impl Changes {
             _ => Meter::default(),
         };
         let meters = governors.keys.iter().map(meter).collect();
-        self.0
-            .push(Change::Governors(registry.governors.clone(), registry.governor_meters.clone()));
+        let (before, their_meters) = (registry.governors.clone(), registry.governor_meters.clone());
         registry.seat_governors(governors, meters);
+        self.on_undo(move |registry| registry.seat_governors(before, their_meters));
     }
 
     /// Opens, changes or closes a motion.
@@ -119,37 +130,11 @@ impl Changes {
         id: MotionId,
         motion: Option<Motion>,
     ) {
-        let next = registry.next_motion;
-        if motion.is_some() && id == next {
+        if motion.is_some() && id == registry.next_motion {
             registry.next_motion = MotionId(id.0 + 1);
+            self.on_undo(move |registry| registry.next_motion = id);
         }
-        self.0.push(Change::Motion(id, registry.set_motion(id, motion).map(Box::new), next));
-    }
-
-    pub(crate) fn undo(self, books: &mut impl Books) {
-        for change in self.0.into_iter().rev() {
-            match change {
-                Change::OpenedAccount(member) => {
-                    books.unopen_account();
-                    books.registry_mut().record_mut(member).accounts -= 1;
-                }
-                Change::CreatedAsset => books.registry_mut().pop_asset(),
-                Change::AdmittedParty => books.registry_mut().pop_party(),
-                Change::Frozen(account, frozen) => books.set_frozen(account, frozen),
-                Change::Supply(asset, supply) => _ = books.registry_mut().set_supply(asset, supply),
-                Change::Party(id, record) => _ = books.registry_mut().replace_party(id, *record),
-                Change::Mandate(member, venue, grant) => {
-                    books.registry_mut().set_mandate(member, venue, grant.map(|grant| *grant));
-                }
-                Change::Succession(succession) => books.registry_mut().succession = succession,
-                Change::Governors(governors, meters) => {
-                    books.registry_mut().seat_governors(governors, meters);
-                }
-                Change::Motion(id, motion, next) => {
-                    books.registry_mut().set_motion(id, motion.map(|motion| *motion));
-                    books.registry_mut().next_motion = next;
-                }
-            }
-        }
+        let before = registry.set_motion(id, motion);
+        self.on_undo(move |registry| _ = registry.set_motion(id, before));
     }
 }

@@ -9,11 +9,16 @@
 //! reads the counter, *expecting* the stage that follows if the earlier ones do not fail for want of
 //! funds or authority. So two sides in one block run once each, unless the first does fail.
 
+use std::sync::Arc;
+
 use tallyrun_executor::{Team, View};
-use tallyrun_protocol::{Cancellation, Instruction, Outcome, Timestamp, Transaction};
+use tallyrun_protocol::api::PendingInstruction;
+use tallyrun_protocol::{
+    Cancellation, Height, Instruction, Outcome, Reference, Timestamp, Transaction,
+};
 
 use crate::movement::{Failure, require};
-use crate::{Balance, Books, Slot, TradeKey};
+use crate::{Balance, Books, Kept, TradeKey};
 
 /// The fewest steps that are worth handing to a thread.
 const LEAST_PIECE: usize = 256;
@@ -36,8 +41,8 @@ impl<'a> Request<'a> {
 
     fn trade(self) -> TradeKey {
         match self {
-            Self::Instruct(it) => TradeKey::of(it),
-            Self::Cancel(it) => TradeKey::new(it.member, it.counterparty, it.trade),
+            Self::Instruct(instruction) => TradeKey::of(instruction.cancellation()),
+            Self::Cancel(cancellation) => TradeKey::of(*cancellation),
         }
     }
 }
@@ -46,11 +51,21 @@ impl<'a> Request<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Step<'a> {
     pub request: Request<'a>,
+    pub reference: &'a Reference,
     pub group: usize,
     /// In the envelope.
     pub position: u16,
     /// In the block.
     pub index: u32,
+}
+
+impl<'a> Step<'a> {
+    fn instruction(&self) -> &'a Instruction {
+        let Request::Instruct(instruction) = self.request else {
+            unreachable!("a cancellation is never kept")
+        };
+        instruction
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,7 +78,8 @@ pub(crate) enum Stage {
 /// Where a pending instruction is to be found.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
-    Kept(Slot),
+    /// It was kept before the block, for the trade at this position.
+    Kept(u32),
     /// It is the transaction with this index in the current block.
     Block(u32),
 }
@@ -73,7 +89,7 @@ impl Stage {
         match self {
             Self::Unused => 0,
             Self::Used => 1,
-            Self::Pending(Source::Kept(slot)) => 2 | u64::from(slot.0) << 2,
+            Self::Pending(Source::Kept(trade)) => 2 | u64::from(trade) << 2,
             Self::Pending(Source::Block(index)) => 3 | u64::from(index) << 2,
         }
     }
@@ -82,7 +98,7 @@ impl Stage {
         match value & 3 {
             0 => Self::Unused,
             1 => Self::Used,
-            2 => Self::Pending(Source::Kept(Slot((value >> 2) as u32))),
+            2 => Self::Pending(Source::Kept((value >> 2) as u32)),
             _ => Self::Pending(Source::Block((value >> 2) as u32)),
         }
     }
@@ -97,7 +113,7 @@ pub(crate) enum Move<'a> {
 }
 
 impl Move<'_> {
-    fn leads_to(self, step: &Step<'_>) -> Stage {
+    pub(crate) fn leads_to(self, step: &Step<'_>) -> Stage {
         match self {
             Self::Wait(_) => Stage::Pending(Source::Block(step.index)),
             Self::Match(..) | Self::Cancel(_) => Stage::Used,
@@ -107,13 +123,17 @@ impl Move<'_> {
 
 /// A trade that the block names.
 pub(crate) struct Trade {
+    pub key: TradeKey,
     pub before_block: Stage,
+    /// If that stage is the pending one.
+    pending: Option<Arc<PendingInstruction>>,
     /// Only if it is named more than once.
     counter: Option<Balance>,
 }
 
 #[derive(Default)]
 pub(crate) struct Matching<'a> {
+    height: Height,
     pub now: Timestamp,
     /// In the block's order.
     pub steps: Vec<Step<'a>>,
@@ -128,35 +148,59 @@ impl<'a> Matching<'a> {
     pub(crate) fn new(
         books: &mut impl Books,
         steps: Vec<Step<'a>>,
-        now: Timestamp,
+        (height, now): (Height, Timestamp),
         team: Team<'_>,
     ) -> Self {
         let mut positions = vec![0; steps.last().map_or(0, |last| last.index as usize + 1)];
         (0..).zip(&steps).for_each(|(position, step)| positions[step.index as usize] = position);
         let found = team.map(team.split(steps.len(), LEAST_PIECE), |range| {
             let keys = steps[range].iter().map(|step| step.request.trade());
-            Vec::from_iter(keys.map(|key| (key, stage_among_kept(&*books, &key))))
+            // While an instruction is pending, it is the only one that is kept for its trade.
+            let pending = |kept: &Kept| kept.pending.clone();
+            Vec::from_iter(keys.map(|key| (key, books.find_kept(key).map(pending))))
         });
 
-        let mut matching = Self { now, steps, positions, ..Self::default() };
-        // It is only ever searched, so its order cannot matter.
-        let mut known = foldhash::HashMap::default();
-        known.reserve(matching.steps.len());
-        let mut expected = Vec::new();
-        for (step, (key, before_block)) in matching.steps.iter().zip(found.iter().flatten()) {
-            let at = *known.entry(key).or_insert(expected.len());
-            if let Some(trade) = matching.trades.get_mut(at) {
-                trade.counter.get_or_insert_with(|| books.scratch(before_block.to_counter()));
-            } else {
-                matching.trades.push(Trade { before_block: *before_block, counter: None });
-                expected.push(*before_block);
-            }
-            matching.forecasts.push((at as u32, expected[at]));
-            if let Ok(next) = matching.decide(books, expected[at], step) {
-                expected[at] = next.leads_to(step);
-            }
+        let mut matching = Self { height, now, steps, positions, ..Self::default() };
+        // The position of the latest step of each trade. It is only ever searched, so its order
+        // cannot matter.
+        let mut latest = foldhash::HashMap::default();
+        latest.reserve(matching.steps.len());
+        for (position, (key, kept)) in found.into_iter().flatten().enumerate() {
+            let forecast = match latest.insert(key, position) {
+                None => matching.add_trade(key, kept),
+                Some(earlier) => {
+                    let (at, stage) = matching.forecasts[earlier];
+                    let trade = &mut matching.trades[at as usize];
+                    let before_block = trade.before_block.to_counter();
+                    trade.counter.get_or_insert_with(|| books.scratch(before_block));
+                    let earlier = &matching.steps[earlier];
+                    (
+                        at,
+                        matching
+                            .decide(stage, earlier)
+                            .map_or(stage, |next| next.leads_to(earlier)),
+                    )
+                }
+            };
+            matching.forecasts.push(forecast);
         }
         matching
+    }
+
+    /// Returns the trade's position and its stage. `kept` is absent if its id is unused.
+    fn add_trade(
+        &mut self,
+        key: TradeKey,
+        kept: Option<Option<Arc<PendingInstruction>>>,
+    ) -> (u32, Stage) {
+        let at = self.trades.len() as u32;
+        let before_block = match kept {
+            None => Stage::Unused,
+            Some(Some(_)) => Stage::Pending(Source::Kept(at)),
+            Some(None) => Stage::Used,
+        };
+        self.trades.push(Trade { key, before_block, pending: kept.flatten(), counter: None });
+        (at, before_block)
     }
 
     #[inline]
@@ -173,38 +217,48 @@ impl<'a> Matching<'a> {
         self.forecast(step).0 as usize
     }
 
-    pub(crate) fn instruction<'b>(
-        &'b self,
-        books: &'b impl Books,
-        source: Source,
-    ) -> &'b Instruction {
+    pub(crate) fn instruction(&self, source: Source) -> &Instruction {
         match source {
-            Source::Kept(slot) => &books.kept(slot).instruction,
-            Source::Block(index) => match self.step(index).request {
-                Request::Instruct(instruction) => instruction,
-                Request::Cancel(_) => unreachable!("a cancellation is never pending"),
-            },
+            Source::Kept(trade) => &self.kept(trade).instruction,
+            Source::Block(index) => self.step(index).instruction(),
         }
     }
 
-    pub(crate) fn decide<'s>(
-        &self,
-        books: &impl Books,
-        stage: Stage,
-        step: &Step<'s>,
-    ) -> Result<Move<'s>, Outcome> {
+    /// The same with its arrival and its reference.
+    pub(crate) fn given(&self, source: Source) -> PendingInstruction {
+        match source {
+            Source::Kept(trade) => *self.kept(trade),
+            Source::Block(index) => self.given_by(self.step(index)),
+        }
+    }
+
+    pub(crate) fn given_by(&self, step: &Step<'_>) -> PendingInstruction {
+        let (instruction, reference) = (*step.instruction(), *step.reference);
+        PendingInstruction { height: self.height, index: step.index, instruction, reference }
+    }
+
+    fn kept(&self, trade: u32) -> &PendingInstruction {
+        self.trades[trade as usize].pending.as_ref().expect("its stage says so")
+    }
+
+    /// A repeat is called a duplicate for as long as that is known. So `sent_too_late` proves that the
+    /// instruction is not pending, and never will be.
+    pub(crate) fn decide<'s>(&self, stage: Stage, step: &Step<'s>) -> Result<Move<'s>, Outcome> {
+        let in_time =
+            |own: &Instruction| require(self.now <= own.last_arrival(), Outcome::SentTooLate);
         match (step.request, stage) {
-            (Request::Instruct(own), Stage::Unused) => Ok(Move::Wait(own)),
+            (Request::Instruct(own), Stage::Unused) => in_time(own).map(|()| Move::Wait(own)),
             (Request::Instruct(own), Stage::Pending(source)) => {
-                let first = self.instruction(books, source);
+                let first = self.instruction(source);
                 // One that is past its validity is still kept only if many expired at once.
                 let can_match = first.member != own.member && self.now <= first.valid_until;
                 require(can_match, Outcome::DuplicateInstruction)?;
+                in_time(own)?;
                 compare(first, own).map(|()| Move::Match(source, own))
             }
             (Request::Instruct(_), Stage::Used) => Err(Outcome::DuplicateInstruction),
             (Request::Cancel(own), Stage::Pending(source))
-                if self.instruction(books, source).member == own.member =>
+                if self.instruction(source).member == own.member =>
             {
                 Ok(Move::Cancel(source))
             }
@@ -220,21 +274,12 @@ impl<'a> Matching<'a> {
     ) -> Result<Move<'s>, Outcome> {
         let (trade, expected) = self.forecast(step);
         let Some(counter) = self.trades[trade as usize].counter else {
-            return self.decide(view.store(), expected, step);
+            return self.decide(expected, step);
         };
         let value = view.read_expecting(counter, expected.to_counter());
-        let next = self.decide(view.store(), Stage::from_counter(value), step)?;
+        let next = self.decide(Stage::from_counter(value), step)?;
         view.credit(counter, next.leads_to(step).to_counter().wrapping_sub(value));
         Ok(next)
-    }
-}
-
-/// While an instruction is pending, it is the only one that is kept for its trade.
-fn stage_among_kept(books: &impl Books, key: &TradeKey) -> Stage {
-    match books.find_kept(key) {
-        None => Stage::Unused,
-        Some(slot) if books.kept(slot).is_pending => Stage::Pending(Source::Kept(slot)),
-        Some(_) => Stage::Used,
     }
 }
 

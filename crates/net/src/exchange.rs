@@ -14,7 +14,7 @@ use crate::budget::{Budget, Payer};
 use crate::config::{Config, Roster};
 use crate::handles::Tamper;
 use crate::outbox::{ENTRY_BYTES, Outbox};
-use crate::status::{Backlog, LinkStatus};
+use crate::status::{Backlog, LinkStatus, common};
 
 /// A peer with this much in the inbox is not read until the receiver has taken it.
 const INBOX_BYTES_PER_PEER: usize = 2 << 20;
@@ -132,10 +132,16 @@ impl Exchange {
     }
 
     pub(crate) fn measure_backlog(&mut self, is_slowed: bool) {
-        let up = self.peers.iter().filter(|peer| peer.status.connected);
-        let links = up.map(|peer| (peer.outbox.live_bytes() as u64, peer.status.bytes_per_second));
-        self.backlog =
-            Backlog::of(&Vec::from_iter(links), self.faulty(), is_slowed).unwrap_or_default();
+        let up = Vec::from_iter(
+            self.peers.iter().map(|peer| &peer.status).filter(|link| link.connected),
+        );
+        let wait = common(&up, self.faulty(), |link| link.wait.as_secs_f64());
+        let rate = common(&up, self.faulty(), |link| -(link.bytes_per_second as f64));
+        self.backlog = Backlog {
+            wait: wait.map_or(Duration::ZERO, |link| link.wait),
+            bytes_per_second: rate.map_or(0, |link| link.bytes_per_second),
+            is_slowed,
+        };
     }
 
     /// When a peer's sockets may be read again, if not now. Its packets cannot be taken without

@@ -12,7 +12,7 @@ use crate::budget::Budget;
 use crate::config::{Config, MAX_FRAME_BYTES};
 use crate::delay::Delays;
 use crate::exchange::Shared;
-use crate::status::{Backlog, LinkStatus, sending_time};
+use crate::status::{Backlog, LinkStatus};
 
 /// Sends frames from any thread, and never blocks. On the runtime's own thread it costs no system
 /// call, and all that a task sends before it yields shares its packets to each peer.
@@ -72,10 +72,6 @@ impl Sender {
                     frames_sent: peer.outbox.frames_sent,
                     frames_dropped: peer.outbox.frames_dropped,
                     queued_bytes: peer.outbox.queued_bytes() as u64,
-                    wait: sending_time(
-                        peer.outbox.live_bytes() as u64,
-                        peer.status.bytes_per_second,
-                    ),
                     round_trip: (peer.status.round_trip)
                         .map(|real| real + self.delays.round_trip(self.shared.me, id)),
                     ..peer.status
@@ -123,7 +119,7 @@ impl Receiver {
 
     /// The accounts that the peers' packets are charged to, for charging their frames too. While a peer
     /// is over its budget its sockets are left unread, which costs no other peer anything. What has been
-    /// read already still arrives. What overflows the socket is asked for again, and slows the peer.
+    /// read already still arrives. What overflows the socket is sent again, and slows the peer.
     pub fn budget(&self) -> Arc<Mutex<Budget>> {
         self.shared.exchange.lock().budget.clone()
     }

@@ -17,10 +17,8 @@ pub struct LinkStatus {
     pub queueing: Duration,
     /// The rate at which the link may send while all others do too.
     pub bytes_per_second: u64,
-    /// The longest UDP payload that the path is known to carry.
-    pub packet_bytes: u16,
     /// Times that the rate was lowered, for each of [`Slowdown::ALL`], and the last of them.
-    pub slowdowns: [u64; 3],
+    pub slowdowns: [u64; 2],
     pub last_slowdown: Option<(Slowdown, Instant)>,
     /// Times that the link came up. More than one means that it was lost.
     pub connections: u64,
@@ -38,7 +36,7 @@ pub struct LinkStatus {
     /// The peer's parcels of frames that lost a packet, and were rebuilt from parity without a wait.
     /// A small parcel is sent twice instead, and it cannot be told which copy came.
     pub repaired_by_parity: u64,
-    /// Our parcels that it reported lacking and was sent again, which took a round trip.
+    /// Our parcels of which it was sent shards again, which took a round trip.
     pub repaired_by_request: u64,
     /// The peer's parcels that never arrived.
     pub unrepaired: u64,
@@ -46,7 +44,7 @@ pub struct LinkStatus {
     pub usage: crate::Usage,
     /// Bytes waiting to be sent, with a fixed overhead for each frame.
     pub queued_bytes: u64,
-    /// How long a prompt frame would wait behind those.
+    /// How long a new prompt frame would wait to be sent.
     pub wait: Duration,
 }
 
@@ -58,25 +56,8 @@ pub struct Backlog {
     pub wait: Duration,
     /// Zero while too few links have been measured.
     pub bytes_per_second: u64,
-    /// Whether the line has been slowed, because it looks full.
+    /// Whether the line has just been slowed, and has not been seen clear since.
     pub is_slowed: bool,
-}
-
-impl Backlog {
-    /// From each link's waiting bytes and its rate.
-    pub(crate) fn of(links: &[(u64, u64)], faulty: usize, is_slowed: bool) -> Option<Self> {
-        let wait = |&(bytes, rate): &(u64, u64)| sending_time(bytes, rate);
-        Some(Self {
-            wait: wait(&common(links, faulty, |link| wait(link).as_secs_f64())?),
-            bytes_per_second: common(links, faulty, |&(_, rate)| -(rate as f64))?.1,
-            is_slowed,
-        })
-    }
-
-    /// How long it takes to send so many bytes more.
-    pub fn time_for(&self, bytes: u64) -> Duration {
-        sending_time(bytes, self.bytes_per_second)
-    }
 }
 
 /// The link with the least `harm` but for `faulty` others. Faulty peers can report that all is well,
@@ -88,29 +69,21 @@ pub(crate) fn common<T: Copy>(links: &[T], faulty: usize, harm: impl Fn(&T) -> f
     links.get(faulty).copied()
 }
 
-/// A rate of zero is one that has not been measured, and holds up nothing.
-pub(crate) fn sending_time(bytes: u64, bytes_per_second: u64) -> Duration {
-    Duration::from_micros((bytes * 1_000_000).checked_div(bytes_per_second).unwrap_or(0))
-}
-
 /// Why a link, or the line, lowered its rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Slowdown {
     /// Its packets kept waiting in a queue.
     Queue,
-    /// Routers marked them for congestion (ECN).
-    Marks,
     /// Many of them were lost, and not in a single burst.
     Loss,
 }
 
 impl Slowdown {
-    pub const ALL: [Self; 3] = [Self::Queue, Self::Marks, Self::Loss];
+    pub const ALL: [Self; 2] = [Self::Queue, Self::Loss];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Queue => "queue",
-            Self::Marks => "marks",
             Self::Loss => "loss",
         }
     }

@@ -12,18 +12,24 @@ export const quorumOf = (size) => size - Math.floor((size - 1) / 3);
 
 export const inWords = (reason) => reason.replaceAll("_", " ");
 
+/** The list leaves out vacant seats, so an id is not a place in it. */
+export const nameOf = (validators, seat) => validators.find(({ id }) => id === seat)?.name;
+
+export const voters = (validators) => validators.filter(({ status }) => status === "voting");
+
 /** How one validator looks from here. */
-export function judge({ misbehaviour, connected, active, skipped, late_batches }) {
+export function judge({ misbehaviour, connected, active, catching_up, skipped, late_batches }) {
   if (misbehaviour) return { level: "bad", state: `suspect (${inWords(misbehaviour)})` };
   if (!connected) return { level: "bad", state: "down" };
   if (!active) return { level: "bad", state: "silent" };
+  if (catching_up) return { level: "bad", state: "catching up" };
   if (skipped) return { level: "warning", state: `skipped as leader (${inWords(skipped)})` };
   if (late_batches) return { level: "warning", state: "late with its batches" };
   return { level: "good", state: "active" };
 }
 
-export function diagnose({ status, validators, metrics, stalledS }) {
-  const { health } = status;
+export function diagnose({ status, validators: seats, metrics, stalledS }) {
+  const [{ health }, validators] = [status, voters(seats)];
   const bad = (title, detail) => ({ level: "bad", title, detail });
   const at = (level) => validators.filter((validator) => judge(validator).level === level);
   const [failed, passedOver] = [at("bad"), at("warning").filter(({ skipped }) => skipped)];
@@ -50,12 +56,15 @@ export function diagnose({ status, validators, metrics, stalledS }) {
     );
   }
   if (stalledS > STALL_S) {
-    const leader = validators[status.leaders[0]]?.name ?? "its leader";
+    const leader = nameOf(validators, status.leaders[0]) ?? "its leader";
+    const behind = validators.filter((validator) => validator.catching_up);
     // A validator that is behind has stalled alone, and then the leader is not to blame.
-    const cause = health.healthy
-      ? `View ${status.view} is waiting for ${leader}.`
-      : `This validator says: ${health.reason}.`;
-    return bad("Stalled", `Nothing has committed for ${Math.round(stalledS)} s. ${cause}`);
+    let cause = `This validator says: ${health.reason}.`;
+    if (health.healthy) cause = `View ${status.view} is waiting for ${leader}.`;
+    if (behind.length > 0 && up < quorum) cause = `${names(behind)} catching up.`;
+    // The page may have been opened long after the stall began.
+    const seconds = Math.round(metrics.get("commit_age_seconds"));
+    return bad("Stalled", `The last block here is ${seconds} s old. ${cause}`);
   }
   const [own, chain] = [metrics.get("lag_work_bytes"), metrics.get("uncertified_work_bytes")];
   const waiting =

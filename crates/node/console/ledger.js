@@ -70,10 +70,11 @@ async function member(id) {
     list.length === 0
       ? html("p", { class: "quiet" }, "None.")
       : table(
-          ["Height : index", "Instruction", "Valid until"],
-          list.map(({ height, index, instruction }) => [
+          ["Height : index", "Instruction", "Reference", "Valid until"],
+          list.map(({ height, index, instruction, reference }) => [
             place(height, index),
             describe("instruct", instruction),
+            reference,
             date(instruction.valid_until),
           ]),
         ),
@@ -121,11 +122,12 @@ async function block(height) {
 
 async function endings(all) {
   await learnAssets(all.map(({ instruction }) => instruction.asset));
-  const cells = ({ instruction, end }) => [
+  const cells = ({ instruction, reference, end }) => [
     describe("instruct", instruction),
+    reference,
     verdict(typeof end === "string" ? end : Object.keys(end)[0]),
   ];
-  return table(["Instruction that ended", "How"], all.map(cells));
+  return table(["Instruction that ended", "Reference", "How"], all.map(cells));
 }
 
 async function envelope(id) {
@@ -225,7 +227,11 @@ const details = (fields) =>
     .join(", ");
 
 async function learnAssets(needed) {
-  if (needed.some((asset) => asset >= assets.length)) assets = await get("v1/assets");
+  // The whole list waits for a certificate, which a network that has stalled does not make.
+  if (assets.length === 0) assets = (await get("v1/genesis")).assets;
+  if (needed.some((asset) => asset >= assets.length)) {
+    assets = (await get(`v1/assets?${WAIT}`)).listings.map((listing) => listing.asset);
+  }
 }
 
 const symbol = (asset) => assets[asset]?.symbol ?? `of asset ${asset}`;

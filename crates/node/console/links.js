@@ -14,19 +14,13 @@ const HEADS = [
 ];
 const SLOWDOWNS = {
   queue: "slowed, because its packets wait in a queue",
-  marks: "slowed, because a router reports congestion",
   loss: "slowed, because many packets are lost",
 };
-/** Nearly every path carries packets of this length, also through a tunnel. */
-const USUAL_PACKET_BYTES = 1300;
 const LEVELS = ["bad", "warning", "good"];
 
 function judge({ connected, link }) {
   if (!connected) return ["bad", link.trouble ? `down: ${link.trouble}` : "down"];
   if (link.slowed_by) return ["warning", SLOWDOWNS[link.slowed_by]];
-  if (link.packet_bytes < USUAL_PACKET_BYTES) {
-    return ["warning", `up, with packets of only ${count(link.packet_bytes)} bytes`];
-  }
   return ["good", "up"];
 }
 

@@ -2,12 +2,12 @@
 
 import { every, get, metrics, usePass } from "./api.js";
 import { chart } from "./charts.js";
-import { diagnose } from "./diagnosis.js";
+import { diagnose, nameOf } from "./diagnosis.js";
 import { showLatest, showLookup } from "./ledger.js";
 import { showLinks } from "./links.js";
 import { recordTurns, showPipeline, showValidators } from "./network.js";
 import { $, html, show } from "./page.js";
-import { showStandings, showTimeouts } from "./standing.js";
+import { showLeaders, showStandings, showTimeouts } from "./standing.js";
 import { showVersions } from "./versions.js";
 
 const STATUS_PERIOD_MS = 250;
@@ -28,12 +28,13 @@ async function poll() {
   if (status.committed !== seen.status?.committed) seen.committedAt = performance.now();
   seen.status = status;
 
-  const { name } = seen.validators[status.validator];
+  const name = nameOf(seen.validators, status.validator) ?? "expelled";
   show($("#identity"), `${name} · ${status.release.software} · network `, html("code", {}, status.network.slice(0, 12)));
   showPipeline(status, seen.metrics.get("backlogged"));
   showValidators(seen.validators, status);
   showTimeouts(status, seen.validators);
   showStandings(seen.validators);
+  showLeaders(seen.validators);
   showVersions(status, seen.validators);
   announce(diagnose({ ...seen, stalledS: (performance.now() - seen.committedAt) / 1000 }));
 }

@@ -1,6 +1,6 @@
 // The heights in flight, and the validators with their turns as leader.
 
-import { judge, quorumOf } from "./diagnosis.js";
+import { judge, quorumOf, voters } from "./diagnosis.js";
 import { $, count, html, plural, show } from "./page.js";
 
 const NUMBERED_BLOCKS = 6;
@@ -72,7 +72,8 @@ export function showValidators(validators, status) {
     const { id, name, turns_led, turns_missed } = validator;
     const { level, state } = judge(validator);
     const leading = status.leaders[0] === id;
-    const notes = [state, leading && "leading", id === status.validator && "this one"];
+    const observer = validator.status !== "voting" && "observer";
+    const notes = [state, observer, leading && "leading", id === status.validator && "this one"];
     const record = `${plural(turns_led, "turn")} led · ${count(turns_missed)} missed`;
     return html(
       "li",
@@ -91,11 +92,12 @@ export function showValidators(validators, status) {
       html("small", {}, record),
     );
   };
-  const up = validators.filter((validator) => judge(validator).level !== "bad").length;
+  const voting = voters(validators);
+  const up = voting.filter((validator) => judge(validator).level !== "bad").length;
   $("#validators").classList.toggle("many", many);
   show($("#validators"), validators.map(tile));
   show(
     $("#quorum"),
-    `${up} of ${validators.length} up · a quorum is ${quorumOf(validators.length)}`,
+    `${up} of ${voting.length} up · a quorum is ${quorumOf(voting.length)}`,
   );
 }

@@ -1,6 +1,6 @@
-// Why views timed out, who is skipped as leader, and who is a suspect.
+// Why views timed out, who is skipped as leader, who is a suspect, and who leads slowly.
 
-import { inWords } from "./diagnosis.js";
+import { inWords, nameOf } from "./diagnosis.js";
 import { $, count, html, show } from "./page.js";
 
 const TIMEOUTS = {
@@ -8,7 +8,7 @@ const TIMEOUTS = {
   joined: "More than f others had given up on it.",
   leader_silent: "Nothing had come from its leader lately.",
   no_proposal: "No proposal that could be voted for came in time.",
-  double_proposal: "Its leader signed two blocks.",
+  leader_suspect: "Its leader has been caught lying, or its last turn outlasted the timers.",
   missing_batches: "The batches that its block orders did not come.",
   invalid_batches: "The batches were not what its block says, or were not signed.",
   no_quorum: "This validator voted, but no quorum of votes formed.",
@@ -41,7 +41,7 @@ export function showTimeouts({ given_up }, validators) {
   const rows = given_up.map(({ view, leader, reason, time }) => [
     new Date(time).toISOString().slice(5, 19).replace("T", " "),
     count(view),
-    validators[leader]?.name ?? "not known",
+    nameOf(validators, leader) ?? "not known",
     explain(TIMEOUTS, reason),
   ]);
   const none = "This validator has given up on no view since it started.";
@@ -60,4 +60,30 @@ export function showStandings(validators) {
   ];
   const none = "Nobody is skipped as leader, and nobody is a suspect.";
   show($("#standings"), table(["Validator", "Is", "Why"], rows, none));
+}
+
+/** The same bounds as those of the alert `TallyrunSlowLeader`. One missed turn is not slowness. */
+const SLOW = { timesUsual: 2, atLeastMs: 300, atLeastViews: 5 };
+
+export function showLeaders(validators) {
+  const leaders = validators
+    .filter(({ recently }) => recently.views > 0)
+    .map(({ name, recently }) => ({ name, ...recently, ms: recently.waited_ms / recently.views }))
+    .sort((a, b) => b.ms - a.ms);
+  const share = (leader, field) => {
+    const total = leaders.reduce((sum, other) => sum + other[field], 0);
+    return `${((100 * leader[field]) / (total || 1)).toFixed(1)}%`;
+  };
+  const usualMs = leaders[Math.floor(leaders.length / 2)]?.ms;
+  const isSlow = ({ ms, views }) =>
+    views >= SLOW.atLeastViews && ms > Math.max(SLOW.timesUsual * usualMs, SLOW.atLeastMs);
+  const rows = leaders.map((leader) => [
+    leader.name,
+    share(leader, "views"),
+    share(leader, "waited_ms"),
+    `${count(Math.round(leader.ms))} ms`,
+    isSlow(leader) ? html("span", { "data-level": "warning" }, "slow") : "",
+  ]);
+  const heads = ["Leader", "Of the views", "Of the waiting", "A view lasts", ""];
+  show($("#leaders"), table(heads, rows, "This validator has waited through no view yet."));
 }

@@ -16,7 +16,7 @@
 //!
 //! | Meeting place | Who leaves what | Who takes it |
 //! |---|---|---|
-//! | `ordering` | `api`, `execute` and `disk`: an [`Input`](crate::ordering::input::Input) | `ordering` |
+//! | `ordering` | `api`, `execute` and `disk`: an [`Input`](crate::mailbox::Input) | `ordering` |
 //! | `sigverify` | `ordering`: batches; `signatures`: verdicts | `execute` |
 //! | `execution_queue` | `ordering`: blocks; `api`: reads; `transfer`: a state | `execute` |
 //! | `certification` | `execute`: results; `ordering` and `execute`: certificates | `api`, `transfer` |
@@ -28,41 +28,27 @@ use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use strum::VariantNames;
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::Epochs;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config,
     admission::{
         credits::Credits, holds::Holds, refusal::Reason, rescues::RescueBudget, tickets::Tickets,
     },
-    api::{self, latest::Latest},
-    execution::{self, certification::Certification, queue::ExecutionQueue, sigverify::SigVerify},
+    api,
+    certification::Certification,
+    execution::{self, latest::Latest, queue::ExecutionQueue, sigverify::SigVerify},
     metrics::Metrics,
-    ordering::{self, input::Mailbox},
-    runtime::{
-        published::{Reader, Writer},
-        stop::Stop,
-    },
+    ordering,
+    reload::Reloader,
+    runtime::published::Writer,
     setup::identity::Identity,
-    sync::{
-        epochs, queries,
-        snapshots::{SnapshotStore, state_sync, writer},
-    },
+    snapshots::{SnapshotStore, writer},
+    sync::{epochs, queries, snapshots::state_sync},
     upgrade::releases::Releases,
 };
-
-/// What exists before any thread does.
-pub(crate) struct Parts {
-    /// With the peers' addresses as they were last reloaded.
-    pub config: Reader<Arc<Config>>,
-    pub identity: Arc<Identity>,
-    pub epochs: Epochs,
-    pub links: tallyrun_net::Sender,
-    pub history: tallyrun_store::Reader,
-    pub ordering: Mailbox,
-    pub stop: Stop,
-}
 
 /// The handles of each thread, under its name.
 pub(crate) struct Dealt {
@@ -77,14 +63,22 @@ pub(crate) struct Dealt {
     pub api: api::shared::Shared,
 }
 
-pub(crate) fn deal(parts: Parts) -> Result<Dealt> {
-    let Parts { config: reloaded, identity, epochs, links, history, ordering, stop } = parts;
-    let config = reloaded.lock().clone();
+pub(crate) fn deal(
+    reloader: &Reloader,
+    identity: Identity,
+    epochs: Epochs,
+    links: tallyrun_net::Sender,
+    history: tallyrun_store::Reader,
+    stop: &CancellationToken,
+) -> Result<Dealt> {
+    let (config, ordering) = (reloader.config.lock().clone(), reloader.ordering.clone());
+    let identity = Arc::new(identity);
     let (genesis, me, committee) = (identity.genesis.clone(), identity.me, epochs.latest().clone());
     let epochs = Writer::new(epochs);
     let known = epochs.reader();
     let metrics = Arc::new(Metrics::default());
-    Reason::names().for_each(|reason| metrics.may_lack_room(reason));
+    // An alert misses the first increase of a counter that did not begin at zero.
+    Reason::VARIANTS.iter().for_each(|reason| drop(metrics.no_room.counter(reason)));
 
     let (node_status, snapshot_search) = (Writer::default(), Writer::default());
     let registry = Writer::new(Arc::new(Registry::new(&genesis)?));
@@ -94,15 +88,15 @@ pub(crate) fn deal(parts: Parts) -> Result<Dealt> {
     let sigverify = Arc::new(SigVerify::new(&genesis, config.execution.signature_threads)?);
     let execution_queue = Arc::new(ExecutionQueue::default());
     let certification = Arc::new(Certification::new(metrics.stages.certificate.clone()));
-    let tickets = Arc::new(Tickets::default());
-    let holds = Arc::new(Holds::new(me, committee.seats()));
+    let tickets = Tickets::default();
+    let holds = Holds::new(me, committee.seats());
     let credits = Arc::new(Mutex::new(Credits::new(Instant::now())));
     let rescues = Arc::new(Mutex::new(RescueBudget::new(committee.size())));
     let snapshot_store = Arc::new(SnapshotStore::new(&config.data));
 
     Ok(Dealt {
         epochs: epochs::Handles {
-            config: reloaded,
+            config: reloader.config.reader(),
             epochs: known.clone(),
             node_status: node_status.reader(),
             ordering: ordering.clone(),
@@ -110,6 +104,7 @@ pub(crate) fn deal(parts: Parts) -> Result<Dealt> {
         },
         api: api::shared::Shared {
             config: config.clone(),
+            tls: reloader.tls.reader(),
             genesis: genesis.clone(),
             epochs: epochs.reader(),
             me,
@@ -122,7 +117,7 @@ pub(crate) fn deal(parts: Parts) -> Result<Dealt> {
             certification: certification.clone(),
             registry: registry.reader(),
             snapshot_search: snapshot_search.reader(),
-            old_blocks: Default::default(),
+            old_blocks: api::old_blocks::cache(),
             tickets: tickets.clone(),
             holds: holds.clone(),
             credits: credits.clone(),
@@ -130,7 +125,7 @@ pub(crate) fn deal(parts: Parts) -> Result<Dealt> {
             latest: latest.reader(),
             releases: releases.reader(),
             metrics: metrics.clone(),
-            stop,
+            stop: stop.clone(),
         },
         ordering: ordering::driver::Handles {
             config: config.clone(),

@@ -19,8 +19,9 @@
 //! | `GET /v1/parties` | | a list of [`PartyStatus`], by id |
 //! | `GET /v1/governors` | | the present [`Governors`](crate::Governors) |
 //! | `GET /v1/motions` | | a list of the governors' open [`Motion`](crate::Motion)s |
-//! | `GET /v1/assets` | | a list of [`Asset`](crate::Asset), by id |
+//! | `GET /v1/assets` | `min_height`, `timeout_ms` | [`CertifiedAssets`](crate::CertifiedAssets) |
 //! | `GET /v1/validators` | | a list of [`ValidatorStatus`] |
+//! | `GET /v1/keys` | | a list of the identity [`PublicKey`]s whose files the validator can read: its present one and its next |
 //! | `GET /v1/evidence` | | a list of proofs that a validator equivocated |
 
 use schemars::JsonSchema;
@@ -28,7 +29,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CertifiedResult, Digest, Epoch, ExpiryStatement, Height, Instruction, MandateLimits, PartyId,
-    PartyName, PublicKey, Quotas, Release, Role, SeatStatus, Timestamp, ValidatorId, View,
+    PartyName, PublicKey, Quotas, Reference, Release, Role, SeatStatus, Timestamp, ValidatorId,
+    View,
     json::{Count, Decimal},
 };
 
@@ -171,6 +173,8 @@ pub struct PendingInstruction {
     pub height: Height,
     pub index: u32,
     pub instruction: Instruction,
+    /// That of the entry in which the instruction came.
+    pub reference: Reference,
 }
 
 impl PendingInstruction {
@@ -249,6 +253,8 @@ pub struct ValidatorStatus {
     pub connected: bool,
     /// It has been heard from lately.
     pub active: bool,
+    /// It has asked for old blocks, and has not voted since.
+    pub catching_up: bool,
     /// Why it is passed over as leader, if it is: `absent` or `missed_turn`.
     pub skipped: Option<String>,
     /// What it lately did that no honest validator does, such as `bad_signature` or `double_vote`.
@@ -257,10 +263,19 @@ pub struct ValidatorStatus {
     pub late_batches: bool,
     pub turns_led: u64,
     pub turns_missed: u64,
+    pub recently: Leadership,
     /// Absent for the answering validator itself.
     pub link: Option<PeerLink>,
     /// What it last said of its software, if it has been heard since the answering validator's start.
     pub release: Option<Release>,
+}
+
+/// A leader's part in the last 4,096 views that the answering validator has waited through.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Leadership {
+    pub views: u64,
+    /// How long they lasted together. Divided by the sum over all leaders, it is its share of the waiting.
+    pub waited_ms: u64,
 }
 
 /// The link to a peer. Counts run from the answering validator's start.
@@ -273,10 +288,8 @@ pub struct PeerLink {
     pub queueing_ms: u64,
     /// How fast the link may send.
     pub bytes_per_second: u64,
-    /// `queue`, `marks` or `loss`, if that lowered the rate in the last ten seconds.
+    /// `queue` or `loss`, if that lowered the rate in the last ten seconds.
     pub slowed_by: Option<String>,
-    /// The longest UDP payload that the path carries: 1,452 at the usual MTU of 1,500.
-    pub packet_bytes: u16,
     pub packets_sent: u64,
     /// Those that never reached the peer.
     pub packets_lost: u64,

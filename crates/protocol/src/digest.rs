@@ -26,7 +26,16 @@ impl Digest {
 
     /// The same over a value's canonical bytes.
     pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
-        Self::of_bytes(purpose, &codec::encode(value))
+        // Most values are short, and for those one pass and one call of the hash take half the time.
+        let mut buffer = [0; 256];
+        match postcard::to_slice(value, &mut buffer) {
+            Ok(short) => {
+                let whole = [b"tallyrun/", purpose.as_bytes(), &[0], short].concat();
+                Self(blake3::hash(&whole).into())
+            }
+            // A buffer that grew with a long one would allocate up to four times its length.
+            Err(_) => Self::of_bytes(purpose, &codec::encode(value)),
+        }
     }
 }
 
@@ -35,7 +44,7 @@ pub trait Identify {
 }
 
 /// A shared, immutable value with its id. The id is never sent: decoding computes it.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hashed<T>(Arc<(Digest, T)>);
 
 impl<T: Identify> Hashed<T> {
@@ -50,12 +59,6 @@ impl<T: Identify> Hashed<T> {
 
     pub fn id(&self) -> Digest {
         self.0.0
-    }
-}
-
-impl<T> Clone for Hashed<T> {
-    fn clone(&self) -> Self {
-        Self(self.0.clone())
     }
 }
 

@@ -25,14 +25,18 @@ pub struct Instruction {
     pub cash: u64,
     /// The two members use it once.
     pub trade: TradeId,
-    /// The last block time at which it can match. Until then it is remembered, even if it has ended.
+    /// The last block time at which it can match.
     pub valid_until: Timestamp,
     /// Whether the member's own leg is set aside while the instruction is pending.
     pub hold: bool,
+    /// The last block time at which it can arrive, if that is before its validity ends. The ledger
+    /// remembers an instruction that has ended for only as long as a repeat of it could arrive.
+    pub send_by: Option<Timestamp>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, strum::Display)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Side {
     /// Gives the security, and gets the cash.
     Deliver,
@@ -42,9 +46,14 @@ pub enum Side {
 
 impl Instruction {
     /// The ledger never keeps two instructions with one id: it remembers the first for as long as a
-    /// second would be valid.
+    /// second could arrive.
     pub fn id(&self) -> Digest {
         Digest::of("instruction", self)
+    }
+
+    /// The last block time at which the ledger takes it.
+    pub fn last_arrival(&self) -> Timestamp {
+        self.send_by.unwrap_or(self.valid_until).min(self.valid_until)
     }
 
     /// What the member gives, and how much of it.

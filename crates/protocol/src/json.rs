@@ -46,7 +46,9 @@ impl Count {
     }
 }
 
-/// [`Decimal`], or `null`.
+/// A `Decimal`, or `null`.
+#[derive(JsonSchema)]
+#[schemars(with = "Option<Decimal>")]
 pub struct OptionalDecimal;
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +64,9 @@ impl OptionalDecimal {
     }
 }
 
-/// A list of [`Decimal`].
+/// A list of `Decimal`.
+#[derive(JsonSchema)]
+#[schemars(with = "Vec<Decimal>")]
 pub struct Decimals;
 
 impl Decimals {
@@ -111,26 +115,6 @@ impl JsonSchema for Decimal {
             "pattern": DIGITS,
             "examples": ["52300"],
         })
-    }
-}
-
-impl JsonSchema for OptionalDecimal {
-    fn schema_name() -> Cow<'static, str> {
-        "OptionalDecimal".into()
-    }
-
-    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
-        Option::<Decimal>::json_schema(generator)
-    }
-}
-
-impl JsonSchema for Decimals {
-    fn schema_name() -> Cow<'static, str> {
-        "Decimals".into()
-    }
-
-    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
-        Vec::<Decimal>::json_schema(generator)
     }
 }
 

@@ -15,6 +15,9 @@ pub const ABSENT_AFTER_BLOCKS: usize = 8;
 /// The validator that has been benched longest gets a new chance at every such height, so in the long
 /// run liars can make one view in this many fail.
 pub const PARDON_EVERY_BLOCKS: u64 = 1_024;
+/// Whoever is late for a new network gets turns until enough blocks have called it absent, which takes fewer
+/// than this many. Up to here, a turn that it misses does not bench it.
+pub const STARTING_BLOCKS: u64 = 2 * ABSENT_AFTER_BLOCKS as u64;
 /// The order is drawn anew this often, so that corrupting neighbours in it brings no lasting gain.
 pub const SHUFFLE_EVERY_VIEWS: u64 = 1_024;
 /// After this many views without a block everybody leads, whatever chain a validator believes in.
@@ -83,9 +86,10 @@ fn advance(committee: &Committee, parent: &Block, view: View) -> Schedule {
     let ahead = view.since(parent.view);
     for steps in ahead.saturating_sub(HISTORY_LASTS_VIEWS).max(3)..=ahead {
         let view = parent.view + steps;
-        let leader = match steps > HISTORY_LASTS_VIEWS {
-            true => without_history(committee, view),
-            false => draw(committee, &mut schedule, view),
+        let leader = if steps > HISTORY_LASTS_VIEWS {
+            without_history(committee, view)
+        } else {
+            draw(committee, &mut schedule, view)
         };
         schedule.next = [schedule.next[1], leader];
     }
@@ -115,12 +119,14 @@ fn draw(committee: &Committee, schedule: &mut Schedule, view: View) -> Validator
     let next = after(schedule.cursor).find(leads).expect("at most f are skipped");
     // A leader that votes but never proposes shows only by failing. So that such failures do not come
     // in a row, two proven leaders, who are enough for a commit, go between any two that are not.
+    // Those extra turns would fall to slow liars too, so they begin only once somebody has failed.
     let is_proven = |id: &ValidatorId| schedule.proven.contains(*id);
     // While few are proven they may all be liars, so none is put in twice within three views.
     let may_space = |id: &ValidatorId| {
         is_proven(id) && skipped[id.index()].is_none() && !schedule.next.contains(id)
     };
-    if !is_proven(&next)
+    if !schedule.benched.is_empty()
+        && !is_proven(&next)
         && !schedule.next.iter().all(is_proven)
         && let Some(spacer) = after(schedule.spacer).find(may_space)
     {
@@ -158,7 +164,11 @@ pub fn after(committee: &Committee, parent: &Block, view: View, absent: &Signers
     // leaders whether or not it gets a QC.
     let mut schedule = advance(committee, parent, view + 2);
     let (author, missed) = (leader(committee, parent, view), missed(parent, view));
-    for &leader in missed {
+    let is_starting = |id: ValidatorId| {
+        let is_called_absent = absent.contains(id) || parent.schedule.absences[id.index()] > 0;
+        is_called_absent && parent.height.0 < STARTING_BLOCKS
+    };
+    for &leader in missed.iter().filter(|&&id| !is_starting(id)) {
         schedule.benched.retain(|&benched| benched != leader);
         schedule.benched.push(leader);
     }

@@ -40,7 +40,7 @@ impl Parameters {
 }
 
 impl Instruction {
-    /// A block begins by removing this many instructions that are past their validity. The rest wait,
+    /// A block begins by removing this many instructions that are overdue. The rest wait,
     /// so that a block stays in proportion to its work however many expire at once.
     pub const REMOVALS_PER_BLOCK: usize = 16_384;
 }
@@ -54,7 +54,7 @@ impl Notice {
     pub const MAX_ENDINGS: usize = 128;
     /// The canonical bytes of a notice with one ending, in which every id and number is the largest that
     /// a ledger can hold.
-    pub const MAX_BYTES_PER_ENDING: u64 = 128;
+    pub const MAX_BYTES_PER_ENDING: u64 = 175;
 }
 
 impl Motion {

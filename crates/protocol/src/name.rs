@@ -1,4 +1,4 @@
-//! The name by which people know a party.
+//! The names by which people know parties and assets.
 
 use std::{fmt, str::FromStr};
 
@@ -41,6 +41,38 @@ impl FromStr for PartyName {
 }
 
 impl fmt::Display for PartyName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// An asset's name: up to 12 capitals, digits, dots and dashes, which is room for an ISIN.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
+)]
+#[serde(try_from = "String")]
+#[schemars(with = "String", extend("pattern" = "^[A-Z0-9.-]{1,12}$"))]
+pub struct Symbol(Text<1, 12>);
+
+impl FromStr for Symbol {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_allowed = |byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'.' | b'-');
+        let symbol = text.parse().ok().filter(|_| text.bytes().all(is_allowed));
+        symbol.map(Self).ok_or("a symbol is 1 to 12 capitals, digits, dots or dashes")
+    }
+}
+
+impl TryFrom<String> for Symbol {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Symbol {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }

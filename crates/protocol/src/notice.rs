@@ -9,13 +9,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Certified, Checkpoint, CheckpointProof, Digest, Height, Instruction, PartyId,
-    json::Count, merkle,
+    Reference, json::Count, merkle,
 };
 
 /// Every instruction whose outcome was `pending` or `settled` has exactly one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Ending {
     pub instruction: Instruction,
+    /// That of the entry in which the instruction came.
+    pub reference: Reference,
     pub end: End,
 }
 

@@ -70,7 +70,7 @@ impl Credentials {
     }
 
     /// Whether the voting key's proof holds, which takes a pairing.
-    pub fn is_possessed(&self, network: Digest) -> bool {
+    pub(crate) fn is_possessed(&self, network: Digest) -> bool {
         self.voting_key.is_possessed(network, self.identity.key, &self.possession)
     }
 

@@ -73,6 +73,9 @@ pub enum Outcome {
     TooSoon,
     /// A key to be removed is no governor's, or the governors would be too few for their threshold.
     UnsoundGovernors,
+    /// The block's time is past the instruction's `send_by`. It is not pending, but if it was sent
+    /// before, it may have ended.
+    SentTooLate,
 }
 
 impl Outcome {

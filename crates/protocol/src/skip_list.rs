@@ -11,7 +11,7 @@ use crate::{Checkpoint, Digest, Height};
 
 /// No [`path`] is longer. It takes at most two steps for each bit of a height to reach its longest
 /// skip, and then one or two for each bit to come down.
-pub const MAX_LINKS: usize = 4 * u64::BITS as usize;
+pub(crate) const MAX_LINKS: usize = 4 * u64::BITS as usize;
 
 /// The height that the checkpoint at `height` names as its `skip`. Write `height` as a sum of numbers
 /// of the form 2^k - 1, taking the largest that fits each time, and leave out the last of them.

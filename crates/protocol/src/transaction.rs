@@ -1,13 +1,11 @@
 //! What a party can ask of the ledger.
 
-use std::{fmt, str::FromStr};
-
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, AssetId, Cancellation, Credentials, Decision, Instruction, KeyUse, Malformed,
-    MandateLimits, MotionId, Outcome, PartyId, ProvenKey, Reconfiguration, ValidatorId,
+    MandateLimits, MotionId, Outcome, PartyId, ProvenKey, Reconfiguration, Symbol, ValidatorId,
     json::Decimal,
 };
 
@@ -204,62 +202,11 @@ impl Transaction {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, strum::Display)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Role {
     Member,
     Venue,
     Issuer,
-}
-
-/// An asset's name: up to 12 capitals, digits, dots and dashes, which is room for an ISIN.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
-#[serde(try_from = "String", into = "String")]
-#[schemars(extend("pattern" = "^[A-Z0-9.-]{1,12}$"))]
-pub struct Symbol([u8; 12]);
-
-impl Symbol {
-    pub fn as_str(&self) -> &str {
-        str::from_utf8(&self.0).expect("a symbol is ASCII").trim_end_matches('\0')
-    }
-}
-
-impl FromStr for Symbol {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut bytes = [0; 12];
-        let allowed = |byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'.' | b'-');
-        if !(1..=bytes.len()).contains(&text.len()) || !text.bytes().all(allowed) {
-            return Err("a symbol is 1 to 12 capitals, digits, dots or dashes");
-        }
-        bytes[..text.len()].copy_from_slice(text.as_bytes());
-        Ok(Self(bytes))
-    }
-}
-
-impl TryFrom<String> for Symbol {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        text.parse()
-    }
-}
-
-impl From<Symbol> for String {
-    fn from(symbol: Symbol) -> Self {
-        symbol.as_str().into()
-    }
-}
-
-impl fmt::Display for Symbol {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.as_str())
-    }
-}
-
-impl fmt::Debug for Symbol {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.as_str())
-    }
 }

@@ -18,11 +18,13 @@ use crate::{
 const SIGNATURE: u64 = 96;
 /// The least that a transaction counts, which bounds how many a block can hold.
 const PAYMENT: u64 = 16;
-/// An instruction or a cancellation, with the two endings that it can bring about.
-const INSTRUCTION: u64 = 48;
+/// An instruction, with the two endings that it can bring about.
+const INSTRUCTION: u64 = 64;
 /// So much of an instruction's work is not time, but bounds the endings of a block. Its payer is spared it,
 /// since an honest instruction can be shorter than its work.
-const ROOM_FOR_ENDINGS: u64 = 8;
+const ROOM_FOR_ENDINGS: u64 = 24;
+/// A cancellation, which brings about one ending.
+const CANCELLATION: u64 = 48;
 /// What runs alone, and changes one account or one entry of the registry.
 const UPKEEP: u64 = 32;
 /// What reads all open motions.
@@ -55,7 +57,8 @@ impl Transaction {
             Self::Transfer { .. } | Self::Sweep { .. } => PAYMENT,
             // Any of the signers may be a venue that one of the two members has mandated.
             Self::Trade { .. } => PAYMENT + signers.saturating_sub(1) as u64 / 2,
-            Self::Instruct(_) | Self::Cancel(_) => INSTRUCTION,
+            Self::Instruct(_) => INSTRUCTION,
+            Self::Cancel(_) => CANCELLATION,
             Self::OpenAccount { .. }
             | Self::Freeze { .. }
             | Self::Unfreeze { .. }

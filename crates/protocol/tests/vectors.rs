@@ -200,6 +200,7 @@ fn instruction() -> Instruction {
         trade: "TRD-2027-0001".parse().unwrap(),
         valid_until: TIME + Timestamp::DAY_MS,
         hold: true,
+        send_by: Some(TIME + 120_000),
     }
 }
 
@@ -207,12 +208,13 @@ fn instruction() -> Instruction {
 fn notices() -> Vec<Notice> {
     let other = |trade: &str, valid_until, end| {
         let (side, trade) = (Side::Receive, trade.parse().unwrap());
-        Ending { instruction: Instruction { side, trade, valid_until, ..instruction() }, end }
+        let instruction = Instruction { side, trade, valid_until, send_by: None, ..instruction() };
+        Ending { instruction, reference: Default::default(), end }
     };
     let end = End::Settled { index: 300, other_account: AccountId(201) };
     let first = vec![
         other("TRD-2026-0931", Timestamp(TIME.0 - 1), End::Expired),
-        Ending { instruction: instruction(), end },
+        Ending { instruction: instruction(), reference: "ALD/88231".parse().unwrap(), end },
     ];
     let second = vec![other("TRD-2027-0002", TIME, End::Cancelled { index: 301 })];
     let notice = |(endings, number)| Notice { member: PartyId(0), number, endings };

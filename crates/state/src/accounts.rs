@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyrun_executor::{Store, Team};
-use tallyrun_ledger::{Balance, Books, HoldingChange, Kept, Registry, Slot, Standing, TradeKey};
+use tallyrun_ledger::{Balance, Books, HoldingChange, Kept, Registry, Standing, TradeKey};
 use tallyrun_protocol::record::{PER_LEAF, Record};
 use tallyrun_protocol::{
     Account, AccountId, AccountProof, Digest, PartyId, StateSummary, Timestamp, merkle,
@@ -144,7 +144,7 @@ impl Accounts {
     }
 
     pub(crate) fn account(&self, id: AccountId) -> Option<Account> {
-        self.find(id).map(|(segment, offset)| segment.account(offset))
+        self.find(id).map(|(segment, offset)| segment.image(offset).account())
     }
 
     pub(crate) fn prove(&self, id: AccountId, summary: StateSummary) -> AccountProof {
@@ -246,25 +246,16 @@ impl Books for Accounts {
     }
 
     #[inline]
-    fn find_kept(&self, trade: &TradeKey) -> Option<Slot> {
+    fn find_kept(&self, trade: TradeKey) -> Option<&Kept> {
         self.instructions.find(trade)
     }
 
-    #[inline]
-    fn kept(&self, slot: Slot) -> &Kept {
-        self.instructions.get(slot)
+    fn keep(&mut self, kept: Vec<Kept>, team: Team<'_>) {
+        self.instructions.keep(kept, team);
     }
 
-    fn keep(&mut self, kept: Kept) -> Slot {
-        self.instructions.keep(kept)
-    }
-
-    fn end_kept(&mut self, slot: Slot) {
-        self.instructions.end(slot);
-    }
-
-    fn take_overdue(&mut self, now: Timestamp) -> Option<Kept> {
-        self.instructions.take_overdue(now)
+    fn take_overdue(&mut self, now: Timestamp, most: usize, team: Team<'_>) -> Vec<Kept> {
+        self.instructions.take_overdue(now, most, team)
     }
 
     /// A segment that this leaves empty waits, outside the tree, for the next account.

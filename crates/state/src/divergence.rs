@@ -3,7 +3,7 @@
 use std::fmt;
 
 use tallyrun_protocol::{
-    Account, AccountId, AssetId, Digest, Envelope, EnvelopeResult, Height, Outcome, Transaction,
+    Account, AccountId, AssetId, Envelope, EnvelopeResult, Height, Outcome, Transaction,
 };
 
 use crate::{State, segment};
@@ -17,77 +17,71 @@ pub struct Execution<'a> {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Divergence {
-    pub height: Height,
-    /// The first transaction whose result differs, or else the first that settled in `account`.
-    pub transaction: Option<TransactionDifference>,
-    /// An account of that transaction that differs, or else the lowest that does.
-    pub account: Option<AccountDifference>,
-    pub registry_differs: bool,
-    pub instructions_differ: bool,
-    pub seen_differs: bool,
+    height: Height,
+    /// A sentence each on a transaction, an account, and every other part of the state that differs.
+    findings: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TransactionDifference {
-    pub index: u32,
-    pub envelope: Digest,
-    pub transaction: Option<Transaction>,
-    /// Nothing, on a side that does not have this transaction at this index.
-    pub expected: Option<Outcome>,
-    pub found: Option<Outcome>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct AccountDifference {
-    /// Of the states that were compared, which may be past the block's.
-    pub height: Height,
-    pub id: AccountId,
-    pub expected: Option<Account>,
-    pub found: Option<Account>,
-}
+/// A transaction of the block: the result of its envelope, and its position there.
+type Place<'a> = (&'a EnvelopeResult, usize);
 
 impl Divergence {
     /// Compares a suspect execution of the block at `height`, which held `envelopes`, with a trusted
     /// one. Nothing, if they agree in all that both sides have.
+    ///
+    /// It names the first transaction whose result differs, and an account of that transaction that
+    /// differs, or else the lowest that does. If all results agree, it names the first transaction
+    /// that settled in that account.
     pub fn find(
         height: Height,
         envelopes: &[Envelope],
         expected: Execution<'_>,
         found: Execution<'_>,
     ) -> Option<Self> {
-        let states = expected.state.zip(found.state);
-        let transaction = first_result(envelopes, expected.results, found.results);
-        let account = states.and_then(|(expected, found)| {
-            let named = transaction.iter().flat_map(|it| &it.transaction).flat_map(accounts_of);
-            let suspects = named.chain(accounts_of_differing_segments(expected, found));
-            first_account(suspects, expected, found)
-        });
-        let transaction = transaction.or_else(|| {
-            let account = account.as_ref()?;
-            expected.results.iter().find_map(|result| first_settled_in(account, envelopes, result))
-        });
-        let registry_differs =
-            states.is_some_and(|(a, b)| a.summary.registry != b.summary.registry);
-        let seen_differs = states.is_some_and(|(a, b)| a.summary.seen != b.summary.seen);
-        let instructions_differ =
-            states.is_some_and(|(a, b)| a.summary.instructions != b.summary.instructions);
-        let others_differ = registry_differs || instructions_differ || seen_differs;
-        (transaction.is_some() || account.is_some() || others_differ).then_some(Self {
-            height,
-            transaction,
-            account,
-            registry_differs,
-            instructions_differ,
-            seen_differs,
-        })
+        let difference = first_difference(expected.results, found.results);
+        let mut findings = Vec::from_iter(difference.map(|(place, expected, found)| {
+            describe_transaction(place, envelopes, expected, found)
+        }));
+        if let Some((ours, theirs)) = expected.state.zip(found.state) {
+            let named = difference.map(|(place, ..)| accounts_at(place, envelopes));
+            let mut suspects =
+                named.into_iter().flatten().chain(in_differing_segments(ours, theirs));
+            if let Some(id) = suspects.find(|&id| ours.account(id) != theirs.account(id)) {
+                if difference.is_none()
+                    && let Some(place) = first_settled_in(id, expected.results, envelopes)
+                {
+                    let settled = Some(Outcome::Settled);
+                    findings.push(describe_transaction(place, envelopes, settled, settled));
+                }
+                let fault = describe_account(ours.account(id), theirs.account(id));
+                // The states that were compared may be past the block's.
+                let height = theirs.checkpoint.height;
+                findings.push(format!("at height {height}, account {id} {fault}"));
+            }
+            if ours.summary.registry != theirs.summary.registry {
+                let parts = "the parties, their quotas, the mandates, the motions or the assets";
+                findings.push(format!("{parts} differ"));
+            }
+            if ours.summary.instructions != theirs.summary.instructions {
+                findings.push("the instructions that are kept differ".into());
+            }
+            if ours.summary.seen != theirs.summary.seen {
+                findings.push("the envelopes seen differ".into());
+            }
+        }
+        (!findings.is_empty()).then_some(Self { height, findings })
+    }
+}
+
+impl fmt::Display for Divergence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the executions differ at height {}", self.height)?;
+        self.findings.iter().try_for_each(|finding| write!(f, "\n  {finding}"))
     }
 }
 
 /// The last segment is always among them, because an empty account hashes like an absent one.
-fn accounts_of_differing_segments(
-    expected: &State,
-    found: &State,
-) -> impl Iterator<Item = AccountId> {
+fn in_differing_segments(expected: &State, found: &State) -> impl Iterator<Item = AccountId> {
     let [ours, theirs] = [expected, found].map(|state| state.accounts.read().segment_roots());
     (0..ours.len().max(theirs.len()))
         .filter(move |&index| ours.get(index) != theirs.get(index) || index + 1 == ours.len())
@@ -95,26 +89,11 @@ fn accounts_of_differing_segments(
         .map(|id| AccountId(id as u64))
 }
 
-fn first_account(
-    suspects: impl Iterator<Item = AccountId>,
-    expected: &State,
-    found: &State,
-) -> Option<AccountDifference> {
-    suspects
-        .map(|id| AccountDifference {
-            height: found.checkpoint.height,
-            id,
-            expected: expected.account(id),
-            found: found.account(id),
-        })
-        .find(|pair| pair.expected != pair.found)
-}
-
-fn first_result(
-    envelopes: &[Envelope],
-    expected: &[EnvelopeResult],
-    found: &[EnvelopeResult],
-) -> Option<TransactionDifference> {
+/// With each side's outcome, which is nothing on a side that does not have this transaction there.
+fn first_difference<'a>(
+    expected: &'a [EnvelopeResult],
+    found: &'a [EnvelopeResult],
+) -> Option<(Place<'a>, Option<Outcome>, Option<Outcome>)> {
     let at = (0..expected.len().max(found.len())).find(|&at| expected.get(at) != found.get(at))?;
     let result = expected.get(at).or(found.get(at))?;
     let outcome = |side: &[EnvelopeResult], position: usize| {
@@ -123,49 +102,32 @@ fn first_result(
     let position = (0..result.outcomes.len())
         .find(|&at| outcome(expected, at) != outcome(found, at))
         .unwrap_or(0);
-    Some(TransactionDifference {
-        index: result.first_index + position as u32,
-        envelope: result.envelope,
-        transaction: transactions_of(result, envelopes).nth(position),
-        expected: outcome(expected, position),
-        found: outcome(found, position),
-    })
+    Some(((result, position), outcome(expected, position), outcome(found, position)))
 }
 
-fn first_settled_in(
-    account: &AccountDifference,
+fn first_settled_in<'a>(
+    account: AccountId,
+    results: &'a [EnvelopeResult],
     envelopes: &[Envelope],
-    result: &EnvelopeResult,
-) -> Option<TransactionDifference> {
-    let ((index, transaction), _) = (result.first_index..)
-        .zip(transactions_of(result, envelopes))
-        .zip(&result.outcomes)
-        .find(|((_, transaction), outcome)| {
-            **outcome == Outcome::Settled && accounts_of(transaction).contains(&account.id)
-        })?;
-    let settled = Some(Outcome::Settled);
-    Some(TransactionDifference {
-        index,
-        envelope: result.envelope,
-        transaction: Some(transaction),
-        expected: settled,
-        found: settled,
-    })
+) -> Option<Place<'a>> {
+    let places =
+        |result: &'a EnvelopeResult| (0..result.outcomes.len()).map(move |at| (result, at));
+    (results.iter().flat_map(places))
+        .filter(|&(result, position)| result.outcomes[position] == Outcome::Settled)
+        .find(|&place| accounts_at(place, envelopes).contains(&account))
 }
 
-fn transactions_of(
-    result: &EnvelopeResult,
-    envelopes: &[Envelope],
-) -> impl Iterator<Item = Transaction> {
-    let envelope = envelopes.iter().find(|envelope| envelope.id() == result.envelope);
-    envelope
-        .into_iter()
-        .flat_map(|envelope| &envelope.content().entries)
-        .map(|entry| entry.transaction.clone())
+fn transaction_at<'a>(
+    (result, position): Place<'_>,
+    envelopes: &'a [Envelope],
+) -> Option<&'a Transaction> {
+    let envelope = envelopes.iter().find(|envelope| envelope.id() == result.envelope)?;
+    Some(&envelope.content().entries.get(position)?.transaction)
 }
 
-fn accounts_of(transaction: &Transaction) -> Vec<AccountId> {
+fn accounts_at(place: Place<'_>, envelopes: &[Envelope]) -> Vec<AccountId> {
     use Transaction::*;
+    let Some(transaction) = transaction_at(place, envelopes) else { return Vec::new() };
     match *transaction {
         Transfer { from, to, .. } | Trade { from, to, .. } | Sweep { from, to, .. } => {
             vec![from, to]
@@ -179,78 +141,43 @@ fn accounts_of(transaction: &Transaction) -> Vec<AccountId> {
     }
 }
 
-impl fmt::Display for Divergence {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "the executions differ at height {}", self.height)?;
-        if let Some(transaction) = &self.transaction {
-            write!(f, "\n  {transaction}")?;
-        }
-        if let Some(account) = &self.account {
-            write!(f, "\n  {account}")?;
-        }
-        if self.registry_differs {
-            write!(
-                f,
-                "\n  the parties, their quotas, the mandates, the motions or the assets differ"
-            )?;
-        }
-        if self.instructions_differ {
-            write!(f, "\n  the instructions that are kept differ")?;
-        }
-        if self.seen_differs {
-            write!(f, "\n  the envelopes seen differ")?;
-        }
-        Ok(())
-    }
+fn describe_transaction(
+    place @ (result, position): Place<'_>,
+    envelopes: &[Envelope],
+    expected: Option<Outcome>,
+    found: Option<Outcome>,
+) -> String {
+    let name = |outcome: Option<Outcome>| outcome.map_or("absent".into(), |some| some.to_string());
+    let fault = if expected == found {
+        format!("is {} in both, and is the first suspect", name(expected))
+    } else {
+        format!("should be {} but is {}", name(expected), name(found))
+    };
+    let index = result.first_index as usize + position;
+    let terms = transaction_at(place, envelopes).map(|transaction| format!(": {transaction:?}"));
+    format!(
+        "transaction {index} (envelope {}) {fault}{}",
+        result.envelope,
+        terms.unwrap_or_default()
+    )
 }
 
-impl fmt::Display for TransactionDifference {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let name = |outcome: Option<Outcome>| {
-            outcome.map_or("absent".into(), |outcome| outcome.to_string())
-        };
-        write!(f, "transaction {} (envelope {}) ", self.index, self.envelope)?;
-        if self.expected == self.found {
-            write!(f, "is {} in both, and is the first suspect", name(self.expected))?;
-        } else {
-            write!(f, "should be {} but is {}", name(self.expected), name(self.found))?;
-        }
-        self.transaction.iter().try_for_each(|transaction| write!(f, ": {transaction:?}"))
-    }
-}
-
-impl fmt::Display for AccountDifference {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "at height {}, account {} ", self.height, self.id)?;
-        let (Some(expected), Some(found)) = (&self.expected, &self.found) else {
-            return f.write_str(if self.found.is_some() {
-                "should not exist"
-            } else {
-                "is missing"
-            });
-        };
-        let assets = expected.holdings.iter().chain(&found.holdings).map(|held| held.asset);
-        let differs = |&asset: &AssetId| expected.balance(asset) != found.balance(asset);
-        match assets.filter(differs).min() {
-            Some(asset) => write!(
-                f,
-                "should hold {} of asset {asset} but holds {}",
-                expected.balance(asset),
-                found.balance(asset)
-            ),
-            None if expected.member != found.member => write!(
-                f,
-                "should belong to member {} but belongs to {}",
-                expected.member, found.member
-            ),
-            None if expected.held != found.held => {
-                write!(f, "should have {:?} on hold but has {:?}", expected.held, found.held)
-            }
-            None => f.write_str(if expected.frozen {
-                "should be frozen"
-            } else {
-                "should not be frozen"
-            }),
-        }
+/// The two must differ.
+fn describe_account(expected: Option<Account>, found: Option<Account>) -> String {
+    let Some(expected) = expected else { return "should not exist".into() };
+    let Some(found) = found else { return "is missing".into() };
+    let assets = expected.holdings.iter().chain(&found.holdings).map(|held| held.asset);
+    let differs = |&asset: &AssetId| expected.balance(asset) != found.balance(asset);
+    if let Some(asset) = assets.filter(differs).min() {
+        let (right, wrong) = (expected.balance(asset), found.balance(asset));
+        format!("should hold {right} of asset {asset} but holds {wrong}")
+    } else if expected.member != found.member {
+        format!("should belong to member {} but belongs to {}", expected.member, found.member)
+    } else if expected.held != found.held {
+        format!("should have {:?} on hold but has {:?}", expected.held, found.held)
+    } else if expected.frozen {
+        "should be frozen".into()
+    } else {
+        "should not be frozen".into()
     }
 }

@@ -31,7 +31,13 @@ pub(crate) struct Segment {
     /// For the records that say [`MANY`].
     portfolios: HashMap<u16, Portfolio>,
     /// While a snapshot still needs this segment: the accounts that have changed, as they were.
-    preserved: Option<HashMap<u16, Account>>,
+    preserved: Option<HashMap<u16, Image>>,
+}
+
+/// A copy of an account in the form in which it is stored, which is much quicker to take than an [`Account`].
+pub(crate) struct Image {
+    record: [u8; 64],
+    portfolio: Option<Box<[Slot]>>,
 }
 
 impl Segment {
@@ -60,11 +66,7 @@ impl Segment {
 
     #[inline]
     pub(crate) fn standing(&self, offset: u16) -> Standing {
-        let record @ &[a, b, c, d, ..] = self.record(offset);
-        Standing {
-            member: PartyId(u32::from_le_bytes([a, b, c, d]).into()),
-            frozen: record[FROZEN_AT] != 0,
-        }
+        standing_in(self.record(offset))
     }
 
     pub(crate) fn set_standing(&mut self, offset: u16, Standing { member, frozen }: Standing) {
@@ -77,7 +79,7 @@ impl Segment {
     pub(crate) fn balance(&self, offset: u16, asset: u32) -> u64 {
         let record = self.record(offset);
         if asset == CASH {
-            u64::from_le_bytes(*record[CASH_AT..].first_chunk().expect("a record has cash"))
+            cash_in(record)
         } else if record[COUNT_AT] == MANY {
             self.portfolios[&offset].get(asset)
         } else {
@@ -123,31 +125,10 @@ impl Segment {
         (asset != CASH && self.record(offset)[COUNT_AT] == MANY).then(|| &self.portfolios[&offset])
     }
 
-    pub(crate) fn account(&self, offset: u16) -> Account {
-        let Standing { member, frozen } = self.standing(offset);
-        let record = self.record(offset);
-        let many = (record[COUNT_AT] == MANY).then(|| self.portfolios[&offset].slots());
-        let slots = many.as_deref().unwrap_or(record[SECURITIES_AT..].as_chunks().0);
-        let holding = |slot: &Slot| Holding {
-            asset: AssetId((asset_in(slot) & !HELD).into()),
-            amount: amount_in(slot),
-        };
-        let is_held = |slot: &&Slot| asset_in(slot) >= HELD;
-        let mut holdings = Vec::with_capacity(1 + slots.len());
-        holdings.push(Holding { asset: AssetId::CASH, amount: self.balance(offset, CASH) });
-        holdings.extend(slots.iter().filter(|slot| !is_held(slot)).map(holding));
-        holdings.retain(|it| it.amount > 0);
-        let held = Vec::from_iter(slots.iter().filter(is_held).map(holding));
-        if !held.is_empty() {
-            holdings.extend(&held);
-            holdings.sort_by_key(|it| it.asset);
-            holdings.dedup_by(|next, first| {
-                let is_same = next.asset == first.asset;
-                first.amount += if is_same { next.amount } else { 0 };
-                is_same
-            });
-        }
-        Account { member, frozen, holdings, held }
+    pub(crate) fn image(&self, offset: u16) -> Image {
+        let record = *self.record(offset);
+        let portfolio = (record[COUNT_AT] == MANY).then(|| self.portfolios[&offset].slots().into());
+        Image { record, portfolio }
     }
 
     /// Fills a record that was empty. The account's ids must fit 32 bits.
@@ -170,16 +151,17 @@ impl Segment {
     #[inline]
     pub(crate) fn preserve(&mut self, offset: u16) {
         if self.preserved.as_ref().is_some_and(|preserved| !preserved.contains_key(&offset)) {
-            let account = self.account(offset);
-            self.preserved.get_or_insert_default().insert(offset, account);
+            let image = self.image(offset);
+            self.preserved.get_or_insert_default().insert(offset, image);
         }
     }
 
     /// The first `len` accounts as they were when preserving started, which now stops.
-    pub(crate) fn take_preserved(&mut self, len: usize) -> impl Iterator<Item = Account> {
+    pub(crate) fn take_preserved(&mut self, len: usize) -> Vec<Image> {
         let mut preserved = self.preserved.take().expect("a snapshot takes each segment once");
         (0..len as u16)
-            .map(move |offset| preserved.remove(&offset).unwrap_or_else(|| self.account(offset)))
+            .map(|offset| preserved.remove(&offset).unwrap_or_else(|| self.image(offset)))
+            .collect()
     }
 
     #[inline]
@@ -237,6 +219,51 @@ impl Segment {
             std::array::from_fn(|nth| Digest(digests[nth + usize::from(nth >= index % ARITY)]))
         })
     }
+}
+
+impl Image {
+    pub(crate) fn portfolio_len(&self) -> usize {
+        self.portfolio.as_ref().map_or(0, |slots| slots.len())
+    }
+
+    pub(crate) fn account(&self) -> Account {
+        let Self { record, portfolio } = self;
+        let Standing { member, frozen } = standing_in(record);
+        let slots = portfolio.as_deref().unwrap_or(record[SECURITIES_AT..].as_chunks().0);
+        let holding = |slot: &Slot| Holding {
+            asset: AssetId((asset_in(slot) & !HELD).into()),
+            amount: amount_in(slot),
+        };
+        let is_held = |slot: &&Slot| asset_in(slot) >= HELD;
+        let mut holdings = Vec::with_capacity(1 + slots.len());
+        holdings.push(Holding { asset: AssetId::CASH, amount: cash_in(record) });
+        holdings.extend(slots.iter().filter(|slot| !is_held(slot)).map(holding));
+        holdings.retain(|it| it.amount > 0);
+        let held = Vec::from_iter(slots.iter().filter(is_held).map(holding));
+        if !held.is_empty() {
+            holdings.extend(&held);
+            holdings.sort_by_key(|it| it.asset);
+            holdings.dedup_by(|next, first| {
+                let is_same = next.asset == first.asset;
+                first.amount += if is_same { next.amount } else { 0 };
+                is_same
+            });
+        }
+        Account { member, frozen, holdings, held }
+    }
+}
+
+#[inline]
+fn standing_in(record @ &[a, b, c, d, ..]: &[u8; 64]) -> Standing {
+    Standing {
+        member: PartyId(u32::from_le_bytes([a, b, c, d]).into()),
+        frozen: record[FROZEN_AT] != 0,
+    }
+}
+
+#[inline]
+fn cash_in(record: &[u8; 64]) -> u64 {
+    u64::from_le_bytes(*record[CASH_AT..].first_chunk().expect("a record has cash"))
 }
 
 /// Brings into the cache what it takes to reach these balances: a segment, an offset and an asset.

@@ -8,25 +8,11 @@
 //! `Accounts::undo` do not compile. A part whose copies share memory, as the registry's do, is simply
 //! kept in the record.
 
-use tallyrun_executor::{Engine, Team};
-use tallyrun_protocol::{Batch, Block, Envelope};
+use tallyrun_executor::Team;
 
-use crate::{Executed, State, summarize};
+use crate::{State, summarize};
 
 impl State {
-    /// As [`State::execute`], for a block that may yet be abandoned. Its parent may be tentative too.
-    pub fn execute_tentatively<'a>(
-        &mut self,
-        block: &Block,
-        batches: &[Batch],
-        envelopes: impl IntoIterator<Item = &'a Envelope>,
-        engine: &impl Engine,
-    ) -> Executed {
-        let (executed, undo) = self.apply(block, batches, envelopes, engine);
-        self.tentative.push_back(undo);
-        executed
-    }
-
     /// How many of the last blocks can still be undone.
     pub fn tentative_blocks(&self) -> usize {
         self.tentative.len()
@@ -39,23 +25,14 @@ impl State {
 
     /// Takes back the newest tentative block.
     pub fn undo(&mut self, team: Team<'_>) {
-        let Self {
-            network: _,
-            parameters: _,
-            checkpoint,
-            ancestry,
-            summary,
-            accounts,
-            registry,
-            seen,
-            tentative,
-        } = self;
+        let Self { network: _, checkpoint, ancestry, summary, accounts, registry, seen, tentative } =
+            self;
         let before = tentative.pop_back().expect("a block is tentative");
         let mut accounts = accounts.write();
         (*checkpoint, *ancestry, *registry) = (before.checkpoint, before.ancestry, before.registry);
         accounts.undo(before.accounts, registry.clone(), team);
         seen.undo(before.seen);
-        *summary = summarize(&accounts, registry.digest(), seen);
+        *summary = summarize(&accounts, seen);
         assert_eq!(
             summary.root(),
             checkpoint.state_root,

@@ -76,13 +76,14 @@ impl Reader {
     /// The heights, up to the last committed, that are all held with their batches. It is empty,
     /// but still ends at the last, at the genesis and straight after a restore.
     pub fn committed_heights(&self) -> RangeInclusive<Height> {
-        let (_, last) = self.history.span();
+        // The last is read first, or a commit in between would put it beyond the ranges.
+        let last = self.history.log.last_height();
         self.with_blocks().unbroken_up_to(last)
     }
 
     /// The heights, up to the last executed, whose results are all held.
     pub fn executed_heights(&self) -> RangeInclusive<Height> {
-        let (_, last) = self.executed.span();
+        let last = self.executed.log.last_height();
         self.with_results().unbroken_up_to(last)
     }
 
@@ -92,11 +93,11 @@ impl Reader {
     }
 
     fn with_blocks(&self) -> Heights {
-        self.history.ranges().into_iter().chain(self.backfill.ranges()).collect()
+        self.history.log.ranges().into_iter().chain(self.backfill.ranges()).collect()
     }
 
     fn with_results(&self) -> Heights {
-        self.executed.ranges().into_iter().chain(self.backfill.ranges()).collect()
+        self.executed.log.ranges().into_iter().chain(self.backfill.ranges()).collect()
     }
 
     /// A committed or restored block, with its QC if that is known.

@@ -80,7 +80,7 @@ impl Store {
         let backfill = Arc::new(Backfill::open(&dir.join(layout::BACKFILL), &config)?);
         let disk = Disk {
             config,
-            chain: chain.log().clone(),
+            chain: chain.history.log.clone(),
             executed,
             backfill,
             pruning: Arc::default(),
@@ -103,13 +103,13 @@ impl Store {
     }
 
     pub fn results(&self) -> Results {
-        let Reader { history, executed, .. } = self.reader();
+        let (executed, history) = (self.disk.executed.clone(), self.chain.history.clone());
         Results { executed, history, _folder: self.disk.folder.clone() }
     }
 
     pub fn reader(&self) -> Reader {
         let Disk { executed, backfill, .. } = &self.disk;
-        Reader::new(self.chain.history().clone(), executed.clone(), backfill.clone())
+        Reader::new(self.chain.history.clone(), executed.clone(), backfill.clone())
     }
 }
 
@@ -172,7 +172,8 @@ impl Disk {
             // The logs go as far as the lowest stretch, then that goes, and so on.
             let stretch = self.backfill.lowest().filter(|stretch| stretch.top() < keep);
             self.chain.prune(excess(), stretch.as_ref().map_or(keep, |stretch| stretch.top()))?;
-            self.executed.prune(self.chain.floor())?;
+            // The index of the results follows in its next upkeep.
+            self.executed.log.prune(u64::MAX, self.chain.floor())?;
             match stretch {
                 Some(stretch) if excess() > 0 => self.backfill.remove(&stretch)?,
                 _ => return Ok(()),

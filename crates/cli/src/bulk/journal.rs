@@ -15,7 +15,7 @@ use tallyrun_protocol::{CertifiedResult, Digest, Envelope, ExpiryStatement};
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Event {
+pub(crate) enum Event {
     Begun { network: Digest, file: Digest },
     Signed(#[serde(with = "hex")] Vec<u8>),
     Certified(Box<CertifiedResult>),
@@ -75,19 +75,7 @@ impl Journal {
         self.certified.iter().map(|certified| certified.result.outcomes.len()).sum()
     }
 
-    pub(crate) fn signed(&mut self, envelope: &Envelope) -> Result<()> {
-        self.record(Event::Signed(envelope.bytes().to_vec()))
-    }
-
-    pub(crate) fn certified(&mut self, result: Box<CertifiedResult>) -> Result<()> {
-        self.record(Event::Certified(result))
-    }
-
-    pub(crate) fn expired(&mut self, statements: Vec<ExpiryStatement>) -> Result<()> {
-        self.record(Event::Expired(statements))
-    }
-
-    fn record(&mut self, event: Event) -> Result<()> {
+    pub(crate) fn record(&mut self, event: Event) -> Result<()> {
         let line = serde_json::to_string(&event)? + "\n";
         (self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_data()))
             .with_context(|| format!("cannot write the journal {}", self.path.display()))?;
@@ -124,13 +112,13 @@ mod tests {
         let entries = vec![Entry::new(transaction)];
         let key = development::party_key(PartyId(0));
         let envelope = Envelope::sign(Digest::ZERO, Timestamp(1), 1, entries, &[&key]).unwrap();
-        open().signed(&envelope).unwrap();
+        open().record(Event::Signed(envelope.bytes().to_vec())).unwrap();
 
         let whole = fs::read(&path).unwrap();
         for kept in (0..whole.len()).rev().step_by(37) {
             fs::write(&path, &whole[..kept]).unwrap();
             assert_eq!(open().in_doubt, None);
-            open().signed(&envelope).unwrap();
+            open().record(Event::Signed(envelope.bytes().to_vec())).unwrap();
             assert_eq!(open().in_doubt.as_ref(), Some(&envelope));
         }
     }

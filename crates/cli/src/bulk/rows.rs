@@ -30,6 +30,7 @@ struct Row {
     counterparty: Option<PartyId>,
     trade: Option<TradeId>,
     valid_until: Option<String>,
+    send_by: Option<String>,
     hold: Option<bool>,
     reference: Option<Reference>,
     to_reference: Option<Reference>,
@@ -115,6 +116,7 @@ impl Row {
             ("counterparty", self.counterparty.is_some()),
             ("trade", self.trade.is_some()),
             ("valid_until", self.valid_until.is_some()),
+            ("send_by", self.send_by.is_some()),
             ("hold", self.hold == Some(true)),
             // A cancellation is of the whole instruction, whatever its terms.
             ("asset", is_cancel && self.asset.is_some()),
@@ -158,6 +160,7 @@ impl Row {
             trade,
             valid_until: instructions::time(&given(self.valid_until.take(), "valid_until")?)?,
             hold: self.hold.take().unwrap_or(false),
+            send_by: self.send_by.take().as_deref().map(instructions::time).transpose()?,
         })
     }
 

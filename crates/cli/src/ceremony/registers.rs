@@ -84,7 +84,6 @@ impl Parties {
 
     fn find(&self, name: &str, role: Role) -> Result<PartyId> {
         let found = self.by_name.get(name).filter(|(_, theirs)| *theirs == role);
-        let missing = || format!("no {} is named `{name}`", format!("{role:?}").to_lowercase());
-        found.map(|(id, _)| *id).with_context(missing)
+        found.map(|(id, _)| *id).with_context(|| format!("no {role} is named `{name}`"))
     }
 }

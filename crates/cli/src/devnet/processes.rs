@@ -1,10 +1,9 @@
 //! The validator processes of a development network, none of which outlives it.
 
 use std::{
-    fmt,
     fs::{self, File},
     path::Path,
-    process::{ExitStatus, Stdio},
+    process::Stdio,
     time::Duration,
 };
 
@@ -23,7 +22,7 @@ const LOG_NAME: &str = "validator.log";
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Processes {
-    listed: Vec<Process>,
+    pub listed: Vec<Process>,
     /// With each one's place in the list.
     running: Vec<(usize, Child)>,
     /// The system closes these however this process ends, and the validators then stop.
@@ -32,9 +31,8 @@ pub(crate) struct Processes {
 
 /// A validator that has ended of its own accord or by somebody else's signal.
 pub(crate) struct Ended {
-    validator: usize,
-    process: Process,
-    status: ExitStatus,
+    /// Why it failed, or else how to start it again.
+    pub message: String,
     pub failed: bool,
 }
 
@@ -55,10 +53,6 @@ impl Processes {
         Ok(processes)
     }
 
-    pub(crate) fn all(&self) -> &[Process] {
-        &self.listed
-    }
-
     pub(crate) async fn next_end(&mut self) -> Ended {
         if self.running.is_empty() {
             return std::future::pending().await;
@@ -68,7 +62,16 @@ impl Processes {
         let status = status.expect("a child of this process can be waited for");
         let (validator, _) = self.running.swap_remove(place);
         let failed = status.code().is_some_and(|code| code != 0);
-        Ended { validator, process: self.listed[validator].clone(), status, failed }
+        let Process { dir, command, .. } = &self.listed[validator];
+        let message = if failed {
+            let log = fs::read_to_string(dir.join(LOG_NAME)).unwrap_or_default();
+            let reason = log.lines().last().unwrap_or_default().trim_start_matches("error: ");
+            format!("validator {validator} failed: {reason}")
+        } else {
+            let command = command.join(" ");
+            format!("validator {validator} has ended ({status}); to start it again: {command}")
+        };
+        Ended { message, failed }
     }
 
     pub(crate) async fn stop(mut self) {
@@ -96,17 +99,4 @@ fn spawn(command: &[String], log: &Path) -> std::io::Result<Child> {
         .process_group(0)
         .kill_on_drop(true)
         .spawn()
-}
-
-impl fmt::Display for Ended {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { validator, process, status, failed } = self;
-        if *failed {
-            let log = fs::read_to_string(process.dir.join(LOG_NAME)).unwrap_or_default();
-            let reason = log.lines().last().unwrap_or_default().trim_start_matches("error: ");
-            return write!(f, "validator {validator} failed: {reason}");
-        }
-        let command = process.command.join(" ");
-        write!(f, "validator {validator} has ended ({status}); to start it again: {command}")
-    }
 }

@@ -5,7 +5,7 @@ use tallyrun_node::ports;
 
 use crate::shell::{JOB_LOG, Job, Shell, wait_for};
 
-pub(crate) const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
+const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 const ASSEMBLE: &str = "genesis assemble --name harbour --time 2024-01-02T08:00:00Z \
                         --parties parties.csv --assets assets.csv --balances balances.csv";
 

@@ -52,7 +52,7 @@ fn what_stands_in_its_way_is_named() {
     shell.fails("node --config net/validator-0/config.toml", "another process");
     devnet.stop(Signal::INT);
 
-    shell.fails("assets", "too few validators");
+    shell.fails("assets --timeout 1s", "cannot list the assets");
     shell.fails("devnet --dir net --validators 4", "another size");
     let api = shell.validators()[0]["api"].as_str().unwrap().replace("http://", "");
     let _squatter = TcpListener::bind(api).unwrap();

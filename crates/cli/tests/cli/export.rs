@@ -92,6 +92,23 @@ fn everything_arrives_once_across_crashes_of_either_side() {
         ) AS sums USING (account, asset) WHERE opening + coalesce(moved, 0) IS DISTINCT FROM amount";
     assert_eq!(query(unexplained), "0");
     assert_eq!(query("SELECT count(*) FROM statement WHERE balance < 0"), "0");
+    for (account, lines) in [(0, 1), (7, 100), (1_010, 1_000)] {
+        let pages = format!(
+            "WITH RECURSIVE starts (after) AS (
+                 SELECT 0::bigint UNION ALL
+                 SELECT (SELECT max(height) FROM statement_page({account}, after, {lines}))
+                 FROM starts WHERE after IS NOT NULL)
+             SELECT page.* FROM starts, statement_page({account}, after, {lines}) WITH ORDINALITY AS page
+             ORDER BY after, ordinality"
+        );
+        let pages = postgres.query(&pages).unwrap();
+        let whole = format!(
+            "SELECT * FROM statement WHERE account = {account} ORDER BY height, index, asset"
+        );
+        let paged = pages.lines().map(|line| line.rsplit_once('|').unwrap().0);
+        assert!(!pages.is_empty() && paged.eq(postgres.query(&whole).unwrap().lines()));
+    }
+    assert_eq!(query("SELECT count(DISTINCT height) FROM statement_page(0, 0, 1)"), "1");
     let sweeps =
         "SELECT count(*) > 0, sum(balance) = 0 FROM statement WHERE kind = 'sweep' AND amount < 0";
     assert_eq!(query(sweeps), "t|t");

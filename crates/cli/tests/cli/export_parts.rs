@@ -5,6 +5,8 @@ use std::{fs, process::Command};
 use rustix::process::Signal;
 use tallyrun_state::SnapshotFile;
 
+use std::time::{Duration, SystemTime};
+
 use crate::{
     export::{export_all, ledger, random_rows},
     postgres::Postgres,
@@ -20,6 +22,24 @@ fn side(side: &str, trade: &str, more: &str) -> String {
         "instruct {side} 10 S102 --account {account} --counterparty {counterparty} \
          --trade {trade} {more}"
     )
+}
+
+#[test]
+fn a_trade_id_is_free_again_once_its_instruction_has_ended_and_can_no_longer_be_sent() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("");
+    let sale =
+        |more: &str| side("deliver", "T", &format!("--valid-until 2999-01-01T00:00:00Z {more}"));
+    let soon = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(8));
+    let first = sale(&format!("--send-by {soon} --reference FIRST"));
+    shell.ok(&first);
+    shell.ok("cancel T --member 1 --counterparty 2");
+    wait_for(|| shell.expect(3, &first).starts_with("sent_too_late"));
+    shell.ok(&sale("--reference SECOND"));
+    shell.ok("cancel T --member 1 --counterparty 2");
+    export_all(&shell, &postgres, "");
+    let cancelled = "SELECT reference FROM instructions WHERE status = 'cancelled' ORDER BY height";
+    assert_eq!(postgres.query(cancelled).unwrap(), "FIRST\nSECOND");
 }
 
 #[test]
@@ -77,6 +97,28 @@ fn each_instruction_shows_what_became_of_it_and_each_side_its_own_reference() {
     for example in include_str!("../../../../docs/export.md").split("```sql").skip(1) {
         query(example.split_once("```").unwrap().0);
     }
+}
+
+#[test]
+fn the_guides_query_tells_the_first_side_why_its_trades_wait() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("");
+    for (trade, quantity, answer) in [("CENT", 1, "5.01"), ("SHORT", 9_999, "5"), ("NONE", 1, "")] {
+        let terms = format!("{quantity} S101 --trade {trade} --cash");
+        shell.ok(&format!("instruct deliver {terms} 5 --account 100 --counterparty 1"));
+        if !answer.is_empty() {
+            let theirs =
+                format!("instruct receive {terms} {answer} --account 101 --counterparty 0");
+            shell.expect(3, &theirs);
+        }
+    }
+    export_all(&shell, &postgres, "--member 0");
+    let guide = include_str!("../../../../docs/integrating.md");
+    let (query, _) = guide.split_once("```sql").unwrap().1.split_once("```").unwrap();
+    assert_eq!(
+        postgres.query(query).unwrap(),
+        "CENT|mismatch_cash|1|501\nNONE|||\nSHORT|insufficient_securities|9999|500"
+    );
 }
 
 #[test]
@@ -166,8 +208,12 @@ fn an_export_crosses_a_change_of_epoch_and_a_restarted_one_begins_from_it() {
             ["epoch"]
             == 1
     });
-    let crossed = "SELECT count(*) > 0 FROM transactions, epochs WHERE height >= first_height";
-    wait_for(|| postgres.query(crossed).as_deref() == Ok("t"));
+    // A memory begins with the number of its changes.
+    let end = &shell.json("epoch")["after_height"];
+    let crossed = format!(
+        "SELECT count(*) > 0 FROM transactions, memory WHERE height > {end} AND get_byte(saved, 0) = 1"
+    );
+    wait_for(|| postgres.query(&crossed).as_deref() == Ok("t"));
     exporter.stop(Signal::KILL);
 
     shell.ok("transfer 1 USD --from 100 --to 101");
@@ -178,9 +224,12 @@ fn an_export_crosses_a_change_of_epoch_and_a_restarted_one_begins_from_it() {
     shell.ok("transfer 1 USD --from 100 --to 101");
     shell.fails(&format!("export --postgres {} --once", postgres.url()), "does not go on from");
     // Only an exporter that verifies the stored proof can notice this.
-    query("UPDATE epochs SET proof = set_byte(proof, 10, get_byte(proof, 10) # 1)");
+    query("UPDATE memory SET saved = set_byte(saved, 11, get_byte(saved, 11) # 1)");
     fs::remove_dir_all(shell.path("state")).unwrap();
-    shell.fails(&format!("export --postgres {} --until 1", postgres.url()), "proof of epoch 1");
+    shell.fails(
+        &format!("export --postgres {} --until 1", postgres.url()),
+        "the signature does not verify",
+    );
 }
 
 /// Leaves a stopped network of one validator, which takes a snapshot every second.

@@ -15,6 +15,7 @@ fn two_brokers_settle_with_their_own_keys_and_the_first_can_prove_the_end() {
     let id = first["instructions"][0].as_str().unwrap();
     assert!(shell.ok("account 100").contains("1000 S101, of which 10 S101 held"));
     assert!(shell.ok("instructions 1").ends_with(&format!("instruction {id}\n")));
+    assert!(shell.ok("instructions 0").contains("reference \"ALD/7\""));
     shell.expect(6, &format!("ending {id} --timeout 300ms"));
     let mut waiting = shell.spawn(&format!("ending {id} --validator 2"));
 
@@ -28,6 +29,7 @@ fn two_brokers_settle_with_their_own_keys_and_the_first_can_prove_the_end() {
     assert!(!shell.ok("account 100").contains("held"));
 
     let proof = shell.ok(&format!("ending {id} --json"));
+    assert!(proof.contains("\"reference\":\"ALD/7\""));
     shell.write("end.json", &proof);
     assert!(shell.ok("verify end.json").contains("settled: trade \"T-1\""));
     shell.write("end.json", &proof.replacen("\"quantity\":\"10\"", "\"quantity\":\"11\"", 1));

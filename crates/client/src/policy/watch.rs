@@ -8,7 +8,8 @@
 //! penalty, and the late answer takes it back. It costs one more copy of each envelope that the
 //! validator was leading, and the next verdict waits longer.
 
-/// How often a lead is pinged. Silence is counted in ticks too, since they stretch when it is the
+/// How often a lead is pinged. It adds little to the round trips that a verdict takes, and costs a lead
+/// ten small packets a second. Silence is counted in ticks too, since they stretch when it is the
 /// client's own process that cannot keep up.
 pub const TICK_MS: u64 = 100;
 /// TCP sends a lost packet again after a round trip and 200 ms. So a ping that has lost one is answered

@@ -3,7 +3,7 @@
 use tallyrun_protocol::{
     AccountId, Aggregate, CertifiedAccount, CertifiedBlock, CertifiedResult, Checkpoint,
     CheckpointProof, Committee, Digest, Envelope, EnvelopeResult, Genesis, Height, Outcome,
-    StateCertificate, ValidatorId, bls, development,
+    StateCertificate, Timestamp, ValidatorId, bls, development,
 };
 use tallyrun_state::State;
 
@@ -12,13 +12,19 @@ pub(crate) struct Chain {
     state: State,
     /// From height 1.
     pub blocks: Vec<CertifiedBlock>,
+    /// Of the blocks that are appended from now on.
+    pub age_ms: u64,
 }
 
 impl Chain {
     pub(crate) fn new(genesis: &Genesis) -> Self {
         let (committee, state) = (Committee::new(genesis), State::genesis(genesis, None));
-        let mut chain =
-            Self { committee: committee.unwrap(), state: state.unwrap(), blocks: vec![] };
+        let mut chain = Self {
+            committee: committee.unwrap(),
+            state: state.unwrap(),
+            blocks: vec![],
+            age_ms: 0,
+        };
         chain.append(Vec::new());
         chain
     }
@@ -40,7 +46,7 @@ impl Chain {
         }));
         let checkpoint = Checkpoint {
             height: Height(self.blocks.len() as u64 + 1),
-            time: tallyrun_client::now(),
+            time: Timestamp(tallyrun_client::now().0 - self.age_ms),
             results_root: tallyrun_protocol::results_tree(&results, &[]).root(),
             ..self.state.checkpoint()
         };

@@ -1,7 +1,7 @@
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
     AccountId, CertifiedResult, Checkpoint, Height, Outcome,
-    api::{Fate, Receipt},
+    api::{Code, Fate, Receipt},
 };
 
 use crate::{
@@ -132,5 +132,30 @@ async fn a_follower_misses_and_repeats_nothing() {
             assert_eq!(follower.next(AMPLE).await.unwrap(), block);
         }
         assert!(stage.caught_home_forging());
+    }
+}
+
+#[tokio::test]
+async fn a_follower_that_is_far_behind_asks_ahead_and_misses_nothing_whatever_comes_of_that() {
+    let acts = [
+        Act::Honest,
+        Act::ForgeBlocks(|page| page.truncate(1)),
+        Act::ForgeBlocks(|page| page.reverse()),
+        Act::Refuse(Code::Pruned, None),
+    ];
+    let stage = Stage::new(acts).await;
+    let client = stage.client();
+    stage.script.lock().chain.age_ms = 3_600_000;
+    (0..300).for_each(|_| stage.script.lock().chain.append(vec![envelope(&client)]));
+    let (mut follower, truth) =
+        (client.follow(Height(2), 0), stage.script.lock().chain.blocks.clone());
+    for block in &truth[1..] {
+        assert_eq!(&follower.next(AMPLE).await.unwrap(), block);
+        let has_asked_ahead = async {
+            while block.height() == Height(100) && stage.script.lock().furthest_asked < 200 {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::time::timeout(AMPLE, has_asked_ahead).await.unwrap();
     }
 }

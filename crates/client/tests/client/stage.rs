@@ -47,6 +47,8 @@ pub(crate) struct Script {
     pub acts: [Act; 4],
     /// What each validator was sent to order, or has rescued.
     pub submitted: Vec<(usize, Bytes)>,
+    /// The highest height at which a page of blocks was asked to begin.
+    pub furthest_asked: usize,
 }
 
 pub(crate) struct Stage {
@@ -63,7 +65,8 @@ type Params = Query<HashMap<String, String>>;
 impl Stage {
     pub(crate) async fn new(acts: [Act; 4]) -> Self {
         let genesis = development::genesis(4, 100, Timestamp(0));
-        let script = Script { chain: Chain::new(&genesis), acts, submitted: vec![] };
+        let script =
+            Script { chain: Chain::new(&genesis), acts, submitted: vec![], furthest_asked: 0 };
         let script = Arc::new(Mutex::new(script));
         let mut urls = Vec::new();
         for me in 0..acts.len() {
@@ -82,7 +85,7 @@ impl Stage {
         let failures = Arc::new(Mutex::new(Vec::new()));
         let seen = failures.clone();
         let observer = move |Observation { validator, question, failure, .. }: Observation| {
-            if !matches!(question, Question::Status) {
+            if !matches!(question, Question::Get("/v1/status")) {
                 seen.lock().extend(failure.map(|failure| (validator, failure.clone())));
             }
         };
@@ -220,9 +223,11 @@ async fn account(State((script, me)): Actor, Path(id): Path<AccountId>) -> Respo
 }
 
 async fn blocks(State((script, me)): Actor, query: Params) -> Response {
-    let Script { chain, acts, .. } = &*script.lock();
-    let skipped = query["height"].parse::<usize>().unwrap() - 1;
-    let mut page = Vec::from_iter(chain.blocks.iter().skip(skipped).take(3).cloned());
+    let Script { chain, acts, furthest_asked, .. } = &mut *script.lock();
+    let height: usize = query["height"].parse().unwrap();
+    *furthest_asked = height.max(*furthest_asked);
+    let length = if chain.age_ms == 0 { 3 } else { query["limit"].parse().unwrap() };
+    let mut page = Vec::from_iter(chain.blocks.iter().skip(height - 1).take(length).cloned());
     match acts[me] {
         Act::Refuse(code, retry_after_ms) => return refuse(code, retry_after_ms),
         Act::ForgeBlocks(forge) => forge(&mut page),

@@ -12,6 +12,9 @@ use crate::Now;
 const STALL_MS: u64 = 3_000;
 /// A jump that lasts this long was a correction. Operators have this time to say otherwise.
 const DISBELIEF_MS: u64 = 600_000;
+/// Half of an envelope's usual life. If blocks follow a false jump of this size, nothing expires that is
+/// about to commit. A true one is likelier, since slow clocks are put right in such steps.
+const SMALL_JUMP_MS: u64 = 30_000;
 
 /// Each clock is kept as its offset from [`Now::ms`], which changes only when that clock jumps.
 #[derive(Default)]
@@ -19,8 +22,8 @@ pub(crate) struct Clock {
     offset: i64,
     /// The offset of the last block that got a QC, and when that was.
     chain: Option<(i64, u64)>,
-    /// Since when the system clock has been disbelieved.
-    jumped_ms: Option<u64>,
+    /// Since when the system clock has been disbelieved, and how far ahead of ours it is.
+    jump: Option<(u64, i64)>,
 }
 
 impl Clock {
@@ -37,14 +40,21 @@ impl Clock {
                 && chain.abs_diff(self.offset) < chain.abs_diff(system)
                 && chain <= self.offset.saturating_add_unsigned(max_skew_ms)
         });
-        let has_lasted = self.jumped_ms.is_some_and(|since_ms| now.ms > since_ms + DISBELIEF_MS);
+        let has_lasted = self.jump.is_some_and(|(since_ms, _)| now.ms > since_ms + DISBELIEF_MS);
         if system.abs_diff(self.offset) <= max_skew_ms || !chain_is_with_us || has_lasted {
-            (self.offset, self.jumped_ms) = (system, None);
+            (self.offset, self.jump) = (system, None);
             return None;
         }
         now.wall = Timestamp(now.ms.wrapping_add_signed(self.offset));
-        let is_news = self.jumped_ms.is_none();
-        self.jumped_ms.get_or_insert(now.ms);
-        is_news.then(|| system.saturating_sub(self.offset))
+        let (earlier, ahead_ms) = (self.jump, system.saturating_sub(self.offset));
+        self.jump = Some((earlier.map_or(now.ms, |(since_ms, _)| since_ms), ahead_ms));
+        earlier.is_none().then_some(ahead_ms)
+    }
+
+    /// How much further ahead another's block may be, because it makes a small jump that we disbelieve.
+    /// Otherwise the few whose clocks were right all along would lose their turns.
+    pub(crate) fn leeway_ms(&self) -> u64 {
+        let ahead_ms = self.jump.and_then(|(_, ahead_ms)| u64::try_from(ahead_ms).ok());
+        ahead_ms.filter(|&ms| ms <= SMALL_JUMP_MS).unwrap_or(0)
     }
 }

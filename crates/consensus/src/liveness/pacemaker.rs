@@ -6,6 +6,8 @@ use std::collections::BTreeSet;
 
 use tallyrun_protocol::{Digest, ValidatorId, View};
 
+use crate::{TimeoutReason, safety::block_tree::Payload};
+
 /// Δ is never less than the shortest of this many rounds of votes. Liars can drag out their own
 /// views, but seldom all of these.
 const ROUNDS: usize = 8;
@@ -14,15 +16,16 @@ const FREE_FAILURES: u64 = 3;
 /// A leader waits this long after the last block, so that a fast network does not spend its time on
 /// certificates. The timers allow for it.
 pub(crate) const PAUSE_MS: u64 = 25;
+/// No route on Earth is nearly this slow, and after a longer Δ a network would seem dead for minutes.
 const MAX_DELAY_MS: u64 = 15_000;
 
 #[derive(Default)]
 pub(crate) struct Pacemaker {
-    pub turn: Turn,
+    turn: Turn,
     /// The last view in which we timed out.
-    pub timed_out: Option<View>,
+    timed_out: Option<View>,
     /// When we last sent the others a vote, a timeout or our certificates.
-    pub spoke_ms: u64,
+    spoke_ms: u64,
     configured_delay_ms: u64,
     /// The last times from our vote to the QC.
     rounds_ms: [u64; ROUNDS],
@@ -34,20 +37,41 @@ pub(crate) struct Pacemaker {
 }
 
 /// How far the current view has got.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Turn {
-    pub view: View,
-    pub entered_ms: u64,
-    pub entered_by_qc: bool,
+#[derive(Default)]
+struct Turn {
+    view: View,
+    entered_ms: u64,
+    entered_by_qc: bool,
     /// The highest QC that we have passed on in this view.
-    pub passed_on: Option<View>,
+    passed_on: Option<View>,
     /// The highest QC whose block we have seen to it that the leader has, and when. Timers run from then.
-    pub started: Option<(View, u64)>,
+    started: Option<(View, u64)>,
     /// Whether a new block has come, for whichever view.
-    pub saw_proposal: bool,
+    saw_proposal: bool,
     /// The block that gets our vote as soon as we have its batches.
-    pub chosen: Option<Digest>,
-    pub voted_ms: Option<u64>,
+    chosen: Option<Digest>,
+    voted_ms: Option<u64>,
+}
+
+/// What the rest of the core knows of the current view.
+pub(crate) struct Outlook<'a> {
+    /// Rule 6 keeps us out of it.
+    pub is_forgotten: bool,
+    /// More than f have timed out in it.
+    pub is_given_up: bool,
+    /// It is unknown while we lack the block that the leader must build on.
+    pub leader: Option<Leader>,
+    /// How far we are with the batches of the chosen block.
+    pub payload: Option<&'a Payload>,
+}
+
+/// What the view's leader has done so far.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Leader {
+    Silent,
+    Awaited,
+    HasProposed,
+    Suspect,
 }
 
 impl Pacemaker {
@@ -61,13 +85,105 @@ impl Pacemaker {
         self.rounds_ms = last.rounds_ms;
     }
 
-    pub(crate) fn enter(&mut self, view: View, entered_by_qc: bool, now_ms: u64) {
+    /// Returns whether the view is a new one.
+    pub(crate) fn enter(&mut self, view: View, entered_by_qc: bool, now_ms: u64) -> bool {
+        if view <= self.turn.view {
+            return false;
+        }
         if let Some(voted_ms) = self.turn.voted_ms.filter(|_| entered_by_qc) {
             self.rounds_ms.rotate_left(1);
             self.rounds_ms[ROUNDS - 1] = now_ms - voted_ms;
         }
         self.fruitless += u64::from(!entered_by_qc && self.turn.saw_proposal);
         self.turn = Turn { view, entered_ms: now_ms, entered_by_qc, ..Turn::default() };
+        true
+    }
+
+    /// Returns whether this QC is yet to be passed on in this view.
+    pub(crate) fn pass_on(&mut self, high_qc: View) -> bool {
+        self.turn.passed_on.replace(high_qc) != Some(high_qc)
+    }
+
+    /// Starts the timers, or starts them again for a higher QC. Returns whether it did.
+    pub(crate) fn start(&mut self, high_qc: View, now_ms: u64) -> bool {
+        if self.turn.started.is_some_and(|(qc, _)| qc == high_qc) {
+            return false;
+        }
+        self.turn.started = Some((high_qc, now_ms));
+        true
+    }
+
+    pub(crate) fn saw_proposal(&mut self) {
+        self.turn.saw_proposal = true;
+    }
+
+    pub(crate) fn choose(&mut self, block: Digest) {
+        self.turn.chosen = Some(block);
+    }
+
+    pub(crate) fn voted(&mut self, now_ms: u64) {
+        self.turn.voted_ms = Some(now_ms);
+    }
+
+    pub(crate) fn time_out(&mut self) {
+        self.timed_out = Some(self.turn.view);
+    }
+
+    pub(crate) fn spoke(&mut self, now_ms: u64) {
+        self.spoke_ms = now_ms;
+    }
+
+    /// When to give up on this view as things stand, and why. While messages take at most Δ, no
+    /// deadline passes in the view of an honest leader.
+    pub(crate) fn deadline_of_view(&self, outlook: Outlook) -> Option<(u64, TimeoutReason)> {
+        if outlook.is_forgotten {
+            return Some((0, TimeoutReason::Restarted));
+        }
+        if outlook.is_given_up {
+            return Some((0, TimeoutReason::Joined));
+        }
+        // While we lack the chain, whatever is missing is no fault of the leader's.
+        let (leader, (_, mut started_ms)) = outlook.leader.zip(self.turn.started)?;
+        if leader == Leader::Suspect {
+            return Some((0, TimeoutReason::LeaderSuspect));
+        }
+        // After a TC, a leader may wait for a round trip before it replaces its early block.
+        if leader == Leader::HasProposed && !self.turn.entered_by_qc {
+            started_ms += self.round_trip_ms();
+        }
+        let limit_ms = started_ms + self.timeout_ms();
+        if self.turn.voted_ms.is_some() {
+            return Some((limit_ms, TimeoutReason::NoQuorum));
+        }
+        Some(match outlook.payload {
+            Some(Payload::Partial(assembly)) => {
+                (assembly.due_ms.min(limit_ms), TimeoutReason::MissingBatches)
+            }
+            Some(Payload::Invalid) => (0, TimeoutReason::InvalidBatches),
+            _ if leader == Leader::Silent => (0, TimeoutReason::LeaderSilent),
+            _ => (started_ms + self.round_trip_ms() + PAUSE_MS, TimeoutReason::NoProposal),
+        })
+    }
+
+    pub(crate) fn entered_ms(&self) -> u64 {
+        self.turn.entered_ms
+    }
+
+    pub(crate) fn entered_by_qc(&self) -> bool {
+        self.turn.entered_by_qc
+    }
+
+    pub(crate) fn chosen(&self) -> Option<Digest> {
+        self.turn.chosen
+    }
+
+    /// Whether that is the last view in which we timed out.
+    pub(crate) fn timed_out_in(&self, view: View) -> bool {
+        self.timed_out == Some(view)
+    }
+
+    pub(crate) fn spoke_ms(&self) -> u64 {
+        self.spoke_ms
     }
 
     pub(crate) fn saw_commit(&mut self) {

@@ -1,7 +1,7 @@
 //! Who pays for a check, and what becomes of a peer that has misbehaved.
 //!
 //! A check that succeeds tells us something new, since we make no other, and is our own work. One that
-//! fails is charged to whoever sent what was false. The driver then makes that peer wait.
+//! fails is charged to whoever sent what was false, like any other work that a peer causes.
 
 use std::mem;
 
@@ -12,33 +12,33 @@ use crate::{
     Charge, Message, Misbehaviour, Notice, Timeout, liveness::peers::Peer, message::view_of,
 };
 
-/// A poll starts no more checks of doubtful signatures once it has done this many pairings for them.
+/// A poll goes no further in the search of a sum once it has done this many pairings for it. Messages
+/// wait meanwhile, and these take about 5 ms.
 const PAIRINGS_PER_STEP: u64 = 4;
 
 impl Consensus {
     /// What peers have cost us in pairings since this was last asked.
     pub fn take_charges(&mut self) -> Vec<Charge> {
-        let charge = |((peer, failed), pairings)| Charge { peer, pairings, failed };
+        let charge = |(peer, pairings)| Charge { peer, pairings };
         mem::take(&mut self.charges).into_iter().map(charge).collect()
     }
 
-    pub(crate) fn charge(&mut self, Charge { peer, pairings, failed }: Charge) {
+    pub(crate) fn charge(&mut self, peer: ValidatorId, pairings: u64) {
         if pairings > 0 {
-            *self.charges.entry((peer, failed)).or_default() += pairings;
+            *self.charges.entry(peer).or_default() += pairings;
         }
     }
 
-    /// Does work on a peer's word, at its expense if that word is false. Returns whether it was true.
+    /// Does work on a peer's word, at its expense if that word is false.
     pub(super) fn on_behalf_of(
         &mut self,
         peer: ValidatorId,
         work: impl FnOnce(&mut Self) -> Result<(), Misbehaviour>,
-    ) -> bool {
+    ) {
         let before = self.verifier.pairings();
-        let Err(reason) = work(self) else { return true };
-        self.charge(Charge { peer, pairings: self.verifier.pairings() - before, failed: true });
+        let Err(reason) = work(self) else { return };
+        self.charge(peer, self.verifier.pairings() - before);
         self.suspect(peer, reason);
-        false
     }
 
     /// Its signatures are kept out of sums from now on, so that they cannot spoil one again.
@@ -50,6 +50,11 @@ impl Consensus {
         self.votes.expel(peer);
         self.timeouts.expel(peer);
         self.certifier.endorsements.expel(peer);
+    }
+
+    /// Such a leader would only drag its turn out. Without our vote the turn fails, and it is benched.
+    pub(super) fn forfeits_turn(&self, leader: ValidatorId) -> bool {
+        self.is_suspect(leader) || self.peers[leader].owes_turn
     }
 
     /// Keeps a suspect's latest vote, timeout or endorsement, in case it is needed.
@@ -65,7 +70,7 @@ impl Consensus {
         while self.verifier.pairings() < enough {
             if self.search.is_open() {
                 for (peer, pairings) in self.search.step(&self.verifier) {
-                    self.charge(Charge { peer, pairings, failed: true });
+                    self.charge(peer, pairings);
                     self.suspect(peer, Misbehaviour::BadSignature);
                 }
             } else if let Some(goal) = self.search.resume() {
@@ -75,6 +80,8 @@ impl Consensus {
                 && let Some((from, message)) = self.deferred.pop_front()
             {
                 self.on_behalf_of(from, |core| core.count_deferred(from, message));
+                // Liars can start a search only once each, but can keep these coming.
+                break;
             } else {
                 return;
             }
@@ -88,9 +95,9 @@ impl Consensus {
         let (now_ms, view) = (self.now.ms, self.rules.view());
         let may_vote = |peer: &Peer| peer.misbehaviour(now_ms).is_none() && peer.timed_out < view;
         let others = self.peers.active().filter(|(_, peer)| may_vote(peer)).count();
-        let we_may = self.is_validator && self.pacemaker.timed_out != Some(view);
+        let we_may = self.is_validator && !self.pacemaker.timed_out_in(view);
         others + usize::from(we_may) < self.committee.quorum()
-            || self.is_due(self.pacemaker.turn.entered_ms + self.pacemaker.timeout_ms())
+            || self.is_due(self.pacemaker.entered_ms() + self.pacemaker.timeout_ms())
     }
 
     /// It is checked by itself, so that it can spoil no sum, and its signer pays for that.
@@ -104,7 +111,7 @@ impl Consensus {
             _ => unreachable!("only signatures are deferred"),
         };
         self.verifier.signature(statement, (from, signature))?;
-        self.charge(Charge { peer: from, pairings: 1, failed: false });
+        self.charge(from, 1);
         self.dispatch(from, message)
     }
 }

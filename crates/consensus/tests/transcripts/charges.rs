@@ -39,10 +39,7 @@ fn a_false_tc_is_refuted_in_a_few_pairings_wherever_its_false_group_is_and_its_s
         let sender = view as u16 - 999;
         s.show(sender, Certificates { qc: qc.clone(), tc: Some(tc) });
         let pairings = s.pairings() as u64;
-        assert_eq!(
-            s.core.take_charges(),
-            [Charge { peer: ValidatorId(sender), pairings, failed: true }]
-        );
+        assert_eq!(s.core.take_charges(), [Charge { peer: ValidatorId(sender), pairings }]);
         total += pairings;
     }
     assert!(total < 27 * 5 / 2, "{total} pairings, where their order on the wire gives 135");

@@ -66,3 +66,47 @@ fn a_block_that_takes_the_least_step_from_its_parent_never_waits_for_the_clock()
         assert_eq!(s.transcript(), *expected);
     }
 }
+
+/// The slow clocks of most validators have been put right, and each disbelieves that. The one whose clock
+/// was right all along must not lose its turn for it.
+#[test]
+fn a_block_that_makes_a_small_jump_of_our_own_clock_gets_our_vote() {
+    for (jump_ms, gets_vote) in [(30_000, true), (30_001, false)] {
+        let mut s = Stage::new();
+        s.now.wall = s.now.wall + jump_ms;
+        grow(&mut s, jump_ms);
+        assert_eq!(follows_its_clock(&mut s), gets_vote, "{jump_ms}");
+    }
+}
+
+/// Several slow clocks have been put right, and each keeps to another old time. The chain has taken one that
+/// is later than ours, so by ours we would refuse every block.
+#[test]
+fn a_jump_is_believed_if_our_old_time_would_refuse_the_chain() {
+    let mut s = Stage::new();
+    s.now.wall = s.now.wall + HOUR_MS;
+    grow(&mut s, HOUR_MS * 9 / 10);
+    assert!(follows_its_clock(&mut s));
+}
+
+/// Our disbelief may be all that keeps the next block from its QC.
+#[test]
+fn a_jump_is_believed_once_the_chain_has_stood_still_for_three_seconds() {
+    let mut s = Stage::new();
+    s.now.wall = s.now.wall + HOUR_MS;
+    s.wait(3_000);
+    s.show(1, s.certificates(&s.tip, Some(10)));
+    assert!(follows_its_clock(&mut s));
+}
+
+/// Every clock was an hour slow, and was put right at the same moment. No block would ever make that jump.
+#[test]
+fn a_jump_is_believed_once_it_has_lasted_ten_minutes() {
+    let mut s = Stage::new();
+    s.now.wall = s.now.wall + HOUR_MS;
+    while s.now.ms <= 601_000 {
+        s.wait(2_500);
+        grow(&mut s, HOUR_MS);
+    }
+    assert!(follows_its_clock(&mut s));
+}

@@ -108,3 +108,41 @@ fn an_old_disk_brings_back_no_envelope_from_before_an_epoch_without_a_vote() {
         assert_eq!(node.actions.iter().any(is_sealed), is_carried_over, "{status:?}");
     }
 }
+
+/// A validator that was paused takes an envelope, and only then learns that it has lost its vote. It cannot
+/// know yet that a later epoch gives it back.
+#[test]
+fn an_envelope_waits_through_an_epoch_without_a_vote() {
+    let mut node = Node::new(3);
+    join(&mut node, 0, None);
+    node.replica.handle(node.s.now, Event::Submit("pending".into()));
+    for status in [SeatStatus::Observing, SeatStatus::Voting] {
+        node.learn_the_end(|next| next.seats[0].status = status);
+        node.s.committee = node.replica.epochs().latest().clone();
+        node.chain.push(altered(node.chain.last().unwrap(), |block| {
+            (block.epoch, block.height) = (block.epoch + 1, block.height + 3);
+        }));
+        node.replica.handle(node.s.now, Event::Restore(node.chain.last().unwrap().clone()));
+        node.wait(0);
+    }
+    node.wait(DELAY_MS);
+    let sealed = node.actions.iter().find_map(|action| match action {
+        Action::Append(Record::Batch(batch)) if batch.epoch == Epoch(2) => Some(batch),
+        _ => None,
+    });
+    assert_eq!(sealed.expect("it has a lane again").envelopes, ["pending"]);
+}
+
+/// Liars can complete the last certificate for us alone. Our timers then run while the first leader is still
+/// in the old epoch.
+#[test]
+fn whoever_enters_an_epoch_sends_its_first_leader_the_proof() {
+    let mut node = Node::new(3);
+    node.learn_the_end(|_| {});
+    node.supply(usize::MAX);
+    node.wait(1);
+    let leader = node.replica.status().leaders[0];
+    assert!(node.actions.iter().any(|action| {
+        matches!(action, Action::Send { to, message: Message::Epochs(_), .. } if *to == [leader])
+    }));
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyrun_protocol::{
     Block, BlockBody, Committee, Signers, Timestamp, ValidatorId, View, development,
-    leader_election::{self, PARDON_EVERY_BLOCKS, SHUFFLE_EVERY_VIEWS},
+    leader_election::{self, PARDON_EVERY_BLOCKS, SHUFFLE_EVERY_VIEWS, STARTING_BLOCKS},
     validity::genesis_block,
 };
 
@@ -121,4 +121,57 @@ fn liars_who_call_the_coming_leaders_absent_get_under_half_of_the_turns() {
     let last = &leaders[leaders.len() - 7 * 67..];
     let theirs = last.iter().filter(|&&leader| liars.contains(leader)).count();
     assert!(2 * theirs < last.len(), "{theirs} of the last {} turns", last.len());
+}
+
+/// A new network begins as soon as a quorum is there. The last machine to start would miss its first turn,
+/// and then wait a thousand blocks for a pardon.
+#[test]
+fn those_who_start_late_lead_as_soon_as_they_are_there() {
+    for (validators, there) in [(4, 8), (10, 12), (100, 30)] {
+        let leaders = play(validators, 400, |leader, view| {
+            if view.0 >= there {
+                return Some(Signers::default());
+            }
+            (!is_faulty(&leader)).then(|| faulty(validators))
+        });
+        let later = BTreeSet::from_iter(&leaders[there as usize..]);
+        assert_eq!(later.len(), usize::from(validators));
+    }
+}
+
+/// Liars who have read the code feign a late start, and come back only to miss their turns.
+#[test]
+fn feigning_a_late_start_excuses_no_turn_after_the_first_blocks() {
+    let leaders = play(100, 1_000, |leader, view| {
+        let absent = if view.0 % 8 == 0 { Signers::default() } else { faulty(100) };
+        (!is_faulty(&leader)).then_some(absent)
+    });
+    assert!(blamed_turns(&leaders[2 * STARTING_BLOCKS as usize..]) <= 33);
+}
+
+/// Extra turns for the first who led would be many turns for slow liars, if those happen to come first.
+#[test]
+fn while_no_turn_is_missed_everybody_leads_once_before_anybody_leads_twice() {
+    let leaders = play(40, 40, |_, _| Some(Signers::default()));
+    assert_eq!(BTreeSet::from_iter(leaders).len(), 40);
+}
+
+/// The only proven leader may be a liar, which would get two turns in three and fail them all.
+#[test]
+fn a_lone_proven_leader_gets_at_most_one_turn_in_three() {
+    let leaders = play(10, 21, |_, view| (view.0 == 1 || view.0 == 11).then(Signers::default));
+    let proven = leaders[0];
+    assert_eq!(leaders[10], proven);
+    let its_turns = |run: &[ValidatorId]| run.iter().filter(|&&leader| leader == proven).count();
+    assert_eq!(leaders[11..20].windows(3).map(its_turns).max(), Some(1), "{leaders:?}");
+}
+
+/// Liars have shown a QC to some validators only, so two blocks pass for the last. Their holders must come
+/// to agree on a leader, who can then bring them together.
+#[test]
+fn after_twelve_failed_views_the_leader_does_not_depend_on_the_chain() {
+    let [short, long] = [20, 30].map(|last| {
+        play(10, 60, |leader, view| (view.0 <= last && !is_faulty(&leader)).then(Signers::default))
+    });
+    assert_eq!(short[42..], long[42..]);
 }

@@ -39,11 +39,9 @@ fn hear_endorsement(s: &mut Stage, from: u16, block: &Block) {
 
 #[test]
 fn a_block_goes_to_execution_when_the_setting_says() {
-    for (setting, on_vote, on_qc) in [
-        (ExecuteOn::Vote, &[10][..], &[10][..]),
-        (ExecuteOn::Qc, &[], &[10]),
-        (ExecuteOn::Commit, &[], &[]),
-    ] {
+    for (setting, on_vote, on_qc) in
+        [(ExecuteOn::Vote, &[10][..], &[10][..]), (ExecuteOn::Commit, &[], &[])]
+    {
         let mut s = stage(setting);
         let b10 = s.block(&s.tip, 10);
         s.propose(&b10);

@@ -72,3 +72,14 @@ fn whoever_asks_is_given_the_committed_chain_and_what_follows_it() {
     let range = BatchRange { lane: fresh.lane, after: 1, tip: fresh.tip() };
     assert_eq!(ask(&mut s, &past, Message::FetchBatches(vec![range])), 1);
 }
+
+#[test]
+fn a_peer_that_asks_for_old_blocks_is_shown_as_catching_up_until_it_votes() {
+    let (mut s, past) = past();
+    let is_catching_up = |s: &Stage| s.core.standings()[usize::from(ASKER)].catching_up;
+    assert!(!is_catching_up(&s));
+    everything(&mut s, &past);
+    assert!(is_catching_up(&s));
+    s.hear(ASKER, s.vote(ASKER, &s.tip));
+    assert!(!is_catching_up(&s));
+}

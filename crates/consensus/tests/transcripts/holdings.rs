@@ -81,6 +81,17 @@ fn a_voter_acknowledges_a_lane_that_is_beyond_its_trust_and_no_other() {
     assert_eq!(acknowledged(&mut s), [2]);
 }
 
+/// The block may fail, and the next leader then finds the whole lane beyond its trust.
+#[test]
+fn a_voter_goes_on_acknowledging_what_only_an_uncertified_block_has_ordered() {
+    let mut s = Stage::new();
+    let batch = s.batch(2, Tip::START, vec![0; 2 * TRUSTED]);
+    let b10 = s.block_ordering(&s.tip, 10, from_ref(&batch));
+    let events = [(2, Message::Batch(batch)), (b10.author.0, s.proposal(&b10, <_>::default()))];
+    s.handle_all(events.map(|(from, message)| Stage::message(from, message)));
+    assert_eq!(acknowledged(&mut s), [2]);
+}
+
 /// Otherwise a busy lane would never be ordered by a leader that is further from it than the voters are.
 #[test]
 fn a_voter_holds_all_that_it_has_acknowledged_whatever_it_said_last() {
@@ -102,6 +113,51 @@ fn a_lane_that_is_vouched_for_keeps_its_trust_however_old_the_acknowledgements_a
     (1..10).for_each(|from| s.hear(from, Message::LaneAcks(acks.clone())));
     hear_votes(&mut s, 1..7, &b10);
     assert_eq!(ordered(&s)[1], 1);
+}
+
+/// Makes `peer` a suspect, by a batch in another's name.
+fn misbehave(s: &mut Stage, peer: u16) {
+    s.hear(peer, Message::Batch(s.batch(0, Tip::START, "not its lane")));
+}
+
+#[test]
+fn a_voter_does_not_vouch_for_the_lane_of_a_suspect() {
+    let mut s = Stage::new();
+    misbehave(&mut s, 2);
+    assert_eq!(acknowledged(&mut s), [2]);
+}
+
+#[test]
+fn a_voter_does_not_vouch_for_a_lane_whose_batches_wait_for_their_authors_budget() {
+    let mut s = Stage::new();
+    s.handle(Event::OverBudget([ValidatorId(2)].into_iter().collect()));
+    assert_eq!(acknowledged(&mut s), [2]);
+}
+
+/// A near peer supplies the other side within Δ, so such a lane could hold up every vote and never be late.
+#[test]
+fn a_voter_does_not_vouch_for_a_lane_that_keeps_forking() {
+    let mut s = Stage::new();
+    send(&mut s, 2, Tip::START, 1);
+    for (fork, expected) in [("once", &[][..]), ("twice", &[2])] {
+        s.hear(3, Message::Batches(vec![s.batch(2, Tip::START, fork)]));
+        assert_eq!(acknowledged(&mut s), expected);
+    }
+}
+
+/// Two voters lack the batch. The suspects claim to hold it, but would not vote.
+#[test]
+fn suspects_count_among_those_who_lack_a_batch() {
+    for (suspects, expected) in [(1, 1), (2, 0)] {
+        let (mut s, b10, b11) = before_turn(0);
+        let mut others = (1..10).filter(|&id| id != b10.author.0 && id != b11.author.0);
+        let lane = send(&mut s, others.next().unwrap(), Tip::START, 100).lane;
+        others.by_ref().take(suspects).for_each(|peer| misbehave(&mut s, peer));
+        let acks = LaneAcks { tips: vec![(lane, Tip::START)], vouched: Vec::new() };
+        others.take(2).for_each(|from| s.hear(from, Message::LaneAcks(acks.clone())));
+        hear_votes(&mut s, 1..10, &b10);
+        assert_eq!(ordered(&s)[lane.index()], expected);
+    }
 }
 
 /// Lane 1's batch is older than lane 2's by `age_ms`. Validators 7 to 9 say that they lack only the
@@ -242,4 +298,49 @@ fn on_full_lines_a_batch_is_asked_of_the_leader_and_then_of_nobody_until_it_is_o
     assert_eq!(Vec::from_iter(requests(&s).into_iter().flat_map(|(to, _)| to)), [b10.author]);
     s.wait(1);
     assert_eq!(requests(&s).len(), 2);
+}
+
+/// The author's link is still sending what overflowed its line, oldest first.
+#[test]
+fn on_full_lines_a_gap_is_asked_for_only_when_it_has_stopped_closing() {
+    let mut s = Stage::new();
+    congest(&mut s);
+    let mut run = vec![s.batch(2, Tip::START, "first")];
+    for _ in 0..3 {
+        run.push(s.batch(2, run[run.len() - 1].tip(), "next"));
+    }
+    s.handle_all([0, 3].map(|nth| Stage::message(2, Message::Batch(run[nth].clone()))));
+    s.wait(QUEUE_DELAYS * DELAY_MS / 2);
+    s.handle_all([1, 3].map(|nth| Stage::message(2, Message::Batch(run[nth].clone()))));
+    s.wait((QUEUE_DELAYS - 1) * DELAY_MS);
+    assert!(requests(&s).is_empty());
+    congest(&mut s);
+    s.wait(3 * DELAY_MS);
+    assert_eq!(requests(&s).len(), 1);
+}
+
+/// Two honest authors have been late, perhaps in an outage. Everybody has their batches, but the three
+/// liars say that they have not.
+#[test]
+fn liars_alone_do_not_hold_up_honest_lanes_that_have_been_late() {
+    let (mut s, b10, b11) = before_turn(0);
+    let mut others = (1..10).filter(|&id| id != b10.author.0 && id != b11.author.0);
+    let [first, second, liars @ ..] = [(); 5].map(|()| others.next().unwrap());
+    let batches = [first, second].map(|lane| {
+        let batch = send(&mut s, lane, Tip::START, 100);
+        for lost in ["with its disk", "and replayed"] {
+            s.hear(liars[0], Message::Batches(vec![s.batch(lane, Tip::START, lost)]));
+        }
+        s.hear(lane, Message::Batch(batch.clone()));
+        batch
+    });
+    (1..10)
+        .filter(|id| !liars.contains(id))
+        .for_each(|id| s.acknowledge(id..id + 1, &[&batches[0], &batches[1]]));
+    let tips = Vec::from_iter(batches.iter().map(|batch| (batch.lane, Tip::START)));
+    for liar in liars {
+        s.hear(liar, Message::LaneAcks(LaneAcks { tips: tips.clone(), vouched: Vec::new() }));
+    }
+    hear_votes(&mut s, 1..10, &b10);
+    assert_eq!(batches.map(|batch| ordered(&s)[batch.lane.index()]), [1, 1]);
 }

@@ -96,6 +96,20 @@ fn a_leader_that_does_not_send_what_it_ordered_is_given_one_round_trip() {
     assert_eq!(s.transcript(), ["timeout 10 qc 9"]);
 }
 
+/// If liars withhold their votes and join every timeout, one honest voter's impatience ends the view.
+#[test]
+fn a_block_that_an_honest_validator_has_voted_for_is_waited_for_until_the_views_limit() {
+    let mut s = Stage::among(7);
+    let batch = s.batch(2, Tip::START, "slow");
+    let b10 = s.block_ordering(&s.tip, 10, from_ref(&batch));
+    s.propose(&b10);
+    (1..=3).for_each(|from| s.hear(from, s.vote(from, &b10)));
+    s.wait(4 * DELAY_MS);
+    assert_eq!(s.transcript(), NOTHING);
+    s.hear(3, Message::Batches(vec![batch]));
+    assert_eq!(s.transcript(), ["vote 10"]);
+}
+
 #[test]
 fn a_leader_that_dribbles_its_batches_gains_no_time() {
     let mut s = Stage::new();
@@ -211,6 +225,16 @@ fn history_is_asked_of_everybody_in_turn_however_long_nobody_answers() {
     s.wait(1_000);
     let asked = s.sent().filter(|(_, message)| matches!(message, Message::FetchBlocks { .. }));
     assert_eq!(BTreeSet::from_iter(asked.flat_map(|(to, _)| to)).len(), 3);
+}
+
+#[test]
+fn a_suspect_is_not_asked_for_blocks_while_others_may_have_them() {
+    let mut s = Stage::new();
+    s.handle(Event::RoundTrips(vec![0, 300, 400, 100]));
+    s.hear(3, Message::Batch(s.batch(0, Tip::START, "not its lane")));
+    s.show(1, s.certificates(&s.block(&s.tip, 10), None));
+    let asked = s.sent().filter(|(_, message)| matches!(message, Message::FetchBlocks { .. }));
+    assert_eq!(Vec::from_iter(asked.flat_map(|(to, _)| to)), [&ValidatorId(1), &ValidatorId(2)]);
 }
 
 #[test]

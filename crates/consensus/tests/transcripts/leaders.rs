@@ -30,6 +30,20 @@ fn a_silent_leader_is_skipped_at_once_while_a_quorum_is_active() {
 }
 
 #[test]
+fn a_leader_that_has_long_been_over_its_budget_counts_as_silent_but_its_vote_counts() {
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    let flooder = b10.schedule.next[0];
+    s.handle(Event::OverBudget([flooder].into_iter().collect()));
+    s.propose(&b10);
+    s.wait(900);
+    let other = OTHERS.into_iter().find(|&id| id != flooder.0 && id != b10.author.0).unwrap();
+    s.hear(b10.author.0, s.vote(b10.author.0, &s.tip));
+    [other, flooder.0].into_iter().for_each(|from| s.hear(from, s.vote(from, &b10)));
+    assert_eq!((s.view(), s.timeout_reasons()), (11, vec![TimeoutReason::LeaderSilent]));
+}
+
+#[test]
 fn a_leader_that_is_starting_with_us_is_not_taken_for_silent() {
     for (probes, expected) in [(false, &["timeout 10 qc 7"][..]), (true, &NOTHING)] {
         let mut s = Stage::starting();
@@ -55,7 +69,7 @@ fn a_leader_that_is_starting_with_us_is_not_taken_for_silent() {
 }
 
 #[test]
-fn a_good_block_by_a_suspect_gets_our_vote() {
+fn a_suspect_gets_no_vote_and_no_time_as_leader() {
     let mut s = Stage::new();
     let b10 = s.block(&s.tip, 10);
     let b11 = s.block(&b10, 11);
@@ -63,7 +77,36 @@ fn a_good_block_by_a_suspect_gets_our_vote() {
     misbehave(&mut s, b11.author.0);
     s.propose(&b11);
     s.certify(&b10);
-    assert_eq!(s.transcript(), ["vote 10", "commit 9", "vote 11"]);
+    assert_eq!(s.timeout_reasons(), [TimeoutReason::LeaderSuspect]);
+    assert_eq!(s.transcript(), ["vote 10", "commit 9", "timeout 11 qc 10"]);
+}
+
+/// So many leaders in a row show their QC only after the TC. For each turn that it then gives up at once,
+/// returns whether that was the first of those leaders'.
+fn given_up_after_concealed_qcs(concealers: u64) -> Vec<bool> {
+    let mut s = Stage::among(7);
+    let (first, mut given_up) = (s.block(&s.tip, 10).author, Vec::new());
+    for view in 10..30 {
+        let block = s.block(&s.tip, view);
+        s.propose(&block);
+        s.wait(PAUSE_MS);
+        if s.timeout_reasons().contains(&TimeoutReason::LeaderSuspect) {
+            given_up.push(block.author == first);
+        }
+        s.transcript();
+        if view < 10 + concealers {
+            s.show(1, s.certificates(&s.tip, Some(view)));
+        }
+        s.show(1, s.certificates(&block, None));
+        s.tip = block;
+    }
+    given_up
+}
+
+#[test]
+fn a_leader_that_conceals_its_qc_forfeits_one_turn_unless_too_many_seem_to() {
+    assert_eq!(given_up_after_concealed_qcs(1), [true]);
+    assert_eq!(given_up_after_concealed_qcs(3), [true; 0]);
 }
 
 #[test]
@@ -81,7 +124,7 @@ fn a_good_vote_by_a_suspect_counts_once_it_is_needed_and_a_bad_one_never() {
         assert_eq!((s.view(), s.pairings()), (10, 0));
         s.wait(s.status().timeout_ms);
         assert_eq!((s.view() == 11, s.suspects()), (is_good, vec![3]));
-        let charge = Charge { peer: ValidatorId(3), pairings: 1, failed: !is_good };
+        let charge = Charge { peer: ValidatorId(3), pairings: 1 };
         assert_eq!(s.core.take_charges(), [charge]);
     }
 }
@@ -178,7 +221,7 @@ fn a_lost_proposal_is_asked_of_the_nearest_voter() {
 }
 
 #[test]
-fn a_leader_that_splits_the_vote_is_found_out_and_given_no_more_time_than_a_mute_one() {
+fn a_leader_that_splits_the_vote_is_found_out_and_given_up_at_once() {
     let mut s = Stage::new();
     let b10 = s.block(&s.tip, 10);
     let (voter, rival) = (b10.schedule.next[0], sibling(&b10));
@@ -190,8 +233,7 @@ fn a_leader_that_splits_the_vote_is_found_out_and_given_no_more_time_than_a_mute
         &Message::FetchBlocks { after: s.status().committed, toward: rival.id() }
     ));
     s.hear(voter.0, s.proposal(&rival, Certificates::default()));
-    s.wait(2 * DELAY_MS);
-    assert_eq!(s.timeout_reasons(), [TimeoutReason::DoubleProposal]);
+    assert_eq!(s.timeout_reasons(), [TimeoutReason::LeaderSuspect]);
     assert_eq!(s.suspects(), [b10.author.0]);
 }
 

@@ -56,7 +56,21 @@ fn rule_2_there_is_one_vote_in_a_view() {
     s.propose(&b10);
     assert_eq!(s.transcript(), ["vote 10"]);
     s.propose(&sibling(&b10));
-    assert_eq!(s.transcript(), [format!("accuse {}", b10.author)]);
+    assert_eq!(s.transcript(), [&format!("accuse {}", b10.author), "timeout 10 qc 9"]);
+}
+
+/// A leader may propose again on another parent, and is no suspect for that.
+#[test]
+fn rule_2_there_is_one_vote_in_a_view_even_if_two_blocks_are_justified() {
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    let (early, late) = (s.block(&b10, 11), s.block(&s.tip, 11));
+    s.propose(&b10);
+    s.propose(&early);
+    s.certify(&b10);
+    assert_eq!(s.transcript(), ["vote 10", "commit 9", "vote 11"]);
+    s.hear(late.author.0, s.proposal(&late, s.certificates(&s.tip, Some(10))));
+    assert_eq!((s.transcript(), s.suspects()), (vec![], vec![]));
 }
 
 #[test]

@@ -119,7 +119,7 @@ fn a_wrong_signature_stays_out_of_the_sum_and_is_searched_for_once() {
     let mut s = Stage::new();
     let b10 = s.block(&s.tip, 10);
     let b11 = s.block(&b10, 11);
-    let liar = b11.schedule.next[0].0;
+    let liar = b10.author.0;
     let round = |s: &mut Stage, block: &Block| {
         let signature = s.sign(liar, Statement::Checkpoint(Digest::ZERO));
         s.propose(block);
@@ -187,7 +187,7 @@ fn leaders_depend_on_neither_settings_nor_restarts_nor_snapshots() {
     s.config = Config {
         batch_period_ms: Some(1),
         max_delay_ms: 100,
-        execute_on: tallyrun_consensus::ExecuteOn::Qc,
+        execute_on: tallyrun_consensus::ExecuteOn::Commit,
     };
     s.restart();
     assert_eq!(s.status().leaders, leaders);

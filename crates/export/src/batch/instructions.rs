@@ -9,7 +9,7 @@ use std::{
 };
 
 use tallyrun_protocol::{
-    End, Height, Instruction, Outcome, PartyId, Side, Timestamp, TradeId, Transaction,
+    End, Height, Instruction, Outcome, PartyId, Reference, Timestamp, TradeId, Transaction,
 };
 
 use super::Kept;
@@ -19,13 +19,13 @@ use crate::{
     database::{bigint, copy, copy_text},
 };
 
-/// The trade, the member, the counterparty and the validity: the tables' primary key.
+/// The trade, the member, the counterparty and the last time for sending it: the tables' primary key.
 type Key = (TradeId, PartyId, PartyId, Timestamp);
 
 #[derive(Default)]
 pub(crate) struct Instructions<'a> {
     /// With the height and the index of each. A second side is here until its ending is seen.
-    opened: HashMap<Key, (&'a Instruction, Height, u32)>,
+    opened: HashMap<Key, (Terms<'a>, Height, u32)>,
     /// Those that were open before the run.
     closed: Vec<Key>,
     lapsed: String,
@@ -37,7 +37,8 @@ impl<'a> Instructions<'a> {
             kept.rows().filter(|row| matches!(row.outcome, Outcome::Pending | Outcome::Settled))
         {
             if let Transaction::Instruct(instruction) = &row.entry.transaction {
-                self.opened.insert(key(instruction), (instruction, row.height, row.index));
+                let terms = Terms(instruction, &row.entry.reference);
+                self.opened.insert(key(instruction), (terms, row.height, row.index));
             }
         }
         let checkpoint = kept.block.proof.checkpoint();
@@ -52,7 +53,7 @@ impl<'a> Instructions<'a> {
                 End::Expired => None,
             };
             let (terms, height, index) =
-                (Terms(&ending.instruction), checkpoint.height, Nullable(index));
+                (Terms(&ending.instruction, &ending.reference), checkpoint.height, Nullable(index));
             let (time, status) = (Time(checkpoint.time), ending.end.name());
             writeln!(self.lapsed, "{terms}\t{height}\t{index}\t{time}\t{status}")
                 .expect("a string takes any text");
@@ -65,11 +66,11 @@ impl<'a> Instructions<'a> {
             let trades = Vec::from_iter(closed().map(|key| key.0.as_str()));
             let members = Vec::from_iter(closed().map(|key| bigint(key.1.0)));
             let counterparties = Vec::from_iter(closed().map(|key| bigint(key.2.0)));
-            let validities = Vec::from_iter(closed().map(|key| Time(key.3).to_string()));
+            let last_times = Vec::from_iter(closed().map(|key| Time(key.3).to_string()));
             let delete = "DELETE FROM open_instructions
-                WHERE (trade, member, counterparty, valid_until) IN (SELECT * FROM unnest(
+                WHERE (trade, member, counterparty, send_by) IN (SELECT * FROM unnest(
                     $1::text[], $2::bigint[], $3::bigint[], $4::text[]::timestamptz[]))";
-            sql.execute(delete, &[&trades, &members, &counterparties, &validities]).await?;
+            sql.execute(delete, &[&trades, &members, &counterparties, &last_times]).await?;
         }
         insert_open(sql, self.opened.into_values()).await?;
         copy_text(sql, "lapsed_instructions", self.lapsed).await
@@ -79,37 +80,31 @@ impl<'a> Instructions<'a> {
 /// Each with the height and the index at which it was sent.
 pub(crate) async fn insert_open(
     sql: &tokio_postgres::Transaction<'_>,
-    pending: impl Iterator<Item = (&Instruction, Height, u32)>,
+    pending: impl Iterator<Item = (Terms<'_>, Height, u32)>,
 ) -> Result<(), Error> {
-    copy(sql, "open_instructions", pending, |out, (instruction, height, index)| {
-        writeln!(out, "{}\t{height}\t{index}", Terms(instruction))
+    copy(sql, "open_instructions", pending, |out, (terms, height, index)| {
+        writeln!(out, "{terms}\t{height}\t{index}")
     })
     .await
 }
 
-pub(crate) fn side_name(side: Side) -> &'static str {
-    match side {
-        Side::Deliver => "deliver",
-        Side::Receive => "receive",
-    }
-}
-
 fn key(instruction: &Instruction) -> Key {
-    (instruction.trade, instruction.member, instruction.counterparty, instruction.valid_until)
+    (instruction.trade, instruction.member, instruction.counterparty, instruction.last_arrival())
 }
 
 /// The first columns of both tables. The ledger has kept the instruction, so all its ids exist.
-struct Terms<'a>(&'a Instruction);
+pub(crate) struct Terms<'a>(pub &'a Instruction, pub &'a Reference);
 
 impl Display for Terms<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Instruction { member, account, counterparty, asset, quantity, cash, hold, .. } = self.0;
         let (trade, valid_until) = (Text(self.0.trade.as_str()), Time(self.0.valid_until));
-        let side = side_name(self.0.side);
+        let (send_by, reference) = (Time(self.0.last_arrival()), Text(self.1.as_str()));
+        let side = self.0.side;
         write!(
             f,
-            "{trade}\t{member}\t{counterparty}\t{valid_until}\t{side}\t{hold}\t{account}\t{asset}\t\
-             {quantity}\t{cash}"
+            "{trade}\t{member}\t{counterparty}\t{send_by}\t{valid_until}\t{side}\t{hold}\t\
+             {account}\t{asset}\t{quantity}\t{cash}\t{reference}"
         )
     }
 }

@@ -11,7 +11,6 @@ use tallyrun_protocol::{
     Instruction, Outcome, PartyId, PublicKey, Side, Transaction,
 };
 
-use super::instructions::side_name;
 use crate::cells::{Json, Nullable, Text, Time};
 
 /// A block, and which of its transactions the export keeps.
@@ -170,7 +169,8 @@ impl Row<'_> {
         let to_reference = Nullable(entry.to_reference.as_ref().map(|it| Text(it.as_str())));
         let trade = Nullable(pair.as_ref().map(|it| Text(it.trade.as_str())));
         let valid_until = Nullable(terms.map(|it| Time(it.valid_until)));
-        let (side, hold) = (terms.map(|it| side_name(it.side)), terms.map(|it| it.hold));
+        let send_by = Nullable(terms.map(|terms| Time(terms.last_arrival())));
+        let (side, hold) = (terms.map(|it| it.side), terms.map(|it| it.hold));
         let (side, hold, detail) =
             (Nullable(side), Nullable(hold), Nullable(detail.as_ref().map(Json)));
         let (time, linked) = (&common.time, entry.linked);
@@ -178,7 +178,7 @@ impl Row<'_> {
             out,
             "{height}\t{time}\t{index}\t{first_index}\t{from}\t{to}\t{asset}\t{quantity}\t{cash}\t\
              {reference}\t{to_reference}\t{linked}\t{kind}\t{outcome}\t{trade}\t{member}\t\
-             {counterparty}\t{valid_until}\t{side}\t{hold}\t{created}\t{detail}"
+             {counterparty}\t{send_by}\t{valid_until}\t{side}\t{hold}\t{created}\t{detail}"
         )
     }
 }

@@ -12,7 +12,7 @@ use tallyrun_protocol::{Decision, Transaction};
 use super::row::Row;
 use crate::{
     Error,
-    cells::{quota_columns, role_name},
+    cells::quota_columns,
     database::{bigint, copy},
 };
 
@@ -65,7 +65,7 @@ impl Upkeep {
     fn decide(&mut self, decision: &Decision, created: u64) {
         match *decision {
             Decision::AdmitParty { name, role, key } => {
-                let line = format!("{created}\t{name}\t{}\t{}", role_name(role), key.key);
+                let line = format!("{created}\t{name}\t{role}\t{}", key.key);
                 self.insert("parties (id, name, role, key)", line);
             }
             Decision::Suspend { party } | Decision::Reinstate { party } => {

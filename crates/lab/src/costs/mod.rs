@@ -27,6 +27,9 @@ pub struct Options {
     /// How often each case is drawn and timed. The median counts.
     #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..))]
     rounds: u64,
+    /// Time only the cases whose names contain this.
+    #[arg(long, value_name = "TEXT", default_value = "")]
+    only: String,
     /// Time nothing, but write the known cases into this folder as inputs for the fuzz target.
     #[arg(long)]
     write_inputs: Option<PathBuf>,
@@ -52,6 +55,7 @@ pub fn run(options: &Options) -> Result<bool> {
     if options.inputs.is_empty() {
         cases.extend(Kind::value_variants().iter().flat_map(|kind| kind.cases(&bench)));
     }
+    cases.retain(|case| case.name.contains(&options.only));
     if let Some(folder) = &options.write_inputs {
         fs::create_dir_all(folder)?;
         for (number, case) in cases.iter().enumerate() {

@@ -57,7 +57,7 @@ pub fn run(options: &Options) -> Result<bool> {
 
     let start = Instant::now();
     let snapshot = replica.state.snapshot().context("no other snapshot exists")?;
-    let (saved, path) = (snapshot.checkpoint(), options.file.clone());
+    let (saved, path) = (replica.state.checkpoint(), options.file.clone());
     let writer = thread::spawn(move || snapshot.save(&path).map(|()| start.elapsed()));
     let mut times = Vec::new();
     while !writer.is_finished() {

@@ -5,7 +5,6 @@
 mod burden;
 pub mod footprint;
 mod replica;
-mod rulebook;
 pub mod soak;
 mod workload;
 

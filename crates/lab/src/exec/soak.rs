@@ -30,9 +30,9 @@ use tallyrun_state::{Divergence, Executed, Execution, State};
 
 use super::{
     replica::{BLOCK_INTERVAL_MS, Replica},
-    rulebook::Rulebook,
     workload::{Kind, MIN_ACCOUNTS, Packer, Workload},
 };
+use crate::rulebook::Rulebook;
 
 const ROUND_TRANSACTIONS: usize = 200_000;
 const ROUND_BLOCKS: usize = 400;

@@ -13,10 +13,10 @@ use tallyrun_net::Tamper;
 const STRIDE: u32 = 16;
 /// As many as a parcel may hold. An empty frame takes four bytes.
 const JUNK_FRAMES: usize = 256;
-/// It reports the parcels of this many reports ago, by when they have been sent again twice.
+/// It says that it lacks all parcels since this many reports ago, which is more than it may be sent again.
 const LAG: usize = 8;
 
-const SHARD: u8 = 0;
+const REPORT: u8 = 1;
 
 pub(super) fn abuse(feigns_congestion: bool) -> Tamper {
     let (mut newest, mut progress) = (None, VecDeque::from([0; LAG]));
@@ -25,7 +25,7 @@ pub(super) fn abuse(feigns_congestion: bool) -> Tamper {
         let (mut own, mut more) = (header.to_vec(), Vec::new());
         while let Ok(kind) = records.try_get_u8() {
             own.push(kind);
-            if kind == SHARD {
+            if kind != REPORT {
                 let parcel = records.get_u32_le() * STRIDE;
                 let rest = 8 + usize::from((&records[4..]).get_u16_le());
                 own.put_u32_le(parcel);
@@ -35,15 +35,16 @@ pub(super) fn abuse(feigns_congestion: bool) -> Tamper {
                     more.extend((parcel + 1..parcel + STRIDE).map(|number| junk(header, number)));
                 }
             } else {
-                let [kept, complete, echo, held, transit, sent, received, marked, _, _] =
-                    [(); 10].map(|()| records.get_u32_le());
-                let (queue, marked) =
-                    if feigns_congestion { (echo, received) } else { (0, marked) };
-                progress.push_back(complete);
+                let [kept, unseen, echo, held, transit, sent, received] =
+                    [(); 7].map(|()| records.get_u32_le());
+                let lacks = records.get_u8();
+                records.advance(8 * usize::from(lacks));
+                let (queue, received) = if feigns_congestion { (echo, 0) } else { (0, received) };
+                progress.push_back(unseen);
                 let parcels = [kept * STRIDE, progress.pop_front().unwrap_or_default()];
-                let measures = [echo, held, transit.wrapping_add(queue), sent, received, marked];
+                let measures = [echo, held, transit.wrapping_add(queue), sent, received];
                 parcels.into_iter().chain(measures).for_each(|number| own.put_u32_le(number));
-                own.put_u64_le(0);
+                own.put_u8(0);
             }
         }
         [own].into_iter().chain(more).map(Bytes::from).collect()
@@ -53,7 +54,7 @@ pub(super) fn abuse(feigns_congestion: bool) -> Tamper {
 /// A whole parcel of empty frames.
 fn junk(header: &[u8], parcel: u32) -> Vec<u8> {
     let (mut datagram, length) = (header.to_vec(), 4 * JUNK_FRAMES);
-    datagram.push(SHARD);
+    datagram.push(0);
     datagram.put_u32_le(parcel);
     datagram.put_u32_le(length as u32);
     datagram.put_u16_le(length as u16);

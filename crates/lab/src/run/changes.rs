@@ -1,14 +1,18 @@
 //! Changes the validators during a run, as the governors and the operators would, step by step.
+//!
+//! Every machine of a run goes through the same steps, and works out whom each concerns from the steps
+//! before it. The machine that has that validator acts, and all wait for the epoch in which it is done.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::try_join_all;
+use rand::seq::IteratorRandom;
 use tallyrun_client::{Client, Config, Verdict};
 use tallyrun_node::KeyFile;
 use tallyrun_protocol::{
-    Credentials, Decision, Digest, Entry, Epoch, Outcome, Reconfiguration, SeatStatus, SecretKey,
-    Transaction, ValidatorId, development,
+    Committee, Credentials, Decision, Entry, Outcome, Reconfiguration, SecretKey, Transaction,
+    ValidatorId, development,
 };
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +25,7 @@ use super::{
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Development keys from this number on are no seat's at first.
 const SPARE_KEYS: u16 = 512;
 
@@ -28,25 +33,33 @@ pub(crate) struct Changes {
     run: Arc<Run>,
     fleet: Arc<Fleet>,
     client: Client,
-    /// The envelopes that were sent for the changes, which the checker finds among the members'.
-    pub envelopes: HashSet<Digest>,
-    /// The step that did not come about, with the reason.
-    pub failure: Option<String>,
+    /// The founders that are validators, and have the keys which the genesis gave them.
+    with_first_keys: VecDeque<ValidatorId>,
+    seats: u16,
+    /// The observers: newcomers that have been admitted, and founders that have left.
+    newcomers: VecDeque<ValidatorId>,
+    left: VecDeque<ValidatorId>,
 }
 
 impl Changes {
-    pub(crate) async fn make_all(run: Arc<Run>, fleet: Arc<Fleet>) -> Result<Self> {
+    /// Returns the step that did not come about, with the reason.
+    pub(crate) async fn make_all(run: Arc<Run>, fleet: Arc<Fleet>) -> Result<Option<String>> {
         let home = run.plan.validators().filter(|&id| run.plan.is_honest(id)).last();
         let config = Config { home: home.map_or(0, ValidatorId::index), ..Config::new(&run.urls) };
-        let client = Client::new(run.verifier.clone(), config)?;
-        let mut changes =
-            Self { run: run.clone(), fleet, client, envelopes: HashSet::new(), failure: None };
+        let mut changes = Self {
+            client: Client::new(run.verifier.clone(), config)?,
+            run: run.clone(),
+            fleet,
+            with_first_keys: run.plan.validators().collect(),
+            seats: run.plan.scenario.network.validators,
+            newcomers: VecDeque::new(),
+            left: VecDeque::new(),
+        };
         for Change { at, step } in &run.plan.scenario.changes {
             run.clock.reach((at * 1e6) as u64).await;
             let made = timeout(PATIENCE, changes.make(*step)).await;
             if let Err(error) = made.context("it took too long").flatten() {
-                changes.failure = Some(format!("the change {step:?} at {at} s failed: {error:#}"));
-                break;
+                return Ok(Some(format!("the change {step:?} at {at} s failed: {error:#}")));
             }
             let committee = run.verifier.committee();
             eprintln!(
@@ -54,22 +67,16 @@ impl Changes {
                 run.clock.now_us() as f64 / 1e6,
                 committee.epoch(),
                 committee.size(),
-                changes.with_first_keys().len(),
+                changes.with_first_keys.len(),
             );
         }
-        Ok(changes)
+        Ok(None)
     }
 
     async fn make(&mut self, step: Step) -> Result<()> {
-        let committee = self.run.verifier.committee();
-        let (network, founders) = (committee.network(), self.run.plan.scenario.network.validators);
-        let observers =
-            committee.record().occupied().filter(|(_, it)| it.status == SeatStatus::Observing);
-        let (left, newcomers): (Vec<_>, Vec<_>) =
-            observers.map(|(id, _)| id).partition(|id| id.0 < founders);
-        let fleet = self.fleet.clone();
-        let site =
-            |id: ValidatorId| fleet.sites.get(id.index()).context("there is no machine for it");
+        let first = self.run.verifier.epochs().committees()[0].clone();
+        let (network, fleet) = (first.network(), self.fleet.clone());
+        let own = |id: ValidatorId| fleet.sites.iter().find(|site| site.id == id);
         let upgrades = Upgrades { run: self.run.clone(), fleet: fleet.clone() };
         let raise = Reconfiguration::RaiseProtocol { protocol: NEXT_PROTOCOL };
         match step {
@@ -88,46 +95,51 @@ impl Changes {
                 upgrades.see_halts(halting).await
             }
             Step::Admit => {
-                let Site { id, address, process, .. } =
-                    site(ValidatorId(committee.seats() as u16))?;
-                let keys = development::validator_keys(*id);
-                let credentials =
-                    Credentials::new(network, None, &keys, Some(address.clone())).into();
-                self.decide(Reconfiguration::AdmitObserver {
-                    name: format!("validator-{id}"),
-                    credentials,
-                })
-                .await?;
-                process.lock().start()
+                let id = ValidatorId(self.seats);
+                ensure!(id.index() < self.run.urls.len(), "there is no machine for it");
+                self.seats += 1;
+                self.newcomers.push_back(id);
+                if let Some(Site { address, process, .. }) = own(id) {
+                    let keys = development::validator_keys(id);
+                    let credentials = Credentials::new(network, None, &keys, Some(address.clone()));
+                    let (name, credentials) = (format!("validator-{id}"), credentials.into());
+                    self.decide(Reconfiguration::AdmitObserver { name, credentials }).await?;
+                    process.lock().start()?;
+                }
+                self.until(|committee| committee.seats() > id.index()).await
             }
             Step::Swap => {
-                let add = *newcomers.first().context("no newcomer is observing")?;
-                let remove = *self.with_first_keys().first().context("no founder is left")?;
-                while !self.run.status(add).await.is_ok_and(|status| status.health.healthy) {
-                    sleep(POLL).await;
+                let add = self.newcomers.pop_front().context("no newcomer is observing")?;
+                let remove = self.with_first_keys.pop_front().context("no founder is left")?;
+                self.left.push_back(remove);
+                if own(add).is_some() {
+                    while !self.run.status(add).await.is_ok_and(|status| status.health.healthy) {
+                        sleep(POLL).await;
+                    }
+                    let (add, remove) = (vec![add], vec![remove]);
+                    self.decide(Reconfiguration::ChangeValidators { add, remove }).await?;
                 }
-                self.decide(Reconfiguration::ChangeValidators {
-                    add: vec![add],
-                    remove: vec![remove],
-                })
-                .await
+                self.until(|committee| committee.is_validator(add)).await
             }
             Step::Expel => {
-                let validator = *left.first().context("no founder has left")?;
-                self.decide(Reconfiguration::Expel { validator }).await?;
-                let dying = site(validator)?.process.lock().kill();
-                dying.into_iter().try_for_each(|mut child| Ok(child.wait().map(drop)?))
+                let validator = self.left.pop_front().context("no founder has left")?;
+                if let Some(site) = own(validator) {
+                    self.decide(Reconfiguration::Expel { validator }).await?;
+                    let dying = site.process.lock().kill();
+                    dying.into_iter().try_for_each(|mut child| child.wait().map(drop))?;
+                }
+                self.until(|committee| committee.record().occupied().all(|(id, _)| id != validator))
+                    .await
             }
             Step::ReplaceKeys => {
-                let honest = self
-                    .with_first_keys()
-                    .into_iter()
-                    .rev()
-                    .filter(|&id| self.run.plan.is_honest(id));
+                let honest =
+                    self.with_first_keys.iter().rev().filter(|&&id| self.run.plan.is_honest(id));
+                let chosen = Vec::from_iter(honest.take(first.max_faulty().max(1)).copied());
+                self.with_first_keys.retain(|id| !chosen.contains(id));
                 let mut replacements = Vec::new();
-                for validator in honest.take(committee.max_faulty().max(1)) {
+                for &Site { id: validator, ref config, .. } in fleet.among(&chosen) {
                     let new = KeyFile::development_validator(ValidatorId(SPARE_KEYS + validator.0));
-                    new.write(&site(validator)?.config.key.with_added_extension("next"))?;
+                    new.write(&config.key.with_added_extension("next"))?;
                     let credentials =
                         Credentials::new(network, Some(validator), &new.validator_keys()?, None)
                             .into();
@@ -135,30 +147,37 @@ impl Changes {
                     replacements
                         .push((Transaction::ReplaceCredentials { validator, credentials }, signer));
                 }
-                self.settle(replacements).await
+                self.settle(replacements).await?;
+                let is_new = |now: &Committee, id| now.identity_key(id) != first.identity_key(id);
+                self.until(|committee| chosen.iter().all(|&id| is_new(committee, id))).await
             }
         }
     }
 
-    /// The validators that still have the keys which the genesis gave them.
-    fn with_first_keys(&self) -> Vec<ValidatorId> {
-        let epochs = self.run.verifier.epochs();
-        let (first, latest) = (&epochs.committees()[0], epochs.latest());
-        first.validators().filter(|&id| latest.identity_key(id) == first.identity_key(id)).collect()
+    /// Waits for an epoch of which this holds. The members' answers bring the proof of each, for as long
+    /// as they send, but a machine may have no members.
+    async fn until(&self, holds: impl Fn(&Committee) -> bool) -> Result<()> {
+        while !holds(&self.run.verifier.committee()) {
+            sleep(POLL).await;
+            let honest = self.run.plan.validators().filter(|&id| self.run.plan.is_honest(id));
+            let source = honest.choose(&mut rand::rng()).context("no validator is honest")?;
+            let next = self.run.verifier.committee().epoch() + 1;
+            timeout(ANSWER_WITHIN, self.client.learn_epochs(source.index(), next)).await.ok();
+        }
+        Ok(())
     }
 
-    async fn decide(&mut self, change: Reconfiguration) -> Result<()> {
+    async fn decide(&self, change: Reconfiguration) -> Result<()> {
         let decision = Box::new(Decision::Reconfigure { change });
         self.settle(vec![(Transaction::Propose { decision }, development::governor_key())]).await
     }
 
     /// Sends each in an envelope of its own, and returns once all have taken effect.
-    async fn settle(&mut self, transactions: Vec<(Transaction, SecretKey)>) -> Result<()> {
+    async fn settle(&self, transactions: Vec<(Transaction, SecretKey)>) -> Result<()> {
         let mut envelopes = Vec::new();
         for (transaction, key) in transactions {
             envelopes.push(self.client.sign(vec![Entry::new(transaction)], &[&key])?);
         }
-        self.envelopes.extend(envelopes.iter().map(|envelope| envelope.id()));
         let epochs = try_join_all(envelopes.iter().map(async |envelope| {
             let Verdict::Certified(certified) = self.client.submit(envelope, PATIENCE).await else {
                 bail!("its envelope was not certified");
@@ -167,14 +186,7 @@ impl Changes {
             ensure!(outcome == Outcome::Settled, outcome);
             Ok(certified.proof.checkpoint().epoch)
         }));
-        let decided_in = epochs.await?.into_iter().max().unwrap_or(Epoch(0));
-        // The members' answers bring the proof of the next epoch, for as long as they send.
-        while self.run.verifier.committee().epoch() <= decided_in {
-            sleep(POLL).await;
-            if let Some(source) = self.fleet.up().find(|&id| self.run.plan.is_honest(id)) {
-                self.client.learn_epochs(source.index(), decided_in + 1).await.ok();
-            }
-        }
-        Ok(())
+        let decided_in = epochs.await?.into_iter().max();
+        self.until(|committee| Some(committee.epoch()) > decided_in).await
     }
 }

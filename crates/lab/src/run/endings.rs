@@ -7,14 +7,15 @@
 
 use std::collections::HashMap;
 
-use tallyrun_protocol::{End, Instruction, Outcome, TradeId};
+use tallyrun_protocol::{Cancellation, End, Instruction, Outcome, PartyId, TradeId};
 
 use crate::matched;
 
 /// The member's instructions of which it has heard one half.
 #[derive(Debug, Default)]
 pub(crate) struct Endings {
-    outcomes: HashMap<TradeId, Heard, foldhash::fast::RandomState>,
+    /// Each with its member and its counterparty.
+    outcomes: HashMap<TradeId, (Heard, [PartyId; 2]), foldhash::fast::RandomState>,
     /// Whether it settled, and when the notice came.
     notices: HashMap<TradeId, (bool, u64), foldhash::fast::RandomState>,
 }
@@ -37,7 +38,8 @@ impl Endings {
     pub(crate) fn outcome(&mut self, instruction: &Instruction, heard: Heard) -> Option<Answered> {
         let notice = self.notices.remove(&instruction.trade);
         if notice.is_none() {
-            self.outcomes.insert(instruction.trade, heard);
+            self.outcomes
+                .insert(instruction.trade, (heard, [instruction.member, instruction.counterparty]));
         }
         Some(answered(instruction, heard, notice?))
     }
@@ -53,12 +55,23 @@ impl Endings {
         if heard.is_none() {
             self.notices.insert(instruction.trade, notice);
         }
-        Some(answered(instruction, heard?, notice))
+        Some(answered(instruction, heard?.0, notice))
     }
 
     /// How many were kept, and are not known to have ended.
     pub(crate) fn open(&self) -> usize {
         self.outcomes.len()
+    }
+
+    /// For each of those.
+    pub(crate) fn cancellations(&self) -> Vec<Cancellation> {
+        let open = self.outcomes.iter();
+        open.map(|(&trade, &(_, [member, counterparty]))| Cancellation {
+            member,
+            counterparty,
+            trade,
+        })
+        .collect()
     }
 }
 
@@ -79,7 +92,7 @@ fn answered(
 
 #[cfg(test)]
 mod tests {
-    use tallyrun_protocol::{AccountId, AssetId, PartyId, Side, Timestamp};
+    use tallyrun_protocol::{AccountId, AssetId, Side, Timestamp};
 
     use super::*;
 
@@ -96,6 +109,7 @@ mod tests {
             trade: "7-2000".parse().unwrap(),
             valid_until: Timestamp(0),
             hold: false,
+            send_by: None,
         };
         let heard = Heard { intended_us: 100, outcome: Outcome::Pending, at_us: 900 };
         let (end, mut endings) =

@@ -21,6 +21,8 @@ pub(crate) struct Expectation {
     /// In each stretch between faults, apart, with `grace` and `margin` taken off its ends.
     #[serde(default)]
     pub in_calm: bool,
+    /// The limits apply to the figure as a multiple of what it was during this fault or phase.
+    pub relative_to: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,8 @@ pub(crate) enum Metric {
     Unanswered,
     MaxExecutionLag,
     MaxLagWork,
+    /// The most memory that a validator has taken, as a share of what the manual's formula gives then.
+    MemoryShareOfFormula,
     // Of the whole run.
     RecoveryMs,
     LongestCommitGapMs,
@@ -111,11 +115,12 @@ impl Expectation {
             margin: None,
             during: None,
             in_calm: false,
+            relative_to: None,
         }
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = &String> {
-        [&self.after, &self.before, &self.during].into_iter().flatten()
+        [&self.after, &self.before, &self.during, &self.relative_to].into_iter().flatten()
     }
 }
 
@@ -129,6 +134,7 @@ impl fmt::Display for Expectation {
         self.margin.iter().try_for_each(|margin| write!(f, " until {margin} s"))?;
         self.before.iter().try_for_each(|name| write!(f, " before {name}"))?;
         self.during.iter().try_for_each(|name| write!(f, " during {name}"))?;
+        self.relative_to.iter().try_for_each(|name| write!(f, ", relative to {name}"))?;
         if self.in_calm { write!(f, " in each calm") } else { Ok(()) }
     }
 }

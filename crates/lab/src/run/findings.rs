@@ -51,6 +51,8 @@ pub(crate) struct Findings {
     pub progress: Progress,
     /// Of honest validators.
     pub loads: BTreeMap<ValidatorId, Load>,
+    /// The most memory that an honest validator had taken by the end of each second.
+    pub rss_kib: Vec<u64>,
     pub lab_cpu_us: u64,
     /// During the load, if there is an emulator.
     pub packets: Option<Counts>,
@@ -81,6 +83,7 @@ impl Findings {
         add_series(&mut self.delivered, &diary.delivered);
         self.gathering.add(&diary.gathering);
         self.receipts.add(&diary.receipts);
+        self.envelopes += diary.envelopes;
     }
 
     pub(crate) fn write(&self, folder: &Path) -> Result<PathBuf> {
@@ -157,6 +160,9 @@ impl Findings {
         self.returns.extend(machine.returns);
         self.progress.add(&machine.progress);
         self.loads.extend(machine.loads);
+        self.rss_kib.resize(self.rss_kib.len().max(machine.rss_kib.len()), 0);
+        self.rss_kib.iter_mut().zip(machine.rss_kib).for_each(|(most, kib)| *most = kib.max(*most));
+        self.verdict.census.extend(machine.verdict.census);
         self.lab_cpu_us += machine.lab_cpu_us;
         self.packets = self.packets.or(machine.packets);
         self.rivalries.extend(machine.rivalries);

@@ -1,35 +1,43 @@
 //! Waits in milliseconds, counted in buckets that are less than 1% wide and that round up.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 /// The bits of a wait that are kept.
 const PRECISION: u32 = 8;
 
-/// How many waits there were, by the upper end of their bucket.
+/// How many waits there were, by the upper end of their bucket, in rising order. A long run has one of these
+/// for each member and second, so it is small.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Histogram(BTreeMap<u64, u64>);
+pub(crate) struct Histogram(Vec<(u32, u32)>);
 
 impl Histogram {
     pub(crate) fn record(&mut self, wait_us: u64) {
         let ms = wait_us.div_ceil(1_000);
         let width = 1 << (u64::BITS - ms.leading_zeros()).saturating_sub(PRECISION);
-        *self.0.entry(ms.next_multiple_of(width)).or_default() += 1;
+        self.count_in(ms.next_multiple_of(width) as u32, 1);
     }
 
-    pub(crate) fn add(&mut self, other: &Self) {
-        for (&ms, &count) in &other.0 {
-            *self.0.entry(ms).or_default() += count;
+    fn count_in(&mut self, ms: u32, count: u32) {
+        match self.0.binary_search_by_key(&ms, |&(ms, _)| ms) {
+            Ok(bucket) => self.0[bucket].1 += count,
+            Err(place) => self.0.insert(place, (ms, count)),
         }
     }
 
+    fn buckets(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.0.iter().map(|&(ms, count)| (ms.into(), count.into()))
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|&(ms, count)| self.count_in(ms, count));
+    }
+
     pub(crate) fn count(&self) -> u64 {
-        self.0.values().sum()
+        self.buckets().map(|(_, count)| count).sum()
     }
 
     pub(crate) fn mean_ms(&self) -> Option<f64> {
-        let total: u64 = self.0.iter().map(|(ms, count)| ms * count).sum();
+        let total: u64 = self.buckets().map(|(ms, count)| ms * count).sum();
         (!self.0.is_empty()).then(|| total as f64 / self.count() as f64)
     }
 
@@ -37,11 +45,11 @@ impl Histogram {
     pub(crate) fn quantile_ms(&self, per_mille: u64, out_of: u64) -> f64 {
         let rank = (out_of * per_mille).div_ceil(1_000);
         let mut below = 0;
-        let reached = self.0.iter().find(|&(_, count)| {
+        let reached = self.buckets().find(|&(_, count)| {
             below += count;
             below >= rank
         });
-        reached.map_or(f64::INFINITY, |(&ms, _)| ms as f64)
+        reached.map_or(f64::INFINITY, |(ms, _)| ms as f64)
     }
 }
 

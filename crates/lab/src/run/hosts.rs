@@ -19,12 +19,14 @@ pub(crate) struct Host {
     pub replays: bool,
 }
 
-pub(crate) fn read(path: &Path) -> Result<Vec<Host>> {
-    let hosts = fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
+/// So many of the seats, the last, are those of newcomers. Members are beside the others.
+pub(crate) fn read(path: &Path, newcomers: u16) -> Result<Vec<Host>> {
+    let hosts =
+        fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text, newcomers));
     hosts.with_context(|| format!("hosts file {}", path.display()))
 }
 
-fn parse(text: &str) -> Result<Vec<Host>> {
+fn parse(text: &str, newcomers: u16) -> Result<Vec<Host>> {
     let (mut hosts, mut room, mut drivers) = (Vec::new(), Vec::new(), Vec::new());
     for (line, number) in text.lines().zip(1..) {
         let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
@@ -47,12 +49,15 @@ fn parse(text: &str) -> Result<Vec<Host>> {
     let seats =
         rounds.flat_map(|round| (0..room.len()).zip(&room).filter(move |(_, has)| **has > round));
     let seats = Vec::from_iter(seats.map(|(host, _)| host));
-    let most = Genesis::MAX_VALIDATORS;
-    ensure!((1..=most).contains(&seats.len()), "the hosts must have 1 to {most} validators in all");
+    let (least, most) = (1 + usize::from(newcomers), Genesis::MAX_VALIDATORS);
+    ensure!(
+        (least..=most).contains(&seats.len()),
+        "the hosts must have {least} to {most} validators in all"
+    );
     for (&host, validator) in seats.iter().zip(0..) {
         hosts[host].validators.push(ValidatorId(validator));
     }
-    let drivers = if drivers.is_empty() { seats } else { drivers };
+    let drivers = if drivers.is_empty() { &seats[..=seats.len() - least] } else { &drivers };
     for (member, &host) in (0..MEMBERS).zip(drivers.iter().cycle()) {
         hosts[host].members.push(PartyId(member));
     }
@@ -68,7 +73,7 @@ mod tests {
 
     #[test]
     fn a_member_is_beside_its_validator_and_the_last_machine_replays() {
-        let hosts = parse("a validators=3\n\nb # one\nc validators=0").unwrap();
+        let hosts = parse("a validators=3\n\nb # one\nc validators=0", 0).unwrap();
         assert_eq!(hosts[0].validators, [0, 2, 3].map(ValidatorId));
         assert!(hosts[1].members.len() == 25 && hosts[1].members.iter().all(|m| m.0 % 4 == 1));
         assert_eq!(Vec::from_iter(hosts.iter().map(|host| host.replays)), [false, false, true]);
@@ -76,9 +81,9 @@ mod tests {
 
     #[test]
     fn machines_marked_for_members_get_them_all() {
-        let hosts = parse("a replays\nb validators=0 members").unwrap();
+        let hosts = parse("a replays\nb validators=0 members", 0).unwrap();
         assert_eq!((hosts[0].members.len(), hosts[1].members.len()), (0, 100));
         assert!(hosts[0].replays && !hosts[1].replays);
-        assert!(parse("a validator=2").unwrap_err().to_string().starts_with("line 1"));
+        assert!(parse("a validator=2", 0).unwrap_err().to_string().starts_with("line 1"));
     }
 }

@@ -7,7 +7,7 @@ use super::{
     expect::{Expectation, Judgement, Metric},
     findings::Findings,
     plan::Plan,
-    report::Report,
+    report::{Report, Timeline},
     tally::Tally,
     window::{Window, worst},
 };
@@ -25,7 +25,15 @@ impl Expectation {
             let window = Window { findings, seconds };
             self.metric.measure(plan, &window, self.during.as_deref(), report)
         };
-        let values = Vec::from_iter(self.windows(plan).into_iter().filter_map(measure));
+        let unit = match self.relative_to.as_deref().and_then(|name| plan.span_of(name)) {
+            Some(Range { start, end }) => measure(start as usize..end as usize),
+            None => Some(1.0),
+        };
+        // Nothing is good for being better than what was infinitely bad.
+        let in_units =
+            |value: f64| unit.map(|unit| if unit.is_finite() { value / unit } else { unit });
+        let values = self.windows(plan).into_iter().filter_map(measure);
+        let values = Vec::from_iter(values.filter_map(in_units));
         let meets = |&value: &f64| {
             self.below.is_none_or(|limit| value < limit)
                 && self.at_least.is_none_or(|least| value >= least)
@@ -108,6 +116,12 @@ impl Metric {
             Self::BlocksPerSecond => Some(report.blocks_per_second),
             Self::MaxExecutionLag => Some(window.lag().blocks as f64),
             Self::MaxLagWork => Some(window.lag().work as f64),
+            Self::MemoryShareOfFormula => {
+                let Timeline { peak_rss_mib, formula_mib, .. } = &report.timeline;
+                let share =
+                    |second: usize| Some(peak_rss_mib.get(second)? / formula_mib.get(second)?);
+                worst(window.seconds.clone().map(share))
+            }
             Self::PeakRssMib => Some(report.peak_rss_mib),
             Self::ReadyMs => Some(report.ready_ms.map_or(f64::INFINITY, |ms| ms as f64)),
             Self::AnswerAgainMs => {

@@ -11,12 +11,17 @@ use std::{
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use tallyrun_protocol::{Genesis, PartyId, Timestamp};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    runtime::Handle,
+    sync::oneshot,
+    task::{JoinHandle, spawn_blocking},
+    time::{Instant, sleep},
+};
 
 use super::{
     arrivals::Arrivals,
     changes::Changes,
-    check::{Depth, first_commit_us},
+    check::{Brief, Checker, Depth},
     clock::{Clock, timestamp},
     context::Run,
     emulator::Counts,
@@ -26,9 +31,9 @@ use super::{
     member::Member,
     plan::Plan,
     process::Usage,
-    readback,
+    readback::Readback,
     readers::Readers,
-    record::Record,
+    record::Closing,
     violation::{Promise, Violation},
     watch::Watch,
 };
@@ -65,7 +70,11 @@ pub(crate) fn play(
         fleet.founders(&run.plan).try_for_each(|site| site.process.lock().start())?;
         let ready_ms = if fleet.resumed { None } else { ready(&run, fleet, part.start).await? };
         run.clock = Clock::starting_at(part.start.unwrap_or_else(|| SystemTime::now() + SURVEY));
-        anyhow::Ok(Findings { cores, ready_ms, ..conduct(Arc::new(run), fleet, part).await? })
+        anyhow::Ok(Findings {
+            cores,
+            ready_ms,
+            ..conduct(Arc::new(run), genesis, fleet, part).await?
+        })
     });
     fleet.stop();
     runtime.shutdown_background();
@@ -98,7 +107,12 @@ async fn ready(run: &Run, fleet: &Fleet, start: Option<SystemTime>) -> Result<Op
     Ok(Some(run.clock.now_us() / 1_000))
 }
 
-async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findings> {
+async fn conduct(
+    run: Arc<Run>,
+    genesis: &Genesis,
+    fleet: &Arc<Fleet>,
+    part: Part,
+) -> Result<Findings> {
     let (mut members, mut sending) = (Vec::new(), Vec::new());
     for (id, arrivals) in part.members {
         let member = Member::new(id, run.clone())?;
@@ -108,6 +122,17 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
         members.push(member);
     }
     let readers = Readers::new(run.clone(), members.clone());
+    let follows = run.plan.scenario.is_followed();
+    let checker = Checker::new(Brief {
+        genesis,
+        depth: if follows { Depth::Replay } else { part.depth },
+        start: run.clock.start(),
+        members: members.iter().map(|member| member.id).collect(),
+        has_changes: !run.plan.scenario.changes.is_empty(),
+    });
+    let readback = Readback::new(run.clone(), checker, part.committed.as_deref())?;
+    let (stop_following, stopped) = oneshot::channel();
+    let following = follow(readback, follows.then(|| readers.clone()), stopped);
     let faults = Faults::new(run.clone(), fleet.clone(), readers.clone());
     if fleet.resumed {
         fleet.sites.iter().for_each(|site| faults.expect_return(site.id, "machine restarted"));
@@ -115,9 +140,9 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     let reading = tokio::spawn(readers.clone().read_during_load());
     let changing = tokio::spawn(Changes::make_all(run.clone(), fleet.clone()));
     let watching = tokio::spawn(Watch::keep(run.clone(), fleet.clone()));
-    let (history, Supervised { validators_cpu_us, lab_cpu_us, packets, crashes }) =
+    let (history, Supervised { validators_cpu_us, lab_cpu_us, packets, rss_kib, crashes }) =
         tokio::try_join!(faults.clone().inflict_all(), async { Ok(supervise(&run, fleet).await) })?;
-    let changes = changing.await??;
+    let failed_change = changing.await??;
     let mut watched = watching.await?;
     reading.await?;
     join_all(sending).await.into_iter().collect::<Result<(), _>>()?;
@@ -127,23 +152,18 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     let mut findings = Findings::new(&run.plan);
     findings.returns = faults.returns().await;
     (findings.packets, findings.rivalries) = (packets, history.rivalries);
-    let mut record = Record {
-        changes: changes.envelopes,
-        members: members.iter().map(|member| member.id).collect(),
-        sent: Vec::new(),
-        reads: mem::take(&mut *readers.reads.lock()),
-        notices: Vec::new(),
+    let current = honest.iter().zip(&last_words).find_map(|(&id, said)| said.is_ok().then_some(id));
+    let stragglers = honest.into_iter().zip(last_words);
+    let mut closing = Closing {
         unended: 0,
         outages_us: history.outages_us,
         healings_us: history.healings_us,
         backlogs_us: watched.backlogs_us,
-        last_words: honest.into_iter().zip(last_words).collect(),
+        stragglers: stragglers.filter_map(|(id, said)| Some((id, said.err()?))).collect(),
     };
     for member in &members {
-        let mut diary = mem::take(&mut *member.diary.lock());
-        record.sent.append(&mut diary.sent);
-        record.notices.append(&mut diary.notices);
-        record.unended += diary.endings.open();
+        let diary = mem::take(&mut *member.diary.lock());
+        closing.unended += diary.endings.open();
         findings.add_member(member.id, diary);
     }
 
@@ -152,10 +172,15 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
     let until = part.start.map_or(Timestamp(0), |start| {
         timestamp(start + Duration::from_micros(run.end_us()) + overtime)
     });
-    let verdict = readback::check(&run, &record, part.depth, until, part.committed.as_deref());
-    findings.verdict = verdict.await.context("cannot check the run")?;
+    stop_following.send(()).ok();
+    let mut readback = following.await?.context("cannot check the run")?;
+    let cut_short = readback.read_the_rest(current, until).await.context("cannot check the run")?;
+    let ends_us = run.plan.setbacks().map(|episode| episode.span_us().end);
+    findings.recovered_us =
+        ends_us.map(|end_us| readback.checker.first_commit_us(end_us)).collect();
+    findings.verdict = readback.checker.finish(&closing, cut_short);
     let crashes =
-        crashes.into_iter().chain(fleet.sites.iter().filter_map(crash_of)).chain(changes.failure);
+        crashes.into_iter().chain(fleet.sites.iter().filter_map(crash_of)).chain(failed_change);
     let crashes = crashes.map(|detail| Violation { promise: Promise::Run, detail });
     findings.verdict.violations.extend(crashes);
 
@@ -165,12 +190,29 @@ async fn conduct(run: Arc<Run>, fleet: &Arc<Fleet>, part: Part) -> Result<Findin
             findings.loads.insert(site.id, Load { cpu_us, peak_rss_kib, counters });
         }
     }
-    let ends_us = run.plan.setbacks().map(|episode| episode.span_us().end);
-    findings.recovered_us = ends_us.map(|end_us| first_commit_us(&record.sent, end_us)).collect();
     (findings.progress, findings.lab_cpu_us) = (watched.progress, lab_cpu_us);
-    (findings.envelopes, findings.reads) = (record.sent.len(), record.all_reads().count());
+    (findings.rss_kib, findings.reads) = (rss_kib, readers.answered());
     run.clock.reach(run.end_us() + part.linger.as_micros() as u64).await;
     Ok(findings)
+}
+
+/// Has the checker follow the chain, if it is given the readers, until it is stopped. It gets a thread of
+/// its own, since a member would be late while it executed a block on theirs.
+fn follow(
+    mut readback: Readback,
+    readers: Option<Arc<Readers>>,
+    stopped: oneshot::Receiver<()>,
+) -> JoinHandle<Result<Readback>> {
+    let following = async move {
+        if let Some(readers) = readers {
+            tokio::select! {
+                failed = readback.follow(&readers) => failed?,
+                _ = stopped => {}
+            }
+        }
+        Ok(readback)
+    };
+    spawn_blocking(|| Handle::current().block_on(following))
 }
 
 /// What the processes did during the load.
@@ -179,6 +221,8 @@ struct Supervised {
     /// Without the emulator's.
     lab_cpu_us: u64,
     packets: Option<Counts>,
+    /// The most memory that an honest validator had taken by the end of each second.
+    rss_kib: Vec<u64>,
     /// Of those that stopped by themselves.
     crashes: Vec<String>,
 }
@@ -191,15 +235,20 @@ async fn supervise(run: &Run, fleet: &Fleet) -> Supervised {
     run.clock.reach(0).await;
     let take_counts = || fleet.emulator.as_ref().map(|emulator| emulator.take_counts());
     take_counts();
-    let (before, mut crashes) = (cpu_us(), Vec::new());
+    let (before, mut rss_kib, mut crashes) = (cpu_us(), Vec::new(), Vec::new());
     for at_us in (0..=run.end_us()).step_by(250_000) {
         run.clock.reach(at_us).await;
         crashes.extend(fleet.sites.iter().filter_map(crash_of));
+        if at_us > 0 && at_us.is_multiple_of(1_000_000) {
+            let honest = fleet.sites.iter().filter(|site| run.plan.is_honest(site.id));
+            let peaks = honest.map(|site| site.process.lock().usage().peak_rss_kib);
+            rss_kib.push(peaks.max().unwrap_or(0));
+        }
     }
     let (after, packets) = (cpu_us(), take_counts());
     let used = after.0.iter().zip(before.0).map(|(after, before)| after.saturating_sub(before));
     let lab_cpu_us = (after.1 - before.1).saturating_sub(packets.unwrap_or_default().cpu_us);
-    Supervised { validators_cpu_us: used.collect(), lab_cpu_us, packets, crashes }
+    Supervised { validators_cpu_us: used.collect(), lab_cpu_us, packets, rss_kib, crashes }
 }
 
 fn crash_of(site: &Site) -> Option<String> {

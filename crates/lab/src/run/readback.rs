@@ -1,77 +1,107 @@
-//! Reads the chain back through the API, for the checker and for `committed.csv`.
+//! Reads the chain through the API, for the checker and for `committed.csv`.
+//!
+//! That takes time from the validators and from the members, so it is usually left until the load has
+//! ended. A run that is long, or in which validators prune, [follows](Readback::follow) the chain.
 
-use std::{fs::File, ops::RangeInclusive, path::Path, time::Duration};
+use std::{fs::File, mem, ops::RangeInclusive, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
 use tallyrun_client::{Client, Config, ReadError};
-use tallyrun_protocol::{CertifiedBlock, Height, Timestamp};
-use tokio::{sync::mpsc, task::block_in_place};
+use tallyrun_protocol::{CertifiedBlock, Height, Timestamp, ValidatorId};
+use tokio::{sync::mpsc, task::block_in_place, time::sleep};
 
-use super::{
-    check::{Checker, Depth, Verdict},
-    context::Run,
-    record::{Record, Sent},
-};
+use super::{check::Checker, context::Run, readers::Readers};
 use crate::{
     reference,
     trace::{COLUMNS, Row},
 };
 
 const PAGE_WITHIN: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(100);
 const STRETCH_BLOCKS: u64 = 64;
 const STRETCHES_AT_ONCE: usize = 4;
 
-/// Reads as far as anything in the record points, and on to a block of the time `until`. If the
-/// chain cannot be read that far, the run fails.
-pub(crate) async fn check(
-    run: &Run,
-    record: &Record,
-    depth: Depth,
-    until: Timestamp,
-    committed: Option<&Path>,
-) -> Result<Verdict> {
-    // One that is known to be up and current; others step in if it lacks the early history.
-    let current = record.last_words.iter().find(|(_, said)| said.is_ok());
-    let any = || rand::random_range(0..run.urls.len());
-    let home = current.map_or_else(any, |(validator, _)| validator.index());
-    let client = Client::new(run.verifier.clone(), Config { home, ..Config::new(&run.urls) })?;
-    let (pages, mut fetched) = mpsc::channel(1);
-    let fetching = tokio::spawn(fetch(client, highest(record), until, pages));
-
-    let mut csv = committed.map(create).transpose()?;
-    let mut checker = Checker::new(record, run.plan.scenario.network.accounts, depth);
-    while let Some(page) = fetched.recv().await {
-        block_in_place(|| {
-            page.iter().try_for_each(|block| {
-                checker.block(block);
-                csv.as_mut().map_or(Ok(()), |csv| write(csv, block, record))
-            })
-        })?;
-    }
-    csv.as_mut().map(csv::Writer::flush).transpose()?;
-    Ok(checker.finish(fetching.await?.err().map(|error| format!("{error:#}"))))
+pub(crate) struct Readback {
+    run: Arc<Run>,
+    pub checker: Checker,
+    csv: Option<csv::Writer<File>>,
 }
 
-fn highest(record: &Record) -> Height {
-    let reads = record.all_reads().map(|read| read.height);
-    let notices = record.notices.iter().map(|&(height, _)| height);
-    record.sent.iter().flat_map(Sent::heights).chain(reads).chain(notices).max().unwrap_or_default()
+impl Readback {
+    pub(crate) fn new(run: Arc<Run>, checker: Checker, committed: Option<&Path>) -> Result<Self> {
+        Ok(Self { run, checker, csv: committed.map(create).transpose()? })
+    }
+
+    /// Keeps up with the chain until it is cancelled, or cannot write its file.
+    pub(crate) async fn follow(&mut self, readers: &Readers) -> Result<()> {
+        let client = self.client(None)?;
+        loop {
+            let page = client.blocks(self.checker.reached() + 1, 0, PAGE_WITHIN).await;
+            // The network may be down, as the scenario wants it.
+            for block in page.unwrap_or_default() {
+                while !readers.let_checker_reach(block.height()) {
+                    sleep(PAUSE).await;
+                }
+                self.take_record();
+                self.take(&block)?;
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Reads as far as anything in the record points, and on to a block of the time `until`. It asks
+    /// `current` first, and others step in if that lacks the early history. Returns why the chain could
+    /// not be read that far, if it could not.
+    pub(crate) async fn read_the_rest(
+        &mut self,
+        current: Option<ValidatorId>,
+        until: Timestamp,
+    ) -> Result<Option<String>> {
+        self.take_record();
+        let (pages, mut fetched) = mpsc::channel(1);
+        let heights = (self.checker.reached(), self.checker.highest());
+        let fetching = tokio::spawn(fetch(self.client(current)?, heights, until, pages));
+        while let Some(page) = fetched.recv().await {
+            block_in_place(|| page.iter().try_for_each(|block| self.take(block)))?;
+        }
+        self.csv.as_mut().map(csv::Writer::flush).transpose()?;
+        Ok(fetching.await?.err().map(|error| format!("{error:#}")))
+    }
+
+    fn client(&self, home: Option<ValidatorId>) -> Result<Client> {
+        let any = || rand::random_range(0..self.run.plan.scenario.network.validators.into());
+        let config = Config {
+            home: home.map_or_else(any, ValidatorId::index),
+            ..Config::new(&self.run.urls)
+        };
+        Ok(Client::new(self.run.verifier.clone(), config)?)
+    }
+
+    fn take_record(&mut self) {
+        let record = mem::take(&mut *self.run.record.lock());
+        self.checker.record(record);
+    }
+
+    fn take(&mut self, block: &CertifiedBlock) -> Result<()> {
+        self.checker.block(block);
+        self.csv.as_mut().map_or(Ok(()), |csv| write(csv, block, &self.checker))
+    }
 }
 
 /// Fetches several stretches at once, as the source may be far away, and hands them on in order.
 async fn fetch(
     client: Client,
-    head: Height,
+    (mut reached, head): (Height, Height),
     until: Timestamp,
     to: mpsc::Sender<Vec<CertifiedBlock>>,
 ) -> Result<()> {
-    let starts = (1..=head.0).step_by(STRETCH_BLOCKS as usize);
+    let starts = (reached.0 + 1..=head.0).step_by(STRETCH_BLOCKS as usize);
     let stretches = starts.map(|start| start..=head.0.min(start + STRETCH_BLOCKS - 1));
     let fetches =
         stream::iter(stretches).map(|heights| tokio::spawn(stretch(client.clone(), heights)));
     let mut fetches = fetches.buffered(STRETCHES_AT_ONCE);
-    let (mut reached, mut time) = (Height(0), Timestamp(0));
+    let mut time = Timestamp(0);
     while reached < head || time < until {
         let blocks = match fetches.next().await {
             Some(stretch) => stretch?,
@@ -105,9 +135,9 @@ fn create(path: &Path) -> Result<csv::Writer<File>> {
     Ok(csv)
 }
 
-fn write(csv: &mut csv::Writer<File>, block: &CertifiedBlock, record: &Record) -> Result<()> {
+fn write(csv: &mut csv::Writer<File>, block: &CertifiedBlock, checker: &Checker) -> Result<()> {
     for (envelope, result) in
-        block.executed().filter(|(_, it)| !record.changes.contains(&it.envelope))
+        block.executed().filter(|(envelope, _)| !checker.is_about_validators(envelope))
     {
         let executed = envelope.content().entries.iter().zip(&result.outcomes);
         for ((entry, outcome), index) in executed.zip(result.first_index..) {

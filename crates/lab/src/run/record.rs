@@ -2,23 +2,25 @@
 //!
 //! Times are microseconds since the load began.
 
-use std::{collections::HashSet, fmt, ops::Range};
+use std::{fmt, ops::Range};
 
 use tallyrun_protocol::{
-    Account, AccountId, CertifiedAccount, CertifiedResult, Digest, Height, PartyId, ValidatorId,
+    Account, AccountId, CertifiedAccount, CertifiedResult, Digest, Height, ValidatorId,
     api::Receipt,
 };
 
+/// What has happened since the checker last took it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Record {
-    /// The members for which this is the whole record.
-    pub members: Vec<PartyId>,
     pub sent: Vec<Sent>,
-    /// The envelopes with which the lab changed the validators. They move no assets.
-    pub changes: HashSet<Digest>,
     pub reads: Vec<Read>,
     /// The height and the hash of each notice that a member accepted.
     pub notices: Vec<(Height, Digest)>,
+}
+
+/// What is known once the run is over.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Closing {
     /// How many instructions were kept, but their members never learnt how they ended.
     pub unended: usize,
     /// When the lab had left no quorum standing.
@@ -27,14 +29,8 @@ pub(crate) struct Record {
     pub healings_us: Vec<u64>,
     /// When every validator, by its own status, lagged far past its bound.
     pub backlogs_us: Vec<Range<u64>>,
-    /// What each honest validator showed at the end, or why it showed nothing.
-    pub last_words: Vec<(ValidatorId, Result<Read, String>)>,
-}
-
-impl Record {
-    pub(crate) fn all_reads(&self) -> impl Iterator<Item = &Read> {
-        self.reads.iter().chain(self.last_words.iter().filter_map(|(_, said)| said.as_ref().ok()))
-    }
+    /// The honest validators that did not show an account at the end, each with the reason.
+    pub stragglers: Vec<(ValidatorId, String)>,
 }
 
 /// One envelope.
@@ -53,6 +49,11 @@ pub(crate) struct Sent {
 }
 
 impl Sent {
+    /// An honest validator took it, and yet its member never learnt what became of it.
+    pub(crate) fn lacks_its_proof(&self) -> bool {
+        self.custody == Custody::Accepted && matches!(self.end, End::Unanswered | End::Refused)
+    }
+
     /// Where its receipts and its certified result place it.
     pub(crate) fn heights(&self) -> impl Iterator<Item = Height> {
         let certified = match self.end {

@@ -12,11 +12,12 @@ use super::{
     expect::Judgement,
     faults::{Return, Rivalry},
     findings::Findings,
-    plan::Plan,
+    memory,
+    plan::{Episode, Plan},
     violation::Violation,
     window::Window,
 };
-use crate::liars::Kind;
+use crate::{liars::Kind, rulebook::Census};
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Report {
@@ -62,6 +63,8 @@ pub(crate) struct Report {
     pub peak_rss_mib: f64,
     /// What the generator and the clients took.
     pub lab_cores: f64,
+    /// The ledger's size at the end of the load.
+    pub census: Option<Census>,
     pub ready_ms: Option<u64>,
     pub stages_ms: Vec<Slice>,
     pub cores_by_use: Vec<Slice>,
@@ -130,6 +133,20 @@ pub(crate) struct Timeline {
     pub p50_ms: Vec<Option<f64>>,
     pub p99_ms: Vec<Option<f64>>,
     pub lag_blocks: Vec<u64>,
+    /// The most memory that an honest validator had taken by then, and what the manual's formula gives.
+    pub peak_rss_mib: Vec<f64>,
+    pub formula_mib: Vec<f64>,
+}
+
+/// A recovery counts from the end of its own fault, so it says if another one lasted longer.
+fn describe(plan: &Plan, episode: &Episode) -> String {
+    let name = format!("{} ({})", episode.fault.name, episode.victims.len());
+    let end_us = episode.span_us().end;
+    let lasting = plan.setbacks().map(Episode::span_us).filter(|span| span.contains(&end_us));
+    match lasting.map(|span| (span.end - end_us) / 1_000).max() {
+        Some(ms @ 1..) => format!("{name}, which another fault outlasted by {ms}"),
+        _ => name,
+    }
 }
 
 impl Report {
@@ -191,16 +208,14 @@ impl Report {
             recovery_ms: Vec::from_iter(recoveries.map(|(episode, at_us)| {
                 at_us.map(|at_us| (at_us - episode.span_us().end).div_ceil(1_000) as f64)
             })),
-            setbacks: Vec::from_iter(
-                plan.setbacks()
-                    .map(|episode| format!("{} ({})", episode.fault.name, episode.victims.len())),
-            ),
+            setbacks: Vec::from_iter(plan.setbacks().map(|episode| describe(plan, episode))),
             max_execution_lag: window.lag().blocks,
             max_lag_work: window.lag().work,
             transactions_per_envelope: all.offered as f64 / findings.envelopes as f64,
             cpu_us_per_tx: busiest_us as f64 / all.certified() as f64,
             peak_rss_mib: peak_rss_kib as f64 / 1024.0,
             lab_cores: findings.lab_cpu_us as f64 / 1e6 / seconds as f64,
+            census: findings.verdict.census.range(..seconds).next_back().map(|(_, &census)| census),
             ready_ms: findings.ready_ms,
             stages_ms: breakdown::stages_ms(findings),
             cores_by_use: breakdown::cores_by_use(findings, seconds),
@@ -226,6 +241,8 @@ impl Report {
                 p50_ms: by_second.iter().map(|second| second.wait_ms(500)).collect(),
                 p99_ms: by_second.iter().map(|second| second.wait_ms(990)).collect(),
                 lag_blocks: progress.lags.iter().map(|lag| lag.blocks).collect(),
+                peak_rss_mib: findings.rss_kib.iter().map(|&kib| kib as f64 / 1024.0).collect(),
+                formula_mib: memory::formula_mib(findings),
             },
         }
     }

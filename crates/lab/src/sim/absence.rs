@@ -5,8 +5,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use tallyrun_protocol::SeatStatus;
 
 use super::{
-    episode::honest_with,
-    faults::up_to_one_of,
+    dice::up_to_one_of,
     violation::{Checked, require},
     world::World,
 };
@@ -17,7 +16,7 @@ pub(crate) const CATCH_UP_MS: u64 = 20_000;
 
 pub(crate) fn play(world: &mut World) -> Checked {
     let honest = Vec::from_iter(
-        honest_with(world, SeatStatus::Observing).map(|machine| machine.life.machine),
+        world.honest_with(SeatStatus::Observing).map(|machine| machine.life.machine),
     );
     let Some(&absent) = honest.choose(&mut world.dice) else { return Ok(()) };
     let (before_ms, missed) = (world.dice.random_range(0..3_000), world.dice.random_range(50..600));

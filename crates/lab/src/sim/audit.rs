@@ -15,7 +15,7 @@ use super::{
 
 /// An honest validator at the moment when it sends something.
 #[derive(Clone, Copy)]
-pub struct Signer<'a> {
+pub(super) struct Signer<'a> {
     pub id: ValidatorId,
     pub epoch: Epoch,
     pub disk: &'a Image,

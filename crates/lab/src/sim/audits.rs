@@ -11,7 +11,7 @@ use super::{
     violation::{Checked, require},
 };
 
-pub struct Audits {
+pub(super) struct Audits {
     succession: Succession,
     faulty: Vec<ValidatorId>,
     /// Of the epochs whose proof somebody has held.
@@ -19,12 +19,12 @@ pub struct Audits {
 }
 
 impl Audits {
-    pub fn new(genesis: Block, succession: Succession, faulty: Vec<ValidatorId>) -> Self {
+    pub(super) fn new(genesis: Block, succession: Succession, faulty: Vec<ValidatorId>) -> Self {
         let first = Audit::new(genesis, enough(succession.committee(Epoch(0)), &faulty));
         Self { succession, faulty, by_epoch: vec![first] }
     }
 
-    pub fn open(&mut self, EpochChange { certificate, next }: &EpochChange) -> Checked {
+    pub(super) fn open(&mut self, EpochChange { certificate, next }: &EpochChange) -> Checked {
         if next.epoch.0 as usize == self.by_epoch.len() {
             let closing =
                 self.by_epoch.last().and_then(|it| it.block(certificate.checkpoint.block));
@@ -37,15 +37,15 @@ impl Audits {
         Ok(())
     }
 
-    pub fn learn(&mut self, block: &Block) {
+    pub(super) fn learn(&mut self, block: &Block) {
         self.by_epoch.get_mut(block.epoch.0 as usize).into_iter().for_each(|it| it.learn(block));
     }
 
-    pub fn excuse(&mut self, validator: ValidatorId) {
+    pub(super) fn excuse(&mut self, validator: ValidatorId) {
         self.by_epoch.iter_mut().for_each(|audit| audit.excuse(validator));
     }
 
-    pub fn sent(&mut self, signer: Signer, message: &Message) -> Checked {
+    pub(super) fn sent(&mut self, signer: Signer, message: &Message) -> Checked {
         let Signer { id, epoch, .. } = signer;
         let signs = matches!(
             message,
@@ -60,7 +60,7 @@ impl Audits {
         self.by_epoch[epoch.0 as usize].sent(signer, message)
     }
 
-    pub fn committed(&self, validator: ValidatorId, block: &Block) -> Checked {
+    pub(super) fn committed(&self, validator: ValidatorId, block: &Block) -> Checked {
         self.by_epoch[block.epoch.0 as usize].committed(validator, block)
     }
 }

@@ -20,7 +20,7 @@ use super::{
 use crate::liars::Kind;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub(super) enum Role {
     Honest,
     /// One of two machines that run the honest code under the same keys.
     Twin,
@@ -31,13 +31,13 @@ pub enum Role {
 
 /// One machine's part.
 #[derive(Clone, Copy, Debug)]
-pub struct Part {
+pub(super) struct Part {
     pub id: ValidatorId,
     pub role: Role,
     pub config: Config,
 }
 
-pub struct Cast {
+pub(super) struct Cast {
     pub genesis: Genesis,
     /// That of the first epoch.
     pub committee: Arc<Committee>,
@@ -50,7 +50,7 @@ pub struct Cast {
 }
 
 impl Cast {
-    pub fn honest(validators: u16, parameters: Parameters, config: Config) -> Self {
+    pub(super) fn honest(validators: u16, parameters: Parameters, config: Config) -> Self {
         let (mut genesis, keys) = founders(validators);
         genesis.parameters = parameters;
         let committee = Arc::new(Committee::new(&genesis).expect("development keys are valid"));
@@ -62,7 +62,7 @@ impl Cast {
 
     /// Adds newcomers, of whom some have the role of a faulty founder or `spare_role`, and draws the epochs.
     /// No change is due before `from_ms`.
-    pub fn add_epochs(&mut self, spare_role: Role, from_ms: u64, dice: &mut Dice) {
+    pub(super) fn add_epochs(&mut self, spare_role: Role, from_ms: u64, dice: &mut Dice) {
         let (twins, config) = (self.parts.split_off(self.seats), self.parts[0].config);
         let role = self.faulty().first().map_or(spare_role, |id| self.parts[id.index()].role);
         let newcomers = Vec::from_iter(
@@ -81,28 +81,28 @@ impl Cast {
             Succession::draw(self.committee.clone(), keys, &self.faulty(), START + from_ms, dice);
     }
 
-    pub fn corrupt(&mut self, validator: ValidatorId, role: Role) {
+    pub(super) fn corrupt(&mut self, validator: ValidatorId, role: Role) {
         self.parts[validator.index()].role = role;
         if role == Role::Twin {
             self.parts.push(self.parts[validator.index()]);
         }
     }
 
-    pub fn faulty(&self) -> Vec<ValidatorId> {
+    pub(super) fn faulty(&self) -> Vec<ValidatorId> {
         let faulty = |id: &ValidatorId| self.parts[id.index()].role != Role::Honest;
         (0..self.seats as u16).map(ValidatorId).filter(faulty).collect()
     }
 
-    pub fn keys(&self, validator: ValidatorId) -> &ValidatorKeys {
+    pub(super) fn keys(&self, validator: ValidatorId) -> &ValidatorKeys {
         self.succession.keys(validator, Epoch(0))
     }
 
-    pub fn scheme(&self, validator: ValidatorId) -> Box<dyn SignatureScheme> {
+    pub(super) fn scheme(&self, validator: ValidatorId) -> Box<dyn SignatureScheme> {
         self.keyring(validator, Epoch(0))(&self.committee).1
     }
 
     /// It lacks the keys that had been replaced by `oldest`.
-    pub fn keyring(&self, id: ValidatorId, oldest: Epoch) -> Keyring {
+    pub(super) fn keyring(&self, id: ValidatorId, oldest: Epoch) -> Keyring {
         let Self { real_signatures, seats, .. } = *self;
         let succession = self.succession.clone();
         Box::new(move |committee| {

@@ -13,7 +13,7 @@ use tallyrun_protocol::{
 
 /// What the synced records come to. The default is a disk that has been lost.
 #[derive(Clone, Default)]
-pub struct Image {
+pub(super) struct Image {
     pub safety: Option<Safety>,
     pub root: Option<Block>,
     pub epochs: Vec<Arc<EpochChange>>,
@@ -25,11 +25,11 @@ pub struct Image {
 }
 
 impl Image {
-    pub fn first() -> Self {
+    pub(super) fn first() -> Self {
         Self { safety: Some(Safety::default()), ..Self::default() }
     }
 
-    pub fn recovered(&self) -> Recovered {
+    pub(super) fn recovered(&self) -> Recovered {
         Recovered {
             safety: self.safety.clone(),
             root: self.root.clone(),
@@ -39,16 +39,16 @@ impl Image {
         }
     }
 
-    pub fn height(&self) -> Height {
+    pub(super) fn height(&self) -> Height {
         self.root.as_ref().map_or(Height(0), |root| root.height)
     }
 
     /// The height after which the history is whole.
-    pub fn floor(&self) -> Height {
+    pub(super) fn floor(&self) -> Height {
         self.chain.first_key_value().map_or(self.height(), |(first, _)| Height(first.0 - 1))
     }
 
-    pub fn prune(&mut self, through: Height) {
+    pub(super) fn prune(&mut self, through: Height) {
         let kept = self.chain.split_off(&(through + 1));
         let Some((_, (last, _))) = mem::replace(&mut self.chain, kept).pop_last() else { return };
         for (lane, batches) in &mut self.history {
@@ -56,12 +56,12 @@ impl Image {
         }
     }
 
-    pub fn holds_block(&self, block: &Block) -> bool {
+    pub(super) fn holds_block(&self, block: &Block) -> bool {
         block.height <= self.height() || self.blocks.contains_key(&(block.height, block.id()))
     }
 
     /// Whether a lane is here from `tip` back to the sequence `after`, or committed.
-    pub fn holds_lane(&self, lane: ValidatorId, mut tip: Tip, after: u64) -> bool {
+    pub(super) fn holds_lane(&self, lane: ValidatorId, mut tip: Tip, after: u64) -> bool {
         while tip.sequence > after.max(self.ordered(lane)) {
             let Some(batch) = self.batches.get(&(lane, tip)) else { return false };
             tip = batch.parent;
@@ -70,7 +70,7 @@ impl Image {
     }
 
     /// The work of a lane's batches that are kept but not committed.
-    pub fn loose_work(&self, lane: ValidatorId) -> u64 {
+    pub(super) fn loose_work(&self, lane: ValidatorId) -> u64 {
         let from_lane = self.batches.range((lane, Tip::START)..);
         from_lane.take_while(|((of, _), _)| *of == lane).map(|(_, batch)| batch.work()).sum()
     }
@@ -126,39 +126,39 @@ impl Archive for Image {
     }
 }
 
-pub struct Disk {
+pub(super) struct Disk {
     pub synced: Image,
     unsynced: VecDeque<Record>,
     appended: usize,
 }
 
 impl Disk {
-    pub fn new(synced: Image) -> Self {
+    pub(super) fn new(synced: Image) -> Self {
         Self { synced, unsynced: VecDeque::new(), appended: 0 }
     }
 
-    pub fn append(&mut self, record: Record) {
+    pub(super) fn append(&mut self, record: Record) {
         self.unsynced.push_back(record);
         self.appended += 1;
     }
 
     /// The position of the log's end, for a later [`Disk::sync`].
-    pub fn end(&self) -> usize {
+    pub(super) fn end(&self) -> usize {
         self.appended
     }
 
-    pub fn sync(&mut self, end: usize) {
+    pub(super) fn sync(&mut self, end: usize) {
         let count = self.unsynced.len().saturating_sub(self.appended - end);
         self.unsynced.drain(..count).for_each(|record| self.synced.apply(record));
     }
 
     /// Loses up to `lost` of the last records, as far as they were not synced.
-    pub fn lose_power(&mut self, lost: usize) {
+    pub(super) fn lose_power(&mut self, lost: usize) {
         self.sync(self.appended.saturating_sub(lost));
         self.unsynced.clear();
     }
 
-    pub fn was_given(&self, batch: &Batch) -> bool {
+    pub(super) fn was_given(&self, batch: &Batch) -> bool {
         self.synced.batches.contains_key(&(batch.lane, batch.tip()))
             || (self.unsynced.iter())
                 .any(|record| matches!(record, Record::Batch(given) if given.id() == batch.id()))

@@ -8,16 +8,20 @@ use super::succession::Succession;
 
 /// By height, each with its checkpoint once it has been executed.
 #[derive(Default)]
-pub struct Tentative(BTreeMap<Height, (Block, Option<Checkpoint>)>);
+pub(super) struct Tentative(BTreeMap<Height, (Block, Option<Checkpoint>)>);
 
 impl Tentative {
-    pub fn offer(&mut self, block: Block) {
+    pub(super) fn offer(&mut self, block: Block) {
         self.0.retain(|&height, _| height < block.height);
         self.0.insert(block.height, (block, None));
     }
 
     /// What the first block that is left to execute comes to, if it descends from `committed`.
-    pub fn next(&mut self, committed: Checkpoint, succession: &Succession) -> Option<Checkpoint> {
+    pub(super) fn next(
+        &mut self,
+        committed: Checkpoint,
+        succession: &Succession,
+    ) -> Option<Checkpoint> {
         self.0.retain(|&height, _| height > committed.height);
         let mut last = committed;
         for (block, executed) in self.0.values() {
@@ -32,14 +36,14 @@ impl Tentative {
         None
     }
 
-    pub fn executed(&mut self, checkpoint: Checkpoint) {
+    pub(super) fn executed(&mut self, checkpoint: Checkpoint) {
         let found = self.0.get_mut(&checkpoint.height);
         if let Some((_, executed)) = found.filter(|(block, _)| block.id() == checkpoint.block) {
             *executed = Some(checkpoint);
         }
     }
 
-    pub fn has_executed(&self, checkpoint: &Checkpoint) -> bool {
+    pub(super) fn has_executed(&self, checkpoint: &Checkpoint) -> bool {
         self.0.get(&checkpoint.height).is_some_and(|(_, it)| it.as_ref() == Some(checkpoint))
     }
 }

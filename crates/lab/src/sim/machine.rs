@@ -19,16 +19,16 @@ use crate::liars::{Liar, Means};
 
 /// The most that a sync, and executing a block, may take.
 #[derive(Clone, Copy, Debug)]
-pub struct Pace {
+pub(super) struct Pace {
     pub sync_ms: u64,
     pub execute_ms: u64,
 }
 
 impl Pace {
-    pub const BRISK: Self = Self { sync_ms: 8, execute_ms: 15 };
+    pub(super) const BRISK: Self = Self { sync_ms: 8, execute_ms: 15 };
 }
 
-pub struct Machine {
+pub(super) struct Machine {
     pub part: Part,
     pub life: Life,
     pub disk: Disk,
@@ -53,7 +53,7 @@ pub struct Machine {
     pub answerable: Vec<(Height, u64)>,
 }
 
-pub struct Process {
+pub(super) struct Process {
     pub core: Replica,
     pub thread: Thread,
     pub liar: Option<Liar>,
@@ -77,7 +77,7 @@ pub struct Process {
 }
 
 impl Machine {
-    pub fn new(index: usize, part: Part) -> Self {
+    pub(super) fn new(index: usize, part: Part) -> Self {
         Self {
             part,
             life: Life { machine: index, number: 0 },
@@ -98,11 +98,11 @@ impl Machine {
         }
     }
 
-    pub fn is_honest(&self) -> bool {
+    pub(super) fn is_honest(&self) -> bool {
         self.part.role == Role::Honest
     }
 
-    pub fn clock(&mut self, ms: u64) -> Now {
+    pub(super) fn clock(&mut self, ms: u64) -> Now {
         let (until, ahead_ms) = self.leap;
         let ahead_ms = if ms < until { ahead_ms } else { 0 };
         let wall = Timestamp((START + ms + ahead_ms).0.saturating_add_signed(self.skew_ms));
@@ -111,7 +111,7 @@ impl Machine {
     }
 
     /// Starts the validator from its disk, with the state of a snapshot that may lag behind it.
-    pub fn start(&mut self, cast: &Cast, dice: &mut Dice, ms: u64, chain: &Chain) {
+    pub(super) fn start(&mut self, cast: &Cast, dice: &mut Dice, ms: u64, chain: &Chain) {
         let (Part { id, config, .. }, owed) = (self.part, chain.certified);
         let mut epochs = Epochs::new(cast.committee.clone());
         for change in &self.disk.synced.epochs {
@@ -155,7 +155,7 @@ impl Machine {
         });
     }
 
-    pub fn lose_power(&mut self, dice: &mut Dice) {
+    pub(super) fn lose_power(&mut self, dice: &mut Dice) {
         self.disk.lose_power(
             [usize::MAX, usize::MAX, 0, dice.random_range(1..6)][dice.random_range(0..4)],
         );
@@ -163,7 +163,7 @@ impl Machine {
         (self.process, self.paused_until, self.trip_ms) = (None, 0, None);
     }
 
-    pub fn note_answerable(&mut self, ms: u64) {
+    pub(super) fn note_answerable(&mut self, ms: u64) {
         let Some(process) = &self.process else { return };
         let height = process.certified.min(process.executed);
         if height > self.answerable.last().map_or(Height(0), |&(last, _)| last) {
@@ -171,7 +171,7 @@ impl Machine {
         }
     }
 
-    pub fn answerable_since(&self, height: Height) -> Option<u64> {
+    pub(super) fn answerable_since(&self, height: Height) -> Option<u64> {
         let first = self.answerable.partition_point(|&(reached, _)| reached < height);
         self.answerable.get(first).map(|&(_, ms)| ms)
     }
@@ -179,7 +179,7 @@ impl Machine {
 
 impl Part {
     /// A liar begins anew in each epoch in which it has a seat, even one without a vote.
-    pub fn liar(&self, cast: &Cast, epoch: Epoch, dice: &mut Dice) -> Option<Liar> {
+    pub(super) fn liar(&self, cast: &Cast, epoch: Epoch, dice: &mut Dice) -> Option<Liar> {
         let (committee, me) = (cast.succession.committee(epoch).clone(), self.id);
         let Role::Liar(kind) = self.role else { return None };
         let (_, scheme) = cast.keyring(me, epoch)(&committee);

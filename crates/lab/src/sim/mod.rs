@@ -5,10 +5,10 @@ mod audit;
 mod audits;
 mod cast;
 mod chain;
+mod dice;
 mod disk;
 pub mod episode;
 mod executor;
-mod faults;
 pub mod forecast;
 mod gang;
 mod machine;
@@ -19,6 +19,8 @@ mod processor;
 mod scheme;
 pub mod search;
 mod succession;
+#[cfg(test)]
+mod tests;
 mod thief;
 mod time;
 mod timeline;
@@ -39,11 +41,10 @@ use std::{
 use clap::ValueEnum;
 use tallyrun_protocol::Digest;
 
+use dice::Dice;
 use episode::{Options, Summary};
 pub use scheme::ToyNotary;
 pub use violation::{Promise, Violation};
-
-type Dice = rand_chacha::ChaCha8Rng;
 
 thread_local! {
     /// The command that repeats what this thread is running, in case it panics.
@@ -158,6 +159,7 @@ impl Args {
             liars,
             fast_clocks,
             members,
+            stricter_ms,
             ..
         } = self.options;
         let flags = [
@@ -169,6 +171,7 @@ impl Args {
             no_audit.then(|| " --no-audit".into()),
             self.options.epochs.then(|| " --epochs".into()),
             self.options.long_epoch.then(|| " --long-epoch".into()),
+            (stricter_ms > 0).then(|| format!(" --stricter-ms {stricter_ms}")),
             absence.then(|| " --absence".into()),
             early_absence.then(|| " --early-absence".into()),
         ];
@@ -210,9 +213,9 @@ fn report_totals(passed: &[(u64, Summary)]) {
     );
     let mean = total(|it| it.recovery_ms) / passed.len() as u64;
     let mut all = Vec::from_iter(passed.iter().map(|(_, it)| it.recovery_ms));
-    let (p999, worst) =
-        (*all.select_nth_unstable(passed.len() * 999 / 1000).1, slowest.recovery_ms);
-    println!("recovery in ms: mean {mean}, p99.9 {p999}, worst {worst} (seed {seed})");
+    let [p99, p999] = [990, 999].map(|rank| *all.select_nth_unstable(passed.len() * rank / 1000).1);
+    let worst = slowest.recovery_ms;
+    println!("recovery in ms: mean {mean}, p99 {p99}, p99.9 {p999}, worst {worst} (seed {seed})");
     println!(
         "digest: {}",
         Digest::of("runs", &Vec::from_iter(passed.iter().map(|(_, it)| it.digest)))

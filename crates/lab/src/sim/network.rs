@@ -13,7 +13,7 @@ use tallyrun_protocol::{Epoch, Urgency, View};
 use super::{Dice, gang::view_of};
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub(super) struct Weather {
     pub jitter_ms: u64,
     /// Whether jitter lets a message pass an earlier one.
     pub reorders: bool,
@@ -27,7 +27,7 @@ pub struct Weather {
 /// An adversary that reads the traffic. In each view it hides each kind of message from some
 /// machines, or splits them in two, so that certificates form for a few and not for the rest.
 #[derive(Clone, Copy, Debug)]
-pub struct Sieve {
+pub(super) struct Sieve {
     pub key: u64,
     pub deaf_percent: u64,
     pub split_percent: u64,
@@ -66,14 +66,14 @@ struct Link {
     flush_at: u64,
 }
 
-pub enum Passage {
+pub(super) enum Passage {
     /// The packet arrives at each of these times: at none if it is lost.
     Sent(Packet, [Option<u64>; 2]),
     /// Call [`Network::flush`] at this time.
     Waits(u64),
 }
 
-pub struct Network {
+pub(super) struct Network {
     pub weather: Weather,
     /// How many packets have left. Each costs a real machine a system call and a wake-up.
     pub writes: u64,
@@ -82,19 +82,19 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(delays_ms: &[Vec<u64>], lazy_ms: u64) -> Self {
+    pub(super) fn new(delays_ms: &[Vec<u64>], lazy_ms: u64) -> Self {
         let link = |&delay_ms| Link { delay_ms, ..Link::default() };
         let links = delays_ms.iter().map(|row| row.iter().map(link).collect()).collect();
         Self { weather: Weather::default(), writes: 0, lazy_ms, links }
     }
 
     /// For a world in which the adversary decides how long each message takes.
-    pub fn without_delays(machines: usize) -> Self {
+    pub(super) fn without_delays(machines: usize) -> Self {
         Self::new(&vec![vec![0; machines]; machines], 0)
     }
 
     /// Cuts the links for which `cut(from, to)` holds, and mends the others.
-    pub fn partition(&mut self, mut cut: impl FnMut(usize, usize) -> bool) {
+    pub(super) fn partition(&mut self, mut cut: impl FnMut(usize, usize) -> bool) {
         for (from, row) in self.links.iter_mut().enumerate() {
             for (to, link) in row.iter_mut().enumerate() {
                 link.cut = cut(from, to);
@@ -103,20 +103,20 @@ impl Network {
     }
 
     /// Lets new messages pass those that bad weather still holds up, as a fresh connection would.
-    pub fn clear_backlog(&mut self) {
+    pub(super) fn clear_backlog(&mut self) {
         self.links.iter_mut().flatten().for_each(|link| link.last_arrival = 0);
     }
 
-    pub fn round_trip_ms(&self, from: usize, to: usize) -> u64 {
+    pub(super) fn round_trip_ms(&self, from: usize, to: usize) -> u64 {
         self.links[from][to].delay_ms + self.links[to][from].delay_ms
     }
 
-    pub fn reaches(&self, from: usize, to: usize) -> bool {
+    pub(super) fn reaches(&self, from: usize, to: usize) -> bool {
         !self.links[from][to].cut
     }
 
     /// `view` is the sender's.
-    pub fn send(
+    pub(super) fn send(
         &mut self,
         dice: &mut Dice,
         now: u64,
@@ -144,7 +144,13 @@ impl Network {
         })
     }
 
-    pub fn flush(&mut self, dice: &mut Dice, now: u64, from: usize, to: usize) -> Option<Passage> {
+    pub(super) fn flush(
+        &mut self,
+        dice: &mut Dice,
+        now: u64,
+        from: usize,
+        to: usize,
+    ) -> Option<Passage> {
         let link = &self.links[from][to];
         (!link.waiting.is_empty() && link.flush_at <= now).then(|| self.write(dice, now, from, to))
     }

@@ -17,7 +17,7 @@ use tallyrun_node::Turns;
 use tallyrun_protocol::{Aggregate, Digest, ValidatorId, bls, codec};
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Prices {
+pub(crate) struct Prices {
     pub pairing: Duration,
     pub signing: Duration,
     pub message: Duration,
@@ -26,7 +26,7 @@ pub struct Prices {
 
 impl Prices {
     /// As on one core of a busy server. The default is a processor that takes no time.
-    pub const REAL: Self = Self {
+    pub(super) const REAL: Self = Self {
         pairing: Duration::from_micros(1_400),
         signing: Duration::from_micros(300),
         message: Duration::from_micros(10),
@@ -34,7 +34,7 @@ impl Prices {
     };
 }
 
-pub struct Thread {
+pub(crate) struct Thread {
     prices: Prices,
     /// Each message with what decoding it takes.
     turns: Turns<(Event, Duration)>,
@@ -47,7 +47,7 @@ pub struct Thread {
 }
 
 impl Thread {
-    pub fn new(prices: Prices) -> Self {
+    pub(crate) fn new(prices: Prices) -> Self {
         let (origin, signatures) = (Instant::now(), Arc::default());
         Self {
             prices,
@@ -59,7 +59,7 @@ impl Thread {
     }
 
     /// The same keys, but using them takes this thread's time.
-    pub fn meter(&self, mut keyring: Keyring) -> Keyring {
+    pub(crate) fn meter(&self, mut keyring: Keyring) -> Keyring {
         let (prices, spent) = (self.prices, self.signatures.clone());
         Box::new(move |committee| {
             let (identity, scheme) = keyring(committee);
@@ -67,12 +67,12 @@ impl Thread {
         })
     }
 
-    pub fn free_ms(&self) -> u64 {
+    pub(crate) fn free_ms(&self) -> u64 {
         self.free_at.as_millis() as u64
     }
 
     /// Begins a turn. Messages join their senders' queues, and the other events are returned.
-    pub fn wake(&mut self, now_ms: u64, arrived: Vec<Event>) -> Vec<Event> {
+    pub(crate) fn wake(&mut self, now_ms: u64, arrived: Vec<Event>) -> Vec<Event> {
         self.free_at = self.free_at.max(Duration::from_millis(now_ms));
         let mut others = Vec::new();
         for event in arrived {
@@ -92,30 +92,30 @@ impl Thread {
     }
 
     /// The next message of this turn, with its sender and what to pass to [`Self::handled`].
-    pub fn next(&mut self) -> Option<(ValidatorId, (Event, Duration))> {
+    pub(crate) fn next(&mut self) -> Option<(ValidatorId, (Event, Duration))> {
         self.turns.next(self.origin + self.free_at)
     }
 
-    pub fn handled(&mut self, from: ValidatorId, decoding: Duration) {
+    pub(crate) fn handled(&mut self, from: ValidatorId, decoding: Duration) {
         let [signing, pairings] = self.pass_time();
         self.free_at += decoding;
         self.turns.took(from, decoding + signing, pairings, self.origin + self.free_at);
     }
 
     /// After each message and each poll.
-    pub fn charge(&mut self, charges: Vec<Charge>, max_faulty: usize) {
+    pub(crate) fn charge(&mut self, charges: Vec<Charge>) {
         self.pass_time();
         for charge in charges {
-            self.turns.charge(charge, self.prices.pairing, max_faulty, self.origin + self.free_at);
+            self.turns.charge(charge, self.prices.pairing, self.origin + self.free_at);
         }
     }
 
-    pub fn has_made_wait(&self, peer: ValidatorId) -> bool {
+    pub(crate) fn has_made_wait(&self, peer: ValidatorId) -> bool {
         self.turns.budget.lock().usage(peer).waits.iter().any(|&times| times > 0)
     }
 
     /// When a waiting message can next be handled.
-    pub fn next_turn_ms(&self) -> Option<u64> {
+    pub(crate) fn next_turn_ms(&self) -> Option<u64> {
         let now = self.origin + self.free_at;
         let turn = self.turns.next_turn(now)?;
         Some((turn - self.origin).as_millis() as u64 + u64::from(turn > now))

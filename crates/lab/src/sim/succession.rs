@@ -19,7 +19,7 @@ const LAST_DUE_MS: u64 = 10_000;
 
 /// Copies share their memory.
 #[derive(Clone)]
-pub struct Succession {
+pub(super) struct Succession {
     terms: Arc<[Term]>,
     /// Those of the machines, in their order, and then the spare ones.
     keys: Arc<[ValidatorKeys]>,
@@ -33,12 +33,12 @@ struct Term {
 
 impl Succession {
     /// One epoch without end.
-    pub fn none(committee: Arc<Committee>, keys: Arc<[ValidatorKeys]>) -> Self {
+    pub(super) fn none(committee: Arc<Committee>, keys: Arc<[ValidatorKeys]>) -> Self {
         Self { terms: [Term { committee, due: Timestamp(u64::MAX) }].into(), keys }
     }
 
     /// No epoch has more than its f of the `faulty`, though others of them observe or have left.
-    pub fn draw(
+    pub(super) fn draw(
         first: Arc<Committee>,
         keys: Arc<[ValidatorKeys]>,
         faulty: &[ValidatorId],
@@ -72,19 +72,19 @@ impl Succession {
         Self { terms: terms.into(), keys }
     }
 
-    pub fn committees(&self) -> impl DoubleEndedIterator<Item = &Arc<Committee>> {
+    pub(super) fn committees(&self) -> impl DoubleEndedIterator<Item = &Arc<Committee>> {
         self.terms.iter().map(|term| &term.committee)
     }
 
-    pub fn committee(&self, epoch: Epoch) -> &Arc<Committee> {
+    pub(super) fn committee(&self, epoch: Epoch) -> &Arc<Committee> {
         &self.terms[epoch.0 as usize].committee
     }
 
-    pub fn last(&self) -> &Arc<Committee> {
+    pub(super) fn last(&self) -> &Arc<Committee> {
         self.committees().next_back().expect("there is a first epoch")
     }
 
-    pub fn keys(&self, id: ValidatorId, epoch: Epoch) -> &ValidatorKeys {
+    pub(super) fn keys(&self, id: ValidatorId, epoch: Epoch) -> &ValidatorKeys {
         let seat = self.committee(epoch).record().seats.get(id.index());
         let is_its =
             |keys: &&ValidatorKeys| seat.is_none_or(|it| it.identity_key == keys.identity.public());
@@ -93,7 +93,7 @@ impl Succession {
     }
 
     /// What executing the block comes to. The roots stand in for a ledger's.
-    pub fn checkpoint(&self, block: &Block, parent: &Checkpoint) -> Checkpoint {
+    pub(super) fn checkpoint(&self, block: &Block, parent: &Checkpoint) -> Checkpoint {
         let previous = parent.id();
         Checkpoint {
             height: block.height,

@@ -15,20 +15,20 @@ use tallyrun_protocol::{
     validity::opening_block,
 };
 
-use super::{Dice, cast::Cast, chain::Chain, faults::up_to_one_of, machine::Process};
+use super::{Dice, cast::Cast, chain::Chain, dice::up_to_one_of, machine::Process};
 
-pub struct Thief {
+pub(super) struct Thief {
     /// Its own, so that a seed draws the same network with and without it.
     dice: Dice,
 }
 
 impl Thief {
-    pub fn new(dice: Dice) -> Self {
+    pub(super) fn new(dice: Dice) -> Self {
         Self { dice }
     }
 
     /// What the victim is told just now. Mostly that is nothing, unless its own epoch has ended.
-    pub fn tempt(&mut self, victim: &Process, cast: &Cast, chain: &Chain) -> Vec<Event> {
+    pub(super) fn tempt(&mut self, victim: &Process, cast: &Cast, chain: &Chain) -> Vec<Event> {
         let dice = &mut self.dice;
         let first_open = victim.core.epochs().latest().epoch().max(victim.first_open);
         if first_open == Epoch(0) || !dice.random_ratio(1, 4) {

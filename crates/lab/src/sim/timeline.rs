@@ -6,7 +6,7 @@ use tallyrun_consensus::{Message, Notice, Status, TimeoutReason};
 use tallyrun_protocol::{Digest, ValidatorId, View};
 
 #[derive(Default)]
-pub struct Timeline {
+pub(super) struct Timeline {
     pub views: BTreeMap<View, Stay>,
     /// When each honest leader's block first left it.
     pub proposed_ms: HashMap<Digest, u64>,
@@ -19,7 +19,7 @@ pub struct Timeline {
 
 /// The honest validators' stay in one view.
 #[derive(Default)]
-pub struct Stay {
+pub(super) struct Stay {
     /// When the first of them entered it, and when the first started its timers.
     pub entered_ms: u64,
     pub started_ms: Option<u64>,
@@ -35,12 +35,12 @@ pub struct Stay {
 }
 
 impl Timeline {
-    pub fn new(honest: impl Iterator<Item = ValidatorId>) -> Self {
+    pub(super) fn new(honest: impl Iterator<Item = ValidatorId>) -> Self {
         Self { places: honest.map(|id| (id, (View(0), 0))).collect(), ..Self::default() }
     }
 
     /// At the end of each wake-up of an honest validator.
-    pub fn note_status(&mut self, now_ms: u64, id: ValidatorId, status: &Status) {
+    pub(super) fn note_status(&mut self, now_ms: u64, id: ValidatorId, status: &Status) {
         let before = self.places.insert(id, (status.view, status.timeouts));
         let (view, timeouts) = before.expect("only the honest are followed");
         let stay = self.stay(now_ms, status.view);
@@ -57,7 +57,7 @@ impl Timeline {
         }
     }
 
-    pub fn note_sent(&mut self, now_ms: u64, view: View, message: &Message) {
+    pub(super) fn note_sent(&mut self, now_ms: u64, view: View, message: &Message) {
         match message {
             Message::Proposal(it) => drop(self.proposed_ms.entry(it.block.id()).or_insert(now_ms)),
             Message::Certificates(shown) => {
@@ -68,7 +68,7 @@ impl Timeline {
         }
     }
 
-    pub fn note_notice(&mut self, now_ms: u64, id: ValidatorId, notice: Notice) {
+    pub(super) fn note_notice(&mut self, now_ms: u64, id: ValidatorId, notice: Notice) {
         if let Notice::TimedOut { view, reason, .. } = notice {
             self.timeouts.push((now_ms, view));
             self.stay(now_ms, view).timeout.get_or_insert((id, reason));
@@ -82,7 +82,7 @@ impl Timeline {
 
 impl Stay {
     /// The leader, if the honest agree on one.
-    pub fn leader(&self) -> Option<ValidatorId> {
+    pub(super) fn leader(&self) -> Option<ValidatorId> {
         self.leaders.first().copied().filter(|_| self.leaders.len() == 1)
     }
 }

@@ -18,7 +18,7 @@ enum Subject {
     Endorsements(Height, Digest),
 }
 
-pub struct Witness {
+pub(super) struct Witness {
     quorum: usize,
     signers: HashMap<(ValidatorId, Subject), Vec<ValidatorId>>,
     /// What has had a quorum's signatures since the last judgement.
@@ -31,13 +31,13 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(quorum: usize, timeline: Timeline) -> Self {
+    pub(super) fn new(quorum: usize, timeline: Timeline) -> Self {
         let (signers, due, complaint, deaf) = Default::default();
         Self { quorum, signers, due, timeline, complaint, deaf }
     }
 
     /// Also for a validator's own messages, as they leave.
-    pub fn given(&mut self, to: ValidatorId, from: ValidatorId, message: &Message) {
+    pub(super) fn given(&mut self, to: ValidatorId, from: ValidatorId, message: &Message) {
         let subject = match message {
             Message::Vote(vote) => Subject::Votes(vote.view, vote.block),
             Message::Timeout(timeout) => Subject::Timeouts(timeout.view),
@@ -54,7 +54,7 @@ impl Witness {
     }
 
     /// At the end of the wake-up in which `id` was given them, or of the search that this began.
-    pub fn judge(
+    pub(super) fn judge(
         &mut self,
         id: ValidatorId,
         (view, certified): (View, Height),

@@ -2,15 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use tallyrun_protocol::Urgency::Prompt;
+use tallyrun_protocol::Urgency::{Bulk, Prompt};
 
-use super::datagram::{Header, Measures, Record, Report, Shard, Writer};
+use super::datagram::{Header, Lack, Measures, Record, Report, Shard, Writer};
+use super::incoming::MOST_FRAMES;
 use super::parity::Shape;
-use super::{Channel, MOST_FRAMES};
+use super::{Channel, DATAGRAM_BYTES};
 use crate::LinkStatus;
 use crate::outbox::{Class, Outbox};
 
-const CAPACITY: usize = 1_400;
 const LONGEST: u32 = 2 << 20;
 /// We send so much in each millisecond.
 const OWN_BYTES: usize = 4_000;
@@ -19,12 +19,23 @@ const OWN_BYTES: usize = 4_000;
 fn worst(kind: &Record) -> Vec<fn(&mut Writer, u32)> {
     fn shard(out: &mut Writer, parcel: u32, (length, bytes): (u32, usize), index: u32) {
         let shape = Shape { length, shard_bytes: bytes as u16 };
-        out.shard(&Shard { parcel, shape, index: index as u16, bytes: &vec![0; bytes] });
+        out.shard(&Shard {
+            parcel,
+            is_bulk: false,
+            shape,
+            index: index as u16,
+            bytes: &vec![0; bytes],
+        });
     }
     /// It has heard all that we have sent, and lacks every parcel from `complete` on.
     fn report(out: &mut Writer, kept: u32, complete: u32, ms: u32) {
         let measures = Measures { echo: ms * 1_000, ..Measures::default() };
-        out.report(&Report { kept, complete, delivered: 0, measures });
+        out.report(&Report {
+            kept,
+            unseen: complete + 1,
+            lacks: vec![Lack::all_of(complete)],
+            measures,
+        });
     }
     match kind {
         Record::Shard(_) => vec![
@@ -38,9 +49,9 @@ fn worst(kind: &Record) -> Vec<fn(&mut Writer, u32)> {
             |out, nth| shard(out, nth, (LONGEST, 512), 0),
             |out, nth| shard(out, nth / 2_048, (LONGEST, 512), nth % 2_048 * 2),
         ],
-        // There are about 33 reports in a datagram, and one datagram in a millisecond.
+        // There are about 31 reports in a datagram, and one datagram in a millisecond.
         Record::Report(_) => vec![|out, nth| report(out, nth * 4_096, 0, 0), |out, nth| {
-            report(out, 0, (nth / 34).saturating_sub(200), nth / 34)
+            report(out, 0, (nth / 31).saturating_sub(200), nth / 31)
         }],
     }
 }
@@ -49,19 +60,20 @@ fn worst(kind: &Record) -> Vec<fn(&mut Writer, u32)> {
 fn no_record_costs_much_more_than_its_bytes_and_no_peer_more_than_triples_what_it_is_sent() {
     let shape = Shape { length: 1, shard_bytes: 1 };
     let kinds = [
-        Record::Shard(Shard { parcel: 0, shape, index: 0, bytes: &[] }),
+        Record::Shard(Shard { parcel: 0, is_bulk: false, shape, index: 0, bytes: &[] }),
         Record::Report(Report::default()),
     ];
     for (case, write) in kinds.iter().flat_map(worst).enumerate() {
         let (mut now, mut nth, mut sent) = (Instant::now(), 0, 0);
         let mut channel = Channel::new(LONGEST as usize, now);
         let (mut outbox, mut status) = (Outbox::default(), LinkStatus::default());
-        let (mut held, mut frames) = (0, Vec::with_capacity(CAPACITY));
+        let (mut held, mut frames) = (0, Vec::with_capacity(DATAGRAM_BYTES));
         for _ in 0..5_000 {
             // A datagram with as many records as fit.
             let (mut datagram, first) = (Vec::new(), nth);
-            while datagram.len() + (datagram.len() / (nth - first).max(1) as usize) < CAPACITY {
-                let mut one = Writer::new(Header { stamp: 0, sent: 0 }, CAPACITY);
+            while datagram.len() + (datagram.len() / (nth - first).max(1) as usize) < DATAGRAM_BYTES
+            {
+                let mut one = Writer::new(Header { stamp: 0, sent: 0 });
                 write(&mut one, nth);
                 datagram.extend(&one.finish()[if nth == first { 0 } else { 8 }..]);
                 nth += 1;
@@ -78,9 +90,9 @@ fn no_record_costs_much_more_than_its_bytes_and_no_peer_more_than_triples_what_i
 
             now += Duration::from_millis(1);
             outbox.push(vec![0; OWN_BYTES].into(), Prompt, Duration::ZERO, now);
-            let room = (CAPACITY, 0);
+            let room = (0, false);
             while let Some(reply) = (channel.next_datagram(&[Class::Data], room, &mut outbox, now))
-                .or_else(|| channel.next_report(CAPACITY, now))
+                .or_else(|| channel.next_report(now))
             {
                 sent += reply.len();
             }
@@ -90,15 +102,14 @@ fn no_record_costs_much_more_than_its_bytes_and_no_peer_more_than_triples_what_i
     }
 }
 
-/// A late shard of a parcel that has since been cut anew does the same by accident.
 #[test]
 fn a_shard_of_another_shape_completes_no_parcel() {
     let now = Instant::now();
     let (mut channel, mut frames) = (Channel::new(LONGEST as usize, now), Vec::new());
     for (length, shard_bytes, index) in [(1_024, 512, 1), (600, 600, 0)] {
-        let mut datagram = Writer::new(Header { stamp: 0, sent: 0 }, CAPACITY);
+        let mut datagram = Writer::new(Header { stamp: 0, sent: 0 });
         let (shape, bytes) = (Shape { length, shard_bytes }, &vec![0; shard_bytes.into()]);
-        datagram.shard(&Shard { parcel: 0, shape, index, bytes });
+        datagram.shard(&Shard { parcel: 0, is_bulk: false, shape, index, bytes });
         channel.receive(&datagram.finish(), now, &mut frames, &mut LinkStatus::default()).unwrap();
     }
     assert!(frames.is_empty());
@@ -112,9 +123,8 @@ fn a_peer_that_never_says_what_it_has_makes_us_keep_only_some_seconds_of_parcels
     let cost = allocation_counter::measure(|| {
         for tenth in 0..1_000 {
             outbox.push(vec![0; FRAME_BYTES].into(), Prompt, Duration::ZERO, now);
-            while channel.next_datagram(&[Class::Data], (CAPACITY, 0), &mut outbox, now).is_some() {
-            }
-            let mut datagram = Writer::new(Header { stamp: 0, sent: 0 }, CAPACITY);
+            while channel.next_datagram(&[Class::Data], (0, false), &mut outbox, now).is_some() {}
+            let mut datagram = Writer::new(Header { stamp: 0, sent: 0 });
             let measures = Measures { echo: tenth * 100_000, ..Measures::default() };
             datagram.report(&Report { measures, ..Report::default() });
             let status = &mut LinkStatus::default();
@@ -123,4 +133,33 @@ fn a_peer_that_never_says_what_it_has_makes_us_keep_only_some_seconds_of_parcels
         }
     });
     assert!(cost.bytes_max < 100 * FRAME_BYTES as u64, "it held {} bytes", cost.bytes_max);
+}
+
+/// The link is a little too slow for its batches, as a peer can make it, so the bulk frame is never finished.
+#[test]
+fn a_bulk_frame_that_gets_no_turn_makes_us_keep_only_some_seconds_of_the_parcels_after_it() {
+    const FRAME_BYTES: usize = 100_000;
+    const DATAGRAMS_IN_A_TENTH: usize = 84;
+    let (mut now, classes) = (Instant::now(), [Class::Data, Class::Bulk]);
+    let (mut channel, mut outbox) = (Channel::new(LONGEST as usize, now), Outbox::default());
+    outbox.push(vec![0; FRAME_BYTES].into(), Bulk, Duration::ZERO, now);
+    channel.next_datagram(&classes, (0, false), &mut outbox, now);
+    let cost = allocation_counter::measure(|| {
+        for tenth in 0..1_000 {
+            outbox.push(vec![0; FRAME_BYTES].into(), Prompt, Duration::ZERO, now);
+            outbox.drop_stale(true, now);
+            for _ in 0..DATAGRAMS_IN_A_TENTH {
+                channel.next_datagram(&classes, (0, false), &mut outbox, now);
+            }
+            let mut datagram = Writer::new(Header { stamp: 0, sent: 0 });
+            let measures = Measures { echo: tenth * 100_000, ..Measures::default() };
+            let lacks = vec![Lack::all_of(0)];
+            datagram.report(&Report { kept: 0, unseen: u32::MAX, lacks, measures });
+            let status = &mut LinkStatus::default();
+            channel.receive(&datagram.finish(), now, &mut Vec::new(), status).unwrap();
+            now += Duration::from_millis(100);
+        }
+    });
+    // Ten seconds of frames may wait in the outbox, and eight of parcels are kept.
+    assert!(cost.bytes_max < 200 * FRAME_BYTES as u64, "it held {} bytes", cost.bytes_max);
 }

@@ -6,10 +6,16 @@ use super::parity::Shape;
 
 const SHARD: u8 = 0;
 const REPORT: u8 = 1;
+const BULK_SHARD: u8 = 2;
 
+/// What is left for a datagram in the longest packet that every path carries.
+pub const DATAGRAM_BYTES: usize = 1_194;
 const HEADER_BYTES: usize = 8;
 const SHARD_HEADER_BYTES: usize = 13;
-const REPORT_BYTES: usize = 41;
+pub(super) const LONGEST_SHARD: usize = DATAGRAM_BYTES - HEADER_BYTES - SHARD_HEADER_BYTES;
+const REPORT_BYTES: usize = 30;
+/// A report names this many parcels at most. That is two seconds of a link's traffic, and half a packet.
+pub(super) const MOST_LACKS: usize = 64;
 /// An honest peer ends the connection long before it reaches this number.
 const LAST_PARCEL: u32 = u32::MAX - 1;
 
@@ -52,6 +58,7 @@ pub(super) enum Record<'a> {
 #[derive(Debug, PartialEq)]
 pub(super) struct Shard<'a> {
     pub parcel: u32,
+    pub is_bulk: bool,
     pub shape: Shape,
     /// The data come first, and then the parity.
     pub index: u16,
@@ -62,11 +69,24 @@ pub(super) struct Shard<'a> {
 pub(super) struct Report {
     /// The reporter will not send its parcels below this one again.
     pub kept: u32,
-    /// It needs nothing more of the other side's parcels below this one.
-    pub complete: u32,
-    /// A bit for each parcel from `complete` on that it has in full, the first lowest.
-    pub delivered: u64,
+    /// Nothing has come of the other side's parcels from this one on.
+    pub unseen: u32,
+    /// The earlier ones that are not whole, oldest first.
+    pub lacks: Vec<Lack>,
     pub measures: Measures,
+}
+
+/// Which data shards of a parcel are missing. Bit `n` stands for shard `n`, and for every 32nd after it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Lack {
+    pub parcel: u32,
+    pub shards: u32,
+}
+
+impl Lack {
+    pub(crate) fn all_of(parcel: u32) -> Self {
+        Self { parcel, shards: u32::MAX }
+    }
 }
 
 /// What the reporter has seen of the path.
@@ -77,11 +97,9 @@ pub(super) struct Measures {
     pub held: u32,
     /// Since its last report, the least difference between its clock and a stamp on arrival.
     pub transit: u32,
-    /// Up to that datagram: the packets that were sent to it, those that it received, and those of
-    /// them that were marked for congestion.
+    /// Up to that datagram: the packets that were sent to it, and those that it received.
     pub sent: u32,
     pub received: u32,
-    pub marked: u32,
 }
 
 impl Measures {
@@ -100,7 +118,7 @@ pub(super) fn parse(
 
 fn parse_record<'a>(input: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
     match input.try_get_u8()? {
-        SHARD => {
+        kind @ (SHARD | BULK_SHARD) => {
             let (parcel, length) = (input.try_get_u32_le()?, input.try_get_u32_le()?);
             let shape = Shape::checked(length, input.try_get_u16_le()?).ok_or(Malformed::Shape)?;
             let index = input.try_get_u16_le()?;
@@ -108,20 +126,26 @@ fn parse_record<'a>(input: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
                 return Err(Malformed::Shape);
             }
             let bytes = input.split_off(..shape.shard_bytes.into()).ok_or(Malformed::Truncated)?;
-            Ok(Record::Shard(Shard { parcel, shape, index, bytes }))
+            Ok(Record::Shard(Shard { parcel, is_bulk: kind == BULK_SHARD, shape, index, bytes }))
         }
         REPORT => {
-            let mut numbers = [0; 8];
+            let mut numbers = [0; 7];
             for number in &mut numbers {
                 *number = input.try_get_u32_le()?;
             }
-            let [kept, complete, echo, held, transit, sent, received, marked] = numbers;
+            let [kept, unseen, echo, held, transit, sent, received] = numbers;
             if kept > LAST_PARCEL {
                 return Err(Malformed::Shape);
             }
-            let measures = Measures { echo, held, transit, sent, received, marked };
-            let delivered = input.try_get_u64_le()?;
-            Ok(Record::Report(Report { kept, complete, delivered, measures }))
+            let measures = Measures { echo, held, transit, sent, received };
+            let mut lacks = Vec::new();
+            for _ in 0..input.try_get_u8()? {
+                lacks.push(Lack {
+                    parcel: input.try_get_u32_le()?,
+                    shards: input.try_get_u32_le()?,
+                });
+            }
+            Ok(Record::Report(Report { kept, unseen, lacks, measures }))
         }
         kind => Err(Malformed::Kind(kind)),
     }
@@ -130,40 +154,34 @@ fn parse_record<'a>(input: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
 /// A datagram being filled.
 pub(super) struct Writer {
     header: Header,
-    capacity: usize,
     /// Empty, and not allocated, until the first record.
     bytes: Vec<u8>,
 }
 
 impl Writer {
-    pub(crate) fn new(header: Header, capacity: usize) -> Self {
-        Self { header, capacity, bytes: Vec::new() }
+    pub(crate) fn new(header: Header) -> Self {
+        Self { header, bytes: Vec::new() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.bytes.is_empty()
     }
 
-    /// The longest shard that a datagram of this capacity can hold.
-    pub(crate) fn longest_shard(&self) -> usize {
-        self.capacity - HEADER_BYTES - SHARD_HEADER_BYTES
-    }
-
     fn room(&self) -> usize {
-        self.capacity - self.bytes.len().max(HEADER_BYTES)
+        DATAGRAM_BYTES - self.bytes.len().max(HEADER_BYTES)
     }
 
     pub(crate) fn fits_shard(&self, shape: Shape) -> bool {
         self.room() >= SHARD_HEADER_BYTES + usize::from(shape.shard_bytes)
     }
 
-    pub(crate) fn fits_report(&self) -> bool {
-        self.room() >= REPORT_BYTES
+    pub(crate) fn fits_report(&self, lacks: &[Lack]) -> bool {
+        self.room() >= REPORT_BYTES + size_of_val(lacks)
     }
 
     fn begin(&mut self, kind: u8) -> &mut Vec<u8> {
         if self.bytes.is_empty() {
-            self.bytes.reserve_exact(self.capacity);
+            self.bytes.reserve_exact(DATAGRAM_BYTES);
             self.bytes.put_u32_le(self.header.stamp);
             self.bytes.put_u32_le(self.header.sent);
         }
@@ -172,7 +190,7 @@ impl Writer {
     }
 
     pub(crate) fn shard(&mut self, shard: &Shard) {
-        let out = self.begin(SHARD);
+        let out = self.begin(if shard.is_bulk { BULK_SHARD } else { SHARD });
         out.put_u32_le(shard.parcel);
         out.put_u32_le(shard.shape.length);
         out.put_u16_le(shard.shape.shard_bytes);
@@ -181,13 +199,16 @@ impl Writer {
     }
 
     pub(crate) fn report(&mut self, report: &Report) {
-        let Report { kept, complete, delivered, .. } = *report;
-        let Measures { echo, held, transit, sent, received, marked } = report.measures;
+        let Measures { echo, held, transit, sent, received } = report.measures;
         let out = self.begin(REPORT);
-        for number in [kept, complete, echo, held, transit, sent, received, marked] {
+        for number in [report.kept, report.unseen, echo, held, transit, sent, received] {
             out.put_u32_le(number);
         }
-        out.put_u64_le(delivered);
+        out.put_u8(report.lacks.len() as u8);
+        for lack in &report.lacks {
+            out.put_u32_le(lack.parcel);
+            out.put_u32_le(lack.shards);
+        }
     }
 
     pub(crate) fn finish(self) -> Bytes {
@@ -201,14 +222,15 @@ mod tests {
 
     fn sample() -> (Bytes, [Record<'static>; 2]) {
         let shape = Shape::checked(4, 4).unwrap();
-        let shard = Shard { parcel: 9, shape, index: 1, bytes: b"abcd" };
-        let measures = Measures { echo: 4, held: 5, transit: 6, sent: 7, received: 8, marked: 9 };
-        let report = Report { kept: 1, complete: 2, delivered: 3, measures };
-        let capacity = HEADER_BYTES + SHARD_HEADER_BYTES + 4 + REPORT_BYTES;
-        let mut writer = Writer::new(Header { stamp: 77, sent: 78 }, capacity);
+        let shard = Shard { parcel: 9, is_bulk: false, shape, index: 1, bytes: b"abcd" };
+        let measures = Measures { echo: 4, held: 5, transit: 6, sent: 7, received: 8 };
+        let report =
+            Report { kept: 1, unseen: 3, lacks: vec![Lack { parcel: 2, shards: 9 }], measures };
+        let mut writer = Writer::new(Header { stamp: 77, sent: 78 });
         writer.shard(&shard);
         writer.report(&report);
-        assert_eq!(writer.room(), 0);
+        let written = HEADER_BYTES + SHARD_HEADER_BYTES + 4 + REPORT_BYTES + size_of::<Lack>();
+        assert_eq!(writer.room(), DATAGRAM_BYTES - written);
         (writer.finish(), [Record::Shard(shard), Record::Report(report)])
     }
 
@@ -224,7 +246,7 @@ mod tests {
         Shape { length: 17, shard_bytes: 1 }.encode(&mut parcel);
         let records = [
             "4d0000004e0000000009000000040000000400010061626364",
-            "0101000000020000000400000005000000060000000700000008000000090000000300000000000000",
+            "0101000000030000000400000005000000060000000700000008000000010200000009000000",
         ];
         assert_eq!(hex(&sample().0), records.concat());
         assert_eq!(hex(&parcel[17..]), "1110");

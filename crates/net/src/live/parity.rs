@@ -7,6 +7,8 @@
 use std::iter::StepBy;
 use std::ops::Range;
 
+use super::datagram::LONGEST_SHARD;
+
 /// A group has at most this many data shards, so a long parcel's parity is a sixteenth of it.
 const GROUP_SHARDS: u16 = 16;
 /// A parcel is cut evenly into shards that fill more than half of a datagram, so none is shorter.
@@ -23,8 +25,8 @@ pub(super) struct Shape {
 
 impl Shape {
     /// For a parcel that is not empty.
-    pub(crate) fn choose(length: usize, longest_shard: usize) -> Self {
-        let shard_bytes = length.div_ceil(length.div_ceil(longest_shard));
+    pub(crate) fn choose(length: usize) -> Self {
+        let shard_bytes = length.div_ceil(length.div_ceil(LONGEST_SHARD));
         Self { length: length as u32, shard_bytes: shard_bytes as u16 }
     }
 
@@ -55,6 +57,17 @@ impl Shape {
     /// The data shards of a group.
     pub(crate) fn members(self, group: u16) -> StepBy<Range<u16>> {
         (group..self.data()).step_by(self.groups().into())
+    }
+
+    /// How many data shards one bit of a report stands for.
+    pub(crate) fn with_bit(self, bit: u16) -> u16 {
+        self.data().saturating_sub(bit).div_ceil(32)
+    }
+
+    /// The bytes of the data shards that these bits stand for.
+    pub(crate) fn bytes_with(self, bits: u32) -> usize {
+        let shards = (0..32).filter(|bit| bits >> bit & 1 == 1).map(|bit| self.with_bit(bit));
+        self.place(shards.sum()).start
     }
 
     /// Where a shard lies in a buffer that holds them all.
@@ -97,15 +110,20 @@ mod tests {
         for _ in 0..200 {
             let frame = Vec::from_iter((0..rng.random_range(1_401..60_000)).map(|_| rng.random()));
             let mut buffer = [&(frame.len() as u32).to_le_bytes()[..], &frame].concat();
-            let shape = Shape::choose(buffer.len(), 1_401);
+            let shape = Shape::choose(buffer.len());
             shape.encode(&mut buffer);
             let (mut incoming, mut frames) = (Incoming::new(MAX_FRAME_BYTES), Vec::new());
             for group in 0..shape.groups() {
                 let mut shards = Vec::from_iter(shape.members(group).chain([shape.data() + group]));
                 shards.swap_remove(rng.random_range(0..shards.len()));
                 for index in shards {
-                    let shard =
-                        Shard { parcel: 0, shape, index, bytes: &buffer[shape.place(index)] };
+                    let shard = Shard {
+                        parcel: 0,
+                        is_bulk: false,
+                        shape,
+                        index,
+                        bytes: &buffer[shape.place(index)],
+                    };
                     incoming.take(&shard, &mut frames, &mut LinkStatus::default()).unwrap();
                 }
             }
@@ -115,12 +133,10 @@ mod tests {
 
     #[test]
     fn every_shape_that_is_chosen_is_accepted_and_has_little_parity() {
-        let lengths = (1..5_000).chain([42_000, MAX_FRAME_BYTES + 4]);
-        for (length, longest) in lengths.flat_map(|length| [(length, 1_079), (length, 1_400)]) {
-            let shape = Shape::choose(length, longest);
+        for shape in (1..5_000).chain([42_000, MAX_FRAME_BYTES + 4]).map(Shape::choose) {
             assert_eq!(Shape::checked(shape.length, shape.shard_bytes), Some(shape));
         }
-        let parity = |length| Shape::choose(length, 1_400).parity();
-        assert_eq!([5_000, 42_000, MAX_FRAME_BYTES].map(parity), [4..5, 30..32, 11_984..12_733]);
+        let parity = |length| Shape::choose(length).parity();
+        assert_eq!([5_000, 42_000, MAX_FRAME_BYTES].map(parity), [5..6, 36..39, 14_303..15_197]);
     }
 }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::time::{Duration, Instant};
 
+/// Twice what a validator that dials begins in a second.
 const FEW: usize = 4;
 
 /// What one party can be taken to control: an IPv4 address, or the 2^64 IPv6 addresses that every

@@ -11,8 +11,8 @@ use crate::Slowdown;
 
 const LINE: f64 = 1e6;
 
-fn narrow(queue: Duration, marks_after: Duration) -> Conditions {
-    let uplink = Uplink { bytes_per_second: LINE, queue, marks_after };
+fn narrow(queue: Duration) -> Conditions {
+    let uplink = Uplink { bytes_per_second: LINE, queue };
     Conditions { uplink: Some(uplink), loss: 0.001, ..Conditions::default() }
 }
 
@@ -37,7 +37,7 @@ fn overload(world: &mut World) -> (f64, f64) {
 
 #[test]
 fn a_deep_queue_is_kept_short_and_the_line_is_used() {
-    let mut world = World::connected(10, narrow(SECOND, SECOND));
+    let mut world = World::connected(10, narrow(SECOND));
     let (used, overflowed) = overload(&mut world);
     assert!(used > 0.5 && overflowed == 0.0);
     assert!(world.lateness(Urgent, 0.5) < 50 * MS && world.lateness(Urgent, 0.99) < 250 * MS);
@@ -46,19 +46,24 @@ fn a_deep_queue_is_kept_short_and_the_line_is_used() {
 
 #[test]
 fn where_a_queue_is_too_shallow_to_show_loss_slows_the_link() {
-    let mut world = World::connected(10, narrow(15 * MS, SECOND));
+    let mut world = World::connected(10, narrow(15 * MS));
     let (used, overflowed) = overload(&mut world);
     assert!(used > 0.5 && overflowed < 0.15, "more than half would overflow unchecked");
     assert!(world.lateness(Urgent, 0.9) < 50 * MS);
     assert!(world.link(SENDER, PEER).slowdowns[Slowdown::Loss as usize] > 0);
 }
 
+/// Others' traffic overflows the line for a while, however far we slow down. Then it only takes a part.
 #[test]
-fn routers_marks_slow_a_link_before_any_queue_is_long() {
-    let mut world = World::connected(10, narrow(SECOND, 15 * MS));
-    let (used, _) = overload(&mut world);
-    assert!(used > 0.4 && world.lateness(Urgent, 0.5) < 20 * MS);
-    assert!(world.link(SENDER, PEER).slowdowns[Slowdown::Marks as usize] > 0);
+fn loss_that_was_not_ours_for_a_while_excuses_none_that_we_cause_later() {
+    let mut world = World::connected(10, narrow(15 * MS));
+    world.work(5 * SECOND, 11_000);
+    world.conditions.loss = 0.4;
+    world.work(6 * SECOND, 11_000);
+    world.conditions = narrow(15 * MS);
+    world.conditions.uplink.as_mut().unwrap().bytes_per_second = 0.6 * LINE;
+    let (used, overflowed) = overload(&mut world);
+    assert!(used > 0.3 && overflowed < 0.15, "{used} of the line, and {overflowed} overflowed");
 }
 
 #[test]
@@ -72,7 +77,7 @@ fn a_queue_that_others_keep_up_does_not_starve_a_link() {
 
 #[test]
 fn the_rate_comes_back_within_seconds_of_the_line() {
-    let mut world = World::connected(10, narrow(50 * MS, SECOND));
+    let mut world = World::connected(10, narrow(50 * MS));
     overload(&mut world);
     world.conditions.uplink = None;
     world.work(8 * SECOND, 11_000);
@@ -94,7 +99,7 @@ fn a_pause_on_the_way_costs_no_rate() {
 
 #[test]
 fn a_stated_rate_is_shared_evenly_and_never_overflows_a_policer() {
-    let mut world = World::connected(10, narrow(15 * MS, SECOND));
+    let mut world = World::connected(10, narrow(15 * MS));
     world.reconfigure(|config| config.tuning.uplink_mbit = NonZeroU32::new(7));
     let (used, overflowed) = overload(&mut world);
     assert!(used > 0.65 && overflowed == 0.0);
@@ -113,21 +118,27 @@ fn one_link_may_use_all_of_a_stated_rate() {
 /// Three of these links may be slow because their peers lie, and the fourth by bad luck.
 #[test]
 fn the_slow_links_of_all_faulty_peers_and_one_more_make_no_backlog() {
+    let is_ever_slowed = |world: &mut World, tenths| {
+        let slowed = (0..tenths).filter(|_| {
+            world.work(100 * MS, 25_000);
+            world.backlog().is_slowed
+        });
+        slowed.count() > 0
+    };
     let mut world =
-        World::connected(10, Conditions { narrow_only_up_to: Some(4), ..narrow(SECOND, SECOND) });
-    world.work(10 * SECOND, 25_000);
+        World::connected(10, Conditions { narrow_only_up_to: Some(4), ..narrow(SECOND) });
+    assert!(!is_ever_slowed(&mut world, 100));
     let slowed = (1..10).map(|id| world.link(SENDER, ValidatorId(id)).last_slowdown.is_some());
     assert!(slowed.eq((1..10).map(|id| id <= 4)));
-    assert!(world.backlog().wait < 10 * MS && !world.backlog().is_slowed);
+    assert!(world.backlog().wait < 10 * MS);
 
     world.conditions.narrow_only_up_to = None;
-    world.work(5 * SECOND, 25_000);
-    assert!(world.backlog().wait > SECOND && world.backlog().is_slowed);
+    assert!(is_ever_slowed(&mut world, 50) && world.backlog().wait > SECOND);
 }
 
 #[test]
 fn batches_wait_for_a_full_line_and_are_not_thrown_away() {
-    let mut world = World::connected(10, narrow(100 * MS, SECOND));
+    let mut world = World::connected(10, narrow(100 * MS));
     world.work(4 * SECOND, 11_000);
     world.time_until(|world| world.undelivered(Prompt) == 0);
     assert!(world.lateness(Prompt, 1.0) > 3 * SECOND);

@@ -23,7 +23,7 @@ fn scattered_losses_cost_no_round_trip_and_no_rate() {
         let measured = link.packets_lost as f64 / link.packets_sent as f64;
         assert!(measured < 3.0 * loss && (loss < 0.01 || measured > loss / 2.0), "{measured}");
         assert!(loss < 0.01 || world.link(PEER, SENDER).repaired_by_parity > 0);
-        assert_eq!(link.slowdowns, [0; 3]);
+        assert_eq!(link.slowdowns, [0; 2]);
         assert!(link.round_trip.unwrap().abs_diff(200 * MS) <= 2 * MS);
     }
 }
@@ -40,7 +40,7 @@ fn a_burst_of_losses_delays_no_vote_and_loses_no_batch() {
 fn reordering_is_not_taken_for_congestion() {
     let world = work(Conditions { reordering: 20 * MS, ..Conditions::default() });
     assert!(world.lateness(Prompt, 1.0) <= 21 * MS);
-    assert_eq!(world.link(SENDER, PEER).slowdowns, [0; 3]);
+    assert_eq!(world.link(SENDER, PEER).slowdowns, [0; 2]);
 }
 
 #[test]
@@ -68,14 +68,26 @@ fn history_moves_at_megabytes_a_second_and_delays_no_vote() {
     assert!(world.lateness(Urgent, 1.0) <= 11 * MS);
 }
 
-/// So many short frames have packets end at every place in a frame, and in its length.
 #[test]
-fn bulk_frames_are_read_however_the_packets_split_them() {
-    let mut world = World::connected(2, Conditions { loss: 0.01, ..Conditions::default() });
-    let sizes = (0..20_000).map(|nth| 8 + nth % 7);
-    sizes.clone().for_each(|bytes| world.broadcast(bytes, Bulk));
-    world.run(3 * SECOND);
-    assert!(world.delivered(Bulk).map(|delivery| delivery.bytes).eq(sizes));
+fn bulk_frames_come_in_order_however_many_packets_are_lost() {
+    for loss in [0.01, 0.3] {
+        let mut world = World::connected(2, Conditions::default());
+        world.conditions.loss = loss;
+        let sizes = (0..20_000).map(|nth| if nth % 500 == 0 { 100_000 } else { 8 + nth % 7 });
+        sizes.clone().for_each(|bytes| world.broadcast(bytes, Bulk));
+        world.time_until(|world| world.deliveries.len() == 20_000);
+        assert!(world.delivered(Bulk).map(|delivery| delivery.bytes).eq(sizes));
+    }
+}
+
+/// Nearly every parcel loses a packet each time, so sending it whole would never get it through.
+#[test]
+fn heavy_loss_costs_only_the_packets_that_were_lost_and_no_batch() {
+    let mut world = World::connected(2, Conditions::default());
+    world.conditions.loss = 0.4;
+    world.work(10 * SECOND, 30_000);
+    world.time_until(|world| world.undelivered(Prompt) == 0);
+    assert!(world.link(SENDER, PEER).bytes_sent < 2 * 200 * 30_000);
 }
 
 #[test]
@@ -98,7 +110,7 @@ fn a_local_path_gets_no_protection_until_it_has_lost_a_packet() {
     let mut world = World::connected(2, Conditions { local: true, ..Conditions::default() });
     let packets_in_a_second = |world: &mut World| {
         let before = world.link(SENDER, PEER).packets_sent;
-        world.work(SECOND, 1_000);
+        world.work(SECOND, 800);
         world.link(SENDER, PEER).packets_sent - before
     };
     world.work(2 * SECOND, 1_000);

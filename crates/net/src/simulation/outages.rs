@@ -14,7 +14,7 @@ fn a_short_outage_loses_no_frame_and_no_rate() {
     }
     world.run(200 * MS);
     assert_eq!((world.undelivered(Urgent), world.undelivered(Prompt)), (0, 0));
-    assert_eq!(world.link(SENDER, PEER).slowdowns, [0; 3]);
+    assert_eq!(world.link(SENDER, PEER).slowdowns, [0; 2]);
 }
 
 #[test]
@@ -88,16 +88,13 @@ fn a_firewall_is_named_on_both_sides() {
 }
 
 #[test]
-fn packets_are_as_long_as_the_path_allows_even_if_that_shrinks() {
+fn a_path_that_shrinks_to_the_least_that_ipv6_allows_delays_nothing() {
     let mut world = World::connected(2, Conditions::default());
     world.work(3 * SECOND, 12_000);
-    assert_eq!(world.link(SENDER, PEER).packet_bytes, 1_452);
-    world.conditions.longest_packet = Some(1_252);
-    world.work(12 * SECOND, 12_000);
-    assert!(world.link(SENDER, PEER).packet_bytes <= 1_252);
-    world.deliveries.clear();
-    world.work(SECOND, 12_000);
-    assert!(world.delivered(Prompt).count() >= 18);
+    world.conditions.longest_packet = Some(1_232);
+    world.work(3 * SECOND, 12_000);
+    world.run(200 * MS);
+    assert!(world.undelivered(Prompt) == 0 && world.lateness(Prompt, 1.0) <= MS);
 }
 
 #[test]

@@ -1,13 +1,16 @@
 //! Packets that no honest validator sent, or not like that.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tallyrun_protocol::Urgency::{Prompt, Urgent};
 use tallyrun_protocol::ValidatorId;
 
-use super::world::{Conditions, MS, PEER, SECOND, SENDER, World, address};
+use super::world::{Conditions, MS, PEER, SECOND, SENDER, Uplink, World, address};
 
 #[test]
 fn replayed_forged_and_truncated_packets_change_nothing() {
@@ -62,7 +65,7 @@ fn handshakes_from_forged_addresses_keep_no_validator_out() {
 }
 
 #[test]
-fn a_forged_packet_counts_for_no_mark_and_earns_no_token_that_resets_a_link() {
+fn a_forged_packet_is_not_counted_and_earns_no_token_that_resets_a_link() {
     let mut world = World::connected(2, Conditions::default());
     world.recording = Some(Vec::new());
     world.work(SECOND, 7_500);
@@ -70,12 +73,12 @@ fn a_forged_packet_counts_for_no_mark_and_earns_no_token_that_resets_a_link() {
     let forged = forged.as_mut().unwrap();
     // All that is right of it is the connection id.
     forged.bytes.truncate(60);
-    forged.marked = true;
     for _ in 0..50 {
         (0..20).for_each(|_| world.inject(forged.clone()));
         world.work(100 * MS, 7_500);
     }
-    assert_eq!(world.link(SENDER, PEER).slowdowns, [0; 3]);
+    assert_eq!(world.link(SENDER, PEER).slowdowns, [0; 2]);
+    assert!(world.link(PEER, SENDER).packets_received <= world.link(SENDER, PEER).packets_sent);
 
     // The same id is now one that the peer does not know.
     world.restart(PEER);
@@ -107,9 +110,9 @@ fn a_peer_that_reads_nothing_loses_its_connection_whatever_it_reports() {
             PEER,
             Box::new(move |honest| {
                 let stamp = u32::from_le_bytes(honest[..4].try_into().unwrap());
-                let report = [0, 0, stamp.wrapping_add_signed(echo_ahead_us), 0, 0, 0, 0, 0, 0, 0];
+                let report = [0, 0, stamp.wrapping_add_signed(echo_ahead_us), 0, 0, 0, 0];
                 vec![
-                    [&honest[..8], &[1], report.map(u32::to_le_bytes).as_flattened()]
+                    [&honest[..8], &[1], report.map(u32::to_le_bytes).as_flattened(), &[0]]
                         .concat()
                         .into(),
                 ]
@@ -129,7 +132,7 @@ fn faulty_peers_reports_of_loss_do_not_slow_the_line() {
         let mut world = World::connected(10, Conditions::default());
         for liar in [4, 8, 9] {
             let lie = move |honest: bytes::Bytes| {
-                // These peers send nothing but reports, which end with counts of packets and a bitmap.
+                // These peers send nothing but reports, whose last two numbers are counts of packets.
                 let mut report = honest.to_vec();
                 report[if silent == Some(liar) { 29 } else { 33 }..37].fill(0);
                 vec![report.into()]
@@ -141,6 +144,44 @@ fn faulty_peers_reports_of_loss_do_not_slow_the_line() {
             assert!(!world.backlog().is_slowed, "with batches of {batch_bytes} bytes");
         }
     }
+}
+
+/// From now on the peer says that it lacks the last 64 parcels of a single shard that it was sent.
+fn ask_for_short_parcels_again(world: &mut World, liar: ValidatorId) {
+    let parcels = Arc::new(Mutex::new(BTreeSet::new()));
+    let seen = parcels.clone();
+    world.watch(liar, move |datagram| {
+        let number = |at: usize| u32::from_le_bytes(datagram[at..at + 4].try_into().unwrap());
+        let (is_shard, parcel, length) = (datagram[8] == 0, number(9), number(13));
+        if is_shard && length < 1_100 {
+            seen.lock().insert(parcel);
+        }
+    });
+    let lie = move |honest: bytes::Bytes| {
+        let parcels = parcels.lock();
+        let last = Vec::from_iter(parcels.iter().skip(parcels.len().saturating_sub(64)));
+        let mut report = [&honest[..37], &[last.len() as u8]].concat();
+        report.extend(last.iter().flat_map(|&&parcel| [parcel, 1]).flat_map(u32::to_le_bytes));
+        vec![report.into()]
+    };
+    world.tamper(liar, Box::new(lie));
+}
+
+/// Urgent frames do not wait for the line, which here has a twentieth to spare.
+#[test]
+fn faulty_peers_cannot_fill_the_line_by_asking_for_urgent_frames_again() {
+    let uplink = Some(Uplink { bytes_per_second: 2.8e6, queue: 200 * MS });
+    let mut world = World::connected(10, Conditions { uplink, ..Conditions::default() });
+    (7..10).for_each(|liar| ask_for_short_parcels_again(&mut world, ValidatorId(liar)));
+    for _ in 0..250 {
+        world.broadcast(1_000, Urgent);
+        for pause in [47 * MS, 53 * MS] {
+            world.broadcast(12_000, Prompt);
+            world.run(pause);
+        }
+    }
+    assert!(world.link(SENDER, ValidatorId(9)).repaired_by_request > 250);
+    assert!(world.lateness(Prompt, 0.99) < 500 * MS, "{:?}", world.lateness(Prompt, 0.99));
 }
 
 #[test]

@@ -102,7 +102,11 @@ async fn a_flooder_is_held_to_its_budget_and_others_are_heard() {
 async fn the_time_that_a_flood_takes_is_what_makes_its_sender_wait() {
     let [flooder, b] = connected(|_| {}).await;
     for other in (2..100).map(ValidatorId) {
-        b.receiver.budget().lock().fine(other, Duration::from_secs(3_600), 1, Instant::now());
+        b.receiver.budget().lock().charge(
+            tallyrun_net::Payer::Peer(other),
+            Duration::from_secs(3_600),
+            Instant::now(),
+        );
     }
     flooder.sender.send(ACCEPTOR, vec![0; MAX_FRAME_BYTES].into(), Bulk);
     until(|| b.link(DIALLER).usage.waits[WaitReason::OverShare as usize] > 0).await;
@@ -142,7 +146,11 @@ async fn injected_delays_hold_frames_back() {
 #[tokio::test]
 async fn a_paused_peer_that_overflows_its_socket_costs_another_no_packet() {
     let [flooder, mut b, c] = connected(|_| ()).await;
-    b.receiver.budget().lock().fine(DIALLER, Duration::from_secs(3_600), 1, Instant::now());
+    b.receiver.budget().lock().charge(
+        tallyrun_net::Payer::Peer(DIALLER),
+        Duration::from_secs(3_600),
+        Instant::now(),
+    );
     flooder.sender.send(ACCEPTOR, vec![0; MAX_FRAME_BYTES].into(), Prompt);
     until(|| flooder.link(ACCEPTOR).bytes_sent > 10 << 20).await;
     c.sender.send(ACCEPTOR, "vote".into(), Urgent);

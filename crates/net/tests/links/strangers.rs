@@ -104,7 +104,11 @@ async fn a_peer_that_writes_to_the_listening_socket_pays_for_that_and_escapes_no
     b.next().await;
     let charged_to_ourselves = b.receiver.budget().lock().usage(ACCEPTOR).time;
 
-    b.receiver.budget().lock().fine(DIALLER, Duration::from_secs(3_600), 1, Instant::now());
+    b.receiver.budget().lock().charge(
+        tallyrun_net::Payer::Peer(DIALLER),
+        Duration::from_secs(3_600),
+        Instant::now(),
+    );
     let strays = b.sender.stray_packets();
     until(|| {
         a.sender.send(ACCEPTOR, "flood".into(), Urgent);

@@ -22,6 +22,7 @@ use crate::admission::{
     shares::Shares,
 };
 
+/// Fading walks every debtor, so it is not done with each block.
 const FADE_PERIOD: Duration = Duration::from_secs(1);
 /// Debts fade at half the rate at which the lane's credit comes back, so that the lane's recovers.
 const FADE_PARTS: u64 = 2 * REFILL_MS / FADE_PERIOD.as_millis() as u64;
@@ -126,19 +127,46 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_third_of_the_parties_wasting_all_they_can_for_ten_minutes_leave_the_lane_open() {
-        for validators in [4, 16, 100] {
-            let mut lane = Lane::among(validators);
-            for _ in 0..600 {
-                for waster in (0..33).map(Asker::party) {
-                    for work in [100_000, 5_000, 200] {
-                        lane.exhaust(waster, work);
-                    }
+    /// For an hour, so many parties waste all that they can. Returns the least credit that the lane had.
+    fn waste(validators: usize, wasters: u64, has_pass: bool) -> u64 {
+        let (mut lane, mut least) = (Lane::among(validators), u64::MAX);
+        for _ in 0..3_600 {
+            for waster in (0..wasters).map(|party| Asker { has_pass, ..Asker::party(party) }) {
+                for work in [100_000, 5_000, 200] {
+                    lane.exhaust(waster, work);
                 }
-                assert_eq!(lane.check(HONEST, 400), Ok(()));
-                lane.execute(0);
             }
+            assert_eq!(lane.check(HONEST, 400), Ok(()));
+            if wasters <= 10 || has_pass {
+                assert_eq!(lane.check(Asker { has_pass, ..HONEST }, 400), Ok(()));
+            }
+            least = least.min(lane.limits.of(ValidatorId(0)) - lane.cut[0].work);
+            lane.execute(0);
+        }
+        least
+    }
+
+    #[test]
+    fn a_third_of_the_parties_wasting_all_they_can_for_an_hour_leave_the_lane_open() {
+        for validators in [4, 16, 100] {
+            waste(validators, 33, true);
+            waste(validators, 33, false);
+        }
+    }
+
+    /// They share only half of the credit, so fewer of them are needed to shut out their like.
+    #[test]
+    fn ten_that_waste_without_a_pass_for_an_hour_leave_room_for_another_without_one() {
+        for validators in [4, 16, 100] {
+            waste(validators, 10, false);
+        }
+    }
+
+    #[test]
+    fn a_party_that_wastes_all_it_can_with_both_its_keys_leaves_the_lane_ample_credit() {
+        for (validators, has_pass) in [4, 16, 100].into_iter().flat_map(|n| [(n, true), (n, false)])
+        {
+            assert!(waste(validators, 2, has_pass) > 25_000);
         }
     }
 
@@ -161,14 +189,6 @@ mod tests {
         let copied = lane.exhaust(copier, 1_000);
         lane.credits.earn(HONEST, copied);
         assert_eq!(lane.exhaust(copier, 1_000), 0);
-    }
-
-    #[test]
-    fn a_few_that_waste_without_a_pass_leave_room_for_another_without_one() {
-        let mut lane = Lane::among(100);
-        let without_pass = |party| Asker { has_pass: false, ..Asker::party(party) };
-        (0..5).for_each(|waster| _ = lane.exhaust(without_pass(waster), 200));
-        assert_eq!(lane.check(without_pass(99), 400), Ok(()));
     }
 
     #[test]

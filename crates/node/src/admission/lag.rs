@@ -14,18 +14,19 @@ pub(crate) struct Totals {
     pub own_lane: u64,
 }
 
-/// How many were executed: of the own lane, and of all lanes.
+/// How many a block had executed: of the own lane, and of all lanes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Transactions {
     pub own: u64,
     pub all: u64,
 }
 
-/// What has been executed in some time.
+/// What has been executed: the work of the own lane, its transactions, and those of all lanes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Results {
     pub own_work: u64,
-    pub transactions: Transactions,
+    pub own: u64,
+    pub all: u64,
 }
 
 /// Times are in `Now::ms`.
@@ -34,7 +35,9 @@ pub(crate) struct Lag {
     executed: Totals,
     /// When the unexecuted work was committed, and up to where.
     commits: VecDeque<(u64, Totals)>,
-    /// When each of the last blocks was executed.
+    /// Since the start.
+    so_far: Results,
+    /// When each of the last blocks was executed, and what had been before it.
     results: VecDeque<(u64, Results)>,
 }
 
@@ -55,8 +58,10 @@ impl Lag {
         {
             self.executed.own_lane = totals.own_lane;
         }
-        let own_work = self.executed.own_lane.saturating_sub(before);
-        self.results.push_back((now_ms, Results { own_work, transactions }));
+        self.results.push_back((now_ms, self.so_far));
+        self.so_far.own_work += self.executed.own_lane.saturating_sub(before);
+        self.so_far.own += transactions.own;
+        self.so_far.all += transactions.all;
     }
 
     pub(crate) fn work(&self) -> u64 {
@@ -64,7 +69,7 @@ impl Lag {
     }
 
     pub(crate) fn ms(&self, now_ms: u64) -> u64 {
-        self.commits.front().map_or(0, |(at_ms, _)| now_ms - at_ms)
+        self.commits.front().map_or(0, |&(at_ms, _)| now_ms.saturating_sub(at_ms))
     }
 
     /// The own lane's total as far as it is executed.
@@ -73,14 +78,14 @@ impl Lag {
     }
 
     pub(crate) fn results_since(&self, since_ms: u64) -> Results {
-        let recent = self.results.iter().filter(|(at_ms, _)| *at_ms >= since_ms);
-        recent.fold(Results::default(), |sum, (_, block)| Results {
-            own_work: sum.own_work + block.own_work,
-            transactions: Transactions {
-                own: sum.transactions.own + block.transactions.own,
-                all: sum.transactions.all + block.transactions.all,
-            },
-        })
+        let (now, first) =
+            (self.so_far, self.results.partition_point(|&(at_ms, _)| at_ms < since_ms));
+        let then = self.results.get(first).map_or(now, |&(_, before)| before);
+        Results {
+            own_work: now.own_work - then.own_work,
+            own: now.own - then.own,
+            all: now.all - then.all,
+        }
     }
 
     pub(crate) fn forget_results_before(&mut self, since_ms: u64) {
@@ -117,7 +122,7 @@ mod tests {
         lag.executed(30, Transactions { own: 2, all: 7 }, 2_000);
         let results = [1_000, 1_001, 2_001].map(|ms| lag.results_since(ms));
         assert_eq!(
-            results.map(|sum| (sum.own_work, sum.transactions.own, sum.transactions.all)),
+            results.map(|sum| (sum.own_work, sum.own, sum.all)),
             [(3, 3, 12), (2, 2, 7), (0, 0, 0)]
         );
     }

@@ -6,7 +6,7 @@ use tallyrun_protocol::{
     api::{Code, Problem},
 };
 
-use crate::api::problem::refuse;
+use crate::clients::problem::refuse;
 
 /// Refuses unless, by the latest state, the envelope is within its payer's work for the day.
 pub(crate) fn payer_of(

@@ -1,11 +1,12 @@
 //! Why a validator has no room for an envelope. Each reason is counted under its name.
 
-use strum::VariantArray;
+use strum::{IntoStaticStr, VariantNames};
 use tallyrun_protocol::api::{Code, Problem};
 
-use crate::api::problem::retry;
+use crate::clients::problem::retry;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub(crate) enum Reason {
     Disk,
     NoQuorum,
@@ -33,39 +34,31 @@ pub(crate) struct Refusal {
 }
 
 impl Reason {
-    pub(crate) fn names() -> impl Iterator<Item = &'static str> {
-        Self::VARIANTS.iter().map(|reason| reason.name())
-    }
-
-    pub(crate) fn name(self) -> &'static str {
-        self.terms().0
-    }
-
     pub(crate) fn refuse<T>(self, message: impl ToString) -> Result<T, Refusal> {
         Err(Refusal { reason: self, message: message.to_string() })
     }
 
-    /// Its name, its code, and when to try again. Clients stay away for as long as they are told, and
+    /// Its code, and when to try again. Clients stay away for as long as they are told, and
     /// any of these can end at once, so they are told to come back soon.
-    fn terms(self) -> (&'static str, Code, u64) {
+    fn terms(self) -> (Code, u64) {
         match self {
-            Self::Disk => ("disk", Code::DiskFull, 250),
-            Self::NoQuorum => ("no_quorum", Code::NoQuorum, 100),
-            Self::CatchingUp => ("catching_up", Code::CatchingUp, 250),
-            Self::Backlog => ("backlog", Code::Backlog, 250),
-            Self::Execution => ("execution", Code::Backlog, 250),
-            Self::Lines => ("lines", Code::Backlog, 250),
-            Self::Lane => ("lane", Code::QueueFull, 100),
-            Self::Credit => ("credit", Code::RateLimited, 100),
-            Self::Rescues => ("rescues", Code::HoldEnded, 0),
-            Self::Ingress => ("ingress", Code::QueueFull, 100),
+            Self::Disk => (Code::DiskFull, 250),
+            Self::NoQuorum => (Code::NoQuorum, 100),
+            Self::CatchingUp => (Code::CatchingUp, 250),
+            Self::Backlog => (Code::Backlog, 250),
+            Self::Execution => (Code::Backlog, 250),
+            Self::Lines => (Code::Backlog, 250),
+            Self::Lane => (Code::QueueFull, 100),
+            Self::Credit => (Code::RateLimited, 100),
+            Self::Rescues => (Code::HoldEnded, 0),
+            Self::Ingress => (Code::QueueFull, 100),
         }
     }
 }
 
 impl From<Refusal> for Problem {
     fn from(Refusal { reason, message }: Refusal) -> Self {
-        let (_, code, after_ms) = reason.terms();
+        let (code, after_ms) = reason.terms();
         retry(code, message, after_ms)
     }
 }

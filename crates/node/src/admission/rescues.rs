@@ -3,14 +3,17 @@
 //! If many envelopes are overdue by mistake, their copies slow the chain, which makes more of them
 //! overdue. So all validators' rescues together may add only a quarter to the chain's recent work.
 
+use tallyrun_protocol::Parameters;
+
 use crate::admission::{asker::Asker, shares::Shares};
 
 /// Each block makes the sums forget this part of themselves, so they cover some ten seconds.
 const MEMORY_BLOCKS: u64 = 64;
 /// The budget is one in this many of the chain's work. Parties of one size stop at half of it.
 const SHARE: u64 = 2;
-/// What is allowed beside that, so that a chain with little work still has room for a member.
-const FLOOR_WORK: u64 = 128 << 10;
+/// What all validators together allow beside that, so that a chain which has just begun, or has little
+/// work, can rescue a third of its members at once. Parties of one size stop at one full block.
+const FLOOR_WORK: u64 = 2 * Parameters::MAX_BLOCK_WORK;
 
 pub struct RescueBudget {
     validators: u64,
@@ -40,7 +43,7 @@ impl RescueBudget {
     /// The budget is shared like all room, so that a party that has everything rescued does not take
     /// the standbys away from the others. One envelope may overdraw it, or a large one had no standby.
     pub fn allows(&self, party: &Asker) -> bool {
-        let budget = FLOOR_WORK + self.recent_work / self.validators / SHARE;
+        let budget = (FLOOR_WORK + self.recent_work / SHARE) / self.validators;
         self.spent.allows(party, 1, budget.saturating_sub(self.spent.total()))
     }
 
@@ -65,8 +68,17 @@ mod tests {
 
     #[test]
     fn a_party_that_has_everything_rescued_leaves_rescues_for_the_others() {
-        let mut budget = RescueBudget::new(4);
+        let mut budget = RescueBudget::new(128);
         assert_eq!([0, 1, 2].map(|party| exhaust(&mut budget, party) >> 10), [64, 22, 11]);
+    }
+
+    #[test]
+    fn a_network_of_any_size_that_has_just_begun_rescues_about_one_block_for_parties_of_one_size() {
+        for validators in [4, 16, 100] {
+            let mut budget = RescueBudget::new(validators);
+            let rescued = validators as u64 * exhaust(&mut budget, 0);
+            assert_eq!((rescued + (1 << 19)) >> 20, Parameters::MAX_BLOCK_WORK >> 20);
+        }
     }
 
     #[test]

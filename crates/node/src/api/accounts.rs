@@ -1,20 +1,19 @@
-//! Reading an account, with its proof.
+//! Reading an account or the assets, with a proof.
 
-use std::sync::Arc;
-
-use axum::{Extension, extract::State};
 use serde::Deserialize;
 use tallyrun_protocol::{
-    AccountId, CertifiedAccount, Height, Holding,
+    AccountId, CertifiedAccount, CertifiedAssets, CheckpointProof, Height, Holding, Listing,
     api::{Code, Problem},
 };
+use tallyrun_state::State;
 use tokio::time::timeout_at;
 
 use super::{
-    extract::{Path, Query, TimeoutMs},
-    reply::{Format, Reply},
+    extract::{Caller, Path, Query, TimeoutMs},
+    history,
+    reply::Reply,
 };
-use crate::api::{address::Address, history, problem::retry, shared::Shared};
+use crate::clients::problem::retry;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -24,37 +23,55 @@ pub(crate) struct Params {
 }
 
 pub(crate) async fn read(
-    State(shared): State<Arc<Shared>>,
+    caller: Caller,
     Path(id): Path<AccountId>,
-    Query(Params { min_height, timeout_ms }): Query<Params>,
-    format: Format,
-    Extension(address): Extension<Arc<Address>>,
+    Query(params): Query<Params>,
 ) -> Reply {
-    shared.answering()?;
-    let account =
-        timeout_at(timeout_ms.deadline(), certified(&shared, &address, id, min_height)).await;
-    shared.answering()?;
-    let account = account.map_err(|_| {
-        let certified = shared.certification.progress().certified;
-        let message = format!("no certified state in time; this validator is at {certified}");
-        retry(Code::Behind, message, 250)
-    })??;
-    Ok(format.reply(&account))
-}
-
-/// Proves the account in the latest state that commits, then waits until that state is certified.
-async fn certified(
-    shared: &Arc<Shared>,
-    address: &Arc<Address>,
-    id: AccountId,
-    min_height: Height,
-) -> Result<CertifiedAccount, Problem> {
-    shared.certification.wait_for(|progress| progress.executed >= min_height).await;
-    let prove = move |state: &tallyrun_state::State| {
+    let prove = move |state: &State| {
         let proof = state.prove(id);
         let listed = proof.account.as_ref().map_or(0, |it| it.holdings.len() + it.held.len());
         (proof, listed * size_of::<Holding>())
     };
-    let (state, _held, block) = shared.execution_queue.read(address, prove).await?;
-    Ok(CertifiedAccount { state, proof: history::proof(shared, address, &block).await? })
+    let (state, proof) = certified(&caller, params, prove).await?;
+    Ok(caller.format.reply(&CertifiedAccount { state, proof }))
+}
+
+pub(crate) async fn assets(caller: Caller, Query(params): Query<Params>) -> Reply {
+    // Execution only shares its registry, so a long list does not hold up the next block.
+    let share = |state: &State| {
+        let registry = state.registry().clone();
+        let bytes = registry.listings().len() * size_of::<Listing>();
+        ((registry, state.summary()), bytes)
+    };
+    let ((registry, summary), proof) = certified(&caller, params, share).await?;
+    let listings = registry.listings().cloned().collect();
+    Ok(caller.format.reply(&CertifiedAssets {
+        listings,
+        registry: registry.outline(),
+        summary,
+        proof,
+    }))
+}
+
+/// Reads from the latest state that commits, then waits until that state is certified. `read` also
+/// returns how many bytes it has taken.
+async fn certified<T: Send + 'static>(
+    caller: &Caller,
+    Params { min_height, timeout_ms }: Params,
+    read: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
+) -> Result<(T, CheckpointProof), Problem> {
+    let Caller { shared, address, .. } = caller;
+    shared.answering()?;
+    let proven = async {
+        shared.certification.wait_for(|progress| progress.executed >= min_height).await;
+        let (found, _held, block) = shared.execution_queue.read(address, read).await?;
+        Ok((found, history::proof(caller, &block).await?))
+    };
+    let proven = timeout_at(timeout_ms.deadline(), proven).await;
+    shared.answering()?;
+    proven.map_err(|_| {
+        let certified = shared.certification.progress().certified;
+        let message = format!("no certified state in time; this validator is at {certified}");
+        retry(Code::Behind, message, 250)
+    })?
 }

@@ -1,8 +1,8 @@
 //! The certified chain from any height and index onward, as pages and as a stream.
 
-use std::{iter, sync::Arc};
+use std::iter;
 
-use axum::{Extension, body::Body, extract::State, http::header, response::IntoResponse};
+use axum::{body::Body, http::header, response::IntoResponse};
 use futures::{TryStreamExt, stream};
 use serde::Deserialize;
 use tallyrun_protocol::{
@@ -13,11 +13,13 @@ use tallyrun_protocol::{
 use tokio::time::timeout_at;
 
 use super::{
-    extract::{Query, TimeoutMs},
+    extract::{Caller, Query, TimeoutMs},
+    history,
     json_blocks::JsonBlocks,
     reply::{Format, Reply},
+    shared::Shared,
 };
-use crate::api::{address::Address, history, problem::refuse, shared::Shared};
+use crate::clients::problem::refuse;
 
 const MAX_LIMIT: u64 = 1_024;
 
@@ -38,15 +40,11 @@ impl Default for Params {
 }
 
 /// The page is empty if the first block is not certified in time.
-pub(crate) async fn page(
-    State(shared): State<Arc<Shared>>,
-    Query(params): Query<Params>,
-    format: Format,
-    Extension(address): Extension<Arc<Address>>,
-) -> Reply {
-    check(&shared, &params)?;
-    let _ = timeout_at(params.timeout_ms.deadline(), certified(&shared, params.height)).await;
-    let payer = address.clone();
+pub(crate) async fn page(caller: Caller, Query(params): Query<Params>) -> Reply {
+    check(&caller.shared, &params)?;
+    let _ =
+        timeout_at(params.timeout_ms.deadline(), certified(&caller.shared, params.height)).await;
+    let (payer, format) = (caller.address.clone(), caller.format);
     let page = move |shared: &Shared| {
         let blocks = read(shared, params)?;
         if format == Format::Binary {
@@ -56,22 +54,18 @@ pub(crate) async fn page(
         Ok(([(header::CONTENT_TYPE, "application/json")], Body::from_stream(chunks))
             .into_response())
     };
-    Ok(history::off_thread(&shared, &address, page).await?)
+    Ok(history::off_thread(&caller, page).await?)
 }
 
 /// The stream breaks off rather than skip a block.
-pub(crate) async fn stream(
-    State(shared): State<Arc<Shared>>,
-    Query(params): Query<Params>,
-    format: Format,
-    Extension(address): Extension<Arc<Address>>,
-) -> Reply {
-    check(&shared, &params)?;
+pub(crate) async fn stream(caller: Caller, Query(params): Query<Params>) -> Reply {
+    check(&caller.shared, &params)?;
+    let format = caller.format;
     let pages = stream::try_unfold(params, move |params| {
-        let (shared, address) = (shared.clone(), address.clone());
+        let caller = caller.clone();
         async move {
-            certified(&shared, params.height).await;
-            let payer = address.clone();
+            certified(&caller.shared, params.height).await;
+            let payer = caller.address.clone();
             let next = move |shared: &Shared| {
                 let blocks = read(shared, params)?;
                 let rest =
@@ -82,7 +76,7 @@ pub(crate) async fn stream(
                 };
                 Ok(Some((stream::iter(chunks.map(Ok::<_, Problem>)), rest)))
             };
-            history::off_thread(&shared, &address, next).await
+            history::off_thread(&caller, next).await
         }
     });
     let content_type = if format == Format::Binary { BINARY } else { "application/x-ndjson" };

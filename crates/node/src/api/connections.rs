@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use tokio::{sync::SetOnce, time::sleep_until};
 
 use crate::{
-    api::{
+    clients::{
         address::{Address, host_of},
         memory::{Held, Memory, Overdrawn},
     },
-    metrics::Limited,
+    metrics::ByReason,
     setup::config::Limits,
 };
 
@@ -24,7 +24,7 @@ use crate::{
 pub(crate) struct Connections {
     limits: Arc<Limits>,
     pub memory: Arc<Memory>,
-    limited: Limited,
+    limited: ByReason,
     open: Vec<Weak<Connection>>,
     hosts: HashMap<IpAddr, Host>,
     /// Hosts are forgotten when there are this many, which keeps the cost of that constant.
@@ -41,7 +41,7 @@ pub(crate) struct Connection {
     pub limits: Arc<Limits>,
     /// Each connection from a shared address has one to itself, with no limit on time.
     pub address: Arc<Address>,
-    limited: Limited,
+    limited: ByReason,
     activity: Mutex<Activity>,
     evicted: SetOnce<()>,
     _counted: Option<Arc<()>>,
@@ -57,7 +57,7 @@ struct Activity {
 pub(crate) struct Owed<'a>(&'a Connection);
 
 impl Connections {
-    pub(crate) fn new(limits: Limits, limited: Limited) -> Self {
+    pub(crate) fn new(limits: Limits, limited: ByReason) -> Self {
         let memory = Memory::new(limits.memory_mib.get().saturating_mul(1 << 20));
         let (open, hosts) = Default::default();
         Self { limits: limits.into(), memory, limited, open, hosts, sweep_at: 0 }
@@ -205,7 +205,7 @@ mod tests {
     fn a_host_has_its_share_of_connections_under_all_its_addresses() {
         let mut all = Connections::new(
             Limits { address_connections: 1, ..Limits::default() },
-            Limited::default(),
+            ByReason::default(),
         );
         let first = [all.admit(ip("192.0.2.1")).unwrap(), all.admit(ip("2001:db8::1")).unwrap()];
         assert!(all.admit(ip("::ffff:192.0.2.1")).is_none());
@@ -218,7 +218,7 @@ mod tests {
     #[test]
     fn an_idle_connection_gives_way_and_a_busy_one_does_not() {
         let mut all =
-            Connections::new(Limits { connections: 2, ..Limits::default() }, Limited::default());
+            Connections::new(Limits { connections: 2, ..Limits::default() }, ByReason::default());
         let [busy, idle] = [(); 2].map(|()| all.admit(ip("127.0.0.1")).unwrap());
         let _owed = busy.owe();
         let third = all.admit(ip("127.0.0.1")).unwrap();
@@ -230,7 +230,7 @@ mod tests {
 
     #[test]
     fn the_first_to_fill_its_share_of_memory_gives_way_to_later_ones() {
-        let mut all = Connections::new(Limits::default(), Limited::default());
+        let mut all = Connections::new(Limits::default(), ByReason::default());
         let open = ["192.0.2.1", "192.0.2.2", "192.0.2.3"].map(|it| all.admit(ip(it)).unwrap());
         let fill = |it: &Arc<Connection>| {
             Vec::from_iter((0..).map_while(|_| it.address.hold(1 << 20).ok()))
@@ -243,7 +243,7 @@ mod tests {
 
     #[tokio::test]
     async fn reconnecting_does_not_clear_a_debt() {
-        let mut all = Connections::new(Limits::default(), Limited::default());
+        let mut all = Connections::new(Limits::default(), ByReason::default());
         let mut address = |text| all.admit(ip(text)).unwrap().address.clone();
         address("192.0.2.1").charge(Duration::from_secs(3_600));
         assert!(address("192.0.2.2").pace(async {}).now_or_never().is_some());

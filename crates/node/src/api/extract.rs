@@ -1,11 +1,11 @@
 //! Reads the parts of a request, and refuses a bad one with a [`Problem`] like any other.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::Bytes,
-    extract::{self, FromRequest, FromRequestParts, Request},
-    http::{header, request::Parts},
+    extract::{self, FromRef, FromRequest, FromRequestParts, Request},
+    http::{HeaderValue, header, request::Parts},
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use tallyrun_protocol::{
@@ -14,8 +14,40 @@ use tallyrun_protocol::{
 };
 use tokio::time::Instant;
 
-use super::reply::{Format, Refusal};
-use crate::api::problem::refuse;
+use super::{
+    passes,
+    reply::{Format, Refusal},
+    shared::Shared,
+};
+use crate::clients::{
+    address::Address,
+    problem::{internal, refuse},
+};
+
+/// The validator that a request has come to, the address that pays for it, and the form of its answer.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub shared: Arc<Shared>,
+    pub address: Arc<Address>,
+    pub format: Format,
+    /// Not yet checked.
+    pub pass: Option<HeaderValue>,
+}
+
+impl<S: Sync> FromRequestParts<S> for Caller
+where
+    Arc<Shared>: FromRef<S>,
+{
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let address =
+            parts.extensions.remove().ok_or_else(|| internal("no address pays for it"))?;
+        let format = Format::named_in(&parts.headers, header::ACCEPT);
+        let pass = passes::header_in(&parts.headers).cloned();
+        Ok(Self { shared: Arc::from_ref(state), address, format, pass })
+    }
+}
 
 /// How long a request may wait for its answer.
 #[derive(Clone, Copy, Deserialize)]

@@ -16,9 +16,11 @@ use tower_service::Service;
 
 use super::{
     connections::Connection,
+    reply::{Refusal, Reply},
+};
+use crate::clients::{
     memory::{Held, Overdrawn},
     problem::{refuse, retry},
-    reply::{Refusal, Reply},
 };
 
 /// What an open request takes apart from its head and body: a task, a stream and a timer.

@@ -10,12 +10,9 @@ use tallyrun_protocol::{
 use tallyrun_store as store;
 
 use crate::{
-    api::{
-        address::Address,
-        problem::{internal, refuse, retry},
-        shared::Shared,
-    },
-    execution::certification::{ExecutedBlock, Place},
+    api::{extract::Caller, shared::Shared},
+    certification::{ExecutedBlock, Place},
+    clients::problem::{internal, refuse, retry},
     runtime::clock,
 };
 
@@ -29,23 +26,22 @@ pub(crate) enum Search {
 
 /// Looks through the envelope's window or, without its expiry, through all history.
 pub(crate) async fn search(
-    shared: &Arc<Shared>,
-    address: &Address,
+    caller: &Caller,
     id: Digest,
     expiry: Option<Timestamp>,
 ) -> Result<Search, Problem> {
+    let shared = &*caller.shared;
     let since = expiry.map_or(Timestamp(0), |expiry| window_start(shared, expiry));
     let consult = move |shared: &Shared| shared.history.candidates(&id, since).map_err(unreadable);
     // Every submission comes this way, and the index of the live windows is small and cached.
     let live = expiry.is_some_and(|expiry| expiry >= clock::wall());
-    let mut heights =
-        if live { consult(shared)? } else { off_thread(shared, address, consult).await? };
+    let mut heights = if live { consult(shared)? } else { off_thread(caller, consult).await? };
     heights.sort_unstable();
     for height in heights {
         if height > shared.certification.progress().executed {
             return Ok(Search::Coming);
         }
-        let block = match executed_block(shared, address, height).await {
+        let block = match executed_block(caller, height).await {
             Err(Problem { code: Code::Pruned, .. }) => continue,
             block => block?,
         };
@@ -58,16 +54,15 @@ pub(crate) async fn search(
 
 /// Looks through all history for a notice that is filed under `id`, and that `look` finds in a block.
 pub(crate) async fn search_notices(
-    shared: &Arc<Shared>,
-    address: &Address,
+    caller: &Caller,
     id: Digest,
     look: impl Fn(&ExecutedBlock) -> Option<usize>,
 ) -> Result<Option<(Arc<ExecutedBlock>, usize)>, Problem> {
     let consult =
         move |shared: &Shared| shared.history.candidates(&id, Timestamp(0)).map_err(unreadable);
-    for height in off_thread(shared, address, consult).await? {
-        shared.certification.wait_for(|progress| progress.executed >= height).await;
-        let block = match executed_block(shared, address, height).await {
+    for height in off_thread(caller, consult).await? {
+        caller.shared.certification.wait_for(|progress| progress.executed >= height).await;
+        let block = match executed_block(caller, height).await {
             Err(Problem { code: Code::Pruned, .. }) => continue,
             block => block?,
         };
@@ -82,14 +77,13 @@ pub(crate) async fn search_notices(
 /// committed the envelope, if it is in none of them. Straight after a snapshot from peers, the results
 /// end before the state does.
 pub(crate) async fn absent_through(
-    shared: &Arc<Shared>,
-    address: &Address,
+    caller: &Caller,
     id: Digest,
     expiry: Timestamp,
 ) -> Result<Option<Checkpoint>, Problem> {
-    let since = window_start(shared, expiry);
+    let since = window_start(&caller.shared, expiry);
     let find = move |shared: &Shared| shared.history.find(&id, since).map_err(unreadable);
-    match off_thread(shared, address, find).await? {
+    match off_thread(caller, find).await? {
         store::Lookup::Absent { through } => Ok(Some(through)),
         store::Lookup::Found { .. } | store::Lookup::Unknown => Ok(None),
     }
@@ -99,48 +93,44 @@ fn window_start(shared: &Shared, expiry: Timestamp) -> Timestamp {
     Timestamp(expiry.0.saturating_sub(shared.genesis.parameters.horizon_ms))
 }
 
-async fn executed_block(
-    shared: &Arc<Shared>,
-    address: &Address,
-    height: Height,
-) -> Result<Arc<ExecutedBlock>, Problem> {
+async fn executed_block(caller: &Caller, height: Height) -> Result<Arc<ExecutedBlock>, Problem> {
     // The block at which a snapshot was loaded may be in memory without its results.
-    if let Some(recent) = shared.certification.block(height).filter(|it| it.has_results()) {
+    if let Some(recent) = caller.shared.certification.block(height).filter(|it| it.has_results()) {
         return Ok(recent);
     }
-    if let Some(old) = shared.old_blocks.get(height) {
+    if let Some(old) = caller.shared.old_blocks.get(&height) {
         return Ok(old);
     }
+    // Of all who ask for one height at once, one loads it. This blocks a history thread and not a
+    // task, or everybody would wait for a loader whose address is made to wait.
     let load = move |shared: &Shared| {
-        shared.old_blocks.get_or_load(height, || {
+        shared.old_blocks.get_or_insert_with(&height, || {
             let (proof, results) = proven(shared, height)?;
             Ok(Arc::new(ExecutedBlock::proven(proof, results)))
         })
     };
-    off_thread(shared, address, load).await
+    off_thread(caller, load).await
 }
 
 pub(crate) async fn off_thread<T: Send + 'static>(
-    shared: &Arc<Shared>,
-    address: &Address,
+    caller: &Caller,
     read: impl FnOnce(&Shared) -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
-    let shared = shared.clone();
-    address.read_history(move || read(&shared)).await
+    let shared = caller.shared.clone();
+    caller.address.read_history(move || read(&shared)).await
 }
 
 /// Waits until the block is certified, and gives the proof that a client believes. If the block's epoch
 /// has ended, that leads up to the epoch's closing checkpoint.
 pub(crate) async fn proof(
-    shared: &Arc<Shared>,
-    address: &Address,
+    caller: &Caller,
     block: &ExecutedBlock,
 ) -> Result<CheckpointProof, Problem> {
-    let proof = block.proof().await;
+    let (shared, proof) = (&caller.shared, block.proof().await);
     let Some(end) = shared.epochs.lock().newer_basis(&proof).cloned() else { return Ok(proof) };
     shared.certification.wait_for(|progress| progress.certified >= end.checkpoint.height).await;
     let checkpoint = block.checkpoint;
-    off_thread(shared, address, move |shared| stored_proof(shared, &checkpoint)).await
+    off_thread(caller, move |shared| stored_proof(shared, &checkpoint)).await
 }
 
 /// A certified height, with the envelopes that reach `index` or beyond.

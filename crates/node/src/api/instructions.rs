@@ -1,8 +1,5 @@
 //! What a member asks about its instructions: which are pending, and how they ended.
 
-use std::sync::Arc;
-
-use axum::{Extension, extract::State};
 use serde::Deserialize;
 use tallyrun_protocol::{
     CertifiedNotice, Digest, Height, Notice, PartyId,
@@ -12,17 +9,13 @@ use tallyrun_protocol::{
 use tokio::time::timeout_at;
 
 use super::{
-    extract::{Path, Query, TimeoutMs},
-    reply::{Format, Reply},
+    extract::{Caller, Path, Query, TimeoutMs},
+    history,
+    reply::Reply,
 };
 use crate::{
-    api::{
-        address::Address,
-        history,
-        problem::{refuse, retry},
-        shared::Shared,
-    },
-    execution::certification::ExecutedBlock,
+    certification::ExecutedBlock,
+    clients::problem::{refuse, retry},
 };
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -38,11 +31,9 @@ pub(crate) struct Params {
 
 /// This validator's word, but only ever on a committed state.
 pub(crate) async fn pending(
-    State(shared): State<Arc<Shared>>,
+    Caller { shared, address, format, .. }: Caller,
     Path(member): Path<PartyId>,
     Query(Params { whose, height, index, min_height, timeout_ms, .. }): Query<Params>,
-    format: Format,
-    Extension(address): Extension<Arc<Address>>,
 ) -> Reply {
     shared.answering()?;
     let list = move |state: &tallyrun_state::State| {
@@ -62,30 +53,24 @@ pub(crate) async fn pending(
 
 /// There is none if the instruction does not end in time.
 pub(crate) async fn ending(
-    State(shared): State<Arc<Shared>>,
+    caller: Caller,
     Path(id): Path<Digest>,
     Query(Params { timeout_ms, .. }): Query<Params>,
-    format: Format,
-    Extension(address): Extension<Arc<Address>>,
 ) -> Reply {
-    shared.answering()?;
-    let ended = timeout_at(timeout_ms.deadline(), ended(&shared, &address, id)).await;
-    shared.answering()?;
-    Ok(format.reply(&ended.ok().transpose()?))
+    caller.shared.answering()?;
+    let ended = timeout_at(timeout_ms.deadline(), ended(&caller, id)).await;
+    caller.shared.answering()?;
+    Ok(caller.format.reply(&ended.ok().transpose()?))
 }
 
 /// Searches history once, and then each new block.
-async fn ended(
-    shared: &Arc<Shared>,
-    address: &Address,
-    id: Digest,
-) -> Result<CertifiedNotice, Problem> {
-    let Shared { certification, .. } = &**shared;
+async fn ended(caller: &Caller, id: Digest) -> Result<CertifiedNotice, Problem> {
+    let certification = &caller.shared.certification;
     loop {
         let mut searched = certification.progress().executed;
         let look = |block: &ExecutedBlock| block.ending(id);
-        if let Some((block, position)) = history::search_notices(shared, address, id, look).await? {
-            return certified(shared, address, &block, position).await;
+        if let Some((block, position)) = history::search_notices(caller, id, look).await? {
+            return certified(caller, &block, position).await;
         }
         loop {
             searched = searched + 1;
@@ -93,7 +78,7 @@ async fn ended(
             // While catching up, blocks leave memory faster than this looks at them.
             let Some(block) = certification.block(searched) else { break };
             if let Some(position) = look(&block) {
-                return certified(shared, address, &block, position).await;
+                return certified(caller, &block, position).await;
             }
         }
     }
@@ -101,33 +86,31 @@ async fn ended(
 
 /// The page is empty if the first notice is not certified in time.
 pub(crate) async fn notices(
-    State(shared): State<Arc<Shared>>,
+    caller: Caller,
     Path(member): Path<PartyId>,
     Query(Params { from, timeout_ms, .. }): Query<Params>,
-    format: Format,
-    Extension(address): Extension<Arc<Address>>,
 ) -> Reply {
-    shared.answering()?;
+    caller.shared.answering()?;
     let mut page = Vec::new();
-    let filling = fill(&shared, &address, member, from, &mut page);
+    let filling = fill(&caller, member, from, &mut page);
     // What was found before a gap in history, or before the time was up, is still a page.
     if let Ok(Err(problem)) = timeout_at(timeout_ms.deadline(), filling).await
         && page.is_empty()
     {
         return Err(problem.into());
     }
-    shared.answering()?;
-    Ok(format.reply(&page))
+    caller.shared.answering()?;
+    Ok(caller.format.reply(&page))
 }
 
 /// Waits for the first notice, and adds those after it that are certified already.
 async fn fill(
-    shared: &Arc<Shared>,
-    address: &Address,
+    caller: &Caller,
     member: PartyId,
     from: u64,
     page: &mut Vec<CertifiedNotice>,
 ) -> Result<(), Problem> {
+    let Caller { shared, address, .. } = caller;
     let exists = |number| number < shared.registry.lock().notices(member);
     shared.certification.wait_for(|_| exists(from)).await;
     let (mut bytes, mut held) = (0, Vec::new());
@@ -135,9 +118,7 @@ async fn fill(
         let look = |block: &ExecutedBlock| block.notice(member, number);
         let recent = shared.certification.find_recent(|it| Some((it.clone(), look(it)?)));
         let found = match recent {
-            None => {
-                history::search_notices(shared, address, Notice::id(member, number), look).await?
-            }
+            None => history::search_notices(caller, Notice::id(member, number), look).await?,
             recent => recent,
         };
         let lacking = || refuse(Code::Pruned, format!("this validator lacks notice {number}"));
@@ -145,7 +126,7 @@ async fn fill(
         if bytes >= NOTICES_PAGE_BYTES || number > from && !block.is_certified() {
             break;
         }
-        let notice = certified(shared, address, &block, position).await?;
+        let notice = certified(caller, &block, position).await?;
         held.push(address.hold(size_of_val(&notice.notice.endings[..]))?);
         bytes += codec::encoded_len(&notice);
         page.push(notice);
@@ -154,10 +135,9 @@ async fn fill(
 }
 
 async fn certified(
-    shared: &Arc<Shared>,
-    address: &Address,
+    caller: &Caller,
     block: &ExecutedBlock,
     position: usize,
 ) -> Result<CertifiedNotice, Problem> {
-    Ok(block.certified_notice(position, history::proof(shared, address, block).await?))
+    Ok(block.certified_notice(position, history::proof(caller, block).await?))
 }

@@ -12,7 +12,7 @@ use tallyrun_protocol::{
     codec,
 };
 
-use super::{address::Address, memory::Held, problem::retry};
+use crate::clients::{address::Address, memory::Held, problem::retry};
 
 /// A chunk ends with the part that takes it past this.
 const CHUNK_BYTES: usize = 64 << 10;

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use quick_cache::{Weighter, sync::Cache};
-use tallyrun_protocol::{CertifiedBlock, Height, Parameters, api::Problem};
+use tallyrun_protocol::{CertifiedBlock, Height, Parameters};
 
-use crate::execution::certification::ExecutedBlock;
+use crate::certification::ExecutedBlock;
 
 /// No block has more results and endings. An envelope's network, signer and signature take 128 bytes.
 const LARGEST_BLOCK: u64 = Parameters::MAX_BLOCK_WORK / 128 + CertifiedBlock::MAX_ENDINGS as u64;
@@ -14,10 +14,10 @@ const LARGEST_BLOCK: u64 = Parameters::MAX_BLOCK_WORK / 128 + CertifiedBlock::MA
 /// The cache refuses an item that would take more than 97% of it.
 const MAX_CACHED_RESULTS: u64 = LARGEST_BLOCK + LARGEST_BLOCK / 16;
 
-pub(crate) struct OldBlocks(Cache<Height, Arc<ExecutedBlock>, ByResults>);
+pub(crate) type OldBlocks = Cache<Height, Arc<ExecutedBlock>, ByResults>;
 
 #[derive(Clone)]
-struct ByResults;
+pub(crate) struct ByResults;
 
 impl Weighter<Height, Arc<ExecutedBlock>> for ByResults {
     fn weight(&self, _: &Height, block: &Arc<ExecutedBlock>) -> u64 {
@@ -26,27 +26,9 @@ impl Weighter<Height, Arc<ExecutedBlock>> for ByResults {
     }
 }
 
-impl Default for OldBlocks {
-    fn default() -> Self {
-        // So few items make one shard, which has room for the largest block.
-        Self(Cache::with_weighter(32, MAX_CACHED_RESULTS, ByResults))
-    }
-}
-
-impl OldBlocks {
-    pub(crate) fn get(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
-        self.0.get(&height)
-    }
-
-    /// Of all who ask for one height at once, one loads it. This blocks a history thread and not a
-    /// task, or everybody would wait for a loader whose address is made to wait.
-    pub(crate) fn get_or_load(
-        &self,
-        height: Height,
-        load: impl FnOnce() -> Result<Arc<ExecutedBlock>, Problem>,
-    ) -> Result<Arc<ExecutedBlock>, Problem> {
-        self.0.get_or_insert_with(&height, load)
-    }
+pub(crate) fn cache() -> OldBlocks {
+    // So few items make one shard, which has room for the largest block.
+    Cache::with_weighter(32, MAX_CACHED_RESULTS, ByResults)
 }
 
 #[cfg(test)]
@@ -64,10 +46,10 @@ mod tests {
             created: Vec::new(),
             swept: Vec::new(),
         };
-        let mut block = ExecutedBlock::loaded(Checkpoint::default());
+        let mut block = ExecutedBlock::stored(Checkpoint::default(), Default::default());
         block.results = vec![result; LARGEST_BLOCK as usize];
-        let blocks = OldBlocks::default();
-        blocks.get_or_load(Height(1), || Ok(block.into())).unwrap();
-        assert!(blocks.get(Height(1)).is_some());
+        let blocks = cache();
+        blocks.get_or_insert_with(&Height(1), || anyhow::Ok(block.into())).unwrap();
+        assert!(blocks.get(&Height(1)).is_some());
     }
 }

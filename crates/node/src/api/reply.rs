@@ -14,7 +14,7 @@ use tallyrun_protocol::{
     codec,
 };
 
-use crate::api::problem::refuse;
+use crate::clients::problem::refuse;
 
 pub(crate) type Reply = Result<Response, Refusal>;
 

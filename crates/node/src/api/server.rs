@@ -1,8 +1,8 @@
 //! Accepts clients' connections and serves them.
 
-use std::{error::Error, io::ErrorKind, net::TcpListener, sync::Arc, time::Duration};
+use std::{error::Error, net::TcpListener, sync::Arc, time::Duration};
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use axum::{Router, body::Body, http::Request};
 use hyper::{body::Incoming, rt::Executor, service::service_fn};
 use hyper_util::{
@@ -14,21 +14,19 @@ use tokio::{
     runtime,
     time::{Instant, sleep_until},
 };
-use tokio_rustls::TlsAcceptor;
 
 use super::{
-    address::HISTORY_THREADS,
     connections::{Connection, Connections},
     guard,
     socket::Socket,
+    tls::Certified,
 };
 use crate::{
-    Hook,
-    admission::ingress::Ingress,
-    api::shared::Shared,
+    api::{declaration, ingress::Ingress, shared::Shared},
+    clients::address::HISTORY_THREADS,
+    hooks::Hook,
     runtime::{health_log, published::Reader},
-    setup::config,
-    upgrade::{declaration, readiness},
+    upgrade::readiness,
 };
 
 /// Far more than any client of this API needs for a request's line and headers.
@@ -39,35 +37,20 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Looking for those who hold too much memory visits every connection, so it is not done more often.
 const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
 
-pub(crate) struct Listener {
-    socket: TcpListener,
-    tls: Reader<Option<TlsAcceptor>>,
-}
-
 struct Server {
-    tls: Reader<Option<TlsAcceptor>>,
+    tls: Reader<Option<Certified>>,
     router: Router,
-}
-
-pub(crate) fn bind(config: &config::Api, tls: Reader<Option<TlsAcceptor>>) -> Result<Listener> {
-    let address = config.listen;
-    let socket = TcpListener::bind(address).map_err(|error| match error.kind() {
-        ErrorKind::AddrInUse => anyhow!(
-            "{address} is already in use: stop the program that listens there, or change `api.listen`"
-        ),
-        _ => anyhow!("cannot listen on {address} ({error}): change `api.listen`"),
-    })?;
-    socket.set_nonblocking(true)?;
-    Ok(Listener { socket, tls })
 }
 
 /// Runs until the validator stops.
 pub(crate) fn serve(
     shared: &Arc<Shared>,
-    Listener { socket, tls }: Listener,
+    socket: TcpListener,
     wrap: Hook<dyn FnOnce(Router) -> Router + Send>,
 ) -> Result<()> {
     let mut runtime = runtime::Builder::new_current_thread();
+    // All requests that a block has woken go before their connections, so that each of those writes once.
+    runtime.global_queue_interval(1);
     if shared.config.api.threads.get() > 1 {
         runtime = runtime::Builder::new_multi_thread();
         runtime.worker_threads(shared.config.api.threads.get());
@@ -80,13 +63,13 @@ pub(crate) fn serve(
         if let Some(wrap) = wrap {
             router = wrap(router);
         }
-        let server = Arc::new(Server { tls, router });
+        let server = Arc::new(Server { tls: shared.tls.clone(), router });
         let connections =
             Connections::new(shared.config.api.limits.clone(), shared.metrics.limited.clone());
         let own_address = connections.new_address(None);
         tokio::spawn(accept(tokio::net::TcpListener::from_std(socket)?, server, connections));
         tokio::select! {
-            () = shared.stop.requested() => Ok(()),
+            () = shared.stop.cancelled() => Ok(()),
             never = health_log::run(|| shared.health()) => match never {},
             never = declaration::keep(shared, &ingress, own_address) => match never {},
             never = readiness::log(&shared.registry) => match never {},
@@ -179,7 +162,7 @@ impl Server {
         Socket::lend(socket, |socket| async move {
             match tls {
                 Some(tls) => {
-                    let socket = tls.accept(socket).await?;
+                    let socket = tls.acceptor.accept(socket).await?;
                     http.serve_connection(TokioIo::new(socket), service).await
                 }
                 None => http.serve_connection(TokioIo::new(socket), service).await,

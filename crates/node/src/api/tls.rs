@@ -1,6 +1,6 @@
 //! TLS for clients, with a certificate of the operator's.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
 use rustls::{
@@ -8,15 +8,25 @@ use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 use tokio_rustls::TlsAcceptor;
+use x509_cert::{Certificate, der::Decode};
 
 use crate::setup::config::Tls;
 
-pub(crate) fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor> {
+#[derive(Clone)]
+pub(crate) struct Certified {
+    pub acceptor: TlsAcceptor,
+    /// When the first certificate of the chain to expire does so, since 1970.
+    pub expiry: Duration,
+}
+
+pub(crate) fn read(Tls { certificate, key }: &Tls) -> Result<Certified> {
     let (certificate_name, key_name) = (certificate.display(), key.display());
     let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| {
+    let chain: Vec<_> = chain.map_err(|error| {
         anyhow!("cannot read the certificate {certificate_name} ({error}): check `api.tls`")
     })?;
+    let parsed = chain.iter().filter_map(|bytes| Certificate::from_der(bytes).ok());
+    let expiry = parsed.map(|one| one.tbs_certificate.validity.not_after.to_unix_duration()).min();
     let key = PrivateKeyDer::from_pem_file(key)
         .map_err(|error| anyhow!("cannot read the key {key_name} ({error}): check `api.tls`"))?;
     #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
@@ -29,5 +39,5 @@ pub(crate) fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor> {
             anyhow!("{certificate_name} and {key_name} are not a pair ({error}): check `api.tls`")
         })?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Arc::new(config).into())
+    Ok(Certified { acceptor: Arc::new(config).into(), expiry: expiry.unwrap_or_default() })
 }

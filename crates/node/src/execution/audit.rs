@@ -1,21 +1,20 @@
 //! Replays a data folder's chain on one thread, and compares every root and certificate with it.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tallyrun_executor::Executor;
 use tallyrun_protocol::{
-    Block, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, EpochChange, Epochs,
-    Genesis, Height, StateCertificate, ed25519,
+    Block, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, Epochs, Genesis,
+    Height, StateCertificate, ed25519,
 };
 use tallyrun_state::{Divergence, Executed, Execution, State};
 use tallyrun_store::{Error, Reader};
 
 use crate::{
-    Config,
-    setup::{genesis_file, identity},
-    sync::snapshots::SnapshotStore,
+    setup::{config::Config, genesis_file, identity},
+    snapshots::SnapshotStore,
 };
 
 /// The file in the data folder in which a validator that diverged leaves its state.
@@ -37,26 +36,24 @@ pub struct Audit {
 
 /// The validator may be running, and is then audited as far as it has written to its disk.
 /// `progress` hears of each height that has been replayed.
-pub fn audit(config: &Config, progress: impl FnMut(Height)) -> Result<Audit> {
-    audit_knowing(config, Vec::new(), progress)
-}
-
-/// The same for an auditor who knows of changes of epoch from elsewhere. They overrule the folder's,
-/// since one that retired keys have made up would leave out their retirement.
-pub fn audit_knowing(
+///
+/// The ends of epochs that the auditor has `known` from elsewhere overrule the folder's, since one that
+/// retired keys have made up would leave out their retirement.
+pub fn audit(
     config: &Config,
-    known: Vec<Arc<EpochChange>>,
+    known: Option<Epochs>,
     mut progress: impl FnMut(Height),
 ) -> Result<Audit> {
     let genesis = genesis_file::read(&config.genesis)?;
     let history = Reader::inspect(&config.data, genesis.network())?;
     let held = history.committed_heights();
     // Read after the chain, since an epoch is stored before its first block.
-    let mut epochs = Epochs::new(Committee::new(&genesis)?.into());
+    let first = Epochs::new(Committee::new(&genesis)?.into());
     let stored = Reader::inspect_epochs(&config.data, genesis.network())?;
     // On their own first, so that only a damaged folder is blamed for being so.
-    identity::extend(&mut epochs.clone(), stored.clone())?;
-    for change in known.into_iter().chain(stored) {
+    identity::extend(&mut first.clone(), stored.clone())?;
+    let mut epochs = known.unwrap_or(first);
+    for change in stored {
         epochs.extend(change).context("the folder and what is remembered differ on the epochs")?;
     }
     let state = match *held.start() {

@@ -1,8 +1,8 @@
 //! The third stage of a trade: signatures are checked, blocks are executed, and results certified.
 
 pub(crate) mod audit;
-pub(crate) mod certification;
 pub(crate) mod driver;
+pub(crate) mod latest;
 pub(crate) mod queue;
 pub(crate) mod replay;
 pub(crate) mod sigverify;

@@ -15,8 +15,8 @@ use tokio::{
 };
 
 use crate::{
-    api::{address::Address, memory::Held},
-    execution::certification::ExecutedBlock,
+    certification::ExecutedBlock,
+    clients::{address::Address, memory::Held},
 };
 
 /// Past either of these, committed blocks wait in the store instead of in memory.

@@ -19,8 +19,9 @@ use parking_lot::{Condvar, Mutex};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tallyrun_protocol::{Batch, Envelope, Genesis, Tip, ValidatorId, ed25519};
 
-/// The fewest signatures that are worth another thread, and the most that are checked as one.
-const SHARE: std::ops::RangeInclusive<usize> = 128..=4096;
+/// The fewest signatures that are worth another thread, and the most that are checked as one. Each share
+/// pays again for its signers' keys, and the least takes some 10 ms, which pass while the votes travel.
+const SHARE: std::ops::RangeInclusive<usize> = 1024..=4096;
 /// The proof of a voting key takes about as long as this many.
 const SIGNATURES_IN_A_PAIRING: usize = 128;
 
@@ -354,8 +355,8 @@ mod tests {
         let lengths =
             |envelopes| Vec::from_iter(shares(envelopes, 4).iter().map(|share| share.len()));
         let small = envelope(0);
-        let (few_large, many_small) = ([&large; 8], [&small; 200]);
-        assert_eq!(lengths(&few_large), [2; 4]);
+        let (few_large, many_small) = ([&large; 32], [&small; 200]);
+        assert_eq!(lengths(&few_large), [8; 4]);
         assert_eq!(lengths(&many_small), [200]);
     }
 

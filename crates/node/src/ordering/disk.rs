@@ -13,8 +13,8 @@ use tallyrun_consensus::SyncId;
 use tallyrun_store::{Disk, Error};
 
 use crate::{
+    mailbox::{Input, Mailbox},
     metrics::Metrics,
-    ordering::input::{Input, Mailbox},
 };
 
 /// How often the free space is measured, and a sync that found none is tried again.
@@ -42,7 +42,7 @@ pub(crate) fn serve(shared: &Handles, disk: &Disk, requests: Receiver<SyncId>) -
             match disk.sync() {
                 Ok(()) => {
                     shared.ordering.tell(Input::Synced(id));
-                    shared.metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
+                    shared.metrics.stages.sync.observe(started.elapsed().as_secs_f64());
                     wanted = None;
                 }
                 Err(Error::Full(_)) => {}

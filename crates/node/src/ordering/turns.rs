@@ -65,13 +65,9 @@ impl<T> Turns<T> {
     }
 
     /// `pairing` is how long one takes on this machine.
-    pub fn charge(&mut self, charge: Charge, pairing: Duration, max_faulty: usize, now: Instant) {
+    pub fn charge(&mut self, charge: Charge, pairing: Duration, now: Instant) {
         let time = pairing * charge.pairings as u32;
-        if charge.failed {
-            self.budget.lock().fine(charge.peer, time, max_faulty, now);
-        } else {
-            self.budget.lock().charge(Payer::Peer(charge.peer), time, now);
-        }
+        self.budget.lock().charge(Payer::Peer(charge.peer), time, now);
     }
 }
 

@@ -35,3 +35,9 @@ pub(crate) fn uptime() -> Duration {
 pub(crate) fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
+
+/// By that clock, so that nobody is charged for the time that other programs take.
+pub(crate) fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let before = thread_cpu();
+    (work(), thread_cpu().saturating_sub(before))
+}

@@ -88,6 +88,11 @@ impl<T> FairQueue<T> {
         };
         let (_, place) = self.turns.iter_mut().enumerate().filter_map(rank).min()?;
         let (peer, _) = self.turns.remove(place)?;
+        // Steps of about this length or less wait anew, or a whole volley would come due at once.
+        let (_, price) = self.queues[peer.index()][0];
+        for (other, since) in &mut self.turns {
+            since.take_if(|_| self.queues[other.index()][0].1 < 2 * price);
+        }
         let item = self.take_first(peer);
         if !self.queues[peer.index()].is_empty() {
             self.turns.push_back((peer, None));
@@ -163,6 +168,20 @@ mod tests {
     fn a_short_step_goes_before_a_volley_of_long_ones_and_a_long_one_soon_passes_a_flood() {
         assert_eq!(wait_behind_liars(COST, Duration::from_micros(10)), Duration::ZERO);
         assert!(wait_behind_liars(Duration::from_micros(10), COST / 5) < 2 * COST);
+    }
+
+    #[test]
+    fn a_short_step_also_goes_before_the_rest_of_a_volley_that_has_long_been_waiting() {
+        let (mut now, honest) = (Instant::now(), ValidatorId(33));
+        let (mut queue, mut budget) = (FairQueue::default(), Budget::new("test"));
+        (0..33).for_each(|liar| queue.push(ValidatorId(liar), (), COST));
+        for _ in 0..2 * PRICE_WEIGHT {
+            queue.pop(&budget, now);
+            now += COST;
+        }
+        budget.charge_whole(Payer::Peer(honest), COST, now);
+        queue.push(honest, (), Duration::ZERO);
+        assert_eq!(queue.pop(&budget, now), Some((honest, ())));
     }
 
     #[test]

@@ -1,8 +1,7 @@
-//! The process around a validator: its clock, its signals, and how its threads end.
+//! What all threads build on: the clock, a fair queue, values that one publishes, and how they end.
 
 pub(crate) mod clock;
 pub(crate) mod fair_queue;
 pub(crate) mod health_log;
-pub(crate) mod process;
 pub(crate) mod published;
 pub(crate) mod stop;

@@ -1,31 +1,14 @@
 //! How a validator's threads end: all together, as soon as one fails or the operator asks.
 
-use std::{
-    sync::Arc,
-    thread::{self, JoinHandle},
-};
+use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, anyhow};
-use tokio::sync::SetOnce;
-
-#[derive(Clone, Default)]
-pub(crate) struct Stop(Arc<SetOnce<()>>);
-
-impl Stop {
-    pub(crate) fn request(&self) {
-        // Only the first request changes anything.
-        let _ = self.0.set(());
-    }
-
-    pub(crate) async fn requested(&self) {
-        self.0.wait().await;
-    }
-}
+use tokio_util::sync::CancellationToken;
 
 /// Threads of which none may outlive another.
 #[derive(Default)]
 pub(crate) struct Threads {
-    pub stop: Stop,
+    pub stop: CancellationToken,
     handles: Vec<JoinHandle<Result<()>>>,
 }
 
@@ -36,7 +19,7 @@ impl Threads {
         name: &str,
         work: impl FnOnce() -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let stop = StopOnDrop(self.stop.clone());
+        let stop = self.stop.clone().drop_guard();
         let handle = thread::Builder::new().name(name.into()).spawn(move || {
             let _stop = stop;
             work()
@@ -56,8 +39,9 @@ impl Threads {
         })
     }
 
-    /// Waits for every thread, and returns the first failure.
+    /// Stops every thread, waits for it, and returns the first failure.
     pub(crate) fn join(&mut self) -> Result<()> {
+        self.stop.cancel();
         let join = |handle: JoinHandle<_>| {
             handle.join().unwrap_or_else(|_| Err(anyhow!("a thread panicked; please report it")))
         };
@@ -66,10 +50,10 @@ impl Threads {
     }
 }
 
-struct StopOnDrop(Stop);
-
-impl Drop for StopOnDrop {
+impl Drop for Threads {
     fn drop(&mut self) {
-        self.0.request();
+        if let Err(error) = self.join() {
+            tracing::error!("{error:#}");
+        }
     }
 }

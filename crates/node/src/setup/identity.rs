@@ -1,6 +1,6 @@
 //! Who this node is: its seat, its keys in each epoch, and whom it links with.
 
-use std::{fmt, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use tallyrun_protocol::{
 };
 use tallyrun_store::Reader;
 
-use crate::{Config, KeyFile, setup::genesis_file, sync::epochs};
+use crate::setup::{config::Config, genesis_file, key_file::KeyFile, peer_epochs};
 
 pub(crate) struct Identity {
     pub genesis: Arc<Genesis>,
@@ -25,14 +25,9 @@ pub(crate) struct Identity {
 
 /// The key has no seat in any epoch that is known so far. It may be the wrong key. But it may also be
 /// that of a validator which has lost its disk, while the peers that could prove its seat are down.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
 pub(crate) struct NoSeat(String);
-
-impl fmt::Display for NoSeat {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
-    }
-}
 
 impl Identity {
     /// Also returns the epochs that had to be learnt to find the seat. That is none for a key of the
@@ -53,7 +48,7 @@ impl Identity {
             extend(&mut epochs, stored.unwrap_or_default())?;
         }
         if identity.find_seat(&epochs).is_none() {
-            epochs::learn_from_peers(config, &mut epochs)?;
+            peer_epochs::learn_from_peers(config, &mut epochs)?;
         }
         let (key, genesis, epoch) =
             (config.key.display(), config.genesis.display(), epochs.latest().epoch());
@@ -133,10 +128,16 @@ impl Identity {
         }
     }
 
+    /// What those of the two files that exist hold now.
+    pub(crate) fn key_files(&self) -> impl Iterator<Item = Result<ValidatorKeys>> {
+        self.paths.iter().filter(|path| path.exists()).map(|path| {
+            let file = KeyFile::read(path)?;
+            file.check_fit_for(&self.genesis).and(file.validator_keys())
+        })
+    }
+
     fn read_keys(&self) {
-        for path in self.paths.iter().filter(|path| path.exists()) {
-            let read = KeyFile::read(path)
-                .and_then(|file| file.check_fit_for(&self.genesis).and(file.validator_keys()));
+        for read in self.key_files() {
             let mut held = self.keys.lock();
             match read {
                 Ok(new) if held.iter().any(|it| it.identity.public() == new.identity.public()) => {}

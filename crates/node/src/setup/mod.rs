@@ -1,8 +1,7 @@
-//! The files that a validator starts from: its settings, the genesis and its key.
+//! The files that a validator starts from: its settings, the genesis and its key, and the seat that they give it.
 
 pub mod config;
-pub(crate) mod first_start;
 pub mod genesis_file;
 pub(crate) mod identity;
 pub(crate) mod key_file;
-pub(crate) mod reload;
+pub(crate) mod peer_epochs;

@@ -4,42 +4,38 @@
 //! therefore have no link over which to hear of it, and a newcomer does not even know its own id. So
 //! each node also gives out its proofs on its peer port, over plain TCP and to anybody who knows the
 //! network's id. They prove themselves, and say no more than a genesis does.
-//!
-//! The asker sends the network's id and the last epoch that it knows, as eight little-endian bytes.
-//! The answer is the canonical list of the changes that follow, and then the connection is closed.
 
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     io,
-    net::{self, IpAddr, SocketAddr},
+    net::{self, IpAddr},
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Result, anyhow};
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use rand::seq::SliceRandom;
-use tallyrun_protocol::{Epoch, EpochChange, Epochs, codec};
+use anyhow::Result;
+use futures::future::join_all;
+use tallyrun_protocol::{Epoch, Epochs, codec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    net::{TcpListener, TcpStream, lookup_host},
     runtime,
     sync::Mutex,
     task::{AbortHandle, yield_now},
     time::{Instant, sleep, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config,
-    admission::rules::NodeStatus,
-    api::address::host_of,
-    ordering::input::{Input, Mailbox},
-    runtime::{published::Reader, stop::Stop},
+    admission::room::NodeStatus,
+    clients::address::host_of,
+    mailbox::{Input, Mailbox},
+    runtime::published::Reader,
+    setup::config::Config,
+    setup::peer_epochs::{PATIENCE, PAUSE, addresses, ask},
 };
 
-/// For one question and its answer.
-const PATIENCE: Duration = Duration::from_secs(3);
 /// While nothing has committed for a period, a few peers are asked in each.
 const PERIOD: Duration = Duration::from_secs(1);
 const SOURCES: usize = 4;
@@ -51,10 +47,6 @@ const BYTES_PER_SECOND: u32 = 8 << 20;
 /// A seat chooses its own address, and a liar's name could stand for thousands of hosts.
 const HOSTS_PER_SEAT: usize = 2;
 const LOOKUP_PERIOD: Duration = Duration::from_secs(60);
-/// After an error, or before the next page.
-const PAUSE: Duration = Duration::from_millis(250);
-/// A page, or one change with the most seats that there can be.
-const MAX_ANSWER_BYTES: u64 = 1 << 20;
 
 /// What this thread shares with others.
 pub(crate) struct Handles {
@@ -62,18 +54,7 @@ pub(crate) struct Handles {
     pub epochs: Reader<Epochs>,
     pub node_status: Reader<NodeStatus>,
     pub ordering: Mailbox,
-    pub stop: Stop,
-}
-
-pub(crate) fn bind(address: SocketAddr) -> Result<net::TcpListener> {
-    let listener = net::TcpListener::bind(address).map_err(|error| match error.kind() {
-        io::ErrorKind::AddrInUse => anyhow!(
-            "{address} is already in use for TCP: stop the program that listens there, or change `peers.listen`"
-        ),
-        _ => anyhow!("cannot listen on TCP port {address} ({error}): change `peers.listen`"),
-    })?;
-    listener.set_nonblocking(true)?;
-    Ok(listener)
+    pub stop: CancellationToken,
 }
 
 /// Answers and asks until the node stops.
@@ -86,34 +67,13 @@ pub(crate) fn run(shared: &Handles, listener: net::TcpListener) -> Result<()> {
             () = serve(shared, listener, &seat_hosts) => {}
             () = look_up_seats(shared, &seat_hosts) => {}
             () = ask_while_stalled(shared) => {}
-            () = shared.stop.requested() => {}
+            () = shared.stop.cancelled() => {}
         }
         Ok(())
     });
     // Looking a name up cannot be cancelled.
     runtime.shutdown_background();
     ended
-}
-
-/// Asks every known peer, again and again until none can prove a later epoch.
-pub(crate) fn learn_from_peers(config: &Config, epochs: &mut Epochs) -> Result<()> {
-    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-    let learn = async {
-        loop {
-            let (known, peers) = (epochs.clone(), addresses(config, epochs));
-            let mut answers =
-                FuturesUnordered::from_iter(peers.iter().map(|it| ask(config, it, &known)));
-            while epochs.latest().epoch() == known.latest().epoch() {
-                let Some(changes) = answers.next().await else { return };
-                changes.into_iter().map_while(|change| epochs.extend(change).ok()).for_each(drop);
-            }
-            sleep(PAUSE).await;
-        }
-    };
-    // The caller may be inside a runtime of its own.
-    std::thread::scope(|scope| drop(scope.spawn(|| runtime.block_on(learn))));
-    runtime.shutdown_background();
-    Ok(())
 }
 
 /// Seats and strangers wait in separate rooms, so that no number of strangers keeps a seat out.
@@ -236,40 +196,6 @@ async fn ask_while_stalled(shared: &Handles) {
         };
         join_all(asked.iter().map(ask_one)).await;
     }
-}
-
-/// Those of the config, and those in the latest record, in a random order.
-fn addresses(config: &Config, epochs: &Epochs) -> Vec<String> {
-    let recorded = epochs.latest().record().seats.iter().flat_map(|seat| &seat.address);
-    let distinct = BTreeSet::from_iter(config.peers.addresses.iter().chain(recorded));
-    let mut addresses = Vec::from_iter(distinct.into_iter().cloned());
-    addresses.shuffle(&mut rand::rng());
-    addresses
-}
-
-/// Nothing, if the peer has nothing to add or does not answer. The changes are not yet verified.
-async fn ask(config: &Config, address: &str, known: &Epochs) -> Vec<Arc<EpochChange>> {
-    let exchange = async {
-        let mut socket = connect(config.peers.listen.ip(), address).await?;
-        let (latest, mut answer) = (known.latest(), Vec::new());
-        socket
-            .write_all(&[&latest.network().0[..], &latest.epoch().0.to_le_bytes()].concat())
-            .await?;
-        socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
-        anyhow::Ok(codec::decode(&answer)?)
-    };
-    timeout(PATIENCE, exchange).await.ok().and_then(Result::ok).unwrap_or_default()
-}
-
-/// A node that listens on a specific address also dials from it, as its links do.
-async fn connect(own: IpAddr, address: &str) -> io::Result<TcpStream> {
-    if own.is_unspecified() {
-        return TcpStream::connect(address).await;
-    }
-    let peer = lookup_host(address).await?.find(|peer| peer.is_ipv4() == own.is_ipv4());
-    let socket = if own.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.bind((own, 0).into())?;
-    socket.connect(peer.ok_or(io::ErrorKind::AddrNotAvailable)?).await
 }
 
 #[cfg(test)]

@@ -13,33 +13,35 @@ use std::time::{Duration, Instant};
 use tallyrun_net::{Budget, Payer};
 use tallyrun_protocol::{Urgency, ValidatorId};
 
-/// The small part is one in so many. By default that is 2 MiB a second, which is about all the batches
-/// of 40,000 transactions a second.
-const PARTS: usize = 16;
+/// The small part, which is about all the batches of 40,000 transactions a second.
+const SMALL_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
 /// Bulk is tried at the whole budget again after this. Each try fills a small line for about a second.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Rationing {
-    live_bytes_per_second: f64,
     /// Of live traffic.
     accounts: Budget,
     last_full: Option<Instant>,
 }
 
 impl Rationing {
-    pub(crate) fn new(budget_bytes_per_second: f64) -> Self {
-        let live_bytes_per_second = budget_bytes_per_second / PARTS as f64;
-        Self { live_bytes_per_second, accounts: Budget::new("live answers"), last_full: None }
+    pub(crate) fn new() -> Self {
+        Self { accounts: Budget::new("live answers"), last_full: None }
     }
 
     pub(crate) fn line_is_full(&mut self, now: Instant) {
         self.last_full = Some(now);
     }
 
-    /// How many bytes of the budget a frame uses up.
-    pub(crate) fn price(&self, urgency: Urgency, bytes: usize, now: Instant) -> usize {
+    /// How many bytes a frame uses up of a `budget` of so many a second.
+    pub(crate) fn price(&self, urgency: Urgency, bytes: usize, budget: f64, now: Instant) -> usize {
         let is_narrow = self.last_full.is_some_and(|at| now < at + RETRY_AFTER);
-        if is_narrow && urgency == Urgency::Bulk { PARTS * bytes } else { bytes }
+        let surcharge = (budget / SMALL_BYTES_PER_SECOND).max(1.0);
+        if is_narrow && urgency == Urgency::Bulk {
+            (surcharge * bytes as f64) as usize
+        } else {
+            bytes
+        }
     }
 
     /// How urgently to send a frame of `bytes` that the protocol would send as `wanted`.
@@ -53,7 +55,7 @@ impl Rationing {
         if wanted == Urgency::Bulk || self.accounts.debt(Payer::Peer(peer), now) > Budget::BURST {
             return Urgency::Bulk;
         }
-        let time = Duration::from_secs_f64(bytes as f64 / self.live_bytes_per_second);
+        let time = Duration::from_secs_f64(bytes as f64 / SMALL_BYTES_PER_SECOND);
         self.accounts.charge_whole(Payer::Peer(peer), time, now);
         wanted
     }
@@ -70,7 +72,7 @@ mod tests {
     {
         for flooders in [1, 33] {
             let (start, modest) = (Instant::now(), ValidatorId(flooders));
-            let (mut rationing, mut live_bytes) = (Rationing::new(f64::from(32 << 20)), 0);
+            let (mut rationing, mut live_bytes) = (Rationing::new(), 0);
             for ms in 0..20_000 {
                 let now = start + Duration::from_millis(ms);
                 let mut is_live = |peer| {
@@ -87,11 +89,11 @@ mod tests {
     #[test]
     fn on_a_line_that_has_lately_been_full_bulk_gets_little_and_live_answers_lose_nothing() {
         let now = Instant::now();
-        let mut rationing = Rationing::new(f64::from(32 << 20));
-        assert_eq!(rationing.price(Urgency::Bulk, 100, now), 100);
+        let (mut rationing, budget) = (Rationing::new(), f64::from(32 << 20));
+        assert_eq!(rationing.price(Urgency::Bulk, 100, budget, now), 100);
         rationing.line_is_full(now);
-        assert_eq!(rationing.price(Urgency::Bulk, 100, now), 1_600);
-        assert_eq!(rationing.price(Urgency::Prompt, 100, now), 100);
-        assert_eq!(rationing.price(Urgency::Bulk, 100, now + RETRY_AFTER), 100);
+        assert_eq!(rationing.price(Urgency::Bulk, 100, budget, now), 1_600);
+        assert_eq!(rationing.price(Urgency::Prompt, 100, budget, now), 100);
+        assert_eq!(rationing.price(Urgency::Bulk, 100, budget, now + RETRY_AFTER), 100);
     }
 }

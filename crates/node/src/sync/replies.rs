@@ -10,7 +10,7 @@ use std::{
         Arc,
         mpsc::{self, RecvTimeoutError},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -32,6 +32,9 @@ pub(crate) struct Receiver<T> {
     queue: mpsc::Receiver<(ValidatorId, T)>,
     room: Arc<Mutex<Room>>,
 }
+
+/// The ordering thread has gone.
+pub(crate) struct Stopped;
 
 /// So many replies of each source may wait.
 pub(crate) fn queue<T>(for_a_source: usize) -> (Sender<T>, Receiver<T>) {
@@ -56,10 +59,23 @@ impl<T> Receiver<T> {
         self.room.lock().sources = sources.to_vec();
     }
 
-    pub(crate) fn receive(&self, within: Duration) -> Result<(ValidatorId, T), RecvTimeoutError> {
-        let (from, reply) = self.queue.recv_timeout(within)?;
-        self.room.lock().waiting.entry(from).and_modify(|waiting| *waiting -= 1);
-        Ok((from, reply))
+    /// None once the deadline has passed, even if replies keep coming.
+    pub(crate) fn receive(&self, deadline: Instant) -> Result<Option<(ValidatorId, T)>, Stopped> {
+        let Some(left) = deadline.checked_duration_since(Instant::now()) else { return Ok(None) };
+        match self.queue.recv_timeout(left) {
+            Ok((from, reply)) => {
+                self.room.lock().waiting.entry(from).and_modify(|waiting| *waiting -= 1);
+                Ok(Some((from, reply)))
+            }
+            Err(RecvTimeoutError::Timeout) => Ok(None),
+            Err(RecvTimeoutError::Disconnected) => Err(Stopped),
+        }
+    }
+
+    pub(crate) fn ignore_for(&self, time: Duration) -> Result<(), Stopped> {
+        let deadline = Instant::now() + time;
+        while self.receive(deadline)?.is_some() {}
+        Ok(())
     }
 }
 
@@ -73,7 +89,8 @@ mod tests {
         receiver.expect(&peers[1..]);
         for _ in 0..2 {
             peers.iter().for_each(|&peer| (0..1_000).for_each(|_| sender.offer(peer, ())));
-            let taken = std::iter::from_fn(|| receiver.receive(Duration::ZERO).ok());
+            let soon = || Instant::now() + Duration::from_millis(200);
+            let taken = std::iter::from_fn(|| receiver.receive(soon()).ok()?);
             assert!(taken.map(|(from, ())| from.0).eq([0, 1, 1, 1, 2, 2, 2]));
         }
     }

@@ -35,19 +35,9 @@ pub(crate) async fn log(registry: &Reader<Arc<Registry>>) -> Infallible {
         let registry = registry.lock().clone();
         let now = of(&registry);
         if let Some(next) = now.as_ref().filter(|_| now != logged) {
-            let name =
-                |id: &tallyrun_protocol::ValidatorId| &*registry.epoch().seats[id.index()].name;
-            let (protocol, names) =
-                (next.protocol, Vec::from_iter(next.not_ready.iter().map(name)));
-            match names.is_empty() {
-                true => tracing::info!("every validator is ready for protocol version {protocol}"),
-                false => {
-                    tracing::info!(
-                        "not ready for protocol version {protocol}: {}",
-                        names.join(", ")
-                    );
-                }
-            }
+            let (protocol, seats) = (next.protocol, &registry.epoch().seats);
+            let not_ready = Vec::from_iter(next.not_ready.iter().map(|id| &seats[id.index()].name));
+            tracing::info!(?not_ready, "validators are declaring protocol version {protocol}");
             if is_upgrade_due(next) {
                 tracing::warn!(
                     "a quorum is ready for protocol version {protocol}, which this software does not \

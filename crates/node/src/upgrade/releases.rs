@@ -6,7 +6,7 @@ use tallyrun_net::{LinkStatus, Sender};
 use tallyrun_protocol::{Release, Urgency, ValidatorId};
 
 use crate::{
-    ordering::peer_message::PeerMessage,
+    frames::peer_message::PeerMessage,
     runtime::published::{Reader, Writer},
 };
 

@@ -66,7 +66,7 @@ fn no_kind_of_frame_costs_more_than_its_limit_or_a_pairing_that_nobody_pays_for(
 }
 
 #[tokio::test]
-async fn false_tcs_and_votes_from_f_liars_make_them_wait_and_no_honest_peer() {
+async fn false_tcs_and_votes_from_f_liars_are_charged_to_them_and_make_no_honest_peer_wait() {
     let mut network = Network::lay_out(VALIDATORS);
     network.start(0, Hooks::default());
     let (layout, genesis) = (&network.layout, &network.layout.genesis);
@@ -90,10 +90,15 @@ async fn false_tcs_and_votes_from_f_liars_make_them_wait_and_no_honest_peer() {
         liars.iter().for_each(|liar| liar.send(false_vote.frame()));
         honest.probe().await;
         let (_, metrics) = network.exchange(0, "GET /metrics HTTP/1.0", &[]).await;
-        let metrics = String::from_iter(metrics.lines().filter(|line| !line.ends_with(" 0")));
-        let waits =
-            |liar| format!("tallyrun_peer_waits_total{{peer=\"{liar}\",reason=\"failed_check\"}}");
-        LIARS.into_iter().all(|liar| metrics.contains(&waits(liar))).then_some(metrics)
+        let seconds = |peer: u16| {
+            let name = format!("tallyrun_peer_work_seconds_total{{peer=\"{peer}\"}} ");
+            metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse::<f64>().ok())
+        };
+        // Each has sent about as many frames as the honest peer, so the difference is in pairings.
+        let honest = seconds(1)?;
+        let is_charged = |liar| seconds(liar) > Some(2.0 * honest + 0.02);
+        let waits = String::from_iter(metrics.lines().filter(|line| !line.ends_with(" 0")));
+        LIARS.into_iter().all(is_charged).then_some(waits)
     });
     assert!(!metrics.await.contains("tallyrun_peer_waits_total{peer=\"1\""));
 }

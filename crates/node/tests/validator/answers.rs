@@ -1,8 +1,8 @@
 //! What a healthy network says.
 
 use tallyrun_protocol::{
-    AccountId, Asset, AssetId, Certified, CertifiedAccount, CertifiedBlock, Entry, Height, Outcome,
-    Party, Transaction,
+    AccountId, AssetId, Certified, CertifiedAccount, CertifiedAssets, CertifiedBlock, Entry,
+    Height, Outcome, Party, Transaction,
     api::{Code, Fate, PartyStatus, ValidatorStatus},
     development,
 };
@@ -21,8 +21,8 @@ async fn a_trade_is_certified_and_every_validator_proves_its_effect() {
     assert_eq!(certified.result.outcomes, [Outcome::Settled]);
 
     for reader in (0..4).map(|validator| network.client(validator)) {
-        reader.raise_min_height(certified.height());
-        let buyer = reader.account(PAYEE, PATIENCE).await.unwrap().state.account.unwrap();
+        let read = reader.account_from(PAYEE, certified.height(), PATIENCE).await;
+        let buyer = read.unwrap().state.account.unwrap();
         assert_eq!((buyer.balance(asset), buyer.balance(AssetId::CASH)), (3, OPENING_CASH - 500));
         let blocks = reader.blocks(certified.height(), 0, PATIENCE).await.unwrap();
         assert_eq!(blocks[0].envelopes, std::slice::from_ref(&envelope));
@@ -95,7 +95,9 @@ async fn json_serves_submissions_the_stream_and_the_registry() {
     let parties =
         parties.into_iter().map(|PartyStatus { name, role, key, .. }| Party { name, role, key });
     assert_eq!(Vec::from_iter(parties), genesis.parties);
-    assert_eq!(network.get::<Vec<Asset>>(0, "/v1/assets").await.unwrap(), genesis.assets);
+    let listed: CertifiedAssets = network.get(0, "/v1/assets").await.unwrap();
+    listed.verify(&epochs).unwrap();
+    assert_eq!(listed.assets(), genesis.assets);
     assert!(network.get::<Vec<ValidatorStatus>>(0, "/v1/validators").await.unwrap()[0].connected);
 }
 

@@ -38,7 +38,7 @@ async fn results_keep_their_place_when_all_restart_and_nobody_answers_alone() {
     network.settle(2, &network.payment(1, 100_000)).await;
 
     network.stop(2);
-    let report = audit(network.config(2), |_| {}).unwrap();
+    let report = audit(network.config(2), None, |_| {}).unwrap();
     assert_eq!((report.fault, report.transactions), (None, 2));
     assert!(report.certified >= before.height());
 }
@@ -77,7 +77,7 @@ async fn a_validator_that_diverges_stops_answering_and_the_audit_names_the_place
     network.until(3, |later| later.committed > status.committed + 2).await;
     network.stop(3);
 
-    let report = audit(network.config(3), |_| {}).unwrap();
+    let report = audit(network.config(3), None, |_| {}).unwrap();
     let fault = report.fault.unwrap();
     assert_eq!(report.height, height);
     assert!(fault.contains(&format!("transaction 0 (envelope {})", envelope.id())), "{fault}");

@@ -106,7 +106,7 @@ async fn after_each_validator_has_been_away_every_one_serves_the_whole_chain() {
         }
     }
     network.stop(3);
-    let audit = audit(network.config(3), |_| {}).unwrap();
+    let audit = audit(network.config(3), None, |_| {}).unwrap();
     assert_eq!((audit.from, audit.fault), (Height(0), None));
 
     // An empty disk can replay it all, though no peer has executed it all.

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tallyrun_client::now;
 use tallyrun_consensus::Message;
 use tallyrun_protocol::{
-    AccountId, AssetId, CertifiedBlock, Envelope, Height, Instruction, Outcome, Parameters,
+    AccountId, AssetId, CertifiedBlock, Entry, Envelope, Height, Instruction, Outcome, Parameters,
     PartyId, Side, Timestamp, Transaction, codec, development,
 };
 
@@ -25,7 +25,7 @@ use crate::{
 
 /// Enough for the largest block, and for a few empty ones that may come before it.
 const OVERDUE: usize = CertifiedBlock::MAX_ENDINGS + 5 * Instruction::REMOVALS_PER_BLOCK;
-const PER_ENVELOPE: usize = 2_500;
+const PER_ENVELOPE: usize = 1_900;
 /// What a link's queue holds.
 const QUEUE_BYTES: usize = 32 << 20;
 
@@ -33,7 +33,7 @@ const QUEUE_BYTES: usize = 32 << 20;
 fn instructions(
     network: &Network,
     numbers: Range<usize>,
-    (digits, amount): (usize, u64),
+    (digits, amount, reference): (usize, u64, &str),
     valid_until: Timestamp,
 ) -> Vec<Envelope> {
     let envelope = |(nth, first): (u64, usize)| {
@@ -50,9 +50,14 @@ fn instructions(
                 trade: format!("{number:0digits$}").parse().unwrap(),
                 valid_until,
                 hold: false,
+                send_by: None,
             }))
         };
-        network.sign((first..first + PER_ENVELOPE).map(instruct), &development::party_key(member))
+        let entry =
+            |number| Entry::new(instruct(number)).with_reference(reference.parse().unwrap());
+        let entries = (first..first + PER_ENVELOPE).map(entry).collect();
+        let (network, key) = (network.layout.genesis.network(), development::party_key(member));
+        Envelope::sign(network, now() + 100_000, 0, entries, &[&key]).unwrap()
     };
     (0..).zip(numbers.step_by(PER_ENVELOPE)).map(envelope).collect()
 }
@@ -65,9 +70,10 @@ async fn make_largest_block(
     allowed_ms: u64,
 ) -> Option<CertifiedBlock> {
     let (deadline, first) = (now() + allowed_ms, allowed_ms as usize * 1_000);
-    let long = instructions(network, first..first + OVERDUE, (52, u64::MAX), deadline);
-    let count = Parameters::MAX_BLOCK_WORK as usize / 48;
-    let short = instructions(network, first..first + count, (30, 1), deadline + 1_000_000);
+    let long =
+        instructions(network, first..first + OVERDUE, (52, u64::MAX, &"r".repeat(35)), deadline);
+    let count = Parameters::MAX_BLOCK_WORK as usize / 64;
+    let short = instructions(network, first..first + count, (30, 1, ""), deadline + 1_000_000);
     for wave in long.chunks(12) {
         let settling = wave.iter().enumerate().map(|(nth, it)| network.settle(nth % 3, it));
         let results = join_all(settling).await;

@@ -121,7 +121,7 @@ async fn a_lost_disk_comes_back_from_peers_that_have_pruned_and_claims_nothing_o
     network.settle(3, &network.payment(1, 100_000)).await;
     snapshot_above(&mut network, 3, height).await;
     network.stop(3);
-    assert_eq!(audit(network.config(3), |_| {}).unwrap().fault, None);
+    assert_eq!(audit(network.config(3), None, |_| {}).unwrap().fault, None);
 }
 
 #[tokio::test]
@@ -217,7 +217,7 @@ async fn damage_in_an_old_segment_fails_what_needs_it_and_nothing_else() {
     assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);
     network.stop(3);
     let named = format!("{} is damaged at byte", segment(number).display());
-    let error = audit(network.config(3), |_| {}).unwrap_err().to_string();
+    let error = audit(network.config(3), None, |_| {}).unwrap_err().to_string();
     assert!(error.starts_with(&named), "{error}");
 
     // Without a snapshot it would have to execute the damaged block.

@@ -90,7 +90,7 @@ async fn shows_only(network: &Network, planted: &Envelope, payments: u64) {
 async fn an_abandoned_block_shows_nowhere_and_reads_go_on_in_a_stall() {
     let mut network = Network::lay_out(4);
     let plot = Plot { planted: network.payment(7_000, 110_000), script: Arc::default() };
-    let settings = [ExecuteOn::Vote, ExecuteOn::Vote, ExecuteOn::Qc, ExecuteOn::Commit];
+    let settings = [ExecuteOn::Vote, ExecuteOn::Vote, ExecuteOn::Commit, ExecuteOn::Commit];
     for (validator, execute_on) in settings.into_iter().enumerate() {
         network.config(validator).consensus.execute_on = execute_on;
         network.config(validator).history = frequent();
@@ -113,7 +113,7 @@ async fn an_abandoned_block_shows_nowhere_and_reads_go_on_in_a_stall() {
     plot.stall().await;
     network.stop(0);
     plot.script.lock().is_on = false;
-    let report = audit(network.config(0), |_| {}).unwrap();
+    let report = audit(network.config(0), None, |_| {}).unwrap();
     assert_eq!(report.fault, None);
     network.start_the_rest().await;
     assert_eq!(cash(&network, 0).await, OPENING_CASH - 3);

@@ -199,8 +199,8 @@ impl Source {
     }
 }
 
-#[tokio::test]
-async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
+/// Only the source has a snapshot, which is well above the height that is returned.
+async fn with_one_source() -> (Network, Source, Height) {
     let mut network = Network::lay_out(4);
     network.config(0).history = frequent();
     network.start_the_rest().await;
@@ -212,12 +212,13 @@ async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
     network.start_the_rest().await;
     let started = network.until(0, |_| true).await.committed;
     network.until(0, |status| status.committed > started + 20).await;
-    let mut source = Source::replace_validator_0(&mut network);
-    let history =
-        Reader::inspect(&network.config(0).data.clone(), network.layout.genesis.network());
-    let other_block = history.unwrap().block(height).unwrap().unwrap().0;
+    let source = Source::replace_validator_0(&mut network);
+    (network, source, height)
+}
 
-    // The others have no snapshot, and the victim's replay stands still, so it keeps asking.
+/// The victim's replay stands still until the sender is dropped, so it keeps asking for a snapshot. The
+/// receiver gets the heights that it executes.
+fn wipe_the_victim(network: &mut Network) -> (mpsc::Sender<()>, mpsc::Receiver<Height>) {
     network.stop(3);
     std::fs::remove_dir_all(&network.config(3).data).unwrap();
     network.config(3).history.max_replay_mib = 0;
@@ -227,6 +228,40 @@ async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
         let _ = (note.send(block.height), held.recv());
     };
     network.start(3, Hooks { before_block: Some(Box::new(hold_the_replay)), ..Hooks::default() });
+    (release, executed)
+}
+
+fn flipped(Piece { id, pieces, bytes }: Piece) -> Option<Piece> {
+    let mut bytes = bytes.to_vec();
+    *bytes.last_mut().unwrap() ^= u8::from(id.chunk > 0);
+    Some(Piece { id, pieces, bytes: bytes.into() })
+}
+
+fn dying(piece: Piece) -> Option<Piece> {
+    (piece.id.chunk == 0).then_some(piece)
+}
+
+#[tokio::test]
+async fn false_chunks_do_not_earn_a_liar_the_time_that_a_slow_line_would() {
+    let (mut network, mut source, _) = with_one_source().await;
+    let _held = wipe_the_victim(&mut network);
+    let script = async {
+        // If each of these doubled the victim's patience, it would then bear a silence of 16 minutes.
+        for _ in 0..7 {
+            while source.serve(source.offer.clone(), flipped).await < 2 {}
+        }
+        while source.serve(source.offer.clone(), dying).await < 2 {}
+    };
+    timeout(PATIENCE, script).await.expect("the victim stopped asking");
+}
+
+#[tokio::test]
+async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
+    let (mut network, mut source, height) = with_one_source().await;
+    let history =
+        Reader::inspect(&network.config(0).data.clone(), network.layout.genesis.network());
+    let other_block = history.unwrap().block(height).unwrap().unwrap().0;
+    let (release, executed) = wipe_the_victim(&mut network);
 
     let forgeries: [&dyn Fn(&mut Seal); 4] = [
         &|offer| offer.proof.certificate.checkpoint.state_root = Digest::ZERO,
@@ -234,12 +269,6 @@ async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
         &|offer| offer.proof.links = vec![Checkpoint { work: 1 << 40, ..*offer.checkpoint() }],
         &|offer| offer.block = other_block.clone(),
     ];
-    let flipped = |Piece { id, pieces, bytes }| {
-        let mut bytes = bytes.to_vec();
-        *bytes.last_mut().unwrap() ^= u8::from(id.chunk > 0);
-        Some(Piece { id, pieces, bytes: bytes.into() })
-    };
-    let dying = |piece: Piece| (piece.id.chunk == 0).then_some(piece);
     let script = async {
         // It asks for the first chunk, which is true, and then for others.
         while source.serve(source.offer.clone(), flipped).await < 2 {}

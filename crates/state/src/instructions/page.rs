@@ -9,9 +9,9 @@ use tallyrun_protocol::{Digest, codec};
 use crate::hashing::{self, Leaf};
 
 /// Levels of the tree above the leaves.
-const HEIGHT: usize = 5;
+const HEIGHT: usize = 4;
 const LEAVES: usize = ARITY.pow(HEIGHT as u32);
-const LINE_BYTES: usize = 128;
+const LINE_BYTES: usize = 64;
 const PER_LEAF: usize = size_of::<Leaf>() / LINE_BYTES;
 pub(super) const LINES: usize = LEAVES * PER_LEAF;
 
@@ -20,7 +20,8 @@ pub(crate) type Lines = Arc<Vec<Option<Kept>>>;
 
 pub(crate) struct Page {
     lines: Lines,
-    in_use: usize,
+    /// A bit for each slot, which is set if that is free.
+    free: [u64; LINES / 64],
     /// The digests of each level, from the leaves' to the root.
     levels: [Vec<[u8; 32]>; HEIGHT + 1],
     /// The leaves that must be hashed again, perhaps repeatedly.
@@ -33,8 +34,11 @@ impl Page {
     }
 
     fn unhashed(lines: Vec<Option<Kept>>) -> Self {
+        let bits = |lines: &[Option<Kept>]| {
+            lines.iter().rfold(0, |bits, line| bits << 1 | u64::from(line.is_none()))
+        };
         Self {
-            in_use: lines.iter().flatten().count(),
+            free: std::array::from_fn(|word| bits(&lines[64 * word..][..64])),
             lines: Arc::new(lines),
             levels: std::array::from_fn(|level| vec![[0; 32]; LEAVES / ARITY.pow(level as u32)]),
             changed: (0..LEAVES).collect(),
@@ -56,7 +60,12 @@ impl Page {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.in_use == 0
+        self.free.iter().all(|&word| word == u64::MAX)
+    }
+
+    pub(super) fn first_free(&self) -> Option<usize> {
+        let word = self.free.iter().position(|&word| word != 0)?;
+        Some(64 * word + self.free[word].trailing_zeros() as usize)
     }
 
     pub(super) fn has_changed(&self) -> bool {
@@ -64,10 +73,12 @@ impl Page {
     }
 
     pub(super) fn replace(&mut self, line: usize, new: Option<Kept>) -> Option<Kept> {
-        let old = std::mem::replace(&mut Arc::make_mut(&mut self.lines)[line], new);
-        self.in_use = self.in_use + usize::from(new.is_some()) - usize::from(old.is_some());
-        self.changed.push(line / PER_LEAF);
-        old
+        let word = &mut self.free[line / 64];
+        *word = *word & !(1 << (line % 64)) | u64::from(new.is_none()) << (line % 64);
+        if self.changed.last() != Some(&(line / PER_LEAF)) {
+            self.changed.push(line / PER_LEAF);
+        }
+        std::mem::replace(&mut Arc::make_mut(&mut self.lines)[line], new)
     }
 
     pub(super) fn rehash(&mut self) {
@@ -103,27 +114,12 @@ impl Page {
     }
 }
 
-/// Every field at its full width. A trade id has a character and no zero, so no line is all zeros.
-fn write_line(
-    &Kept { instruction, height, index, is_pending }: &Kept,
-    line: &mut [u8; LINE_BYTES],
-) {
-    let tallyrun_protocol::Instruction {
-        member,
-        side,
-        account,
-        counterparty,
-        asset,
-        quantity,
-        cash,
-        trade,
-        valid_until,
-        hold,
-    } = instruction;
-    let numbers =
-        [member.0, account.0, counterparty.0, asset.0, quantity, cash, valid_until.0, height.0];
-    line[..64].copy_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
-    line[64..68].copy_from_slice(&index.to_le_bytes());
-    line[68..71].copy_from_slice(&[side as u8, hold.into(), is_pending.into()]);
-    line[71..][..trade.as_bytes().len()].copy_from_slice(trade.as_bytes());
+/// Every field at its full width, but a pending instruction by its hash. No line is all zeros.
+fn write_line(Kept { trade, member, due, pending }: &Kept, line: &mut [u8; LINE_BYTES]) {
+    let digest = pending.as_ref().map_or(trade.0, |whole| Digest::of("pending", &(trade, whole)));
+    line[..32].copy_from_slice(&digest.0);
+    line[32..56]
+        .copy_from_slice([member.0, due.time.0, due.height.0].map(u64::to_le_bytes).as_flattened());
+    line[56..60].copy_from_slice(&due.index.to_le_bytes());
+    line[60] = 1 + u8::from(pending.is_some());
 }

@@ -71,10 +71,11 @@ fn no_ending_takes_more_bytes_than_readers_allow_for_it() {
         trade: "x".repeat(52).parse().unwrap(),
         valid_until: Timestamp(u64::MAX),
         hold: true,
+        send_by: Some(Timestamp(u64::MAX)),
     };
     let end =
         End::Settled { index: CertifiedBlock::MAX_TRANSACTIONS as u32, other_account: account };
-    let notice =
-        Notice { member: party, number: u64::MAX, endings: vec![Ending { instruction, end }] };
+    let ending = Ending { instruction, reference: "x".repeat(35).parse().unwrap(), end };
+    let notice = Notice { member: party, number: u64::MAX, endings: vec![ending] };
     assert_eq!(codec::encoded_len(&notice) as u64, Notice::MAX_BYTES_PER_ENDING);
 }

@@ -41,6 +41,7 @@ fn transaction(rng: &mut ChaCha8Rng, now: Timestamp) -> Transaction {
         trade: id.to_string().parse().unwrap(),
         valid_until: Timestamp(mostly(rng, &[now.0, now.0 + 1_000, now.0 + 2_500, now.0 + 4_000])),
         hold: rng.random_ratio(3, 4),
+        send_by: *[None, Some(now + 1_000), Some(now + 2_000)].choose(rng).unwrap(),
     };
     let (party, asset_id) = (member, AssetId(asset));
     let limits = MandateLimits { until: None, cash_per_day: None, units_per_day: Some(quantity) };
@@ -92,13 +93,17 @@ fn whatever_is_sent_the_holds_are_those_of_the_pending_and_each_instruction_ends
     for seed in 0..8 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut serial, mut parallel) = (Chain::new(200, 1), Chain::new(200, 4));
-        let (mut open, mut ever) = (Vec::new(), HashSet::new());
+        let (mut open, mut ever, mut taken) = (Vec::new(), HashSet::new(), Vec::new());
         for _ in 0..100 {
             let detour = block(&mut parallel, rng);
             parallel.attempt(rng.random_range(1..6_000), &detour);
             parallel.undo();
 
-            let envelopes = block(&mut serial, rng);
+            let mut envelopes = block(&mut serial, rng);
+            if !taken.is_empty() {
+                let repeats = &taken[taken.len().saturating_sub(100)..];
+                envelopes.push(serial.envelope(&MEMBERS.map(key), repeats, false));
+            }
             let executed = serial.execute(&envelopes);
             assert_eq!(parallel.execute(&envelopes).checkpoint, executed.checkpoint);
 
@@ -108,9 +113,12 @@ fn whatever_is_sent_the_holds_are_those_of_the_pending_and_each_instruction_ends
                 if let Transaction::Instruct(instruction) = &entry.transaction {
                     assert!(ever.insert(instruction.id()), "{instruction:?} took effect twice");
                     open.push(**instruction);
+                    taken.push(entry.transaction.clone());
                 }
             }
-            for Ending { instruction, end } in executed.notices.iter().flat_map(|it| &it.endings) {
+            for Ending { instruction, end, .. } in
+                executed.notices.iter().flat_map(|it| &it.endings)
+            {
                 open.remove(open.iter().position(|it| it == instruction).expect("it is open"));
                 *ends.entry(end.name()).or_insert(0) += 1;
             }

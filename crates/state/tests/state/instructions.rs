@@ -25,6 +25,7 @@ fn sell(trade: impl ToString) -> Instruction {
         trade: trade.to_string().parse().unwrap(),
         valid_until: VALID_UNTIL,
         hold: false,
+        send_by: None,
     }
 }
 
@@ -99,7 +100,8 @@ fn the_second_side_settles_both_legs_or_is_told_which_term_differs() {
     assert_eq!([chain.balance(20, 0), chain.balance(21, 0)], [CASH + 500, CASH - 500]);
     let notice = |instruction: Instruction, other| {
         let end = End::Settled { index: 5, other_account: AccountId(other) };
-        Notice { member: instruction.member, number: 0, endings: vec![Ending { instruction, end }] }
+        let ending = Ending { instruction, reference: Reference::default(), end };
+        Notice { member: instruction.member, number: 0, endings: vec![ending] }
     };
     assert_eq!(executed.notices, [notice(sell("T"), 21), notice(buy("T"), 20)]);
     let root = results_tree(&executed.results, &executed.notices).root();
@@ -259,6 +261,56 @@ fn an_instruction_expires_in_the_first_block_past_its_validity_and_is_then_forgo
     assert_eq!(chain.state.summary().instructions, Chain::new(200, 1).state.summary().instructions);
 }
 
+/// It can wait for a day, but must be sent within the chain's first 20 s.
+fn for_a_day(instruction: Instruction) -> Instruction {
+    let valid_until = START + Timestamp::DAY_MS;
+    Instruction { valid_until, send_by: Some(START + 20_000), quantity: 1, ..instruction }
+}
+
+fn used_quota(chain: &Chain, member: usize) -> u64 {
+    let mut parties = chain.state.registry().parties(chain.state.checkpoint().time);
+    parties.nth(member).unwrap().used.instructions
+}
+
+#[test]
+fn an_instruction_that_has_ended_is_forgotten_when_it_can_no_longer_be_sent() {
+    let (mut chain, both) = (Chain::new(200, 1), [key(20), key(21)]);
+    let given = [sell("T"), buy("T"), sell("U")].map(for_a_day).map(give);
+    assert_eq!(chain.run(&both, &given).outcomes, [Pending, Settled, Pending]);
+    assert_eq!(chain.run(&both, &[cancel(sell("U"))]).outcomes, [Settled]);
+    chain.wait(17_000);
+    assert_eq!(chain.run(&both, &given).outcomes, [DuplicateInstruction; 3]);
+    assert_eq!((chain.state.checkpoint().time, used_quota(&chain, 20)), (START + 20_000, 2));
+
+    assert_eq!(chain.run(&both, &given).outcomes, [SentTooLate; 3]);
+    assert_eq!([used_quota(&chain, 20), used_quota(&chain, 21), chain.balance(21, 21)], [0, 0, 1]);
+    assert_eq!(chain.state.summary().instructions, Chain::new(200, 1).state.summary().instructions);
+
+    // A member that gives its side a new time is not matched by the other's repeat.
+    let redated = give(Instruction { send_by: None, ..for_a_day(sell("T")) });
+    assert_eq!(chain.run(&both, &[redated, given[1].clone()]).outcomes, [Pending, SentTooLate]);
+}
+
+#[test]
+fn an_instruction_waits_past_the_time_for_sending_it_and_ends_with_its_reference() {
+    let (mut chain, sale) = (Chain::new(200, 1), for_a_day(holding(sell("T"))));
+    let mut content = chain.content(&[key(20)], &[give(sale)], false);
+    content.entries[0].reference = 7.into();
+    chain.execute(&[seal(content)]);
+    chain.wait(Timestamp::DAY_MS - 10_000);
+    assert_eq!(chain.run(&[key(20)], &[give(sale)]).outcomes, [DuplicateInstruction]);
+    assert_eq!(chain.state.pending_instructions()[0].reference, 7.into());
+
+    let send_by = Some(chain.state.checkpoint().time + 1_000);
+    let purchase = give(Instruction { send_by, ..for_a_day(buy("T")) });
+    let mut content = chain.content(&[key(21)], &[purchase], false);
+    content.entries[0].reference = 8.into();
+    let notices = chain.execute(&[seal(content)]).notices;
+    assert!(notices.iter().map(|notice| notice.endings[0].reference).eq([7.into(), 8.into()]));
+    assert_eq!(chain.run(&[key(20)], &[give(sale)]).outcomes, [SentTooLate]);
+    assert_eq!([used_quota(&chain, 20), used_quota(&chain, 21), chain.balance(21, 21)], [0, 0, 1]);
+}
+
 #[test]
 fn a_member_at_its_quota_can_give_no_instruction_but_uses_up_nobody_elses() {
     let mut genesis = genesis(200);
@@ -315,6 +367,19 @@ fn of_many_that_expire_at_once_a_block_releases_its_share_and_none_matches_meanw
     assert_eq!(position(&chain, 0, 21).1 as usize, REMOVALS_PER_BLOCK - 1);
     assert_eq!(ends(&chain.wait(1)).len(), REMOVALS_PER_BLOCK - 1);
     assert_eq!(position(&chain, 0, 21), (1_000_000_000, 0));
+}
+
+#[test]
+fn no_expiry_waits_for_ended_instructions_to_be_forgotten() {
+    let (mut chain, count) = (Chain::new(200, 4), REMOVALS_PER_BLOCK + 10);
+    let mut envelopes = flood(&mut chain, 0..count);
+    let cancel = |number| cancel(Instruction { member: PartyId(0), ..sell(number) });
+    let cancellations = Vec::from_iter((0..count - 1).map(cancel));
+    envelopes
+        .extend(cancellations.chunks(2_000).map(|some| chain.envelope(&[key(0)], some, false)));
+    chain.execute(&envelopes);
+    assert_eq!((ends(&chain.wait(100_000)).len(), used_quota(&chain, 0)), (1, 10));
+    assert_eq!((ends(&chain.wait(1)).len(), used_quota(&chain, 0)), (0, 0));
 }
 
 #[test]

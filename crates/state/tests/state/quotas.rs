@@ -228,6 +228,7 @@ fn ordinary_instructions_take_no_more_quota_than_their_bytes() {
             trade: format!("{number:028}").parse().unwrap(),
             valid_until,
             hold: false,
+            send_by: None,
         }))
     };
     let envelope = chain.envelope(&[key(20)], &Vec::from_iter((0..500).map(instruct)), false);

@@ -25,11 +25,7 @@ const RECENT_CERTIFICATES: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct History {
-    log: Arc<Log>,
-    /// The height from which there is no gap, and the last.
-    span: Mutex<(Height, Height)>,
-    /// The ranges that came before a restore.
-    earlier: Mutex<Vec<Range>>,
+    pub log: Arc<Log>,
     /// By height, modulo their number.
     commits: Mutex<[Option<Arc<Commit>>; CACHED_COMMITS]>,
     /// Where the last batch was found. The next is usually in the same block or one nearby.
@@ -42,8 +38,6 @@ impl History {
     pub(super) fn new(log: Arc<Log>) -> Self {
         Self {
             log,
-            span: Mutex::new((Height(1), Height(0))),
-            earlier: Mutex::default(),
             commits: Mutex::new([const { None }; CACHED_COMMITS]),
             hint: AtomicU64::new(u64::MAX),
             certificates: Mutex::default(),
@@ -52,33 +46,15 @@ impl History {
     }
 
     pub(super) fn advance(&self, block: &Block, unbroken_from: Height) {
-        let mut span = self.span.lock();
-        if span.0 != unbroken_from {
-            self.earlier.lock().push(span.0..=span.1);
-        }
-        *span = (unbroken_from, block.height);
-        drop(span);
+        self.log.publish(unbroken_from..=block.height);
         block.certificate.iter().for_each(|certificate| self.certify(certificate));
     }
 
-    /// The first and the last of the heights that are all held with their batches.
-    pub(crate) fn span(&self) -> (Height, Height) {
-        let (unbroken_from, last) = *self.span.lock();
-        (unbroken_from.max(self.log.floor()), last)
-    }
-
-    /// Finds the ranges before the last restore, at a start.
-    pub(super) fn recover_earlier(&self) {
+    /// The same at a start, when the ranges before the last restore must be found too.
+    pub(super) fn recover(&self, block: &Block, unbroken_from: Height) {
         let begins = |place| Ok(self.log.read::<Label>(place)?.into_commit().unbroken_from);
-        *self.earlier.lock() = self.log.ranges_below(self.span().0, begins);
-    }
-
-    /// All heights that are held with their batches, the latest range first. Some may be empty.
-    pub(crate) fn ranges(&self) -> Vec<Range> {
-        let ((first, last), floor) = (self.span(), self.log.floor());
-        let earlier = self.earlier.lock();
-        let earlier = earlier.iter().map(|range| floor.max(*range.start())..=*range.end());
-        [first..=last].into_iter().chain(earlier).collect()
+        self.log.recover_ranges(unbroken_from..=block.height, begins);
+        self.advance(block, unbroken_from);
     }
 
     pub(crate) fn block(&self, height: Height) -> Result<Option<(Block, Option<Qc>)>> {
@@ -95,11 +71,11 @@ impl History {
     }
 
     pub(crate) fn batch(&self, lane: ValidatorId, sequence: u64) -> Result<Option<Batch>> {
-        let (_, Height(last)) = self.span();
+        let Height(last) = self.log.last_height();
         if last == 0 || sequence == 0 || sequence > self.commit(last)?.reached(lane) {
             return Ok(None);
         }
-        for range in self.ranges() {
+        for range in self.log.ranges() {
             if let Some(batch) = self.batch_within(range, lane, sequence)? {
                 return Ok(Some(batch));
             }
@@ -170,7 +146,7 @@ impl History {
         if let Some(commit) = cached.filter(|commit| commit.height.0 == height) {
             return Ok(commit);
         }
-        let place = self.log.find(Height(height))?.expect("the span is within the log");
+        let place = self.log.find(Height(height))?.expect("a committed height is in the log");
         let commit = Arc::new(self.log.read::<Label>(place)?.into_commit());
         self.commits.lock()[slot] = Some(commit.clone());
         Ok(commit)

@@ -17,7 +17,7 @@ const MAX_EVIDENCE_PER_CULPRIT: usize = 4;
 #[derive(Debug)]
 pub(crate) struct Chain {
     log: Arc<Log>,
-    history: Arc<History>,
+    pub history: Arc<History>,
     root: Option<Root>,
     safety: Option<Place>,
     blocks: BTreeMap<(Height, Digest), Place>,
@@ -51,14 +51,6 @@ impl Chain {
         let mut scan = Scan::default();
         let log = Log::inspect(dir, |place, record| scan.see(place, record))?;
         scan.finish(log).map(|(chain, recovered)| (chain.history, recovered))
-    }
-
-    pub(crate) fn log(&self) -> &Arc<Log> {
-        &self.log
-    }
-
-    pub(crate) fn history(&self) -> &Arc<History> {
-        &self.history
     }
 
     pub(crate) fn append(&mut self, record: &Record) -> Result<()> {
@@ -246,8 +238,7 @@ impl Scan {
         recovered.batches.reverse();
         if let Some(root) = &chain.root {
             let (_, block): (Label, Block) = log.read(root.place)?;
-            chain.history.advance(&block, root.commit.unbroken_from);
-            chain.history.recover_earlier();
+            chain.history.recover(&block, root.commit.unbroken_from);
             recovered.root = Some(block);
         }
         Ok((chain, recovered))

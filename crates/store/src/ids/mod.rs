@@ -8,12 +8,16 @@ mod run;
 
 use std::{
     cmp::Reverse,
-    collections::BTreeSet,
-    fs, mem,
+    fs,
+    hash::BuildHasher,
+    mem,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
+use itertools::Itertools;
 use parking_lot::RwLock;
 use tallyrun_protocol::{BlockResults, Digest, Height, Timestamp};
 
@@ -37,11 +41,31 @@ struct Parts {
     /// Oldest first, without a gap.
     runs: Vec<Arc<Run>>,
     /// On its way to becoming the next run.
-    frozen: Option<Arc<(Span, BTreeSet<Entry>)>>,
-    recent: BTreeSet<Entry>,
+    frozen: Option<Arc<(Span, Table)>>,
+    recent: Table,
     /// The heights in `recent`: none if `first` is above `last`.
     recent_span: Span,
     recent_weight: u64,
+}
+
+/// Entries in memory. The execution thread adds them, so they are sorted only when they go to the disk.
+#[derive(Debug, Default)]
+struct Table {
+    entries: HashTable<Entry>,
+    /// Secret, because senders choose their ids.
+    hasher: RandomState,
+}
+
+impl Table {
+    fn insert(&mut self, entry: Entry) {
+        let hash = |entry: &Entry| self.hasher.hash_one(entry.0);
+        self.entries.entry(hash(&entry), |other| *other == entry, hash).or_insert(entry);
+    }
+
+    fn heights(&self, prefix: u64) -> impl Iterator<Item = Height> {
+        let alike = self.entries.iter_hash(self.hasher.hash_one(prefix));
+        alike.filter(move |entry| entry.0 == prefix).map(|entry| entry.1)
+    }
 }
 
 impl Ids {
@@ -79,14 +103,14 @@ impl Ids {
         folder::sync(dir)?;
         let recent_span = Span { first: next, last: Height(0), last_time: Timestamp(0), level: 0 };
         let parts =
-            Parts { runs, frozen: None, recent: BTreeSet::new(), recent_span, recent_weight: 0 };
+            Parts { runs, frozen: None, recent: Table::default(), recent_span, recent_weight: 0 };
         Ok((Self { dir: dir.into(), ids_per_run, parts: parts.into() }, next))
     }
 
     pub(crate) fn add(&self, height: Height, time: Timestamp, results: &BlockResults) {
         let entries = Vec::from_iter(results.ids().map(|id| (prefix(&id), height)));
         let mut parts = self.parts.write();
-        parts.recent.extend(&entries);
+        entries.iter().for_each(|&entry| parts.recent.insert(entry));
         parts.recent_span.last = height;
         parts.recent_span.last_time = parts.recent_span.last_time.max(time);
         parts.recent_weight += HEIGHT_WEIGHT + entries.len() as u64;
@@ -97,9 +121,8 @@ impl Ids {
         let prefix = prefix(id);
         let (mut heights, runs): (Vec<_>, Vec<_>) = {
             let parts = self.parts.read();
-            let sets = parts.frozen.iter().map(|frozen| &frozen.1).chain([&parts.recent]);
-            let range = (prefix, Height(0))..=(prefix, Height(u64::MAX));
-            let heights = sets.flat_map(|set| set.range(range.clone())).map(|entry| entry.1);
+            let tables = parts.frozen.iter().map(|frozen| &frozen.1).chain([&parts.recent]);
+            let heights = tables.flat_map(|table| table.heights(prefix));
             let runs = parts.runs.iter().filter(|run| run.span.last_time >= since);
             (heights.collect(), runs.cloned().collect())
         };
@@ -120,9 +143,11 @@ impl Ids {
     pub(crate) fn flush(&self, sync_results: impl FnOnce() -> Result<()>) -> Result<()> {
         let Some(frozen) = self.freeze() else { return Ok(()) };
         sync_results()?;
-        let (span, entries) = &*frozen;
+        let (span, table) = &*frozen;
+        let mut entries = Vec::from_iter(table.entries.iter().copied());
+        entries.sort_unstable();
         let mut draft = Draft::new(&self.dir, *span)?;
-        for &entry in entries {
+        for entry in entries {
             draft.push(entry)?;
         }
         let run = Arc::new(draft.finish()?);
@@ -132,7 +157,7 @@ impl Ids {
         Ok(())
     }
 
-    fn freeze(&self) -> Option<Arc<(Span, BTreeSet<Entry>)>> {
+    fn freeze(&self) -> Option<Arc<(Span, Table)>> {
         let parts = &mut *self.parts.write();
         if parts.frozen.is_none() && parts.recent_weight >= self.ids_per_run {
             parts.frozen = Some(Arc::new((parts.recent_span, mem::take(&mut parts.recent))));
@@ -170,13 +195,10 @@ impl Ids {
             last_time: oldest.last_time.max(latest.last_time),
         };
         let mut draft = Draft::new(&self.dir, span)?;
-        let mut sources: Vec<_> = inputs.iter().map(|run| run.entries()).collect();
-        let mut heads = Vec::new();
-        for source in &mut sources {
-            heads.push(source.next().transpose()?);
-        }
-        while let Some((entry, from)) = (0..FAN_IN).filter_map(|i| Some((heads[i]?, i))).min() {
-            heads[from] = sources[from].next().transpose()?;
+        // An error counts as the least, so it ends the merge at once.
+        let sources = inputs.iter().map(|run| run.entries());
+        for entry in sources.kmerge_by(|a, b| a.as_ref().ok() < b.as_ref().ok()) {
+            let entry = entry?;
             if entry.1 >= floor && draft.push(entry)? && !(pause() && has_room(0)) {
                 return Ok(false);
             }

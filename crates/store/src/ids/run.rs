@@ -8,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Height, Timestamp, codec};
 
@@ -93,13 +94,7 @@ impl Run {
 
     /// All entries, in order.
     pub(crate) fn entries(&self) -> impl Iterator<Item = Result<Entry>> {
-        (0..self.pages()).flat_map(|number| {
-            let (page, error) = match self.page(number) {
-                Ok(page) => (page, None),
-                Err(error) => (Vec::new(), Some(Err(error))),
-            };
-            page.into_iter().map(Ok).chain(error)
-        })
+        (0..self.pages()).map(|number| self.page(number)).flatten_ok()
     }
 
     fn pages(&self) -> u64 {

@@ -13,7 +13,6 @@ use crate::{
     Config, Error, Result,
     chain::History,
     folder::{self, Folder},
-    heights::Range,
     ids::Ids,
     layout,
     log::{Log, Place},
@@ -58,14 +57,11 @@ struct Heading {
 
 #[derive(Debug)]
 pub(crate) struct Executed {
-    log: Log,
+    pub log: Log,
     /// Absent in a folder that is only being inspected.
     ids: Option<Ids>,
-    last: Mutex<Option<Heading>>,
-    /// The ranges that came before heights were skipped.
-    earlier: Mutex<Vec<Range>>,
-    /// Held while appending.
-    last_place: Mutex<Option<Place>>,
+    /// The last record. It is held while appending.
+    last: Mutex<Option<(Heading, Place)>>,
 }
 
 impl Executed {
@@ -87,7 +83,7 @@ impl Executed {
         // Results are a fraction of the chain, and retention drops both in step.
         let log = Log::open(dir, config.segment_bytes.div_ceil(4), replay(&mut last))?;
         let mut executed = Self::new(log, last);
-        let (floor, top) = (executed.log.floor(), executed.span().1);
+        let (floor, top) = (executed.log.floor(), executed.log.last_height());
         let (ids, next) =
             Ids::open(&dir.join(layout::IDS), config.staggered_ids_per_run(), floor, top)?;
         let mut next = executed.log.next_held(next)?;
@@ -112,38 +108,28 @@ impl Executed {
     }
 
     fn new(log: Log, last: Option<(Heading, Place)>) -> Self {
-        let (last, last_place) = last.unzip();
-        let begins = |place| Ok(log.read::<Heading>(place)?.unbroken_from);
-        let earlier = last.map_or(Vec::new(), |last| log.ranges_below(last.unbroken_from, begins));
-        Self {
-            log,
-            ids: None,
-            earlier: earlier.into(),
-            last: last.into(),
-            last_place: last_place.into(),
+        if let Some((heading, _)) = last {
+            let begins = |place| Ok(log.read::<Heading>(place)?.unbroken_from);
+            log.recover_ranges(heading.unbroken_from..=heading.checkpoint.height, begins);
         }
+        Self { log, ids: None, last: last.into() }
     }
 
     fn append(&self, checkpoint: &Checkpoint, results: &BlockResults) -> Result<()> {
-        let mut last_place = self.last_place.lock();
-        let (height, last) = (checkpoint.height, *self.last.lock());
-        let unbroken_from = match last {
-            Some(last) if height <= last.checkpoint.height => return self.compare(checkpoint),
-            Some(last) if height == last.checkpoint.height + 1 => last.unbroken_from,
-            Some(last) => {
-                self.earlier.lock().push(last.unbroken_from..=last.checkpoint.height);
-                height
-            }
-            None => height,
+        let (height, mut last) = (checkpoint.height, self.last.lock());
+        let unbroken_from = match *last {
+            Some((last, _)) if height <= last.checkpoint.height => return self.compare(checkpoint),
+            Some((last, _)) if height == last.checkpoint.height + 1 => last.unbroken_from,
+            _ => height,
         };
         if self.log.should_roll() {
-            self.log.roll(Vec::from_iter(*last_place));
+            self.log.roll(Vec::from_iter(last.map(|(_, place)| place)));
         }
         let heading = Heading { checkpoint: *checkpoint, unbroken_from };
-        *last_place = Some(self.log.append(Some(height), &(heading, results)));
+        *last = Some((heading, self.log.append(Some(height), &(heading, results))));
         self.ids.iter().for_each(|ids| ids.add(height, checkpoint.time, results));
         // Only now may a search claim to have covered this height.
-        *self.last.lock() = Some(heading);
+        self.log.publish(unbroken_from..=height);
         match self.log.spill() {
             // The chain stops on a full disk, so little more will come.
             Err(Error::Full(_)) => Ok(()),
@@ -164,24 +150,6 @@ impl Executed {
             }
             Err(error) => Err(error),
         }
-    }
-
-    /// The first and the last of the heights that are all held.
-    pub(crate) fn span(&self) -> (Height, Height) {
-        let last = *self.last.lock();
-        last.map_or((Height(1), Height(0)), |last| (self.first(&last), last.checkpoint.height))
-    }
-
-    /// All heights that are held. Some of the ranges may be empty.
-    pub(crate) fn ranges(&self) -> Vec<Range> {
-        let ((first, last), floor) = (self.span(), self.log.floor());
-        let earlier = self.earlier.lock();
-        let earlier = earlier.iter().map(|range| floor.max(*range.start())..=*range.end());
-        earlier.chain([first..=last]).collect()
-    }
-
-    fn first(&self, last: &Heading) -> Height {
-        last.unbroken_from.max(self.log.floor())
     }
 
     pub(crate) fn checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
@@ -212,11 +180,6 @@ impl Executed {
 
     pub(crate) fn bytes(&self) -> u64 {
         self.log.bytes() + self.ids.as_ref().map_or(0, Ids::bytes)
-    }
-
-    /// The index follows in its next upkeep.
-    pub(crate) fn prune(&self, keep: Height) -> Result<()> {
-        self.log.prune(u64::MAX, keep)
     }
 }
 

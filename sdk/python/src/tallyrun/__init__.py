@@ -5,12 +5,13 @@ from .batcher import Batched, Batcher
 from .blocking import BlockingClient
 from .client import Client
 from .envelope import Content, Entry, Envelope
-from .epochs import EpochChange, EpochRecord, Seat, SeatStatus
+from .epochs import EpochChange, EpochRecord, Memory, Seat, SeatStatus
 from .errors import (
     DeadlineError,
     EpochEndedError,
     ForgeryError,
     MalformedError,
+    OtherEndError,
     Problem,
     RefusedError,
     TallyrunError,
@@ -126,8 +127,10 @@ __all__ = [
     "Lapsed",
     "MalformedError",
     "MandateLimits",
+    "Memory",
     "Notice",
     "OpenAccount",
+    "OtherEndError",
     "Outcome",
     "Parameters",
     "PendingInstruction",

@@ -20,6 +20,7 @@ from .errors import Problem
 _log = logging.getLogger("tallyrun")
 
 _FIRST_TRUST = 8
+_HOME_TRUST = 2**64 - 1
 _UPLINK_BYTES = 25_000_000
 _FIRST_PENALTY_MS = 2_000
 _LONGEST_PENALTY_MS = 128_000
@@ -40,6 +41,8 @@ class _Record:
     penalty_ms: int = 0
     trust: int = _FIRST_TRUST
     """How many envelopes it should lead at once."""
+    has_delivered: bool = False
+    """Whether it has led an envelope to its result since its last fault."""
     window: Window | None = None
     """None until it refuses or fails."""
     watch: Watch = field(default_factory=Watch)
@@ -58,12 +61,15 @@ class Roster:
     def __init__(self, home: int, guesses_ms: Iterable[int]) -> None:
         self._home = home
         self._records = [_Record(guess) for guess in guesses_ms]
-        self._records[home].trust = 2**32 - 1
+        self._records[home].trust = _HOME_TRUST
         self.youngest_result = 0
         """When the youngest envelope that has a result was sent."""
+        self.is_wary = False
+        """Whether a lead has ever sat on an envelope. Its neighbours may be its accomplices."""
         self._deliveries = 0
         self._line: list[int] = []
         self._saved_results = _MOST_ROUNDS * _RESULTS_PER_ROUND
+        self._last_round = 0
         self._sort()
 
     def __len__(self) -> int:
@@ -98,7 +104,9 @@ class Roster:
         relapsed = now < record.avoided_until + _LONGEST_PENALTY_MS
         doubled = 2 * record.penalty_ms if relapsed else 0
         record.penalty_ms = min(max(doubled, _FIRST_PENALTY_MS), _LONGEST_PENALTY_MS)
-        record.avoided_until, record.trust = now + record.penalty_ms, 1
+        record.avoided_until = now + record.penalty_ms
+        record.trust, record.has_delivered = 1, False
+        self.is_wary |= fault == "overtaken"
         _log.info("avoiding validator %d for %d ms: %s", validator, record.penalty_ms, fault)
 
     def tick(self, now: int) -> tuple[list[int], bool]:
@@ -127,10 +135,13 @@ class Roster:
     def is_silent(self, validator: int) -> bool:
         return self._records[validator].watch.presence == "silent"
 
-    def close(self, validator: int, why: Problem | None, asked: int, now: int) -> None:
+    def close(
+        self, validator: int, is_lead: bool, why: Problem | None, asked: int, now: int
+    ) -> None:
         """The validator has refused an envelope that it was sent at ``asked``, or has failed it."""
         wished_ms = (why.retry_after_ms or 0) if why else 0
-        pause_ms = max(min(wished_ms, _LONGEST_REST_MS), self._pause_ms(validator))
+        least_ms = _PAUSE_MS if why and not is_lead else self._pause_ms(validator)
+        pause_ms = max(min(wished_ms, _LONGEST_REST_MS), least_ms)
         self._records[validator].window = Window(now + pause_ms, now - asked, why)
 
     def refusals(self, now: int) -> dict[int, Problem]:
@@ -141,20 +152,25 @@ class Roster:
             if record.window and (problem := record.window.refusal(now))
         }
 
-    def lead(self, size: int, ahead: int, now: int, eligible: Callable[[int], bool]) -> int | None:
+    def lead(
+        self, size: int, lot: int, ahead: int, now: int, eligible: Callable[[int], bool]
+    ) -> int | None:
         """Chooses a lead for an envelope, which counts against it until it is released."""
-        candidates = []
+        candidates, trusted = [], []
         for lead in self._nearest_first:
             record = self._records[lead]
             if record.watch.presence == "present" and record.room(now) > ahead and eligible(lead):
                 if self._is_trusted(record) and not self.is_avoided(lead, now):
-                    break
+                    if not self.is_wary or lead == self._home or record.has_delivered:
+                        break
+                    trusted.append(lead)
                 candidates.append(lead)
         else:
             if not candidates:
                 return None
             reputable = (it for it in candidates if not self.is_avoided(it, now))
-            lead = min(reputable, key=lambda it: self._records[it].size, default=candidates[0])
+            lightest = min(reputable, key=lambda it: self._records[it].size, default=candidates[0])
+            lead = trusted[lot % len(trusted)] if trusted else lightest
         record = self._records[lead]
         record.send(now)
         record.envelopes += 1
@@ -167,7 +183,9 @@ class Roster:
 
     def credit(self, lead: int, asked: int) -> None:
         record = self._records[lead]
-        record.trust += asked >= record.avoided_until
+        if asked >= record.avoided_until:
+            record.trust = _HOME_TRUST if lead == self._home else record.trust + 1
+            record.has_delivered = True
 
     def standby(self, lot: int, now: int, eligible: Callable[[int], bool]) -> int | None:
         """Draws one from all validators. One whose window is closed is not replaced."""
@@ -201,10 +219,11 @@ class Roster:
         self.youngest_result = max(self.youngest_result, sent)
         self._saved_results = min(self._saved_results + 1, _MOST_ROUNDS * _RESULTS_PER_ROUND)
 
-    def pay_for_round(self) -> bool:
-        if self._saved_results < _RESULTS_PER_ROUND:
+    def pay_for_round(self, now: int) -> bool:
+        if self._saved_results < _RESULTS_PER_ROUND and now < self._last_round + _PAUSE_MS:
             return False
-        self._saved_results -= _RESULTS_PER_ROUND
+        self._saved_results = max(self._saved_results - _RESULTS_PER_ROUND, 0)
+        self._last_round = now
         return True
 
     def _is_in_line(self, delivery: int) -> bool:

@@ -7,8 +7,9 @@ from typing import Self
 
 from ._codec import U32, U64, Bytes32, Bytes96, decode_as, encode
 from ._hashing import digest
+from .errors import OtherEndError
 from .genesis import Genesis
-from .proofs import StateCertificate
+from .proofs import Checkpoint, StateCertificate
 from .reconfiguration import Parameters
 
 _FIRST_PROTOCOL = 1
@@ -72,3 +73,44 @@ class EpochChange:
 
     def __bytes__(self) -> bytes:
         return encode(self)
+
+
+@dataclass(frozen=True)
+class Memory:
+    """All that a reader remembers. Save its ``bytes``, and give them to the next client.
+
+    An end is never forgotten or replaced, except by ``Client.trust``. A height rests on its epoch's
+    signatures, so when that ends, the height of the closing checkpoint takes its place.
+    """
+
+    changes: tuple[EpochChange, ...] = ()
+    closing: StateCertificate | None = None
+    """The end of the latest epoch, if it has been shown without the record of the next."""
+    height: U64 = 0
+    """The highest that has been verified, be it only as the end of an epoch."""
+
+    @classmethod
+    def parse(cls, data: bytes) -> Self:
+        """This verifies nothing. ``Verifier.recall`` does."""
+        memory: Self = decode_as(cls, data)
+        return memory
+
+    def __bytes__(self) -> bytes:
+        return encode(self)
+
+    @property
+    def ends(self) -> list[Checkpoint]:
+        """The last checkpoint of each epoch that is known to have ended, oldest first."""
+        followed = [change.certificate.checkpoint for change in self.changes]
+        return [*followed, self.closing.checkpoint] if self.closing else followed
+
+    def leads_through(self, checkpoint: bytes) -> bool:
+        """Whether the checkpoint with this id ended an epoch, and the next one is known."""
+        return any(change.certificate.checkpoint.id == checkpoint for change in self.changes)
+
+    def merged(self, other: "Memory") -> "Memory":
+        """Whichever knows more of two that were both verified."""
+        for ours, theirs in zip(self.ends, other.ends, strict=False):
+            if ours is not theirs and ours != theirs:
+                raise OtherEndError(ours.epoch)
+        return max(self, other, key=lambda it: (len(it.changes), bool(it.closing), it.height))

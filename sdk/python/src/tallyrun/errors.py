@@ -33,6 +33,16 @@ class EpochEndedError(ForgeryError):
     """A proof rests on the keys of an epoch that has ended. It may be true, but must be renewed."""
 
 
+class OtherEndError(ForgeryError):
+    """Retired keys have signed one of two ends of an epoch, and it may be the remembered one."""
+
+    def __init__(self, epoch: int) -> None:
+        super().__init__(
+            f"it differs from what is remembered on how epoch {epoch} ended; "
+            "to find out which is true, trust a recent checkpoint"
+        )
+
+
 class UnreachableError(TallyrunError):
     """A validator gave no answer."""
 

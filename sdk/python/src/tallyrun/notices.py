@@ -33,6 +33,8 @@ class Ending:
     """Every instruction whose outcome was ``pending`` or ``settled`` has exactly one."""
 
     instruction: Instruction
+    reference: str
+    """That of the entry in which the instruction came."""
     end: End
 
 
@@ -57,3 +59,4 @@ class PendingInstruction:
     height: U64
     index: U32
     instruction: Instruction
+    reference: str

@@ -66,6 +66,7 @@ class Outcome(enum.StrEnum):
     UNSUPPORTED_PROTOCOL = enum.auto()
     TOO_SOON = enum.auto()
     UNSOUND_GOVERNORS = enum.auto()
+    SENT_TOO_LATE = enum.auto()
 
 
 @dataclass(frozen=True)

@@ -78,6 +78,9 @@ class Instruction:
     """The last block time at which it can match, in milliseconds since 1970."""
     hold: bool = False
     """Whether the member's own leg is set aside while the instruction is pending."""
+    send_by: U64 | None = None
+    """The last block time at which it can arrive. Once it has ended, it counts against the member's
+    quota only until then. A repeat is safe only with the same time, so store it with the trade."""
 
     @property
     def id(self) -> bytes:

@@ -31,7 +31,7 @@ impl Workload {
         signers.extend(others.into_iter().filter(|_| self.rng.random_ratio(9, 10)));
         let entry = |nth| Entry {
             linked: nth < len && self.rng.random_ratio(1, 8),
-            ..Entry::new(self.mixed_transaction(member))
+            ..Entry::new(self.mixed_transaction(member)).with_reference((nth as u64).into())
         };
         Draft { signers, entries: (1..=len).map(entry).collect() }
     }
@@ -62,6 +62,7 @@ impl Workload {
             trade: self.rng.random_range(0..3_000).to_string().parse().expect("a valid id"),
             valid_until: self.mixed_time(),
             hold: self.rng.random(),
+            send_by: self.rng.random::<bool>().then(|| self.mixed_time()),
         };
         let recent = self.instructions.iter().rev().take(RECENT_INSTRUCTIONS);
         let (earlier, waiting) = (

@@ -1,8 +1,11 @@
 //! Each test plants one fault in an honest history, and expects the checker to name the promise.
 
+use std::sync::LazyLock;
+
 use tallyrun_protocol::{
-    Aggregate, AssetId, Checkpoint, CheckpointProof, Ending, Entry, Instruction, Side,
-    StateCertificate, Timestamp, ValidatorId, bls, development::opening_account,
+    Aggregate, AssetId, Checkpoint, CheckpointProof, End as InstructionEnd, Ending, Entry,
+    Instruction, Side, StateCertificate, Timestamp, ValidatorId, bls,
+    development::{self, opening_account},
 };
 
 use super::*;
@@ -12,25 +15,28 @@ const PAYER: AccountId = AccountId(120);
 const VALIDATOR: ValidatorId = ValidatorId(1);
 
 /// Three blocks, each with a payment of 10 that was sent at its second and committed 0.5 s later.
+#[derive(Default)]
 struct History {
     chain: Vec<CertifiedBlock>,
+    members: Vec<PartyId>,
     record: Record,
+    closing: Closing,
     cut_short: Option<String>,
     next_notices: Vec<Notice>,
 }
+
+static GENESIS: LazyLock<Genesis> = LazyLock::new(|| development::genesis(1, 1_000, Timestamp(0)));
 
 fn payment(nonce: u64) -> Envelope {
     let (to, asset) = (AccountId(121), AssetId::CASH);
     let transaction = Transaction::Transfer { from: PAYER, to, asset, quantity: 10 };
     let entries = vec![Entry::new(transaction)];
-    Keyring::new(Digest::ZERO).seal(PartyId(20), Timestamp(0), nonce, entries).unwrap()
+    Keyring::new(GENESIS.network()).seal(PartyId(20), Timestamp(0), nonce, entries).unwrap()
 }
 
 impl History {
     fn honest() -> Self {
-        let record = Record { members: vec![PartyId(20)], ..Record::default() };
-        let mut history =
-            Self { chain: Vec::new(), record, cut_short: None, next_notices: Vec::new() };
+        let mut history = Self { members: vec![PartyId(20)], ..Self::default() };
         for nth in 1..=3 {
             history.send(nth, Outcome::Settled);
         }
@@ -44,10 +50,9 @@ impl History {
             checkpoint: history.chain[1].proof.checkpoint().id(),
             answer: Some(answer),
         };
-        history.record.reads.push(read.clone());
-        history.record.last_words.push((VALIDATOR, Ok(read)));
-        history.record.outages_us.push(1_600_000..1_900_000);
-        history.record.healings_us.push(1_900_000);
+        history.record.reads.push(read);
+        history.closing.outages_us.push(1_600_000..1_900_000);
+        history.closing.healings_us.push(1_900_000);
         history
     }
 
@@ -95,11 +100,27 @@ impl History {
         &self.chain[self.chain.len() - 1]
     }
 
+    fn checker(&self, depth: Depth) -> Checker {
+        let (members, start) = (self.members.clone(), Timestamp(0));
+        Checker::new(Brief { genesis: &GENESIS, depth, start, members, has_changes: false })
+    }
+
+    /// It makes no difference whether envelopes and notices are recorded before their blocks or after.
     fn broken(&self, depth: Depth) -> Vec<Promise> {
-        let mut checker = Checker::new(&self.record, 1_000, depth);
-        self.chain.iter().for_each(|block| checker.block(block));
-        let verdict = checker.finish(self.cut_short.clone());
-        verdict.violations.iter().map(|violation| violation.promise).collect()
+        let Record { sent, reads, notices } = self.record.clone();
+        let apart =
+            (Record { reads, ..Record::default() }, Record { sent, notices, reads: Vec::new() });
+        let [early, late] =
+            [(self.record.clone(), Record::default()), apart].map(|(before, after)| {
+                let mut checker = self.checker(depth);
+                checker.record(before);
+                self.chain.iter().for_each(|block| checker.block(block));
+                checker.record(after);
+                let verdict = checker.finish(&self.closing, self.cut_short.clone());
+                Vec::from_iter(verdict.violations.iter().map(|violation| violation.promise))
+            });
+        assert_eq!(early, late);
+        early
     }
 }
 
@@ -116,6 +137,27 @@ fn catches(promise: Promise, plant: impl FnOnce(&mut History)) {
 fn an_honest_history_passes() {
     assert_eq!(History::honest().broken(Depth::Replay), []);
     assert_eq!(History::honest().broken(Depth::Follow), []);
+}
+
+#[test]
+fn the_checker_forgets_what_it_has_paired_up_and_what_has_expired() {
+    let mut history = History::honest();
+    let mut checker = history.checker(Depth::Replay);
+    history.chain[2].proof.certificate.checkpoint.time = Timestamp(1);
+    checker.block(&history.chain[0]);
+    checker.record(history.record);
+    history.chain[1..].iter().for_each(|block| checker.block(block));
+    assert!(checker.awaited.is_empty() && checker.unclaimed.is_empty() && checker.reads.is_empty());
+    assert_eq!(checker.met.len(), 1);
+}
+
+#[test]
+fn a_read_that_the_checker_has_passed_fails_the_run() {
+    let history = History::honest();
+    let mut checker = history.checker(Depth::Replay);
+    history.chain.iter().for_each(|block| checker.block(block));
+    checker.record(history.record);
+    assert_eq!(checker.finish(&history.closing, None).violations[0].promise, Run);
 }
 
 #[test]
@@ -153,8 +195,8 @@ fn p1_a_lost_a_duplicated_and_a_moved_transaction() {
 
 #[test]
 fn p2_another_root_and_a_validator_that_stays_behind() {
-    catches(P2, |history| history.record.last_words[0].1.as_mut().unwrap().checkpoint.0[0] ^= 1);
-    catches(P2, |history| history.record.last_words[0].1 = Err("diverged".into()));
+    catches(P2, |history| history.record.reads[0].checkpoint.0[0] ^= 1);
+    catches(P2, |history| history.closing.stragglers.push((VALIDATOR, "diverged".into())));
 }
 
 #[test]
@@ -173,7 +215,7 @@ fn p3_a_stale_an_uncommitted_and_a_wrong_read() {
 
 #[test]
 fn p4_a_commit_without_a_quorum_and_a_slow_healing() {
-    catches(P4, |history| history.record.outages_us.push(900_000..1_550_000));
+    catches(P4, |history| history.closing.outages_us.push(900_000..1_550_000));
     catches(P4, |history| {
         history.record.sent[1..].iter_mut().for_each(|sent| sent.committed_us = Some(6_900_001));
     });
@@ -190,7 +232,7 @@ fn p5_a_dropped_envelope_a_false_refusal_and_an_ignored_bound() {
         let last = &mut history.record.sent[2];
         (last.custody, last.end) = (Custody::Nobody, End::Refused);
     });
-    catches(P5, |history| history.record.backlogs_us.push(900_000..1_550_000));
+    catches(P5, |history| history.closing.backlogs_us.push(900_000..1_550_000));
 }
 
 #[test]
@@ -207,8 +249,7 @@ fn p7_a_forged_payment_result_read_and_expiry() {
     catches(P7, |history| history.record.sent[0].end = End::Expired);
     catches(P7, |history| history.record.sent[0].said_expired = true);
     catches(P7, |history| {
-        history.commit(payment(9), Outcome::Settled);
-        history.record.members.clear();
+        history.commit(payment(9), Outcome::InsufficientCash);
         history.chain[3].proof.certificate.checkpoint.time = Timestamp(1);
     });
     catches(P7, |history| {
@@ -234,12 +275,13 @@ fn matched_history(second: Outcome, ends: [Option<InstructionEnd>; 2], held: u64
         trade: "T".parse().unwrap(),
         valid_until: Timestamp(0),
         hold: true,
+        send_by: None,
     };
     let (member, account, counterparty) = (PartyId(31), AccountId(31), PartyId(30));
     let purchase = Instruction { member, side: Side::Receive, account, counterparty, ..sale };
     let seal = |it: Instruction| {
         let entries = vec![Entry::new(Transaction::Instruct(it.into()))];
-        Keyring::new(Digest::ZERO).seal(it.member, Timestamp(0), 0, entries).unwrap()
+        Keyring::new(GENESIS.network()).seal(it.member, Timestamp(0), 0, entries).unwrap()
     };
     let mut history = History::honest();
     let (height, checkpoint) = {
@@ -251,7 +293,8 @@ fn matched_history(second: Outcome, ends: [Option<InstructionEnd>; 2], held: u64
     let read = history.record.reads[0].clone();
     history.record.reads.push(Read { account: sale.account, height, checkpoint, answer, ..read });
     for (instruction, end) in [sale, purchase].into_iter().zip(ends) {
-        let endings = end.map(|end| vec![Ending { instruction, end }]);
+        let endings =
+            end.map(|end| vec![Ending { instruction, reference: Default::default(), end }]);
         let notice =
             endings.map(|endings| Notice { member: instruction.member, number: 0, endings });
         history.next_notices.extend(notice);
@@ -281,5 +324,5 @@ fn a_wrong_match_hold_or_ending_is_caught() {
 #[test]
 fn a_notice_that_is_not_in_the_chain_and_one_that_never_came_are_caught() {
     catches(P7, |history| history.record.notices.push((Height(2), Digest::ZERO)));
-    catches(P5, |history| history.record.unended = 1);
+    catches(P5, |history| history.closing.unended = 1);
 }

@@ -33,7 +33,7 @@ pub(crate) const HISTORY: usize = 8;
 const FORGED_BYTES_PER_MS: u64 = 2 << 10;
 const FORGED_BYTES_AT_ONCE: u64 = 2 << 20;
 
-pub struct Delivery {
+pub(super) struct Delivery {
     pub from: ValidatorId,
     pub to: ValidatorId,
     pub after_ms: u64,
@@ -41,7 +41,7 @@ pub struct Delivery {
     pub message: Rc<Message>,
 }
 
-pub struct Gang {
+pub(super) struct Gang {
     strategy: Rc<Strategy>,
     delta_ms: u64,
     /// When the rules came into force.
@@ -79,7 +79,12 @@ struct Sending<'a> {
 
 impl Gang {
     /// The specimens let it invent kinds of message that nobody has sent yet.
-    pub fn new(cast: &Cast, strategy: &Strategy, delta_ms: u64, specimens: &[Message]) -> Self {
+    pub(super) fn new(
+        cast: &Cast,
+        strategy: &Strategy,
+        delta_ms: u64,
+        specimens: &[Message],
+    ) -> Self {
         let (committee, faulty) = (cast.committee.clone(), cast.faulty());
         let keys = |&me: &ValidatorId| Keys {
             me,
@@ -117,25 +122,25 @@ impl Gang {
         gang
     }
 
-    pub fn begin(&mut self, now_ms: u64) {
+    pub(super) fn begin(&mut self, now_ms: u64) {
         self.began_ms = Some(now_ms);
     }
 
     /// Whether this validator has sent anything that an honest one would not.
-    pub fn has_forged(&self, validator: ValidatorId) -> bool {
+    pub(super) fn has_forged(&self, validator: ValidatorId) -> bool {
         self.forgers.contains(&validator)
     }
 
-    pub fn refuses_envelopes(&self, validator: ValidatorId) -> bool {
+    pub(super) fn refuses_envelopes(&self, validator: ValidatorId) -> bool {
         self.strategy.idle && self.is_liar(validator)
     }
 
-    pub fn latest_messages(&self) -> impl Iterator<Item = &Message> {
+    pub(super) fn latest_messages(&self) -> impl Iterator<Item = &Message> {
         self.latest.values().flatten().map(|message| &**message)
     }
 
     /// What comes of a message that a core with this status wants to send.
-    pub fn carry(
+    pub(super) fn carry(
         &mut self,
         now_ms: u64,
         (from, status): (ValidatorId, &Status),

@@ -8,11 +8,8 @@ use tallyrun_consensus::{Message, Status};
 use tallyrun_node::Outgoing;
 use tallyrun_protocol::{EpochChange, Urgency, ValidatorId, View};
 
-use super::World;
-use crate::sim::{
-    chain::Life,
-    faults::{Fault, up_to_one_of},
-};
+use super::{World, faults::Fault};
+use crate::sim::{chain::Life, dice::up_to_one_of};
 
 impl World {
     /// Whether a wake-up has ended an epoch, has signed its last checkpoint, or has signed in the first

@@ -12,7 +12,7 @@ use tallyrun_protocol::{
     json::MAX_EXACT,
 };
 
-use crate::api::problem::retry;
+use crate::clients::problem::retry;
 
 /// The examples are the published test vectors, so their signatures and proofs verify.
 const VECTORS: &str = include_str!("../../../../protocol/tests/vectors.json");
@@ -69,7 +69,10 @@ fn examples() -> [(&'static str, Value); 13] {
         ("CertifiedBlock", json!([decoded::<CertifiedBlock>(&vectors["block"])])),
         ("CertifiedNotice", json!([decoded::<CertifiedNotice>(&vectors["notices"][0]["bytes"])])),
         ("Instruction", json!([instruction])),
-        ("PendingInstruction", json!([{ "height": 300, "index": 4, "instruction": instruction }])),
+        (
+            "PendingInstruction",
+            json!([{ "height": 300, "index": 4, "instruction": instruction, "reference": "A-7" }]),
+        ),
         ("MandateLimits", json!([genesis["mandates"][0]["limits"]])),
         ("Genesis", json!([genesis])),
         ("Party", json!([genesis["parties"][0]])),

@@ -4,6 +4,7 @@
 //! top of the gap. A checkpoint names its block, the root of its results, and the checkpoint before
 //! it. A block names its parent and the last batch of each lane, and a batch the one before it. Only
 //! the signatures in a block's QC and certificate are covered by no digest, so those are verified.
+//! Retired keys may have made them, so each must be on a statement that the digests show to be true.
 
 use tallyrun_protocol::{
     Batch, BlockResults, CertifiedBlock, CommittedBlock, Digest, Epochs, StateCertificate, Tip,
@@ -11,7 +12,7 @@ use tallyrun_protocol::{
 };
 use tallyrun_store::WholeHeight;
 
-use super::message::{Heading, PAGE_BYTES, PAGE_HEIGHTS, Part};
+use crate::frames::backfill::{Heading, PAGE_BYTES, PAGE_HEIGHTS, Part};
 
 /// What a peer sent cannot be the history that was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,26 +80,22 @@ impl<'a> Page<'a> {
     }
 
     fn take(&mut self, part: Part, bytes: u64) -> Result<(), Falsehood> {
-        match (part, self.partial.take()) {
+        match (part, &mut self.partial) {
             (Part::Heading(heading), None) => self.partial = Some(self.begin(*heading)?),
-            (Part::Batch(batch), Some(mut partial)) => {
-                partial.add_batch(batch)?;
-                self.partial = Some(partial);
-            }
-            (Part::Result(result), Some(mut partial)) => {
+            (Part::Batch(batch), Some(partial)) => partial.add_batch(batch)?,
+            (Part::Result(result), Some(partial)) => {
                 partial.result_bytes_left =
                     partial.result_bytes_left.checked_sub(bytes).ok_or(Falsehood::Results)?;
                 partial.results.envelopes.push(result);
-                self.partial = Some(partial);
             }
-            (Part::Notice(notice), Some(mut partial)) => {
+            (Part::Notice(notice), Some(partial)) => {
                 let endings = notice.endings.len().max(1) as u64;
                 partial.endings_left =
                     partial.endings_left.checked_sub(endings).ok_or(Falsehood::Results)?;
                 partial.results.notices.push(notice);
-                self.partial = Some(partial);
             }
-            (Part::End, Some(partial)) => {
+            (Part::End, partial) => {
+                let partial = partial.take().ok_or(Falsehood::OutOfOrder)?;
                 let bytes = partial.bytes + bytes;
                 let whole = partial.finish()?;
                 self.expected = whole.checkpoint.previous;
@@ -129,7 +126,7 @@ impl<'a> Page<'a> {
         };
         let committee = self.epochs.at(block.height);
         if let Some(qc) = qc
-            && (qc.block != block.id()
+            && ((qc.view, qc.block) != (block.view, block.id())
                 || committee.verify_quorum(qc.statement(), &qc.quorum).is_err())
         {
             return Err(Falsehood::Signatures);

@@ -3,6 +3,8 @@
 //! Every chunk is checked against the state root, a long one as it arrives, so a source can only
 //! waste time. One that sends a bad chunk or falls silent is dropped, and the last chunks are asked of
 //! all that remain, so a slow one holds up nothing.
+//!
+//! A source is asked for a new piece as each one comes, so it sets the pace itself, by its budget.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -13,19 +15,14 @@ use bytes::Bytes;
 use tallyrun_protocol::{Checkpoint, Genesis, ValidatorId};
 use tallyrun_state::{Rebuild, State, Vetting};
 
-use super::message::{PIECE_BYTES, Piece, PieceId};
+use crate::frames::snapshots::{PIECE_BYTES, Piece, PieceId};
 
 /// How many pieces are asked of one source at a time.
 pub(super) const WINDOW: usize = 16;
 /// How many of a source's chunks may go beyond their first piece at a time. The end of each is not
 /// proven yet, so this bounds what a liar can make us hold.
 const LONG_CHUNKS: usize = 2;
-/// Half of what a peer will give, which leaves the rest for blocks.
-const BYTES_PER_SECOND_PER_SOURCE: f64 = (16 << 20) as f64;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
-const DROP_AFTER: Duration = Duration::from_secs(7);
-// A source is asked more than once before it is dropped.
-const _: () = assert!(2 * ASK_AGAIN_AFTER.as_millis() < DROP_AFTER.as_millis());
 /// The size of an ordinary snapshot of 25 million accounts.
 const USUAL_BYTES: f64 = 300e6;
 
@@ -35,6 +32,8 @@ pub(crate) struct Download<'a> {
     /// Absent until chunk 0 has come.
     rebuild: Option<Rebuild>,
     sources: BTreeMap<ValidatorId, Source>,
+    /// A source that has sent nothing for this long is dropped.
+    max_silence: Duration,
     /// What has come of chunks that did not end with it.
     unusual_bytes: u64,
 }
@@ -46,7 +45,6 @@ struct Source {
     begun: Vec<Partial>,
     heard_at: Instant,
     asked_at: Instant,
-    rests_until: Instant,
 }
 
 /// What one source has sent of one chunk.
@@ -69,27 +67,23 @@ impl<'a> Download<'a> {
         genesis: &'a Genesis,
         checkpoint: Checkpoint,
         sources: &[ValidatorId],
+        max_silence: Duration,
         now: Instant,
     ) -> Self {
-        let source = || Source {
-            asked: VecDeque::new(),
-            begun: Vec::new(),
-            heard_at: now,
-            asked_at: now,
-            rests_until: now,
-        };
+        let source =
+            || Source { asked: VecDeque::new(), begun: Vec::new(), heard_at: now, asked_at: now };
         let sources = sources.iter().map(|&peer| (peer, source())).collect();
-        Self { genesis, checkpoint, rebuild: None, sources, unusual_bytes: 0 }
+        Self { genesis, checkpoint, rebuild: None, sources, max_silence, unusual_bytes: 0 }
     }
 
     /// What to ask now, and of whom.
     pub(crate) fn poll(&mut self, now: Instant) -> Vec<(ValidatorId, PieceId)> {
-        self.sources.retain(|_, source| now < source.heard_at + DROP_AFTER);
+        self.sources.retain(|_, source| now < source.heard_at + self.max_silence);
         let missing = self.missing();
         let begun = self.sources.values().flat_map(|source| &source.begun);
         let mut taken: BTreeSet<u32> = begun.map(|partial| partial.chunk).collect();
         let mut requests = Vec::new();
-        for (&peer, source) in self.sources.iter_mut().filter(|(_, it)| now >= it.rests_until) {
+        for (&peer, source) in &mut self.sources {
             if now >= source.heard_at.max(source.asked_at) + ASK_AGAIN_AFTER {
                 source.asked.clear();
             }
@@ -110,8 +104,7 @@ impl<'a> Download<'a> {
         let Some(at) = source.asked.iter().position(|&asked| asked == piece.id) else { return };
         // Whatever was asked before it has been lost, and is free to be asked again.
         source.asked.drain(..=at);
-        let rest = Duration::from_secs_f64(piece.bytes.len() as f64 / BYTES_PER_SECOND_PER_SOURCE);
-        (source.heard_at, source.rests_until) = (now, source.rests_until.max(now) + rest);
+        source.heard_at = now;
         let chunk = piece.id.chunk;
         if !self.take(from, piece) {
             tracing::warn!(peer = from.0, chunk, "a peer sent a false part of a snapshot");

@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
-    sync::{Arc, mpsc::RecvTimeoutError},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -19,19 +19,19 @@ use tallyrun_store::Disk;
 
 use super::{
     download::{Download, WINDOW},
-    message::{Reply, Request},
     search::Search,
-    store::{Origin, SnapshotStore},
 };
 use crate::{
-    Config,
-    execution::{
-        certification::Certification,
-        queue::{ExecutionQueue, Restoration},
+    certification::Certification,
+    execution::queue::{ExecutionQueue, Restoration},
+    frames::{
+        peer_message::PeerMessage,
+        snapshots::{Reply, Request},
     },
-    ordering::peer_message::PeerMessage,
     runtime::published::{Reader, Writer},
-    sync::replies,
+    setup::config::Config,
+    snapshots::store::{Origin, SnapshotStore},
+    sync::replies::{self, Stopped},
 };
 
 /// How long to gather offers, and how often to consider asking for them.
@@ -40,10 +40,14 @@ const ROUND: Duration = Duration::from_secs(1);
 /// busy line, that takes a while. But the peer may lie, so the wait must end.
 const ROUNDS_FOR_A_BLOCK: u32 = 10;
 const POLL: Duration = Duration::from_millis(20);
-const MAX_SOURCES: usize = 8;
+/// Only one cohort holds the same snapshot, and up to 240 validators that is no more than this.
+const MAX_SOURCES: usize = 16;
 /// A download is given up if it is not on course to end within the patience, or would not be if it
 /// were of the ordinary size. It has this share of the patience more, to get started.
 const GRACE: f64 = 1.0 / 6.0;
+/// A source is dropped after a silence of this share of the patience. An honest one, whose budget flooders
+/// share, can take many seconds over a piece.
+const SILENCE: f64 = 1.0 / 8.0;
 const FIRST_PATIENCE: Duration = Duration::from_secs(60);
 /// Fetching an empty block from peers takes about as long as replaying this much work.
 const BLOCK_WORK: u64 = 32 << 10;
@@ -68,16 +72,14 @@ pub(crate) struct Handles {
     pub snapshot_search: Writer<Option<Search>>,
 }
 
-/// The ordering thread has gone.
-struct Stopped;
-
 struct Transfer<'a> {
     shared: &'a Handles,
     disk: &'a Disk,
     replies: Replies,
     /// Those who took part in a failure. They get another chance when nobody else offers anything.
     distrusted: BTreeSet<ValidatorId>,
-    /// It doubles whenever it runs out, since it may be our own link that is slow.
+    /// It doubles whenever a download runs out of time, since our own link may be slow, or all sources
+    /// busy. A false chunk ends one at once, so liars could otherwise earn hours in seconds.
     patience: Duration,
     /// In how many rounds, since execution last moved, a peer has said that it holds the next block.
     rounds_waited: u32,
@@ -102,7 +104,7 @@ impl Transfer<'_> {
     fn round(&mut self, before: &mut Option<Checkpoint>) -> Result<(), Stopped> {
         let Handles { certification, history, links, .. } = self.shared;
         let executed = certification.last_executed().filter(|_| !certification.progress().diverged);
-        let Some(executed) = executed else { return self.receive(ROUND / 10).map(drop) };
+        let Some(executed) = executed else { return self.replies.ignore_for(ROUND / 10) };
         let stuck = before.replace(executed).is_none_or(|before| before == executed);
         let asking =
             stuck || certification.furthest_ahead().is_some_and(|it| self.is_far(&executed, &it));
@@ -113,8 +115,7 @@ impl Transfer<'_> {
 
         let (mut offers, deadline) = (BTreeMap::new(), Instant::now() + ROUND);
         let mut suppliers = BTreeSet::new();
-        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-            let Some((from, reply)) = self.receive(left)? else { continue };
+        while let Some((from, reply)) = self.replies.receive(deadline)? {
             if matches!(reply, Reply::OfferBesideBlocks(_)) {
                 suppliers.insert(from);
             }
@@ -161,6 +162,9 @@ impl Transfer<'_> {
             } else {
                 tracing::warn!(height = height.0, "the snapshot did not come; trying other peers");
                 self.distrusted.extend(sources);
+                if started.elapsed() >= self.patience.mul_f64(SILENCE) {
+                    self.patience = self.patience.saturating_mul(2).min(FIRST_PATIENCE * 1024);
+                }
             }
             return Ok(());
         };
@@ -241,10 +245,11 @@ impl Transfer<'_> {
     ) -> Result<Option<State>, Stopped> {
         let started = Instant::now();
         self.replies.expect(sources);
-        let mut download = Download::new(&self.shared.genesis, checkpoint, sources, started);
+        let max_silence = self.patience.mul_f64(SILENCE);
+        let mut download =
+            Download::new(&self.shared.genesis, checkpoint, sources, max_silence, started);
         while !download.has_ended() && !self.has_executed(&checkpoint) {
             if started.elapsed() > self.patience.mul_f64(GRACE + download.achievement()) {
-                self.patience = self.patience.saturating_mul(2).min(FIRST_PATIENCE * 1024);
                 return Ok(None);
             }
             let percent = (100.0 * download.progress()) as u8;
@@ -254,17 +259,12 @@ impl Transfer<'_> {
                 // Only bulk frames keep their order, by which the download tells what was lost.
                 self.shared.links.send(peer, frame, Urgency::Bulk);
             }
-            if let Some((from, Reply::Piece(piece))) = self.receive(POLL)? {
+            if let Some((from, Reply::Piece(piece))) =
+                self.replies.receive(Instant::now() + POLL)?
+            {
                 download.receive(from, piece, Instant::now());
             }
         }
         Ok(download.finish())
-    }
-
-    fn receive(&self, within: Duration) -> Result<Option<(ValidatorId, Reply)>, Stopped> {
-        match self.replies.receive(within) {
-            Err(RecvTimeoutError::Disconnected) => Err(Stopped),
-            received => Ok(received.ok()),
-        }
     }
 }

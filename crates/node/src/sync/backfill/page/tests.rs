@@ -1,3 +1,5 @@
+use std::cell::Cell;
+
 use tallyrun_protocol::{
     Aggregate, BatchBody, Block, BlockBody, Checkpoint, Committee, EnvelopeResult, Epoch, Genesis,
     Height, Notice, Outcome, PartyId, Qc, Signature, Statement, Timestamp, ValidatorId, bls, codec,
@@ -5,22 +7,33 @@ use tallyrun_protocol::{
 };
 
 use super::*;
+use crate::{
+    frames::backfill::{Reply, Request, Then},
+    sync::backfill::{
+        fetcher::{Failure, Fetcher},
+        filler,
+    },
+};
 
 struct Truth {
     genesis: Genesis,
     epochs: Epochs,
-    /// Heights 2 and 1.
+    /// The highest first.
     heights: Vec<WholeHeight>,
 }
 
 impl Truth {
-    /// Each block orders two batches of lane 0, and has two results and a notice.
     fn new() -> Self {
+        Self::up_to(2)
+    }
+
+    /// Each block orders two batches of lane 0, and has two results and a notice.
+    fn up_to(top: u64) -> Self {
         let genesis = development::genesis(4, 0, Timestamp(0));
         let committee = Committee::new(&genesis).unwrap();
         let (mut parent, mut heights) = (genesis_block(&genesis, &committee), Vec::new());
         let mut previous = None::<Checkpoint>;
-        for height in [Height(1), Height(2)] {
+        for height in (1..=top).map(Height) {
             let mut cut = parent.cut.clone();
             let batches = Vec::from([(); 2].map(|()| {
                 let (lane, signature) = (ValidatorId(0), Signature([0; 64]));
@@ -146,6 +159,15 @@ fn no_flipped_bit_and_no_missing_or_repeated_part_gets_into_history() {
 }
 
 #[test]
+fn retired_keys_cannot_give_a_true_block_a_qc_of_another_view() {
+    let mut truth = Truth::new();
+    let qc = truth.heights[0].committed.qc.as_mut().unwrap();
+    qc.view = qc.view + 1_000;
+    qc.quorum = sign(truth.epochs.latest(), qc.statement());
+    assert_eq!(truth.page().receive(&encode(&truth.parts())), Err(Falsehood::Signatures));
+}
+
+#[test]
 fn results_without_end_are_cut_off() {
     let truth = Truth::new();
     let mut page = truth.page();
@@ -153,4 +175,67 @@ fn results_without_end_are_cut_off() {
     let more = encode(&vec![Part::Result(result(0)); 1_000]);
     let accepted = (0..).take_while(|_| page.receive(&more).is_ok()).count() * more.len();
     assert!(accepted as u64 <= 2 * truth.genesis.parameters.max_block_work);
+}
+
+#[test]
+fn many_pages_are_on_their_way_and_one_honest_source_fills_the_holes_that_the_others_leave() {
+    let [honest, short, false_, empty, mute] = [0, 1, 2, 3, 4].map(ValidatorId);
+    let (truth, (answers, replies), requests) = (Truth::up_to(60), filler::queue(), Cell::new(0));
+    let parts = truth.parts();
+    let encode = |height: &[Part]| Vec::from_iter(height.iter().flat_map(codec::encode));
+    let encoded =
+        Vec::from_iter(parts.split_inclusive(|part| matches!(part, Part::End)).map(encode));
+    let ask = |peer, Request { nonce, top, bottom, .. }| {
+        requests.set(requests.get() + 1);
+        let page = &encoded[60 - top.0 as usize..=60 - bottom.0 as usize];
+        let parts = match peer {
+            _ if peer == honest => page.concat(),
+            _ if peer == short => page[0].clone(),
+            _ if peer == false_ => encoded[if top.0 == 1 { 0 } else { 59 }].clone(),
+            _ if peer == empty => Vec::new(),
+            _ => return,
+        };
+        answers
+            .offer(peer, Reply { nonce, position: 0, parts: parts.into(), then: Then::EndOfPage });
+    };
+    let sources = [honest, short, false_, empty, mute].into_iter();
+    let mut fetcher = Fetcher::new(&ask, &replies, sources, Height(1));
+    let (mut filled, mut failures) = (Vec::new(), Vec::new());
+    while let Some(next) = truth.heights.get(filled.len()) {
+        let mut page = Page::new(&truth.epochs, next.checkpoint.id());
+        failures.extend(fetcher.fetch(next.checkpoint.height, &mut page).ok().unwrap());
+        assert!(requests.get() >= 15);
+        filled.extend(page.heights.into_iter().map(|(whole, _)| whole));
+    }
+    assert!(filled == truth.heights);
+    failures.sort_by_key(|&(peer, _)| peer);
+    let lied = Failure::Lied(Falsehood::Checkpoint);
+    assert_eq!(
+        failures,
+        [(false_, lied), (empty, Failure::DoesNotHoldIt), (mute, Failure::TooSlow)]
+    );
+}
+
+#[test]
+fn a_liar_that_never_fails_does_not_keep_out_a_peer_that_has_failed_once() {
+    let [honest, liar, absent] = [0, 1, 2].map(ValidatorId);
+    let (truth, (answers, replies), requests) = (Truth::up_to(1), filler::queue(), Cell::new(0));
+    let was_tried = Cell::new(false);
+    let ask = |peer, Request { nonce, .. }| {
+        was_tried.set(was_tried.get() || peer == absent);
+        requests.set(requests.get() + u32::from(peer == honest));
+        let parts = if peer == liar { encode(&truth.parts()) } else { Vec::new() };
+        answers
+            .offer(peer, Reply { nonce, position: 0, parts: parts.into(), then: Then::EndOfPage });
+    };
+    let mut fetcher = Fetcher::new(&ask, &replies, [honest, liar].into_iter(), Height(1))
+        .with_reserve([absent].into_iter());
+    // Each page is charged to its source, so these add up to a minute however fast they come.
+    for _ in 0..2_000 {
+        fetcher.fetch(Height(1), &mut truth.page()).ok().unwrap();
+        if requests.get() > 1 && was_tried.get() {
+            return;
+        }
+    }
+    panic!("the liar has stayed the only source");
 }

@@ -80,7 +80,13 @@ impl Truth {
     fn download(&self, sources: &[Conduct]) -> (bool, usize) {
         let (mut now, mut counts, mut most) = (Instant::now(), vec![0; sources.len()], 0);
         let peers = Vec::from_iter((0..sources.len() as u16).map(ValidatorId));
-        let mut download = Download::new(&self.genesis, self.state.checkpoint(), &peers, now);
+        let mut download = Download::new(
+            &self.genesis,
+            self.state.checkpoint(),
+            &peers,
+            Duration::from_secs(7),
+            now,
+        );
         while !download.has_ended() {
             for (peer, id) in download.poll(now) {
                 let true_piece = Piece::read(&self.file, id).unwrap().expect("the chunk exists");

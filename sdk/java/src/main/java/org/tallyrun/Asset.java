@@ -1,6 +1,11 @@
 package org.tallyrun;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Cash or a security.
@@ -29,5 +34,15 @@ public record Asset(AssetId id, String symbol, int decimals, PartyId issuer) {
   /** The amount in whole units, with exactly this asset's decimals. */
   public BigDecimal inWholeUnits(Amount amount) {
     return new BigDecimal(amount.units(), decimals);
+  }
+
+  /** Reads a list in which each asset's place is its id, and keeps that order. */
+  static Map<String, Asset> bySymbol(JsonNode list) {
+    Map<String, Asset> assets = new LinkedHashMap<>();
+    for (int id = 0; id < list.size(); id++) {
+      Asset asset = Json.read(((ObjectNode) list.get(id)).put("id", id), Asset.class);
+      assets.put(asset.symbol(), asset);
+    }
+    return Collections.unmodifiableMap(assets);
   }
 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +117,14 @@ public final class Client implements AutoCloseable {
     return ask("ending", within, Ending::read, "instruction", instruction);
   }
 
+  /**
+   * All assets by their symbols, also those that were created after the genesis. The list is
+   * verified, and is as fresh as an account.
+   */
+  public CompletableFuture<Map<String, Asset>> assets() {
+    return ask("assets", timeout, Asset::bySymbol);
+  }
+
   /** The member's own pending instructions. This is one validator's word, and is not verified. */
   public CompletableFuture<List<PendingInstruction>> pendingOf(PartyId member) {
     return ask("instructions", timeout, Client::pending, "member", member, "whose", "own");
@@ -159,18 +168,19 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * The changes of the committee that this client has verified, which it fetches by itself when an
-   * answer needs them. Save them, and give them to {@link Builder#epochs} at the next start: a
-   * client that has forgotten a change would believe the validators whom it retired.
+   * The ends of epochs that this client has verified, and its {@link #minHeight}. Save it, and give
+   * it to {@link Builder#memory} at the next start: a client that has forgotten an end would
+   * believe the validators whom it retired.
    */
-  public byte[] epochs() {
-    return HexFormat.of().parseHex(Bridge.request("epochs", "client", id).asText());
+  public byte[] memory() {
+    return HexFormat.of().parseHex(Bridge.request("memory", "client", id).asText());
   }
 
   /**
    * Follows the changes of the committee as far as this checkpoint, and along no other way. Whoever
    * has the keys of a quorum of long ago can invent all changes since, so a new client of an old
-   * network should call this before anything else.
+   * network should call this before anything else. A {@link #memory} that does not lead through
+   * this checkpoint is replaced.
    *
    * @param checkpoint in hexadecimal, as {@code tallyrun epoch} prints it for somebody you trust
    * @return fails with a {@link DeadlineException} if no validator shows a way there
@@ -221,7 +231,7 @@ public final class Client implements AutoCloseable {
 
     private Builder(Network network) {
       settings = Json.object("genesis", network.genesis(), "urls", network.validators());
-      home(0).minHeight(0);
+      home(0);
     }
 
     /** The validator to use whenever it works, by its place among {@link Network#validators}. */
@@ -275,15 +285,9 @@ public final class Client implements AutoCloseable {
       return this;
     }
 
-    /** Carries {@link Client#epochs} over from an earlier run. They are verified again. */
-    public Builder epochs(byte[] saved) {
-      settings.put("epochs", HexFormat.of().formatHex(saved));
-      return this;
-    }
-
-    /** Carries {@link Client#minHeight} over from an earlier run, so that reads never go back. */
-    public Builder minHeight(long height) {
-      settings.put("min_height", height);
+    /** Carries {@link Client#memory} over from an earlier run. Its epochs are verified again. */
+    public Builder memory(byte[] saved) {
+      settings.put("memory", HexFormat.of().formatHex(saved));
       return this;
     }
 

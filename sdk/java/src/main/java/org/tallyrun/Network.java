@@ -1,13 +1,14 @@
 package org.tallyrun;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * A genesis, and where the validators are. Only the genesis is trusted: a wrong address can cost
@@ -17,16 +18,14 @@ public final class Network {
   private final String genesis;
   private final List<URI> validators;
   private final String id;
-  private final List<Asset> assets = new ArrayList<>();
+  private final Map<String, Asset> assets;
 
   private Network(String genesis, List<URI> validators) {
     this.genesis = genesis;
     this.validators = List.copyOf(validators);
     JsonNode described = Bridge.request("describe_genesis", "genesis", genesis);
     id = described.get("id").asText();
-    for (JsonNode asset : described.get("assets")) {
-      assets.add(Json.read(((ObjectNode) asset).put("id", assets.size()), Asset.class));
-    }
+    assets = Asset.bySymbol(described.get("assets"));
   }
 
   /**
@@ -69,19 +68,16 @@ public final class Network {
 
   /** The asset in which trades are paid for. */
   public Asset cash() {
-    return assets.get(0);
+    return assets.values().iterator().next();
   }
 
   /**
-   * An asset of the genesis. For one that was created later, make the {@link Asset} yourself, from
-   * the export's table {@code assets}.
+   * An asset of the genesis. {@link Client#assets} also has those that were created later.
    *
    * @throws IllegalArgumentException if the genesis has none with this symbol
    */
   public Asset asset(String symbol) {
-    return assets.stream()
-        .filter(asset -> asset.symbol().equals(symbol))
-        .findAny()
+    return Optional.ofNullable(assets.get(symbol))
         .orElseThrow(() -> new IllegalArgumentException("the genesis has no asset " + symbol));
   }
 

@@ -56,7 +56,9 @@ public enum Outcome {
   UNSOUND_PARAMETERS,
   UNSUPPORTED_PROTOCOL,
   TOO_SOON,
-  UNSOUND_GOVERNORS;
+  UNSOUND_GOVERNORS,
+  /** The instruction's time for sending has passed. It is not pending, but may have ended. */
+  SENT_TOO_LATE;
 
   /** A transaction that failed has changed nothing. */
   public boolean isFailure() {

@@ -68,6 +68,18 @@ class ClientTest {
   }
 
   @Test
+  void aSecurityThatIsListedAfterTheGenesisIsFoundByItsSymbol() {
+    PartyId issuer = new PartyId(101);
+    var listing = new Transaction.CreateAsset(issuer, "NEWCO", 3).withReference("IPO");
+    client.sign(List.of(listing), SecretKey.development(issuer)).thenCompose(client::submit).join();
+    Asset listed = null;
+    while (listed == null) {
+      listed = client.assets().join().get("NEWCO");
+    }
+    assertEquals(new Asset(new AssetId(1001), "NEWCO", 3, issuer), listed);
+  }
+
+  @Test
   void anErrorOnAnItemsWayFailsTheCallAndLosesNoItem() throws Exception {
     var heapIsFull = new AtomicBoolean(true);
     try (var heights =
@@ -96,11 +108,12 @@ class ClientTest {
     for (var side : List.of(selling, buying)) {
       side.security(security, Amount.of(10)).cash(Amount.of(523)).validUntil(tomorrow);
     }
-    Instruction sale = selling.build();
+    Instruction sale = selling.sendBy(Instant.now().plusSeconds(600)).build();
 
     assertEquals(Outcome.PENDING, instruct(sale));
     assertEquals(Amount.of(990), client.account(sale.account()).join().get().available(security));
     assertEquals(sale, client.pendingFor(buyer).join().get(0).instruction());
+    assertEquals("OURS/T-1", client.pendingOf(seller).join().get(0).reference());
     assertEquals(client.pendingFor(buyer).join(), client.pendingOf(seller).join());
     failure(DeadlineException.class, client.ending(sale, Duration.ofMillis(100)));
     assertEquals(Outcome.MISMATCH_CASH, instruct(buying.cash(Amount.of(522)).build()));
@@ -109,6 +122,10 @@ class ClientTest {
     Ending ending = client.ending(sale, PATIENCE).join();
     assertEquals(Ending.Kind.SETTLED, ending.kind());
     assertEquals(new AccountId(122), ending.otherAccount());
+    assertEquals("OURS/T-1", ending.reference());
+    assertEquals(Outcome.DUPLICATE_INSTRUCTION, instruct(sale));
+    assertEquals(
+        Outcome.SENT_TOO_LATE, instruct(buying.trade(seller, "T-0").sendBy(Instant.EPOCH).build()));
     assertEquals(523, paidOutOf(client, 122));
 
     Instruction unwanted = selling.trade(buyer, "T-2").build();
@@ -179,6 +196,7 @@ class ClientTest {
 
   private static Outcome instruct(Instruction instruction) {
     Signer own = SecretKey.development(instruction.member());
-    return send(client, List.of(instruction.withReference("")), own).outcomes().get(0);
+    Entry entry = instruction.withReference("OURS/" + instruction.trade());
+    return send(client, List.of(entry), own).outcomes().get(0);
   }
 }

@@ -96,16 +96,16 @@ class FaultsTest {
   void aChangeOfTheCommitteeIsFollowedAndCarriedOverARestart() throws Exception {
     byte[] saved;
     try (Client client = devnet.client().build()) {
-      byte[] none = client.epochs();
       Object[] removal = {"govern", "change-validators", "--remove", 3, "--network", devnet.folder};
       assertEquals(0, devnet.start("tallyrun", removal).waitFor());
-      while (Arrays.equals(none, client.epochs())) {
+      // A memory begins with the number of its changes.
+      while (client.memory()[0] == 0) {
         send(client, payment(100, 1), key(0));
       }
-      saved = client.epochs();
+      saved = client.memory();
     }
-    try (Client restarted = devnet.client().epochs(saved).build()) {
-      assertArrayEquals(saved, restarted.epochs());
+    try (Client restarted = devnet.client().memory(saved).build()) {
+      assertArrayEquals(saved, restarted.memory());
     }
     Process asking = devnet.start("tallyrun", "epoch", "--json", "--network", devnet.folder);
     String checkpoint =
@@ -114,17 +114,26 @@ class FaultsTest {
       newcomer.trust(checkpoint).join();
       // Validators may hold the signatures of different quorums on one checkpoint, so two clients'
       // bytes can differ. Each must have the one change that this checkpoint ends with.
-      assertEquals(saved.length, newcomer.epochs().length);
-      for (byte[] epochs : List.of(saved, newcomer.epochs())) {
-        try (Client restarted = devnet.client().epochs(epochs).build()) {
+      assertEquals(withoutHeight(saved).length, withoutHeight(newcomer.memory()).length);
+      for (byte[] memory : List.of(saved, newcomer.memory())) {
+        try (Client restarted = devnet.client().memory(memory).build()) {
           restarted.trust(checkpoint).join();
-          assertArrayEquals(epochs, restarted.epochs());
+          assertArrayEquals(memory, restarted.memory());
         }
       }
       failure(DeadlineException.class, newcomer.trust("0".repeat(64)));
     }
     saved[10] ^= 1;
-    assertThrows(IllegalArgumentException.class, devnet.client().epochs(saved)::build);
+    assertThrows(IllegalArgumentException.class, devnet.client().memory(saved)::build);
+  }
+
+  /** The height comes last, and all its bytes but the last have their top bit set. */
+  private static byte[] withoutHeight(byte[] memory) {
+    int length = memory.length - 1;
+    while (memory[length - 1] < 0) {
+      length--;
+    }
+    return Arrays.copyOf(memory, length);
   }
 
   @Test

@@ -1,0 +1,160 @@
+//! When a view's timers run out, and what is sent again meanwhile.
+
+use tallyrun_consensus::{Action, Event, Message, TimeoutReason};
+use tallyrun_protocol::{Block, Urgency, ValidatorId};
+
+use crate::{
+    stage::{DELAY_MS, NOTHING, PAUSE_MS, Stage},
+    turn::{before_turn, hear_votes},
+};
+
+/// How long it says nothing before it repeats itself.
+const RESEND_MS: u64 = DELAY_MS * 3 / 2;
+
+/// Checks that it gives up its view after exactly this long, and for this reason.
+fn times_out_after(s: &mut Stage, ms: u64, reason: TimeoutReason) {
+    s.transcript();
+    s.wait(ms - 1);
+    assert_eq!(s.transcript(), NOTHING);
+    s.wait(1);
+    assert_eq!(s.timeout_reasons(), [reason]);
+}
+
+/// Whom it has sent such a message since the transcript was last read.
+fn receivers(s: &Stage, is_such: impl Fn(&Message) -> bool) -> Vec<u16> {
+    let sent = s.sent().filter(|(_, message)| is_such(message));
+    sent.flat_map(|(to, _)| to).map(|id| id.0).collect()
+}
+
+/// Liars conceal a QC, and show it to us late in the next view. Its leader may lack that block, and gets
+/// it from us only now.
+#[test]
+fn a_higher_qc_starts_the_timers_again() {
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    s.propose(&b10);
+    s.show(b10.author.0, s.certificates(&s.tip, Some(10)));
+    s.wait(DELAY_MS);
+    s.show(b10.author.0, s.certificates(&b10, None));
+    times_out_after(&mut s, 2 * DELAY_MS + PAUSE_MS, TimeoutReason::NoProposal);
+}
+
+/// After a TC, an honest leader may have waited a round trip to learn whether its early block has votes.
+#[test]
+fn a_view_after_a_tc_has_a_round_trip_more_for_its_votes() {
+    for (view, timed_out, more_ms) in [(10, None, 0), (11, Some(10), 2 * DELAY_MS)] {
+        let mut s = Stage::new();
+        s.propose_with(&s.block(&s.tip, view), s.certificates(&s.tip, timed_out));
+        times_out_after(&mut s, PAUSE_MS + DELAY_MS * 11 / 2 + more_ms, TimeoutReason::NoQuorum);
+    }
+}
+
+/// Our own line was down, and one peer is the first to get through again. The leader is as likely to be next.
+#[test]
+fn a_leader_is_not_taken_for_silent_while_we_hear_no_quorum() {
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    s.propose(&b10);
+    s.wait(4 * DELAY_MS);
+    s.show(b10.author.0, s.certificates(&b10, None));
+    assert_eq!(s.transcript(), ["vote 10", "commit 9"]);
+    times_out_after(&mut s, 2 * DELAY_MS + PAUSE_MS, TimeoutReason::NoProposal);
+}
+
+/// The network is slower than its operators have said. Liars can drag out their own views too, but one
+/// quick round shows that the network can do better.
+#[test]
+fn the_timers_follow_the_quickest_of_the_last_eight_rounds() {
+    let mut s = Stage::new();
+    let mut delay_after = |round_ms| {
+        s.tip = s.block(&s.tip, s.view());
+        s.propose(&s.tip.clone());
+        s.wait(round_ms);
+        s.certify(&s.tip.clone());
+        s.status().delay_ms
+    };
+    let delays = [400, 400, 400, 400, 400, 400, 400, 400, 100].map(&mut delay_after);
+    assert_eq!(delays[6..], [DELAY_MS, 400, DELAY_MS]);
+}
+
+/// While a third are down, every signature is needed. One that a broken link has lost would stall the chain for good.
+#[test]
+fn our_vote_and_our_timeout_are_sent_again_while_the_view_lasts() {
+    let mut s = Stage::new();
+    s.propose(&s.block(&s.tip, 10));
+    s.wait(s.status().timeout_ms);
+    assert_eq!(s.transcript(), ["vote 10", "timeout 10 qc 9"]);
+    s.wait(RESEND_MS);
+    assert_eq!(receivers(&s, |sent| matches!(sent, Message::Vote(_))), [1, 2, 3]);
+    assert_eq!(receivers(&s, |sent| matches!(sent, Message::Timeout(_))), [1, 2, 3]);
+}
+
+/// The subject has proposed and voted in view 12. Returns its block.
+fn lead(s: &mut Stage, b10: &Block, b11: &Block) -> Block {
+    hear_votes(s, 1..10, b10);
+    hear_votes(s, 1..10, b11);
+    let proposed = s.sent().find_map(|(_, message)| match message {
+        Message::Proposal(ours) => Some(ours.block.clone()),
+        _ => None,
+    });
+    assert!(s.transcript().contains(&"vote 12".into()));
+    proposed.expect("it has voted for its block")
+}
+
+/// Its links lost the proposal, so there may be no vote from which the others could learn of it.
+#[test]
+fn a_leader_sends_its_block_again_to_those_who_have_not_answered_it() {
+    let (mut s, b10, b11) = before_turn(0);
+    let b12 = lead(&mut s, &b10, &b11);
+    hear_votes(&mut s, 1..5, &b12);
+    s.wait(RESEND_MS);
+    assert_eq!(receivers(&s, |sent| matches!(sent, Message::Proposal(_))), [5, 6, 7, 8, 9]);
+}
+
+/// A peer that has lost one vote of a bare quorum would wait for it to be sent again. A neighbour's QC comes sooner.
+#[test]
+fn a_new_qc_goes_to_the_two_nearest_peers_too() {
+    let mut s = Stage::among(10);
+    let b10 = s.block(&s.tip, 10);
+    let leader = b10.schedule.next[0];
+    let round_trip_ms = |id: ValidatorId| if id == leader { 300 } else { 100 - u64::from(id.0) };
+    s.handle(Event::RoundTrips((0..10).map(ValidatorId).map(round_trip_ms).collect()));
+    s.propose(&b10);
+    hear_votes(&mut s, 1..7, &b10);
+    assert!(leader.0 < 8);
+    assert_eq!(receivers(&s, |sent| matches!(sent, Message::Certificates(_))), [leader.0, 8, 9]);
+}
+
+/// A batch saves a packet to each peer by riding with our next vote. But when the chain is idle there is no
+/// next vote, and the block that orders the batch would wait for it.
+#[test]
+fn after_a_quiet_spell_a_batch_waits_for_no_vote() {
+    for (quiet_ms, is_lazy) in [(0, true), (100, false)] {
+        let mut s = Stage::among(10);
+        for _ in 0..5 {
+            s.tip = s.block(&s.tip, s.view());
+            s.propose(&s.tip.clone());
+            s.wait(150);
+            s.certify(&s.tip.clone());
+        }
+        s.propose(&s.block(&s.tip, s.view()));
+        s.wait(quiet_ms);
+        s.handle(Event::Submit("an envelope".into()));
+        let is_lazy_batch = |action: &Action| {
+            matches!(
+                action,
+                Action::Send { message: Message::Batch(_), urgency: Urgency::Lazy, .. }
+            )
+        };
+        assert_eq!(s.actions.iter().any(is_lazy_batch), is_lazy);
+    }
+}
+
+/// The last batch is long ago, and the new one is not ordered yet. That is no reason to send it again.
+#[test]
+fn the_first_batch_after_a_pause_is_sent_once() {
+    let mut s = Stage::new();
+    s.wait(4 * DELAY_MS);
+    s.handle(Event::Submit("an envelope".into()));
+    assert_eq!(receivers(&s, |sent| matches!(sent, Message::Batch(_))), [1, 2, 3]);
+}

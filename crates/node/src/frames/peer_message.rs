@@ -1,0 +1,138 @@
+//! What a frame between validators holds.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use strum::EnumDiscriminants;
+use tallyrun_consensus::{Message, MessageKind};
+use tallyrun_protocol::{
+    Epoch, Release,
+    codec::{self, DecodeError},
+};
+
+use super::{
+    backfill,
+    snapshots::{Reply, Request},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
+#[strum_discriminants(name(Kind), derive(Deserialize), vis(pub(self)))]
+#[expect(clippy::large_enum_variant, reason = "nearly every frame is of the large kind")]
+pub enum PeerMessage {
+    /// With the epoch that its sender is in.
+    Consensus(Epoch, Message),
+    SnapshotRequest(Request),
+    SnapshotReply(Reply),
+    BackfillRequest(backfill::Request),
+    BackfillReply(backfill::Reply),
+    Release(Release),
+    /// In place of [`Message::Batch`], from protocol version 2 on. A new kind goes above this one.
+    #[cfg(feature = "next-protocol")]
+    CompactBatch(Epoch, Box<crate::frames::compact_batch::CompactBatch>),
+}
+
+/// Why a frame holds no message. A peer can cause this at will, so it must not cost a backtrace.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum BadFrame {
+    #[error("it is too long for its kind, or a long page of blocks that was not asked for")]
+    TooLong,
+    #[error(transparent)]
+    Undecodable(#[from] DecodeError),
+}
+
+impl PeerMessage {
+    /// Whether an honest frame of its kind can be this long, which its first bytes tell. Decoding the
+    /// longest page of blocks would hold up the thread, so one counts only if it `was_asked_for`.
+    pub fn fits(frame: &[u8], seats: usize, was_asked_for: impl FnOnce() -> bool) -> bool {
+        if frame.len() <= Message::max_usual_bytes(seats) {
+            return true;
+        }
+        let is_load = match postcard::take_from_bytes(frame) {
+            Ok((Kind::Consensus, rest)) => match postcard::from_bytes::<(Epoch, _)>(rest) {
+                Ok((_, MessageKind::Blocks)) => return was_asked_for(),
+                Ok((_, kind)) => {
+                    matches!(kind, MessageKind::Batch | MessageKind::Batches | MessageKind::Epochs)
+                }
+                Err(_) => false,
+            },
+            Ok((Kind::SnapshotReply | Kind::BackfillReply, _)) => true,
+            #[cfg(feature = "next-protocol")]
+            Ok((Kind::CompactBatch, _)) => true,
+            Ok((Kind::SnapshotRequest | Kind::BackfillRequest | Kind::Release, _)) | Err(_) => {
+                false
+            }
+        };
+        is_load && frame.len() <= Message::MAX_LOAD_BYTES
+    }
+
+    /// A list whose items take far more memory than bytes is refused by its count, before they are decoded.
+    pub fn parse(frame: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode(frame)
+    }
+
+    /// The message in the form that its epoch's protocol version gives it.
+    #[cfg(feature = "next-protocol")]
+    pub fn compacted(self, epochs: &tallyrun_protocol::Epochs) -> Self {
+        match &self {
+            Self::Consensus(epoch, Message::Batch(batch)) => (epochs.committee(*epoch).ok())
+                .and_then(|it| crate::frames::compact_batch::CompactBatch::of(batch, it))
+                .map(|compact| Self::CompactBatch(*epoch, compact.into())),
+            _ => None,
+        }
+        .unwrap_or(self)
+    }
+
+    /// On the ordering thread.
+    pub fn most_pairings(&self) -> usize {
+        if let Self::Consensus(_, message) = self { message.most_pairings() } else { 0 }
+    }
+
+    pub fn frame(&self) -> Bytes {
+        codec::encode(self).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::{
+        Batch, BatchBody, Block, BlockBody, Committee, Height, Signature, Timestamp, Tip,
+        ValidatorId, development, validity::genesis_block,
+    };
+
+    use super::*;
+    use crate::frames::snapshots::{PIECE_BYTES, Piece, PieceId};
+
+    fn batches(sizes: &[u64]) -> PeerMessage {
+        let batch = |&size: &u64| {
+            let (lane, envelopes) = (ValidatorId(0), vec![vec![0; size as usize].into()]);
+            Batch::new(BatchBody {
+                epoch: Epoch(0),
+                lane,
+                parent: Tip::START,
+                envelopes,
+                surcharge: 0,
+                signature: Signature([0; 64]),
+            })
+        };
+        PeerMessage::Consensus(Epoch(0), Message::Batches(sizes.iter().map(batch).collect()))
+    }
+
+    #[test]
+    fn the_longest_honest_messages_are_taken_and_a_far_longer_one_is_not() {
+        let genesis = development::genesis(100, 0, Timestamp(0));
+        let first = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
+        let cut = vec![Tip { sequence: u64::MAX, ..Tip::START }; 100];
+        let blocks = vec![Block::new(BlockBody { cut, ..BlockBody::clone(&first) }); 384];
+        let id = PieceId { snapshot: Height(0), chunk: 0, piece: 0 };
+        let piece = Piece { id, pieces: 1, bytes: vec![0; PIECE_BYTES].into() };
+        for (message, validators, taken) in [
+            (PeerMessage::Consensus(Epoch(0), Message::Blocks { blocks, qc: None }), 100, true),
+            (PeerMessage::SnapshotReply(Reply::Piece(piece)), 1, true),
+            (batches(&[256 << 10, BatchBody::MAX_WORK]), 1, true),
+            (batches(&[4 << 20]), 100, false),
+        ] {
+            let frame = message.frame();
+            assert_eq!(frame.len() <= Message::max_bytes(validators), taken);
+            assert_eq!(PeerMessage::fits(&frame, validators, || true), taken);
+        }
+    }
+}

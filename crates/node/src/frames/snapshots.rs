@@ -1,0 +1,91 @@
+//! What validators say to each other about snapshots, and how a request is answered.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{Epochs, Height};
+use tallyrun_state::{Seal, SnapshotFile};
+use tallyrun_store::Reader;
+
+use crate::snapshots::store::SnapshotStore;
+
+/// Most chunks fit in one piece.
+pub const PIECE_BYTES: usize = 512 << 10;
+// A piece fits in a frame, however small the network.
+const _: () = assert!(PIECE_BYTES + 1024 <= tallyrun_consensus::Message::max_bytes(1));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Only a peer with a snapshot above this height answers.
+    Offer {
+        above: Height,
+    },
+    Piece(PieceId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The seal of the peer's newest snapshot.
+    Offer(Box<Seal>),
+    Piece(Piece),
+    /// An offer from a peer that also holds the asker's next block, so that the asker could replay.
+    OfferBesideBlocks(Box<Seal>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceId {
+    pub snapshot: Height,
+    pub chunk: u32,
+    pub piece: u32,
+}
+
+/// All pieces of a chunk but the last have [`PIECE_BYTES`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub id: PieceId,
+    /// How many the chunk has.
+    pub pieces: u32,
+    pub bytes: Bytes,
+}
+
+impl Request {
+    pub(crate) fn answer(
+        self,
+        snapshot_store: &SnapshotStore,
+        history: &Reader,
+        epochs: &Epochs,
+    ) -> Result<Option<Reply>> {
+        match self {
+            Self::Offer { above } => {
+                let newest = snapshot_store.newest().filter(|&newest| newest > above);
+                let file = newest.and_then(|height| snapshot_store.lend(height));
+                let Some(mut seal) = file.and_then(|file| file.seal().cloned()) else {
+                    return Ok(None);
+                };
+                if let Some(end) = epochs.newer_basis(&seal.proof) {
+                    let renewed = history.proof(seal.checkpoint(), end.clone())?;
+                    seal.proof = renewed.context("its epoch is not executed to the end yet")?;
+                }
+                // A snapshot lies above that height, so there is a next one.
+                if history.committed_heights().contains(&(above + 1)) {
+                    return Ok(Some(Reply::OfferBesideBlocks(seal.into())));
+                }
+                Ok(Some(Reply::Offer(seal.into())))
+            }
+            Self::Piece(id) => match snapshot_store.lend(id.snapshot) {
+                Some(file) => Ok(Piece::read(&file, id)?.map(Reply::Piece)),
+                None => Ok(None),
+            },
+        }
+    }
+}
+
+impl Piece {
+    pub fn read(file: &SnapshotFile, id: PieceId) -> Result<Option<Self>> {
+        let offset = u64::from(id.piece) * PIECE_BYTES as u64;
+        let bytes = file.chunk_part(id.chunk as usize, offset, PIECE_BYTES as u64)?;
+        let len = file.chunk_len(id.chunk as usize);
+        let pieces = len.map(|len| len.div_ceil(PIECE_BYTES as u64) as u32);
+        Ok(bytes.zip(pieces).map(|(bytes, pieces)| Self { id, pieces, bytes: bytes.into() }))
+    }
+}

@@ -1,0 +1,60 @@
+//! The settings that a running validator can take anew, as it does on SIGHUP.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use tallyrun_net::is_host_and_port;
+
+use crate::{
+    api::tls,
+    mailbox::{Input, Mailbox},
+    runtime::published::Writer,
+    setup::config::Config,
+};
+
+pub(crate) struct Reloader {
+    /// What is in effect.
+    pub config: Writer<Arc<Config>>,
+    pub ordering: Mailbox,
+    /// For clients' next connections. Those that are open keep the certificate that they saw.
+    pub tls: Writer<Option<tls::Certified>>,
+}
+
+impl Reloader {
+    pub(crate) fn new(config: Config, ordering: Mailbox) -> Result<Self> {
+        if config.api.tls.is_none() && config.api.urls.iter().any(|url| url.starts_with("https:")) {
+            tracing::warn!(
+                "`api.urls` has an https URL but `api.tls` is off, so members fail unless a proxy adds TLS"
+            );
+        }
+        let tls = Writer::new(config.api.tls.as_ref().map(tls::read).transpose()?);
+        Ok(Self { config: Writer::new(config.into()), ordering, tls })
+    }
+
+    /// Takes all that can be reloaded from `wanted`, or fails and changes nothing.
+    pub(crate) fn reload(&mut self, wanted: &Config) -> Result<()> {
+        let mut next = Config::clone(&self.config.lock());
+        let (addresses, count) = (&wanted.peers.addresses, next.peers.addresses.len());
+        ensure!(addresses.len() == count, "`peers.addresses` must keep its {count} entries");
+        for address in addresses {
+            ensure!(is_host_and_port(address), "write the address {address:?} as host:port");
+        }
+        // A line lost from the file must not turn encryption off under running clients.
+        ensure!(
+            wanted.api.tls.is_some() == next.api.tls.is_some(),
+            "turning `api.tls` on or off takes a restart"
+        );
+        let tls = wanted.api.tls.as_ref().map(tls::read).transpose()?;
+
+        *self.tls.lock() = tls;
+        (next.api.tls, next.peers.addresses) = (wanted.api.tls.clone(), addresses.clone());
+        let next = Arc::new(next);
+        *self.config.lock() = next.clone();
+        self.ordering.tell(Input::Reloaded(next.clone()));
+        tracing::info!("reloaded the certificate and the peers' addresses");
+        if *wanted != *next {
+            tracing::warn!("other settings have changed too, and wait for a restart");
+        }
+        Ok(())
+    }
+}

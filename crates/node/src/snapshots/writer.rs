@@ -1,0 +1,131 @@
+//! The thread that writes snapshots, and prunes the history that they make dispensable.
+//!
+//! A snapshot only saves time, so whatever fails here is logged and the validator carries on.
+
+use std::{
+    fs, io,
+    sync::{
+        Arc,
+        mpsc::{Receiver, RecvTimeoutError},
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use tallyrun_state::{Seal, Snapshot};
+use tallyrun_store::{Disk, Results};
+
+use super::store::{Origin, SnapshotStore};
+use crate::{certification::ExecutedBlock, setup::config::Config};
+
+const PRUNING_PERIOD: Duration = Duration::from_secs(1);
+const CERTIFICATE_POLL: Duration = Duration::from_millis(50);
+
+/// A snapshot, and the block after which it was begun.
+pub(crate) type Job = (Snapshot, Arc<ExecutedBlock>);
+
+/// What this thread shares with others.
+pub(crate) struct Handles {
+    pub config: Arc<Config>,
+    pub history: tallyrun_store::Reader,
+    pub snapshot_store: Arc<SnapshotStore>,
+}
+
+pub(crate) struct SnapshotWriter {
+    shared: Handles,
+    disk: Disk,
+    results: Results,
+    jobs: Receiver<Job>,
+    next: Option<Job>,
+    stopping: bool,
+}
+
+impl SnapshotWriter {
+    pub(crate) fn new(shared: Handles, disk: Disk, results: Results, jobs: Receiver<Job>) -> Self {
+        Self { shared, disk, results, jobs, next: None, stopping: false }
+    }
+
+    /// Runs until the execution thread has gone.
+    pub(crate) fn run(mut self) {
+        let mut pruning_fails = false;
+        while !self.stopping {
+            match self.next.take().map(|job| self.keep(job)) {
+                None => drop(self.rest(PRUNING_PERIOD)),
+                Some(Err(error)) if !self.stopping => tracing::warn!("no snapshot: {error:#}"),
+                Some(_) => {}
+            }
+            self.shared.snapshot_store.end_idle_loans();
+            let pruned = self.prune();
+            if let (Err(error), false) = (&pruned, pruning_fails) {
+                tracing::warn!("cannot prune history: {error:#}");
+            }
+            pruning_fails = pruned.is_err();
+        }
+    }
+
+    fn keep(&mut self, (snapshot, block): Job) -> Result<()> {
+        let (started, height) = (Instant::now(), block.checkpoint.height);
+        let draft = self.shared.snapshot_store.make_room(Origin::Own)?;
+        self.check_room()?;
+        // Half the time, the disk and the core are left to the chain.
+        let mut resumed = Instant::now();
+        snapshot.save_paced(&draft, || {
+            self.rest(resumed.elapsed())?;
+            resumed = Instant::now();
+            self.check_room()
+        })?;
+
+        match self.seal(&block) {
+            Ok(seal) => self.shared.snapshot_store.add(&draft, seal)?,
+            Err(error) => {
+                fs::remove_file(&draft)?;
+                return Err(error);
+            }
+        }
+        let took_ms = started.elapsed().as_millis();
+        tracing::info!(height = height.0, took_ms, "saved a snapshot");
+        Ok(())
+    }
+
+    /// Waits for the block's certificate, and makes the history up to it durable. Whoever starts from
+    /// the snapshot skips that history, and must be able to get it from those who did not.
+    fn seal(&mut self, executed: &ExecutedBlock) -> Result<Seal> {
+        let height = executed.checkpoint.height;
+        let proof = loop {
+            let stored = *self.shared.history.committed_heights().end() >= height;
+            match executed.proof().now_or_never() {
+                Some(proof) if stored => break proof,
+                _ => self.rest(CERTIFICATE_POLL)?,
+            }
+        };
+        let (block, _) = self.shared.history.block(height)?.context("its block is not stored")?;
+        self.disk.sync()?;
+        self.results.sync()?;
+        Ok(Seal { proof, block })
+    }
+
+    fn check_room(&self) -> io::Result<()> {
+        self.disk.check_room().map_err(io::Error::other)
+    }
+
+    fn prune(&self) -> Result<()> {
+        let budget = self.shared.config.history.retention_bytes();
+        if let (Some(budget), Some(keep)) = (budget, self.shared.snapshot_store.oldest())
+            && self.disk.used_bytes() > budget
+        {
+            self.disk.prune(budget, keep)?;
+        }
+        Ok(())
+    }
+
+    /// Fails as soon as the snapshot in hand is no longer wanted.
+    fn rest(&mut self, time: Duration) -> io::Result<()> {
+        match self.jobs.recv_timeout(time) {
+            Err(RecvTimeoutError::Timeout) => return Ok(()),
+            Err(RecvTimeoutError::Disconnected) => self.stopping = true,
+            Ok(job) => self.next = Some(job),
+        }
+        Err(io::Error::other("a newer one took its place"))
+    }
+}

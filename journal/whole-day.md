@@ -1,0 +1,82 @@
+# A whole day of instructions
+
+**The problem.** The ledger remembered each instruction whole, in some 450 bytes, until its validity ended, so that it would know a repeat.
+Brokers' instructions are valid for a day. At 56,000 a second that is 90 GB an hour, and the busiest member's quota lasted under two minutes. The lab's
+instructions were valid for 8 s, which hid it. And half of an instruction's time was spent on one thread.
+
+**The answer.** An instruction has a second time, [`send_by`](../docs/ledger.md#sending-an-instruction-again). It can wait until `valid_until`, but
+must arrive by `send_by`, so one that has ended need be remembered only until then, and only by the hash of its trade. Instructions lie in 16 shards.
+
+## How to forget
+
+These were weighed by arithmetic, and only the last was built.
+
+| Way | Against it |
+|---|---|
+| Keep ended trades on disk | A day has 2.4 billion. At 16 bytes each that is 39 GB of agreed state, in every snapshot that a validator fetches. Nearly every lookup is for a new trade, so a filter would have to answer it, and that takes 3 GB of memory. Execution would wait for a disk |
+| Keep short fingerprints in memory | Eight bytes each are still 19 GB, and a collision would refuse a good trade |
+| A sequence number for each member | Gaps must be remembered, and all of a member's programs must share one counter |
+| Forget when the member acknowledges its notice | It needs a new transaction, and a repeat must still be told from a new trade by something that it carries |
+| A time that both sides must agree on | It is the safest. But after an outage, every pair of members would have to agree on new times |
+| **A last time for arrival, which each side chooses** | If both sides send a settled trade again with new times, it settles again |
+
+The disk is the only way that protects members who change an instruction and then call it a repeat. No rule can tell that from a new trade
+without remembering the old one.
+
+**There is no default from the clock.** We first meant the SDKs and the command line to fill in "two minutes from now". Then two back offices that restart after
+one outage, and run the same files again, would settle the morning twice. So `send_by` defaults to the validity, which is as safe as before and
+as costly. A busy member that overlooks it meets `instructions_quota`, which is loud and moves nothing. `--send-by` takes no duration, for the same reason.
+
+**`duplicate_instruction` comes before `sent_too_late`.** So the second proves that the instruction is not pending and never will be, and the member's notices up to
+that block say whether it ever was.
+
+**The export** named an instruction by its trade, its members and its validity. A trade id can now be used twice within one validity, which would have stopped the exporter
+on a duplicate key. Its key has the last time for arrival instead.
+
+**References.** A pending instruction keeps its entry's reference, and its ending repeats it. The longest ending grew from 128 bytes to 175. To keep the largest block near its
+size (55 MiB, from 53), an instruction counts 64 in lanes and blocks where it counted 48. A quota still counts 40.
+
+## Shards
+
+A pending instruction is kept behind a pointer, and a slot has only the hash of the trade, the member and a time. That hash chooses the shard, and a block changes each shard on one thread.
+A member can aim all its trades at one shard, and then gets the speed that everybody had before.
+
+`tallyrun-lab exec --workload matched --accounts 1000000 --threads 4`, alternately on four quiet cores, in thousands of transactions a second:
+
+| | Serial | Four threads | Slowest block on four, ms |
+|---|---|---|---|
+| adf62e6 | 309, 248, 337 | 481, 481, 553 | 24, 39, 21 |
+| ec0d499 | 272, 277, 302 | 656, 690, 762 | 42, 41, 51 |
+
+So an instruction takes no less processor time than it did: it now has two hashes more, and the profile is as flat as before. Only more of it runs in parallel. We did not find out why the slowest block is slower.
+
+A real validator had more serial work than that benchmark. With one validator on four cores that also served all hundred members, `matched` at 200,000 trades a second fell behind as soon as
+removals began, and the busiest member waited 14 s. The largest item on the execution thread was the store's index of ids, a B-tree that got an entry for each ending. It is now a hash table. The next was merging the shards' queues,
+which is now done only when more are overdue than the block may remove. We did not run that case again.
+
+`matched --validators 2 --rate 200000 --seconds 25`, with each validator held to four cores and the lab on four others, is 339,000 transactions a second. Each validator serves half of the members.
+
+| | Worst member's p99, ms | Cores of a validator | |
+|---|---|---|---|
+| adf62e6 | infinite | 1.4 | The median was 6.0 s, and 66,725 expired |
+| 83a83b9 | 820 | 2.7 | **The run failed:** members never learnt the end of 715 instructions |
+| 6aa5c69, the same seed | 1,352 | 2.9 | Passed |
+
+The 715 were waiting to expire behind two million ended instructions, which an idle chain removes at about 60,000 a second. We had given both kinds one queue. Now pending ones go first.
+
+## The hour
+
+`scenarios/whole-day.toml` takes 4.6 cores in its first minutes, and more as holdings grow. On twelve quiet cores, 100 s of it refused nothing. The worst member's p99 was 824 ms, and
+a validator took 733 MiB, which is 0.69 of [the formula](../docs/operating.md). The formula's numbers are the sizes of the structures, rounded up, and were fixed before these runs.
+
+**The whole hour at that rate has not been run.** We had five cores of a busy machine, and two attempts ran out of them. In the better one the ledger kept 1.8 to 1.9 million instructions for six minutes, as
+the formula expects, before refusals set in. The other shows what a long overload costs. The busiest member is refused first, so its instructions miss their `send_by`, and its counterparties' stay pending for the whole
+day: ten million after a quarter of an hour. A `send_by` should be longer than the overloads that a member means to ride out.
+
+Holdings are what grows, by a million a minute. A snapshot copied 32 segments of accounts while execution waited, however many securities they held. It now counts those too.
+In `tallyrun-lab state --seconds 1500`, one run each on a busy machine, the longest block during the snapshot went from 1.1 s to 180 ms. A block usually
+takes 10 ms there, so snapshots may still show in the last minutes of a long run.
+
+One hour at 25,000 transfers and trades a second, on five cores of a busy machine, certified all of its 152 million transactions with no violation, in 2,426 MiB, which is 0.82 of the formula. But it **missed** the rest.
+398,919 transactions were refused once, the worst member's p99 was 2,096 ms, and that of the last ten minutes was 3.4 times that of the first. Other work shared those cores unevenly, so the hour
+at 40,000 on a quiet machine is still to be run.

@@ -1,0 +1,270 @@
+"""Follows the operators' pages word for word, on throwaway machines.
+
+Every network here is founded by docs/ceremony.md, so it has TLS and shows its ledger to parties
+only. Its validators run from the Debian package, as the package's user.
+"""
+
+import json
+import re
+import subprocess
+
+import kubernetes_validate
+import pytest
+import yaml
+
+from devnet import ROOT, TALLYRUN
+from machines import Machine, Machines, are_possible
+
+VERSION = subprocess.check_output([TALLYRUN, "--version"], text=True).split()[1]
+FOUNDERS = ["alder", "birch", "cedar", "dogwood"]
+PAY = "tallyrun transfer 1 EUR --from 1 --to 0 --key buyer.key"
+AUDIT = "tallyrun audit --config /etc/tallyrun/config.toml"
+VARIABLES = "export TALLYRUN_NETWORK=$PWD TALLYRUN_CA=$PWD/authorities.pem"
+
+
+def blocks(text: str, kinds: str) -> list[tuple[str, str]]:
+    return re.findall(rf"^```({kinds})\n(.*?)^```$", text, re.MULTILINE | re.DOTALL)
+
+
+def commands(page: str, heading: str) -> list[str]:
+    """The blocks of shell between the heading that begins so and the next one."""
+    text = (ROOT / f"docs/{page}.md").read_text().split(f"## {heading}")[1].split("\n##")[0]
+    return [body for _, body in blocks(text, "sh")]
+
+
+[GET_THE_COMMAND] = commands("installing", "Getting the command")
+CONFIGURE, INIT, START = commands("installing", "With the Debian package")
+AUTHORITY, CERTIFICATE = commands("ceremony", "A certificate")
+[FIRST_PAYMENT] = commands("ceremony", "5.")
+SAVE_KEYS, SAVE_DATA = commands("backups", "What to back up")
+RESTORE_KEYS, START_AGAIN = commands("backups", "Restoring one validator")
+[RESTORE_DATA] = commands("backups", "Restoring the data folder")
+
+
+@pytest.fixture
+def machines(tmp_path):
+    """The desk and the founders, at the end of the ceremony's third step."""
+    if not are_possible():
+        pytest.skip("a throwaway machine takes root and namespaces")
+    machines, everybody = Machines(tmp_path), ["desk", *FOUNDERS]
+    try:
+        for name in everybody:
+            machines.boot(name)
+        machines.each(everybody, GET_THE_COMMAND)
+        parties, validators = commands("ceremony", "1.")
+        machines["desk"].run("".join([parties, *commands("ceremony", "2.")]))
+        machines.each(FOUNDERS, validators + AUTHORITY + CERTIFICATE)
+        machines.pass_files_around()
+        summaries = machines.each(everybody, *commands("ceremony", "3."))
+        assert len(set(summaries)) == 1
+        yield machines
+    finally:
+        machines.close()
+
+
+def install(machines: Machines, names: list[str] = FOUNDERS) -> Machine:
+    machines.each(names, CONFIGURE + INIT)
+    machines.each(names, START)
+    machines["desk"].run(FIRST_PAYMENT)
+    return machines["desk"]
+
+
+def newcomer(machines: Machines, name: str) -> Machine:
+    machine = machines.boot(name)
+    machines.pass_files_around()
+    machine.run(GET_THE_COMMAND + VARIABLES)
+    return machine
+
+
+def replace_the_machines(machines: Machines, names: list[str]) -> None:
+    for name in names:
+        machines.boot(name)
+    machines.each(names, GET_THE_COMMAND + RESTORE_KEYS)
+
+
+def follow(machines: Machines, page: str) -> None:
+    """Runs each `who$ command`, which must print the lines below it."""
+    for kind, body in blocks((ROOT / f"docs/{page}.md").read_text(), "console|json"):
+        if kind == "json":
+            list_a_validator(machines, json.loads(body))
+            continue
+        for step in re.split(r"^(?=\w+\$ )", body, flags=re.MULTILINE)[1:]:
+            who, command, *expected = re.split(r"\$ |\n", step.strip())
+            machine = machines[who]
+            if "CHECKPOINT" in command:
+                checkpoint = json.loads(machines["desk"].run("tallyrun epoch --json"))["checkpoint"]
+                command = command.replace("CHECKPOINT", checkpoint)
+            if command == "tallyrun status":
+                for line in expected:
+                    machine.until(command, line)
+                machine.run("while tallyrun status | grep -v healthy$ | grep https; do :; done")
+                continue
+            refused = expected == ["unsupported_protocol"]
+            printed = machine.fails(command, 3) if refused else machine.run(command)
+            assert all(line in printed for line in expected), printed
+            machines.pass_files_around()
+
+
+def list_a_validator(machines: Machines, listing: dict) -> None:
+    for machine in machines.values():
+        machine.run(f"cat ~/harbour/{listing['name']}.pem >> $TALLYRUN_CA")
+        path = machine.folder / "network.json"
+        network = json.loads(path.read_text())
+        listed = {entry["name"]: entry for entry in [*network["validators"], listing]}
+        path.write_text(json.dumps(network | {"validators": list(listed.values())}))
+
+
+def survives_a_reload(machines: Machines, reload: str, log: str) -> None:
+    """Dogwood is not running, so there is no quorum without alder."""
+    desk, alder = machines["desk"], machines["alder"]
+    desk.run(FIRST_PAYMENT)
+    alder.run(reload)
+    alder.until(log, "reloaded")
+    desk.run(PAY)
+    assert alder.run(log).count("starting validator") == 1
+
+
+def start_beside_two_packages(machines: Machines, steps: list[str]) -> None:
+    machines.each(["birch", "cedar"], CONFIGURE + INIT + START.splitlines()[0])
+    machines["alder"].run("".join(steps))
+    machines.each(["birch", "cedar"], START.splitlines()[1])
+
+
+def test_with_the_debian_package(machines):
+    desk, alder = install(machines, FOUNDERS[:3]), machines["alder"]
+    assert "only admitted parties" in desk.fails("env -u TALLYRUN_READER tallyrun parties")
+    before = alder.run("cat api.crt")
+    [reload] = commands("installing", "Renewing a certificate")
+    survives_a_reload(machines, f"cd ~/harbour\n{CERTIFICATE}{reload}", "cat /run/tallyrun.log")
+    served = desk.run("openssl s_client -connect alder.example:8640")
+    assert alder.run("cat api.crt") in served and before not in served
+
+    alder.run("systemctl stop tallyrun; dpkg --purge tallyrun; [ ! -e /usr/bin/tallyrun ]")
+    alder.run("ls /etc/tallyrun/validator.key /var/lib/tallyrun/data/FORMAT")
+
+
+def test_in_a_container(machines):
+    *steps, reload = commands("installing", "In a container")
+    start_beside_two_packages(machines, steps)
+    survives_a_reload(machines, reload, "podman logs tallyrun")
+    machines["alder"].run("podman stop tallyrun; [ $(podman wait tallyrun) = 0 ]")
+
+
+def test_on_kubernetes_as_far_as_that_goes_without_a_cluster(machines):
+    build, *_ = commands("installing", "In a container")
+    *steps, reload = commands("installing", "On Kubernetes")
+    start_beside_two_packages(machines, [build, *steps])
+    survives_a_reload(machines, reload, "podman logs tallyrun-0")
+
+
+def test_upgrading_going_back_and_raising_the_protocol(machines):
+    """Dogwood is not running, so alder's declaration decides."""
+    desk, alder = install(machines, FOUNDERS[:3]), machines["alder"]
+    [upgrade] = commands("upgrading", "Each operator upgrades")
+    [go_back] = commands("upgrading", "Going back")
+    propose, approve = commands("upgrading", "The governors raise")
+    machines.each(FOUNDERS[:3], *commands("upgrading", "Rehearsing"))
+
+    def status_says(line: str) -> None:
+        desk.run(f"until tallyrun status | grep -x '{line}'; do sleep 0.2; done")
+
+    for name in FOUNDERS[:3]:
+        desk.until("tallyrun status", "3 of 4 are healthy")
+        machines[name].run(upgrade)
+    status_says("protocol 1; not ready for 2: dogwood")
+    alder.run(go_back)
+    status_says("protocol 1; not ready for 2: alder, dogwood")
+    assert "unsupported_protocol" in desk.fails(propose.strip(), 3)
+    alder.run(upgrade)
+    status_says("protocol 1; not ready for 2: dogwood")
+    motion = re.search(r"new id (\d+)", desk.run(propose)).group(1)
+    desk.run(f"MOTION={motion}\n{approve}")
+    status_says("protocol 2")
+    desk.run(PAY)
+
+
+def test_no_payment_is_lost_with_one_two_or_three_of_four_disks(machines):
+    desk = install(machines)
+    machines.each(FOUNDERS, SAVE_KEYS)
+    for name in FOUNDERS:
+        machines[name].run(SAVE_DATA)
+
+    def pay() -> dict:
+        result = json.loads(desk.run(f"{PAY} --json 2>/dev/null"))
+        # With three disks lost, the page promises only what the survivor has.
+        status = "curl --silent --insecure https://127.0.0.1:8640/v1/status"
+        while json.loads(machines["alder"].run(status))["committed"] < result["height"]:
+            pass
+        return result
+
+    results = []
+    for lost in [["birch"], ["birch", "cedar"], ["birch", "cedar", "dogwood"]]:
+        results.append(pay())
+        replace_the_machines(machines, lost)
+        survivors = len(FOUNDERS) - len(lost)
+        first, rest = lost[: 3 - survivors], lost[3 - survivors :]
+        if survivors < 2:
+            machines.each(first, RESTORE_DATA)
+        for names in filter(None, [first, rest]):
+            machines.each(names, START_AGAIN)
+        for result in results:
+            again = json.loads(desk.run(f"tallyrun result {result['id']} --validator 1 --json"))
+            assert (again["height"], again["outcomes"]) == (result["height"], ["settled"])
+    desk.run(PAY)
+    assert "5.00 EUR" in desk.run("tallyrun account 0")
+    machines.each(FOUNDERS, f"tallyrun status; {AUDIT}")
+
+
+def test_changing_the_validators(machines):
+    desk, birch = install(machines), machines["birch"]
+    desk.run(f"{PAY} --json > first.json")
+    newcomer(machines, "elm").run(AUTHORITY + CERTIFICATE)
+    auditor = newcomer(machines, "auditor")
+
+    # A key that was made elsewhere and moved into place can be read by root alone.
+    birch.run("tallyrun keys new ~/unreadable.key --validator")
+    birch.run("mv ~/unreadable.key validator.key.next")
+    birch.run("tallyrun keys credentials validator.key.next --seat 1 > ~/next.json")
+    replace = "tallyrun upkeep replace-credentials 1 ~/next.json --key validator.key"
+    assert "validator 1 cannot read the key" in birch.fails(replace)
+    birch.run("rm validator.key.next")
+
+    follow(machines, "epochs")
+
+    auditor.run("rm -r ~/.local/state/tallyrun; tallyrun verify first.json")
+    assert "not known here yet" in auditor.fails("tallyrun verify receipt.json")
+    assert "no chain of epochs" in auditor.fails(f"tallyrun epoch --trust {'0' * 64}")
+    # A stranger may read nothing, so the desk lends it a key.
+    auditor.run(f"export TALLYRUN_READER={desk.folder}/chair.key")
+    auditor.run("tallyrun account 1; tallyrun verify receipt.json")
+    auditor.fails("tallyrun verify first.json", 7)
+    auditor.run("tallyrun verify --renew first.json; tallyrun verify first.json")
+
+    # The genesis knows neither birch's key nor cedar's address. Without dogwood it takes both.
+    replace_the_machines(machines, ["birch"])
+    assert "it is in epoch 6" in machines["birch"].fails(f"cd /etc/tallyrun; {INIT.strip()}")
+    machines["birch"].run(START_AGAIN)
+    desk.until("tallyrun status", "4 of 4 are healthy")
+    machines["dogwood"].run("systemctl stop tallyrun")
+    desk.run(PAY)
+    machines.each(["birch", "cedar", "dogwood", "elm"], AUDIT)
+
+
+def test_changing_the_governors(machines):
+    desk = install(machines)
+    newcomer(machines, "auditor")
+    follow(machines, "governors")
+    desk.fails("tallyrun govern suspend 0 --key clerk.key", 4)
+    desk.run("tallyrun govern suspend 0 --key clerk-next.key")
+    assert "add `--motion 3`" in desk.fails("tallyrun govern suspend 0 --key chair.key")
+    assert desk.run("tallyrun motions").count("1 of 3") == 1
+
+
+def test_the_manifests_are_valid_and_name_this_version():
+    for file in (ROOT / "deploy/kubernetes").iterdir():
+        text = file.read_text()
+        assert set(re.findall(r"image: tallyrun:(\S+)", text)) <= {VERSION}
+        for resource in yaml.safe_load_all(text):
+            kubernetes_validate.validate(
+                resource, kubernetes_validate.latest_version(), strict=True
+            )
