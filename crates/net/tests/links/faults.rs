@@ -80,7 +80,7 @@ async fn a_newer_connection_replaces_an_older_one() {
 }
 
 #[tokio::test]
-async fn a_handshake_that_hangs_is_given_up() {
+async fn a_dial_that_got_no_answer_does_not_hold_up_the_next() {
     let ([first, second], config) = plan();
     let address = second.local_addr();
     drop(second);
