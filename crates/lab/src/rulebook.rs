@@ -363,7 +363,8 @@ impl Rulebook {
                 self.registry.opened.push(member);
             }
             Freeze { account } | Unfreeze { account } => {
-                self.authorize(&[self.member(account)?], signers)?;
+                let protects = matches!(transaction, Freeze { .. });
+                self.authorize_alone(self.member(account)?, protects, signers)?;
                 self.registry.frozen.remove(&account);
                 self.registry
                     .frozen
@@ -380,7 +381,8 @@ impl Rulebook {
             }
             GrantMandate { member, venue, .. } | RevokeMandate { member, venue } => {
                 self.in_role(member, Role::Member).and(self.in_role(venue, Role::Venue))?;
-                self.authorize(&[member], signers)?;
+                let protects = matches!(transaction, RevokeMandate { .. });
+                self.authorize_alone(member, protects, signers)?;
                 let mandates = &mut self.party_mut(member).mandates;
                 let earlier = mandates.extract_if(.., |it| it.venue == venue).next();
                 let (cash_today, units_today) =
@@ -605,6 +607,18 @@ impl Rulebook {
     fn authorize(&self, parties: &[PartyId], signers: &[PublicKey]) -> Result<(), Outcome> {
         need(parties.iter().all(|&it| signers.contains(&self.party(it).key)), Unauthorized)?;
         need(parties.iter().all(|&it| !self.party(it).suspended), Suspended)
+    }
+
+    /// A suspension does not stop what `protects` the party, if its recovery key signs too.
+    fn authorize_alone(
+        &self,
+        party: PartyId,
+        protects: bool,
+        signers: &[PublicKey],
+    ) -> Result<(), Outcome> {
+        let recovers = self.party(party).recovery_key.is_some_and(|key| signers.contains(&key));
+        let authorized = self.authorize(&[party], signers);
+        if protects && recovers && authorized == Err(Suspended) { Ok(()) } else { authorized }
     }
 
     fn governors(&self, signers: &[PublicKey]) -> Result<BTreeSet<PublicKey>, Outcome> {

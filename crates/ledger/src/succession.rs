@@ -3,9 +3,11 @@
 //! The first change opens a draft, and later ones amend it. Soon afterwards the checkpoints begin to
 //! say that the epoch is ending, ordering closes it, and the draft as it then stands takes effect.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Digest, EpochRecord, Genesis, Hashed, Outcome, PublicKey, Timestamp, ValidatorId,
+    Digest, EpochRecord, Genesis, Hashed, Identify, Outcome, PublicKey, Timestamp, ValidatorId,
 };
 
 use crate::Registry;
@@ -20,6 +22,17 @@ pub(crate) struct Succession {
     draft: Option<(Hashed<EpochRecord>, Timestamp)>,
     /// One for each seat, those of the draft included.
     pub occupants: Vec<Occupant>,
+    retired: Hashed<RetiredKeys>,
+}
+
+/// The hashes of the keys that seats have replaced. The limit on replacements keeps them few.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct RetiredKeys(BTreeSet<Digest>);
+
+impl Identify for RetiredKeys {
+    fn identify(&self) -> Digest {
+        Digest::of("retired-keys", self)
+    }
 }
 
 /// What can change about a seat within an epoch.
@@ -37,13 +50,26 @@ impl Succession {
     pub(crate) fn new(genesis: &Genesis) -> Self {
         let current = Hashed::new(EpochRecord::first(genesis));
         let occupants = vec![Occupant::new(current.protocol); current.seats.len()];
-        Self { current, draft: None, occupants }
+        Self { current, draft: None, occupants, retired: Hashed::new(RetiredKeys::default()) }
     }
 
     pub(crate) fn digest(&self) -> Digest {
-        let Self { current, draft, occupants } = self;
+        let Self { current, draft, occupants, retired } = self;
         let draft = draft.as_ref().map(|(record, due)| (record.id(), due));
-        Digest::of("succession", &(current.id(), draft, occupants))
+        Digest::of("succession", &(current.id(), draft, occupants, retired.id()))
+    }
+
+    pub(crate) fn is_retired(&self, key: &impl Serialize) -> bool {
+        (*self.retired).0.contains(&Digest::of("retired-key", key))
+    }
+
+    /// Bars a seat's key for good if it is being replaced, since that may be because it was stolen.
+    pub(crate) fn retire<K: Serialize + PartialEq>(&mut self, old: &K, new: &K) {
+        if old != new {
+            let mut retired = RetiredKeys::clone(&self.retired);
+            retired.0.insert(Digest::of("retired-key", old));
+            self.retired = Hashed::new(retired);
+        }
     }
 
     /// Whose identity key this is, now or in the draft.

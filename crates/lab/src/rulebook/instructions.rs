@@ -212,7 +212,7 @@ impl Rulebook {
         it: Cancellation,
         signers: &[PublicKey],
     ) -> Result<(), Outcome> {
-        self.authorize(&[self.in_role(it.member, Role::Member)?], signers)?;
+        self.authorize_alone(self.in_role(it.member, Role::Member)?, true, signers)?;
         let kept = self.instructions.get(&(it.member, it.counterparty, it.trade));
         let kept = kept.filter(|kept| kept.pending).ok_or(UnknownInstruction)?;
         self.end(kept, End::Cancelled { index: self.now.2 });
