@@ -106,7 +106,9 @@ def test_answers_that_fuzzing_cannot_reach_match_the_document(network):
     assert ask("GET", "/v1/blocks", query={"height": height})[0]["envelopes"] == [body]
     assert ask("GET", "/v1/latest")
     assert ask("GET", "/v1/accounts/{id}", path_parameters={"id": 1})["state"]["account"]
-    lost = {"path_parameters": {"id": "00" * 32}, "query": {"expiry": now}}
+    unsent = t.Envelope.sign(network.genesis.network, now, 1, entries, keys).content
+    query = {"expiry": now, "body": unsent.body.hex()}
+    lost = {"path_parameters": {"id": unsent.id.hex()}, "query": query}
     eventually(lambda: "expired" in ask("GET", "/v1/envelopes/{id}", **lost))
 
     document = network.get(0, "/openapi.json")

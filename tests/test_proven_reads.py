@@ -249,7 +249,7 @@ class World:
         """What a reader would keep of an answer, as the API gives it."""
         facts = self.eras[era]
         if read == "expiry":
-            path = f"/v1/envelopes/{facts.unsent.id.hex()}?expiry={facts.unsent.content.expiry}"
+            path = path_of_expiry(facts.unsent)
             statements = [self.get(path, validator)["expired"] for validator in range(2)]
             return {"envelope": envelope_json(facts.unsent), "expired": statements}
         paths = {
@@ -285,13 +285,18 @@ class World:
             if isinstance(result := client.submit(envelope, timeout=PATIENCE), t.Certified):
                 break
         unsent = self._sign([sale], envelope.content.expiry)
-        path = f"/v1/envelopes/{unsent.id.hex()}?expiry={unsent.content.expiry}"
+        path = path_of_expiry(unsent)
         eventually(lambda: all("expired" in self.get(path, nth) for nth in range(4)))
         return Era(envelope, result.height, notice, unsent)
 
     def _sign(self, transactions: list, expiry: int) -> t.Envelope:
         entries = [t.Entry("", False, transaction) for transaction in transactions]
         return t.Envelope.sign(self.genesis.network, expiry, time.time_ns(), entries, [MEMBER])
+
+
+def path_of_expiry(envelope: t.Envelope) -> str:
+    content = envelope.content
+    return f"/v1/envelopes/{content.id.hex()}?expiry={content.expiry}&body={content.body.hex()}"
 
 
 class Liars:

@@ -45,11 +45,12 @@ class Party:
         self.network, self.key, self.envelopes = network, key, 0
 
     def seal(self, entries: Sequence[bytes], lifetime_ms: int = 110_000) -> bytes:
-        numbers = (int(time.time() * 1e3) + lifetime_ms, random.getrandbits(56))
-        head = self.network.genesis.network + b"".join(encode(it, U64) for it in numbers)
-        content = head + b"\1" + self.key.public + encode(len(entries), U64) + b"".join(entries)
+        expiry, nonce = int(time.time() * 1e3) + lifetime_ms, random.getrandbits(56)
+        head = self.network.genesis.network + encode(expiry, U64)
+        signers = b"\1" + self.key.public
+        body = encode(nonce, U64) + signers + encode(len(entries), U64) + b"".join(entries)
         self.envelopes += 1
-        return content + b"\1" + self.key.sign(digest("envelope", content))
+        return head + body + b"\1" + self.key.sign(digest("envelope", head + digest("body", body)))
 
     def post(self, envelope: bytes, validator: int, query: str) -> tuple[int, str]:
         url = f"{self.network.urls[validator]}/v1/envelopes?{query}"

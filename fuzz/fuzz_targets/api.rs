@@ -52,7 +52,11 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
         (post("application/json"), serde_json::to_vec(&envelope).unwrap()),
     ];
     let paths = [
-        &format!("envelopes/{}?wait=certified&timeout_ms=1&expiry={expiry}", envelope.id()),
+        &format!(
+            "envelopes/{}?wait=certified&timeout_ms=1&expiry={expiry}&body={}",
+            envelope.id(),
+            envelope.outline().body
+        ),
         "accounts/100?min_height=1&timeout_ms=1",
         "blocks?height=1&index=0&limit=2&timeout_ms=1",
         "blocks/stream?height=1&index=0",

@@ -15,9 +15,12 @@ pub(crate) fn genesis(genesis: &Genesis) -> Value {
 }
 
 pub(crate) fn envelope(envelope: &Envelope) -> Value {
-    let Content { expiry, signers, entries, .. } = envelope.content();
+    let Content { network, expiry, signers, entries, .. } = envelope.content();
     let (id, bytes) = (envelope.id(), hex::encode(envelope.bytes()));
-    json!({ "id": id, "expiry": expiry, "signers": signers, "entries": entries, "bytes": bytes })
+    json!({
+        "id": id, "network": network, "expiry": expiry, "signers": signers, "entries": entries,
+        "bytes": bytes,
+    })
 }
 
 pub(crate) fn verdict(verdict: Verdict, envelope: Option<&Envelope>) -> Value {

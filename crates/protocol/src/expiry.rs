@@ -11,7 +11,7 @@ pub struct ExpiryStatement {
     pub epoch: Epoch,
     pub validator: ValidatorId,
     pub envelope: Digest,
-    /// As the asker gave it: the validator need never have seen the envelope.
+    /// The envelope's own, as its [`Outline`](crate::Outline) showed. The validator need never have seen more.
     pub expiry: Timestamp,
     pub signature: Signature,
 }

@@ -125,3 +125,10 @@ def test_closing_a_blocking_client_ends_the_calls_that_wait_on_it():
         with connection, pytest.raises(CancelledError):
             call.result(timeout=60)
     client.close()
+
+
+def test_an_envelope_of_another_network_is_neither_sent_nor_called_expired():
+    foreign = t.Envelope.sign(bytes(32), 1, 1, [t.Entry("", False, t.Sweep(1, 2, 0))], KEYS)
+    with t.BlockingClient(t.Client(GENESIS, ["http://127.0.0.1:1"])) as client:
+        for verdict in [client.submit(foreign, timeout=1), client.lookup(foreign, timeout=1)]:
+            assert isinstance(verdict, t.Unknown) and "for another network" in str(verdict)

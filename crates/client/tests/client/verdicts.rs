@@ -2,8 +2,9 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tallyrun_client::{Failure, ReadError, Verdict};
 use tallyrun_protocol::{
-    AccountId, Epoch, Height,
+    AccountId, Digest, Envelope, Epoch, Height, PartyId, Timestamp,
     api::{Code, Fate},
+    development::party_key,
 };
 
 use crate::stage::{AMPLE, Act, Stage, envelope, expired};
@@ -129,4 +130,15 @@ async fn a_read_is_refused_only_if_every_validator_refuses() {
     stage.script.lock().acts[2] = pruned;
     let read = stage.client().account(AccountId(1), AMPLE).await;
     assert!(matches!(read, Err(ReadError::Refused(_))));
+}
+
+#[tokio::test]
+async fn an_envelope_of_another_network_is_never_called_expired() {
+    // These validators state the expiry of whatever they do not have.
+    let client = Stage::new([Act::Refuse(Code::WrongNetwork, None); 4]).await.client();
+    let (entries, key) = (envelope(&client).content().entries.clone(), party_key(PartyId(0)));
+    let foreign = Envelope::sign(Digest([7; 32]), Timestamp(1), 1, entries, &[&key]).unwrap();
+    for verdict in [client.submit(&foreign, AMPLE).await, client.lookup(&foreign, AMPLE).await] {
+        assert!(format!("{verdict:?}").contains("for another network"), "{verdict:?}");
+    }
 }

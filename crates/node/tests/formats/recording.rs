@@ -100,7 +100,8 @@ pub(crate) async fn record(folder: &Path) {
     let answers = Answers { network: &network, folder: &folder.join("answers") };
     let (id, expiry) = (never_sent.id(), never_sent.content().expiry.0);
     answers.save::<Fate>("result", &format!("envelopes/{}", payment.id())).await;
-    answers.save::<Fate>("expiry", &format!("envelopes/{id}?expiry={expiry}")).await;
+    let body = never_sent.outline().body;
+    answers.save::<Fate>("expiry", &format!("envelopes/{id}?expiry={expiry}&body={body}")).await;
     answers
         .save::<CertifiedAccount>("account", &format!("accounts/{PAYER}?min_height={last}"))
         .await;

@@ -1,8 +1,8 @@
 //! What a healthy network says.
 
 use tallyrun_protocol::{
-    AccountId, AssetId, Certified, CertifiedAccount, CertifiedAssets, CertifiedBlock, Entry,
-    Height, Outcome, Party, Transaction,
+    AccountId, AssetId, Certified, CertifiedAccount, CertifiedAssets, CertifiedBlock, Digest,
+    Entry, Height, Outcome, Outline, Party, Transaction,
     api::{Code, Fate, PartyStatus, ValidatorStatus},
     development,
 };
@@ -53,7 +53,7 @@ async fn a_first_result_outlasts_its_expiry_and_only_an_absent_envelope_is_said_
     let (sent, unsent) = (network.payment(1, 5_000), network.payment(2, 5_000));
     let first = network.settle(0, &sent).await;
     let (id, expiry) = (unsent.id(), unsent.content().expiry);
-    let path = format!("/v1/envelopes/{id}?expiry={expiry}");
+    let path = format!("/v1/envelopes/{id}?expiry={expiry}&body={}", unsent.outline().body);
     let early = format!("/v1/envelopes/{id}?expiry={}&wait=none", expiry + 60_000);
     assert_eq!(network.get(0, &early).await, Ok(Fate::Unknown));
 
@@ -67,6 +67,30 @@ async fn a_first_result_outlasts_its_expiry_and_only_an_absent_envelope_is_said_
         panic!("the first result is forgotten");
     };
     assert_eq!((again.height(), &again.result), (first.height(), &first.result));
+}
+
+#[tokio::test]
+async fn an_expiry_is_stated_only_for_the_network_and_the_expiry_that_the_id_covers() {
+    let network = Network::running(1).await;
+    let ask = async |id, expiry, body: &str| {
+        let path = format!("/v1/envelopes/{id}?wait=none&expiry={expiry}{body}");
+        network.get::<Fate>(0, &path).await.unwrap()
+    };
+    let unsent = network.payment(2, 0).outline();
+    let (past, body) = (unsent.expiry, format!("&body={}", unsent.body));
+    network.until(0, |status| status.time > past).await;
+    let closed = network.settle(0, &network.payment(3, 60_000)).await.height();
+    network.until(0, |status| status.certified > closed).await;
+    assert!(matches!(ask(unsent.id(), past, &body).await, Fate::Expired(_)));
+    assert_eq!(ask(unsent.id(), past, "").await, Fate::Unknown);
+
+    let foreign = Outline { network: Digest([7; 32]), ..unsent };
+    assert_eq!(ask(foreign.id(), past, &body).await, Fate::Unknown);
+    // An envelope that can still settle, under an expiry that has passed.
+    let live = network.payment(4, 60_000).outline();
+    for body in [String::new(), format!("&body={}", live.body)] {
+        assert_eq!(ask(live.id(), past, &body).await, Fate::Unknown);
+    }
 }
 
 #[tokio::test]

@@ -101,7 +101,8 @@ async fn after_each_validator_has_been_away_every_one_serves_the_whole_chain() {
         }
         for envelope in &never_sent {
             let (id, expiry) = (envelope.id(), envelope.content().expiry);
-            let path = format!("/v1/envelopes/{id}?wait=none&expiry={expiry}");
+            let body = envelope.outline().body;
+            let path = format!("/v1/envelopes/{id}?wait=none&expiry={expiry}&body={body}");
             assert!(matches!(network.get(validator, &path).await, Ok(Fate::Expired(_))));
         }
     }
@@ -148,7 +149,8 @@ async fn a_gap_that_nobody_can_fill_leaves_both_its_sides_served() {
     assert_eq!(page(after).await.unwrap()[0].height(), after);
     assert_eq!(network.settle(3, &envelope).await.result, before.result);
     let (id, expiry) = (never_sent.id(), never_sent.content().expiry);
-    let path = format!("/v1/envelopes/{id}?wait=none&expiry={expiry}");
+    let body = never_sent.outline().body;
+    let path = format!("/v1/envelopes/{id}?wait=none&expiry={expiry}&body={body}");
     assert!(matches!(network.get(3, &path).await, Ok(Fate::Expired(_))));
 }
 

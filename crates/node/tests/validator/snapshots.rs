@@ -112,7 +112,8 @@ async fn a_lost_disk_comes_back_from_peers_that_have_pruned_and_claims_nothing_o
     let expiry = envelope.content().expiry;
     let closed = network.until(3, |status| status.time > expiry).await.committed;
     network.until(3, |status| status.certified >= closed).await;
-    let path = format!("/v1/envelopes/{}?wait=none&expiry={expiry}", envelope.id());
+    let (id, body) = (envelope.id(), envelope.outline().body);
+    let path = format!("/v1/envelopes/{id}?wait=none&expiry={expiry}&body={body}");
     assert_eq!(network.get::<Fate>(3, &path).await, Ok(Fate::Unknown));
     assert_eq!(network.get::<Vec<CertifiedBlock>>(3, "/v1/blocks").await, Err(Code::Pruned));
 

@@ -61,7 +61,8 @@ async fn no_expiry_is_signed_between_a_restore_and_the_next_block() {
 
     // Its results are whole as far as they go, and its state is past the expiry.
     network.until(3, |status| status.certified > closed).await;
-    let path = format!("/v1/envelopes/{}?wait=none&expiry={expiry}", envelope.id());
+    let (id, body) = (envelope.id(), envelope.outline().body);
+    let path = format!("/v1/envelopes/{id}?wait=none&expiry={expiry}&body={body}");
     assert_eq!(network.get::<Fate>(3, &path).await, Ok(Fate::Unknown));
     drop(release);
     assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);

@@ -81,7 +81,12 @@ class Content:
     @cached_property
     def id(self) -> bytes:
         """The envelope's id, which is also what ``SecretKey.sign`` is given."""
-        return digest("envelope", encode(self))
+        return _id(self.network, self.expiry, self.body)
+
+    @cached_property
+    def body(self) -> bytes:
+        """The hash of all after the expiry. It shows a validator which expiry the id covers."""
+        return _body(encode(self), self.expiry)
 
 
 @dataclass(frozen=True)
@@ -144,9 +149,18 @@ def id_of(data: bytes) -> bytes:
 
     If it is the id of a real envelope, the bytes are well-formed and hold that envelope's content.
     """
-    signers = len(decode_start(_ContentStart, data).signers)
+    start = decode_start(_ContentStart, data)
+    signers = len(start.signers)
     count = encode(signers, U64)
     end = len(data) - len(count) - 64 * signers
     if end < 0 or not data.startswith(count, end):
         raise MalformedError("an envelope needs one signature for each signer")
-    return digest("envelope", data[:end])
+    return _id(start.network, start.expiry, _body(data[:end], start.expiry))
+
+
+def _body(content: bytes, expiry: int) -> bytes:
+    return digest("body", content[32 + len(encode(expiry, U64)) :])
+
+
+def _id(network: bytes, expiry: int, body: bytes) -> bytes:
+    return digest("envelope", network + encode(expiry, U64) + body)

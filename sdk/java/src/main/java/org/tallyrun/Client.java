@@ -29,7 +29,11 @@ public final class Client implements AutoCloseable {
   private final Duration timeout;
   private final LentSigner reader;
 
+  /** The {@link Network#id}. */
+  final String network;
+
   private Client(Builder builder) {
+    network = builder.network;
     timeout = builder.timeout;
     reader = builder.reader == null ? null : new LentSigner(builder.reader);
     Consumer<Forgery> onForgery = builder.onForgery;
@@ -224,12 +228,15 @@ public final class Client implements AutoCloseable {
     /** Those that go to Rust. */
     private final ObjectNode settings;
 
+    private final String network;
+
     private Duration timeout = Duration.ofSeconds(30);
     private Signer reader;
     private Consumer<Forgery> onForgery =
         forgery -> System.getLogger("org.tallyrun").log(Level.WARNING, "rejected " + forgery);
 
     private Builder(Network network) {
+      this.network = network.id();
       settings = Json.object("genesis", network.genesis(), "urls", network.validators());
       home(0);
     }

@@ -36,6 +36,11 @@ public final class Envelope {
     return new EnvelopeId(described.get("id").asText());
   }
 
+  /** The {@link Network#id} of the only network in which it can commit. */
+  public String network() {
+    return described.get("network").asText();
+  }
+
   /** The last block time at which it can commit. */
   public Instant expiry() {
     return Json.read(described.get("expiry"), Instant.class);

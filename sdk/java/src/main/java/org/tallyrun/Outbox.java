@@ -81,7 +81,8 @@ public final class Outbox implements AutoCloseable {
    *
    * @return {@link Verdict.Certified} is final. After any other verdict, or a failure, call this
    *     again. It fails with an {@link IllegalArgumentException} if the name was used for other
-   *     entries, and with an {@link UncheckedIOException} if the folder cannot be used.
+   *     entries or in another network, and with an {@link UncheckedIOException} if the folder
+   *     cannot be used.
    */
   public CompletableFuture<Verdict> send(String name, List<Entry> entries, Signer... signers) {
     Path file = folder.resolve(URLEncoder.encode(name, UTF_8) + ".envelope");
@@ -118,6 +119,10 @@ public final class Outbox implements AutoCloseable {
       return signAndSend(job);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+    if (!saved.network().equals(client.network)) {
+      throw new IllegalArgumentException(
+          job.file + " is for another network, where it may have settled: " + saved.network());
     }
     if (!saved.entries().equals(job.entries)) {
       throw new IllegalArgumentException(job.file + " holds other entries than these");

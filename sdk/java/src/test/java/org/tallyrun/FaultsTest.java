@@ -64,6 +64,22 @@ class FaultsTest {
   }
 
   @Test
+  void anOutboxDoesNotPayAgainInAnotherNetwork(@TempDir Path folder) throws IOException {
+    Path saved = folder.resolve("outbox");
+    try (Devnet other = new Devnet(folder.resolve("other"));
+        Client there = other.client().build();
+        Outbox outbox = Outbox.open(saved, there)) {
+      Verdict paid = outbox.send("INV-1", payment(100, 777), key(0)).join();
+      assertInstanceOf(Verdict.Certified.class, paid);
+    }
+    try (Client here = devnet.client().build();
+        Outbox outbox = Outbox.open(saved, here)) {
+      failure(IllegalArgumentException.class, outbox.send("INV-1", payment(100, 777), key(0)));
+      assertEquals(0, paidOutOf(here, 100));
+    }
+  }
+
+  @Test
   void withOnlyTheLiarToAskNoFalseResultIsBelieved() throws IOException {
     devnet.corrupt(0);
     Set<String> caught = ConcurrentHashMap.newKeySet();
