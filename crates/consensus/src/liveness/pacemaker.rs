@@ -33,7 +33,14 @@ pub(crate) struct Pacemaker {
     /// that Δ is too short. An outage brings none, and so leaves the timers alone.
     fruitless: u64,
     /// The validators whose return has shortened the timers since the last commit.
-    returned: BTreeSet<ValidatorId>,
+    returned: BTreeSet<(ValidatorId, Return)>,
+}
+
+/// A validator can be heard long before it can vote, as when its disk is full.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Return {
+    IsHeard,
+    Signs,
 }
 
 /// How far the current view has got.
@@ -191,9 +198,9 @@ impl Pacemaker {
     }
 
     /// While an honest validator is away, liars can drag out or fail every view, as a slow network would.
-    /// So its return shortens the timers again. Each can do that once, or liars could keep them short.
-    pub(crate) fn saw_return(&mut self, validator: ValidatorId) {
-        if self.delay_ms() > self.configured_delay_ms && self.returned.insert(validator) {
+    /// So its return shortens the timers again. Each can do that once in each way, or liars could keep them short.
+    pub(crate) fn saw_return(&mut self, validator: ValidatorId, how: Return) {
+        if self.delay_ms() > self.configured_delay_ms && self.returned.insert((validator, how)) {
             (self.fruitless, self.rounds_ms) = (0, [0; ROUNDS]);
         }
     }

@@ -1,0 +1,85 @@
+//! Catching up ends, whatever the liars do and however long the absence was.
+
+use tallyrun_consensus::Message;
+use tallyrun_protocol::{Epoch, EpochRecord, Height};
+
+use crate::{RECOVERY_MS, cluster::Cluster};
+
+/// Validator 0 is cut off for a few seconds, in which the epoch ends. Afterwards the f liars, who are nearest to it, give only
+/// signs of life. Returns how long it takes from the healing to the next commit.
+fn recovery_ms(validators: u16) -> Option<u64> {
+    let mut cluster = Cluster::of(validators);
+    let liars = cluster.committee.quorum() as u16..validators;
+    let near = liars.clone();
+    cluster.delay_ms = Box::new(move |from, to| {
+        let is_near = from.min(to) == 0 && near.contains(&from.max(to));
+        if is_near { 50 } else { 100 }
+    });
+    let next = EpochRecord { epoch: Epoch(1), ..cluster.committee.record().clone() };
+    cluster.change = Some((Height(4), next));
+    cluster.start(0..validators);
+    cluster.until(10_000, |cluster| cluster.height(0) >= 2).unwrap();
+    cluster.passes = Box::new(|from, to, _| from != 0 && to != 0);
+    cluster.until(20_000, |cluster| cluster.height(1) >= 16).unwrap();
+    // To validator 0 they go on showing their votes. They answer no request.
+    cluster.passes = Box::new(move |from, to, message| match message {
+        Message::Vote(_) | Message::Endorsement(_) if liars.contains(&to) => false,
+        Message::Vote(_) => !liars.contains(&from) || to == 0,
+        Message::Certificates(_) => true,
+        _ => !liars.contains(&from),
+    });
+    let stalled_at = cluster.nodes.values().map(|it| it.core.status().proposed).max().unwrap();
+    let took_ms = cluster.until(120_000, |cluster| cluster.height(1) > stalled_at.0);
+    println!(
+        "{validators} validators: \
+         a commit after {took_ms:?} ms; heights {} and {}",
+        cluster.height(0),
+        cluster.height(1)
+    );
+    took_ms
+}
+
+#[test]
+fn near_liars_that_answer_no_request_cannot_keep_a_validator_in_an_ended_epoch() {
+    assert!(recovery_ms(130).is_some(), "the chain has halted");
+}
+
+#[test]
+fn near_liars_that_answer_no_request_cannot_delay_the_return_from_a_partition() {
+    assert!(recovery_ms(100).is_some_and(|ms| ms <= RECOVERY_MS));
+}
+
+#[test]
+fn a_validator_catches_up_however_many_blocks_have_not_committed() {
+    const AWAY: u16 = 2;
+    const LIAR: u16 = 3;
+    let recovery_ms = |uncommitted: u64| {
+        let mut cluster = Cluster::of(4);
+        cluster.start(0..4);
+        cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
+        // The liar endorses nothing, and takes part in the votes of every other view.
+        cluster.passes = Box::new(|from, to, message| match message {
+            _ if from == AWAY || to == AWAY => false,
+            Message::Vote(vote) if from == LIAR || to == LIAR => vote.view.0 % 2 == 0,
+            Message::Endorsement(_) => from != LIAR && to != LIAR,
+            _ => true,
+        });
+        let chain = |cluster: &Cluster| {
+            let status = cluster.nodes[&0].core.status();
+            status.proposed.since(status.committed)
+        };
+        let away_ms = cluster.until(100_000_000, |cluster| chain(cluster) >= uncommitted).unwrap();
+        cluster.passes = Box::new(|from, to, _| from != LIAR && to != LIAR);
+        let before = cluster.height(0);
+        let took_ms = cluster.until(3_600_000, |cluster| cluster.height(0) > before + uncommitted);
+        println!(
+            "{uncommitted} blocks after {} s away: a new block commits after {took_ms:?} ms; \
+             the validator that was away has {} of {} blocks",
+            away_ms / 1_000,
+            cluster.nodes[&AWAY].core.status().proposed,
+            cluster.nodes[&0].core.status().proposed,
+        );
+        took_ms
+    };
+    assert!(recovery_ms(400).is_some(), "the chain has halted");
+}
