@@ -8,6 +8,9 @@ lost is under [`experiments/`](../experiments).
 The *first version* ended at commit 14c52b3. It was safe, but lost packets and liars who had read its code could stall
 it, so many of its mechanisms have been replaced.
 
+The commits between 732dbe8 and 150b927 were folded into the latter. A figure that names a commit which this repository
+does not have was measured on one of those.
+
 ## Ordering
 
 | Page | The decision |

@@ -34,7 +34,7 @@ rest had to fetch it. It was never skipped as absent, since one block by an acco
 
 These are forecasts with `--processors --members`. Slashes separate seeds, and the figure is the worst member's p99 in ms.
 
-| 31 validators ([`experiments/suspects`](../experiments/suspects)) | A suspect's good block gets our vote | It gets no turn | Suspects count as having timed out |
+| 31 validators | A suspect's good block gets our vote | It gets no turn | Suspects count as having timed out |
 |---|---|---|---|
 | `bad-signer` | 2,484 / 3,116 / 2,984 | 2,484 / 2,724 / 2,928 | 2,484 / 3,244 / 6,308 |
 | `equivocator` | 2,012 / 2,556 / 2,032 | 1,532 / 1,832 / 1,620 | 1,840 / 2,688 / 2,380 |

@@ -7,7 +7,7 @@ the same with large forks of their lanes. And admission had grown to eleven limi
 only as fast as it gets results. One rule shares every scarce thing. [The protocol](../docs/protocol.md#3-what-one-lane-can-cost-the-others-is-bounded) and
 [the architecture](../docs/architecture.md#the-room) have the rules.
 
-**Since then,** [the window for lines follows their queue, and a giant floods only once](full-lines.md). That page has newer figures, and [`experiments/overload`](../experiments/overload) the rules that lost.
+**Since then,** [the window for lines follows their queue, and a giant floods only once](full-lines.md). That page has newer figures, and [`experiments/overload`](../experiments/overload) most of the rules that lost.
 
 ## The stall
 
