@@ -139,6 +139,7 @@ pub(crate) fn deal(
             sigverify: sigverify.clone(),
             execution_queue: execution_queue.clone(),
             certification: certification.clone(),
+            tickets: tickets.clone(),
             holds: holds.clone(),
             metrics: metrics.clone(),
         },

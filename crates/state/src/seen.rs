@@ -80,6 +80,18 @@ impl Pointer {
     }
 }
 
+fn line_of(id: Digest, expiry: Timestamp) -> Line {
+    let mut line = [0; 40];
+    line[..32].copy_from_slice(&id.0);
+    line[32..].copy_from_slice(&expiry.0.to_le_bytes());
+    line
+}
+
+fn line_at<'a>(pages: &'a VecDeque<Arc<Page>>, first_line: u32, to: &Pointer) -> Option<&'a Line> {
+    let at = to.line.wrapping_sub(first_line) as usize;
+    pages.get(at / PAGE_LEN)?.lines.get(at % PAGE_LEN)
+}
+
 impl Seen {
     pub(crate) fn from_pages(pages: impl IntoIterator<Item = Page>, time: Timestamp) -> Self {
         let mut seen = Self::default();
@@ -94,10 +106,15 @@ impl Seen {
 
     /// Returns whether the id is new. Its expiry must not have passed.
     pub(crate) fn insert(&mut self, id: Digest, expiry: Timestamp) -> bool {
-        let mut line = [0; 40];
-        line[..32].copy_from_slice(&id.0);
-        line[32..].copy_from_slice(&expiry.0.to_le_bytes());
-        self.insert_line(line)
+        self.insert_line(line_of(id, expiry))
+    }
+
+    pub(crate) fn contains(&self, id: Digest, expiry: Timestamp) -> bool {
+        let line = line_of(id, expiry);
+        let (hash, table) =
+            (self.pointer_to(&line, 0).table_hash(), self.index.get(&second_of(expiry)));
+        let is_same = |other: &Pointer| line_at(&self.pages, self.first_line, other) == Some(&line);
+        table.is_some_and(|table| table.find(hash, is_same).is_some())
     }
 
     fn logged(&self) -> usize {
@@ -115,10 +132,8 @@ impl Seen {
         let (expiry, logged) = (expiry_in(&line), self.logged());
         let pointer = self.pointer_to(&line, logged);
         let is_same = |other: &Pointer| {
-            let at = other.line.wrapping_sub(self.first_line) as usize;
             other.hash == pointer.hash
-                && self.pages.get(at / PAGE_LEN).and_then(|page| page.lines.get(at % PAGE_LEN))
-                    == Some(&line)
+                && line_at(&self.pages, self.first_line, other) == Some(&line)
         };
         let table = self.index.entry(second_of(expiry)).or_default();
         if table.find(pointer.table_hash(), is_same).is_some() {

@@ -6,7 +6,7 @@ use tallyrun_protocol::{
     api::{Code, Problem},
 };
 
-use crate::clients::problem::refuse;
+use crate::clients::problem::{RETRY_MS, retry};
 
 /// Refuses unless, by the latest state, the envelope is within its payer's work for the day.
 pub(crate) fn payer_of(
@@ -15,13 +15,14 @@ pub(crate) fn payer_of(
     now: Timestamp,
 ) -> Result<Holder, Problem> {
     let stranger = "the first signer, who pays for the envelope, is no party and no governor";
-    let payer =
-        registry.holder(envelope.payer()).ok_or_else(|| refuse(Code::UnknownSigner, stranger))?;
+    let payer = registry
+        .holder(envelope.payer())
+        .ok_or_else(|| retry(Code::UnknownSigner, stranger, RETRY_MS))?;
     if let Holder::Party(party) = payer
         && registry.is_suspended(party)
     {
         let message = format!("the governors have suspended party {party}");
-        return Err(refuse(Code::Suspended, message));
+        return Err(retry(Code::Suspended, message, RETRY_MS));
     }
     let Allowance { used, quota } = registry.allowance(payer, now);
     let work = envelope.charge();
@@ -30,7 +31,7 @@ pub(crate) fn payer_of(
             "{payer} has used {used} of its {quota} work a day, and this envelope takes {work}; \
              a day begins at midnight UTC"
         );
-        return Err(refuse(Code::WorkQuota, message));
+        return Err(retry(Code::WorkQuota, message, RETRY_MS));
     }
     Ok(payer)
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use parking_lot::Mutex;
 use tallyrun_protocol::{
     BlockResults, CertifiedBlock, Checkpoint, CheckpointProof, Digest, Envelope, EnvelopeResult,
     Height, Timestamp,
@@ -86,6 +87,27 @@ pub(crate) async fn absent_through(
     match off_thread(caller, find).await? {
         store::Lookup::Absent { through } => Ok(Some(through)),
         store::Lookup::Found { .. } | store::Lookup::Unknown => Ok(None),
+    }
+}
+
+/// Remembers the first height of the latest results that are held without a gap, and its time.
+#[derive(Default)]
+pub(crate) struct Coverage(Mutex<(Height, Timestamp)>);
+
+impl Coverage {
+    /// Whether a [`search`] sees every block so far that could have committed an envelope with this expiry.
+    pub(crate) fn holds_window(&self, shared: &Shared, expiry: Timestamp) -> bool {
+        let executed = shared.certification.progress().executed;
+        let (first, last) = shared.history.executed_heights().into_inner();
+        if last < executed || first <= Height(1) {
+            return last >= executed;
+        }
+        let mut known = self.0.lock();
+        if known.0 != first {
+            let Ok(Some(checkpoint)) = shared.history.checkpoint(first) else { return false };
+            *known = (first, checkpoint.time);
+        }
+        known.1 <= window_start(shared, expiry)
     }
 }
 

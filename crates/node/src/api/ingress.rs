@@ -24,8 +24,12 @@ use crate::{
         room::{Load, NodeStatus},
         tickets::{Pending, Ticket},
     },
-    api::{passes::Gate, shared::Shared},
-    clients::{address::Address, memory::Held, problem::refuse},
+    api::{history::Coverage, passes::Gate, shared::Shared},
+    clients::{
+        address::Address,
+        memory::Held,
+        problem::{RETRY_MS, refuse, retry},
+    },
     mailbox::Input,
     runtime::clock,
 };
@@ -39,6 +43,7 @@ const SIGNATURE_TIME: Duration = Duration::from_micros(50);
 pub(crate) struct Ingress {
     shared: Arc<Shared>,
     pub gate: Arc<Gate>,
+    pub coverage: Arc<Coverage>,
     queue: mpsc::Sender<Submission>,
 }
 
@@ -65,7 +70,7 @@ impl Ingress {
     pub(crate) fn open(shared: Arc<Shared>) -> Self {
         let (queue, waiting) = mpsc::channel(MAX_WAITING);
         tokio::spawn(keep(shared.clone(), waiting));
-        Self { gate: Gate::new(shared.clone()), shared, queue }
+        Self { gate: Gate::new(shared.clone()), coverage: Arc::default(), shared, queue }
     }
 
     /// Puts the envelope into the lane unless it is already there, or says why not. The `voucher` is the
@@ -93,10 +98,7 @@ impl Ingress {
         address.charge(SIGNATURE_TIME * envelope.claims().count() as u32);
         // A pairing would hold up all other submissions, so it waits in the address's own line.
         if envelope.credentials().next().is_some() {
-            let envelope = envelope.clone();
-            address
-                .read_history(move || envelope.is_well_signed().then_some(()).ok_or_else(forged))
-                .await?;
+            check_alone(&envelope, &address).await?;
         }
         let submission = Submission { envelope, purpose, asker, ticket, address, _held, verdict };
         self.queue.try_send(submission).map_err(|_| full())?;
@@ -113,20 +115,21 @@ impl Ingress {
             let message = format!("the envelope is not for this network, {}", committee.network());
             return Err(refuse(Code::WrongNetwork, message));
         }
-        if content.expiry < now {
+        // Block time never goes back, whatever this validator's clock says.
+        if content.expiry < now.max(self.shared.node_status.lock().time) {
             let message = "the expiry has passed; ask for the envelope's fate before signing anew";
-            return Err(refuse(Code::Expired, message));
+            return Err(retry(Code::Expired, message, RETRY_MS));
         }
         if content.expiry > now + horizon_ms {
             let message = format!("the expiry may be at most {horizon_ms} ms ahead");
-            return Err(refuse(Code::ExpiryTooFar, message));
+            return Err(retry(Code::ExpiryTooFar, message, RETRY_MS));
         }
         // A key that the ledger does not know authorises nothing, and is free to make. Yet every
         // validator would have to check its signature.
         let registry = registry.lock();
         if let Some(stranger) = content.signers.iter().find(|key| !registry.knows(key)) {
             let message = format!("the signer {stranger} is not a party or a governor");
-            return Err(refuse(Code::UnknownSigner, message));
+            return Err(retry(Code::UnknownSigner, message, RETRY_MS));
         }
         payer_of(envelope, &registry, now)
     }
@@ -186,6 +189,7 @@ fn check_room(
     let (limits, work) = (&shared.config.admission, envelope.work());
     let check = || {
         node_status.accepting(limits)?;
+        node_status.check_date(envelope.content().expiry, shared.genesis.parameters.horizon_ms)?;
         shared.tickets.with_pending(|pending| {
             node_status.check_room(limits, (pending, on_its_way), load_of(envelope, asker))
         })?;
@@ -205,6 +209,12 @@ fn load_of(envelope: &Envelope, asker: Asker) -> Load {
 fn count(shared: &Shared, refusal: Refusal) -> Problem {
     shared.metrics.no_room.counter(refusal.reason.into()).inc();
     refusal.into()
+}
+
+/// Checks the signatures off this thread, in the address's own line and at its expense.
+pub(super) async fn check_alone(envelope: &Envelope, address: &Address) -> Result<(), Problem> {
+    let envelope = envelope.clone();
+    address.read_history(move || envelope.is_well_signed().then_some(()).ok_or_else(forged)).await
 }
 
 fn forged() -> Problem {

@@ -5,6 +5,9 @@ use tallyrun_protocol::api::{Code, Problem};
 /// A parser's error quotes what it could not read, and that can be megabytes.
 const MAX_MESSAGE_CHARS: usize = 400;
 
+/// When to come back after a refusal that a later block, or a clock that is put right, may lift.
+pub(crate) const RETRY_MS: u64 = 1_000;
+
 /// The same request will not succeed here.
 pub(crate) fn refuse(code: Code, message: impl ToString) -> Problem {
     let message = message.to_string().chars().take(MAX_MESSAGE_CHARS).collect();

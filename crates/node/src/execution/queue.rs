@@ -126,6 +126,31 @@ impl ExecutionQueue {
     ) -> Result<(T, Held, Arc<ExecutedBlock>), Problem> {
         let mut committed_only = false;
         loop {
+            let (found, held, mut block) = self.look(address, look, committed_only).await?;
+            let committed = timeout(READ_PATIENCE, block.wait_for(Option::is_some)).await;
+            if let Some(block) = committed.ok().and_then(|block| block.ok()?.clone()) {
+                return Ok((found, held, block));
+            }
+            committed_only = true;
+        }
+    }
+
+    /// What `look` finds at once, in a state whose last blocks may yet be undone. No client may be told it.
+    pub(crate) async fn glance<T: Send + 'static>(
+        &self,
+        address: &Arc<Address>,
+        look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
+    ) -> Result<T, Problem> {
+        Ok(self.look(address, look, false).await?.0)
+    }
+
+    async fn look<T: Send + 'static>(
+        &self,
+        address: &Arc<Address>,
+        look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
+        committed_only: bool,
+    ) -> Result<(T, Held, Shown), Problem> {
+        loop {
             address.wait_until_it_may_prove().await;
             let (reply, replied) = oneshot::channel();
             let (mut held, payer) = (address.hold(READ_BYTES)?, address.clone());
@@ -142,13 +167,9 @@ impl ExecutionQueue {
                 copied.unwrap_or(0)
             });
             self.ask(Read { committed_only, answer });
-            let Ok(replied) = replied.await else { continue };
-            let (found, held, mut block) = replied?;
-            let committed = timeout(READ_PATIENCE, block.wait_for(Option::is_some)).await;
-            if let Some(block) = committed.ok().and_then(|block| block.ok()?.clone()) {
-                return Ok((found, held, block));
+            if let Ok(replied) = replied.await {
+                return replied;
             }
-            committed_only = true;
         }
     }
 

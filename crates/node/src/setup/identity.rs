@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use tallyrun_consensus::Message;
 use tallyrun_net::{DelayProfile, Delays};
 use tallyrun_protocol::{
-    Committee, EpochChange, EpochRecord, Epochs, Genesis, NEWEST_PROTOCOL, SeatStatus, ValidatorId,
-    ValidatorKeys,
+    Committee, EpochChange, EpochRecord, Epochs, Genesis, NEWEST_PROTOCOL, Seat, SeatStatus,
+    ValidatorId, ValidatorKeys,
 };
 use tallyrun_store::Reader;
 
@@ -67,7 +67,16 @@ impl Identity {
         self.keys.lock().iter().find(|it| it.identity.public() == seat.identity_key).cloned()
     }
 
-    /// The same after another look at the files, so that a new key needs no restart. Without the
+    /// Whether it is one of the committee's validators, and holds that seat's keys.
+    pub(crate) fn has_a_vote(&self, committee: &Committee) -> bool {
+        let is_ours = |seat: &Seat| {
+            self.keys.lock().iter().any(|it| it.identity.public() == seat.identity_key)
+        };
+        committee.is_validator(self.me)
+            && committee.record().seats.get(self.me.index()).is_some_and(is_ours)
+    }
+
+    /// As [`held_for`](Self::held_for), after another look at the files, so that a new key needs no restart. Without the
     /// right keys it gives the first, with which the node can only observe.
     pub(crate) fn keys_for(&self, epoch: &EpochRecord) -> ValidatorKeys {
         if self.held_for(epoch).is_none() {

@@ -5,9 +5,9 @@ use std::{fs, num::NonZeroU64};
 use tallyrun_client::{self as client, Client, ReadError, Verdict, Verifier};
 use tallyrun_node::config::{Api, Readers, Tls};
 use tallyrun_protocol::{
-    Content, Digest, Envelope, EpochChange, PartyId, Pass, SecretKey, Signature, Timestamp,
-    ValidatorId,
-    api::{Code, Problem},
+    Content, Decision, Digest, Envelope, EpochChange, KeyUse, PartyId, Pass, ProvenKey, SecretKey,
+    Signature, Timestamp, Transaction, ValidatorId,
+    api::{Code, Fate, Problem},
     development,
 };
 use tokio::{
@@ -165,6 +165,69 @@ async fn restricted_reads_need_a_good_pass() {
     assert_eq!(network.get::<Vec<EpochChange>>(0, "/v1/epochs").await, Ok(vec![]));
     let refusal = network.client(0).account(PAYER, PATIENCE).await.unwrap_err();
     assert!(matches!(refusal, ReadError::Refused(Problem { code: Code::Forbidden, .. })));
+}
+
+#[tokio::test]
+async fn a_stream_ends_with_its_pass_or_with_the_key_of_its_pass() {
+    let network = running_with(|api| api.readers = Readers::Parties).await;
+    let (id, party) = (network.layout.genesis.network(), PartyId(7));
+    let (old, new) = (development::party_key(party), SecretKey::from_seed([7; 32]));
+    let open = async |lifetime_ms| {
+        let pass = Pass::sign(id, &old, client::now() + lifetime_ms, "");
+        let head = format!("GET /v1/blocks/stream HTTP/1.0\r\nauthorization: Bearer {pass}");
+        let (mut stream, mut status) = (network.send(0, &head, &[]).await, [0; 12]);
+        stream.read_exact(&mut status).await.ok()?;
+        (&status == b"HTTP/1.0 200").then_some(stream)
+    };
+    let rest_of = async |mut stream: TcpStream| {
+        let mut rest = Vec::new();
+        let _ = timeout(PATIENCE, stream.read_to_end(&mut rest)).await.expect("the stream goes on");
+        String::from_utf8(rest).unwrap()
+    };
+    let lasting = open(3_600_000).await.unwrap();
+    rest_of(eventually(async || open(1_000).await).await).await;
+
+    let key = ProvenKey::new(id, KeyUse::Signing { party }, &new).into();
+    let later = network.payment(1, 100_000);
+    for envelope in [&network.sign([Transaction::RotateKey { party, key }], &old), &later] {
+        eventually(async || {
+            let answer = network.submit(0, "certified", envelope.bytes()).await;
+            matches!(answer, Ok(Fate::Certified(_))).then_some(())
+        })
+        .await;
+    }
+    assert!(!rest_of(lasting).await.contains(&later.id().to_string()));
+}
+
+#[tokio::test]
+async fn a_closed_ledger_tells_a_stranger_nothing_of_its_keys_or_its_envelopes() {
+    let network = running_with(|api| api.readers = Readers::Parties).await;
+    let decision = Decision::Suspend { party: PartyId(8) }.into();
+    let settled = network.sign([Transaction::Propose { decision }], &development::governor_key());
+    eventually(async || {
+        let answer = network.submit(0, "certified", settled.bytes()).await;
+        matches!(answer, Ok(Fate::Certified(_))).then_some(())
+    })
+    .await;
+
+    let keys = [SecretKey::from_seed([9; 32]), development::party_key(PartyId(8))];
+    let probes = keys
+        .each_ref()
+        .map(|key| network.sign([Transaction::OpenAccount { member: PartyId(8) }], key));
+    for envelope in probes.iter().chain([&settled]) {
+        let unsigned = Envelope::new(envelope.content().clone(), vec![Signature([0; 64])]).unwrap();
+        for wait in ["none", "none&hold=true"] {
+            assert_eq!(network.submit(0, wait, unsigned.bytes()).await, Err(Code::BadSignature));
+        }
+    }
+    let mut answers = Vec::new();
+    for key in &keys {
+        let pass = Pass::sign(network.layout.genesis.network(), key, client::now() + 100_000, "");
+        let forged = Pass { signature: Signature([0; 64]), ..pass };
+        let head = format!("GET /v1/parties HTTP/1.0\r\nauthorization: Bearer {forged}");
+        answers.push(network.exchange(0, &head, &[]).await);
+    }
+    assert_eq!(answers[0], answers[1]);
 }
 
 #[tokio::test]

@@ -1,12 +1,16 @@
 //! What a validator turns down, and when it takes work again.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use tallyrun_node::Hooks;
 use tallyrun_protocol::{
-    Content, Digest, Envelope, PartyId, SecretKey, Signature, Timestamp,
-    api::{Code, Fate},
+    Content, Digest, Envelope, KeyUse, PartyId, ProvenKey, SecretKey, Signature, Timestamp,
+    Transaction,
+    api::{BINARY, Code, Fate, Problem},
     development,
 };
 
@@ -45,6 +49,66 @@ async fn each_kind_of_bad_submission_gets_its_own_code_and_spoils_nothing() {
     network.settle(0, &good).await;
 }
 
+async fn refusal(network: &Network, validator: usize, envelope: &Envelope) -> Problem {
+    let request = format!("POST /v1/envelopes?wait=none HTTP/1.0\r\ncontent-type: {BINARY}");
+    let (_, answer) = network.exchange(validator, &request, envelope.bytes()).await;
+    serde_json::from_str(&answer).expect(&answer)
+}
+
+/// The validator executes nothing while the brake is locked.
+fn start_with_a_brake(network: &mut Network, validator: usize) -> Arc<Mutex<()>> {
+    let brake = Arc::new(Mutex::new(()));
+    let before_block = Box::new({
+        let brake = brake.clone();
+        move |_: &_, _: &mut _| drop(brake.lock())
+    });
+    network.start(validator, Hooks { before_block: Some(before_block), ..Hooks::default() });
+    brake
+}
+
+#[tokio::test]
+async fn a_validator_that_has_yet_to_learn_of_a_key_waits_for_it_and_does_not_refuse_it_for_good() {
+    let mut network = Network::lay_out(4);
+    let brake = start_with_a_brake(&mut network, 3);
+    network.start_the_rest().await;
+    let (party, new) = (PartyId(7), SecretKey::from_seed([7; 32]));
+    let key = ProvenKey::new(network.layout.genesis.network(), KeyUse::Signing { party }, &new);
+    let rotation = Transaction::RotateKey { party, key: key.into() };
+
+    let held = brake.lock_arc();
+    let rotation = network.sign([rotation], &development::party_key(party));
+    let rotated = network.settle(0, &rotation).await.height();
+    network.until(3, |status| status.proposed >= rotated).await;
+    let (envelope, asked) =
+        (network.sign([Transaction::OpenAccount { member: party }], &new), Instant::now());
+    let problem = refusal(&network, 3, &envelope).await;
+    assert!(problem.code == Code::UnknownSigner && problem.retry_after_ms.is_some(), "{problem:?}");
+    assert!(asked.elapsed() >= Duration::from_secs(1), "it did not wait for the blocks under way");
+    drop(held);
+    network.until(3, |status| status.executed >= rotated).await;
+    network.settle(3, &envelope).await;
+}
+
+#[tokio::test]
+async fn no_clock_but_only_a_certified_block_makes_a_refusal_for_the_date_last() {
+    let mut network = Network::lay_out(1);
+    let brake = start_with_a_brake(&mut network, 0);
+    network.start_the_rest().await;
+    let early = refusal(&network, 0, &network.payment(1, 3_600_000)).await;
+    assert!(early.code == Code::ExpiryTooFar && early.retry_after_ms.is_some(), "{early:?}");
+
+    let held = brake.lock_arc();
+    let envelope = network.payment(1, 100);
+    eventually(async || (tallyrun_client::now() > envelope.content().expiry).then_some(())).await;
+    let late = refusal(&network, 0, &envelope).await;
+    assert!(late.code == Code::Expired && late.retry_after_ms.is_some(), "{late:?}");
+    drop(held);
+    let for_good = async || {
+        Some(refusal(&network, 0, &envelope).await).filter(|it| it.retry_after_ms.is_none())
+    };
+    assert_eq!(eventually(for_good).await.code, Code::Expired);
+}
+
 #[tokio::test]
 async fn without_a_quorum_new_work_is_refused_and_old_results_are_still_given() {
     let mut network = Network::running(4).await;
@@ -59,6 +123,8 @@ async fn without_a_quorum_new_work_is_refused_and_old_results_are_still_given() 
     eventually(refused).await;
     assert_eq!(network.submit(0, "none", during.bytes()).await, Err(Code::NoQuorum));
     assert!(matches!(network.submit(0, "none", before.bytes()).await, Ok(Fate::Certified(_))));
+    let held = network.submit(0, "none&hold=true", before.bytes()).await;
+    assert!(matches!(held, Ok(Fate::Certified(_))), "a standby answers {held:?}");
     let status = network.until(0, |_| true).await;
     assert!(status.health.reason.unwrap().contains("no quorum"));
 
@@ -70,12 +136,7 @@ async fn without_a_quorum_new_work_is_refused_and_old_results_are_still_given() 
 async fn a_backlog_refuses_new_work_and_loses_none_that_was_accepted() {
     let mut network = Network::lay_out(1);
     network.config(0).admission.max_lag_work = 4_000;
-    let brake = Arc::new(Mutex::new(()));
-    let before_block = Box::new({
-        let brake = brake.clone();
-        move |_: &_, _: &mut _| drop(brake.lock())
-    });
-    network.start(0, Hooks { before_block: Some(before_block), ..Hooks::default() });
+    let brake = start_with_a_brake(&mut network, 0);
     network.start_the_rest().await;
 
     let held = brake.lock_arc();

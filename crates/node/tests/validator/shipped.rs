@@ -12,6 +12,7 @@ use tallyrun_protocol::{
 
 use crate::{
     network::{Network, OPENING_CASH, PAYEE, PAYER, eventually},
+    sieve::smuggler,
     snapshots::{cash, frequent, pruned_past},
 };
 
@@ -135,14 +136,17 @@ async fn a_validator_that_has_pruned_an_envelope_does_not_apply_it_again() {
     let height = network.settle(3, &envelope).await.height();
     pruned_past(&network, 3, height).await;
     network.stop(3);
+    let (smuggle, smuggled) = std::sync::mpsc::sync_channel(0);
+    network.start(3, smuggler(smuggled));
     network.start_the_rest().await;
 
-    // Its ingress no longer knows the envelope, so the copy is ordered, ahead of the next payment.
+    // It no longer has the result, and takes no copy. So one is put straight into its lane, ahead of the next payment.
     eventually(async || {
         network.settle(3, &network.payment(u64::MAX, 100_000)).await;
-        network.submit(3, "none", envelope.bytes()).await.ok().filter(|it| *it == Fate::Pending)
+        network.submit(3, "none", envelope.bytes()).await.ok().filter(|it| *it == Fate::Unknown)
     })
     .await;
+    smuggle.send(envelope.bytes().clone()).unwrap();
     let next = network.settle(3, &network.payment(1, 100_000)).await;
     all_agree_at(&network, next.height()).await;
     assert_eq!(cash(&network, 3).await, OPENING_CASH - 26);

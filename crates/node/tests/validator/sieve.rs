@@ -1,5 +1,8 @@
-//! Drops some of what a validator's consensus core sends.
+//! Drops some of what a validator's consensus core sends, or adds to what it is given.
 
+use std::sync::mpsc::Receiver;
+
+use bytes::Bytes;
 use tallyrun_consensus::{Message, Now};
 use tallyrun_node::{Hooks, Interceptor, Outgoing};
 use tallyrun_protocol::ValidatorId;
@@ -19,6 +22,29 @@ impl<F: FnMut(&Message, ValidatorId) -> bool + Send> Interceptor for Sieve<F> {
             to.retain(|&peer| self.0(message, peer));
         }
         outgoing
+    }
+
+    fn deadline(&self) -> Option<u64> {
+        None
+    }
+}
+
+struct Smuggler(Receiver<Bytes>);
+
+/// Hooks with which these envelopes go into the validator's lane unchecked.
+pub(crate) fn smuggler(envelopes: Receiver<Bytes>) -> Hooks {
+    Hooks { messages: Some(Box::new(Smuggler(envelopes))), ..Hooks::default() }
+}
+
+impl Interceptor for Smuggler {
+    fn received(&mut self, _: Now, _: ValidatorId, _: &Message) {}
+
+    fn send(&mut self, _: Now, outgoing: Vec<Outgoing>) -> Vec<Outgoing> {
+        outgoing
+    }
+
+    fn submissions(&mut self, _: Now, _: u64) -> Vec<Bytes> {
+        self.0.try_iter().collect()
     }
 
     fn deadline(&self) -> Option<u64> {

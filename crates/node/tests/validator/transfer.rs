@@ -9,8 +9,8 @@ use tallyrun_node::{
     snapshot_message::{Piece, Reply, Request},
 };
 use tallyrun_protocol::{
-    Block, Checkpoint, Decision, Digest, Envelope, Height, PartyId, Transaction, Urgency,
-    ValidatorId,
+    Block, Checkpoint, Content, Decision, Digest, Envelope, Height, PartyId, Signature,
+    Transaction, Urgency, ValidatorId,
     api::{BINARY, Code, Fate, Problem},
     codec, development,
 };
@@ -119,9 +119,13 @@ async fn a_validator_that_lacks_the_history_of_an_envelope_does_not_refuse_it_fo
     holes.set(&[]);
     network.until(3, |status| status.certified > suspended && status.health.healthy).await;
     let request = format!("POST /v1/envelopes HTTP/1.0\r\ncontent-type: {BINARY}");
-    let (_, answer) = network.exchange(3, &request, envelope.bytes()).await;
+    assert_eq!(network.submit(3, "none", envelope.bytes()).await, Ok(Fate::Unknown));
+    // Of one that has expired, or is of another network, not even the state can tell.
+    let content = Content { network: Digest::ZERO, ..envelope.content().clone() };
+    let foreign = Envelope::new(content, vec![Signature([1; 64])]).unwrap();
+    let (_, answer) = network.exchange(3, &request, foreign.bytes()).await;
     let problem: Problem = serde_json::from_str(&answer).unwrap();
-    assert!(problem.code == Code::Suspended && problem.retry_after_ms.is_some(), "{problem:?}");
+    assert!(problem.code == Code::WrongNetwork && problem.retry_after_ms.is_some(), "{problem:?}");
 }
 
 #[tokio::test]

@@ -1,0 +1,11 @@
+# O2: a standby refused an envelope that it had executed
+
+State: fixed
+
+**How it showed.** Without a quorum, a settled payment got `certified` with `hold=false`, and `no_quorum` with `hold=true`.
+
+**Cause.** A hold checked the load, or timed out, before it looked into the store.
+
+**Fix and cost.** As for [E6](bug-e6-refused-and-ordered.md).
+
+**Test.** `without_a_quorum_new_work_is_refused_and_old_results_are_still_given` now asks as a standby too, and failed there before.
