@@ -92,7 +92,7 @@ TABLE = {
     "account": Row(
         NOW,
         FALSE_PROOFS,
-        sdks("account account_from", "account", "account", command_line="account"),
+        sdks("account account_from present_height", "account", "account", command_line="account"),
     ),
     "assets": Row(NOW, FALSE_PROOFS, sdks("assets", "", "assets", command_line="assets")),
     "ending": Row(
@@ -111,7 +111,7 @@ CELLS = [(read, reader) for read, row in TABLE.items() for reader in row.calls]
 # All else that a client offers. It asks no validator, or gives one's word and says so.
 UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
-    "instructions",
+    "instructions list",
     "python": "open close sign survey instructions unverified",
     "java": "builder sign prove pendingOf pendingFor minHeight memory close",
     "command_line": "devnet instructions parties mandates motions governors status pass "
@@ -442,14 +442,14 @@ def test_no_number_of_liars_changes_what_a_payment_in_a_new_asset_pays(world, re
             return 200, encode(with_other_decimals(decode_as(CertifiedAssets, truth), rehashed))
         return status, truth
 
-    def transfer(urls: list[str]) -> subprocess.CompletedProcess:
-        with readers.shell(world.question("account", "new", urls=urls)) as user:
+    def transfer(urls: list[str], **details: int) -> subprocess.CompletedProcess:
+        with readers.shell(world.question("account", "new", urls=urls, **details)) as user:
             terms = f"1 NEW --from {ACCOUNT} --to {payee} --key {user.key}"
             return user.run("transfer", *terms.split(), *user.options)
 
     payee = 210 + rehashed
     with false_api(answer) as liar:
-        done = transfer([liar] * 4)
+        done = transfer([liar] * 4, within_ms=1000)
         assert done.returncode == 1 and "no later one could be proven" in done.stderr, done
         done = transfer([liar, liar, *world.network.urls[2:]])
     height, _ = readers.place(json.loads(done.stdout)["certified"]["proof"])
@@ -498,7 +498,8 @@ def test_a_deceived_command_cannot_replace_the_epochs_that_another_has_learnt(wo
     with false_api(answer) as url:
         question = world.question("epochs", "new", urls=[url] * 4, memory=readers.save(()))
         with readers.shell(question) as user:
-            assert json.loads(user.run("epoch", *user.options).stdout)["epoch"] == 2
+            done = user.run("epoch", *user.options)
+            assert (done.returncode, done.stdout) == (6, "") and CLEAR.search(done.stderr), done
             world.check(question, user.reading(answer="followed"))
 
 
@@ -645,6 +646,16 @@ def test_a_height_that_retired_keys_signed_goes_when_their_epoch_is_seen_to_end(
     informed = ask(world.question("result", "new", memory=deceived.memory))
     question = world.question("account", "new", memory=informed.memory)
     world.check(question, ask(question))
+
+
+def test_a_python_client_recovers_from_a_false_end_without_a_restart(world):
+    deceived = bytes(t.Memory(closing=world.retired.false_changes()[0].certificate))
+    client = t.Client(world.genesis, world.network.urls, reader=MEMBER, memory=deceived)
+    with t.BlockingClient(client) as client:
+        with pytest.raises(t.DeadlineError):
+            client.account(ACCOUNT, timeout=0.5)
+        client.trust(world.end.id, timeout=PATIENCE)
+        assert client.account(ACCOUNT, timeout=PATIENCE).height > world.end.height
 
 
 def test_a_python_verifier_that_has_verified_an_end_takes_no_more_signatures_of_that_epoch(world):

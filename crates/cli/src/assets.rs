@@ -4,13 +4,14 @@
 //! with an id it counts the smallest units (`1250 id:0`). An id always has that prefix, because
 //! many real symbols are all digits, and any issuer can create one.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, fmt, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use tallyrun_protocol::{Asset, AssetId, CertifiedAssets, Genesis, Symbol, ValidatorId};
 
 use crate::session::Session;
 
+/// How long a command waits for a list that it can do without.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Assets {
@@ -20,6 +21,16 @@ pub(crate) struct Assets {
     is_whole: bool,
     /// The names of the validators' seats.
     seats: Vec<String>,
+}
+
+/// The error for a symbol that the proven list might have had.
+#[derive(Debug)]
+struct Unproven(String);
+
+impl fmt::Display for Unproven {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
 }
 
 /// An asset as the user named it, which decides how its amounts are read.
@@ -38,7 +49,26 @@ impl Assets {
     /// With the assets created since the genesis, if their list is proven in time. If it is not, they
     /// can be named only by their ids.
     pub(crate) async fn current(session: &Session) -> Self {
-        let listed = session.client.assets(LISTING_TIMEOUT).await;
+        Self::within(session, LISTING_TIMEOUT).await
+    }
+
+    /// The assets, and what `resolve` makes of the user's words with them. If those name a symbol that the
+    /// genesis lacks, it waits for the list as long as for any other answer.
+    pub(crate) async fn naming<T>(
+        session: &Session,
+        resolve: impl AsyncFn(&Self) -> Result<T>,
+    ) -> Result<(Self, T)> {
+        let mut assets = Self::current(session).await;
+        let mut resolved = resolve(&assets).await;
+        if resolved.as_ref().is_err_and(|error| error.is::<Unproven>()) {
+            assets = Self::within(session, session.timeout).await;
+            resolved = resolve(&assets).await;
+        }
+        Ok((assets, resolved?))
+    }
+
+    async fn within(session: &Session, timeout: Duration) -> Self {
+        let listed = session.client.assets(timeout).await;
         let is_whole = listed.is_ok();
         let assets =
             listed.map_or_else(|_| session.genesis.assets.clone(), CertifiedAssets::assets);
@@ -66,12 +96,15 @@ impl Assets {
             return Ok(Unit { asset, decimals: None });
         }
         let id = name.to_uppercase().parse().ok().and_then(|symbol| self.by_symbol.get(&symbol));
-        let &asset = id.with_context(|| match name.parse::<AssetId>() {
-            Ok(id) => format!("`{name}` is no known symbol; an id is written as `id:{id}`"),
-            Err(_) if self.is_whole => format!("no asset is `{name}`; see `tallyrun assets`"),
-            Err(_) => {
-                format!("the genesis has no asset `{name}`, and no later one could be proven")
-            }
+        let &asset = id.ok_or_else(|| {
+            let message = match name.parse::<AssetId>() {
+                Ok(id) => format!("`{name}` is no known symbol; an id is written as `id:{id}`"),
+                Err(_) if self.is_whole => format!("no asset is `{name}`; see `tallyrun assets`"),
+                Err(_) => {
+                    format!("the genesis has no asset `{name}`, and no later one could be proven")
+                }
+            };
+            if self.is_whole { Error::msg(message) } else { Error::msg(Unproven(message)) }
         })?;
         Ok(self.with_decimals(asset))
     }

@@ -15,7 +15,7 @@ use tallyrun_protocol::{
 
 use crate::{
     assets::{Amount, Assets},
-    output::{Exit, Output, witnesses},
+    output::{self, Exit, Output, witnesses},
     session::Session,
 };
 
@@ -68,7 +68,7 @@ impl Terms {
         let (asset, quantity) = amount.resolve(assets)?;
         let cash = self.cash.as_deref().unwrap_or("0");
         let cash = assets.cash_for(assets.unit(&amount.asset)?).amount(cash)?;
-        let read = session.account(account, Height(0)).await?.state.account;
+        let read = session.account(account).await?.state.account;
         let member = read.with_context(|| format!("there is no account {account}"))?.member;
         Ok(Instruction {
             member,
@@ -160,6 +160,8 @@ pub(crate) async fn list(member: PartyId, session: &Session, output: Output) -> 
     let ask = |whose| session.client.instructions(member, whose, session.timeout);
     let (own, others) = tokio::try_join!(ask(Whose::Own), ask(Whose::Others))
         .context("cannot list the instructions; see `tallyrun status`")?;
+    let (height, own, others) = (own.height.min(others.height), own.list, others.list);
+    output::note(format!("at height {height}, as one validator says"));
     let assets = Assets::current(session).await;
     let section = |heading: String, list: &[PendingInstruction]| {
         let items = list.iter().map(|PendingInstruction { instruction, reference, .. }| {

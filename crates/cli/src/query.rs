@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tallyrun_client::{Failure, now};
 use tallyrun_protocol::{
-    AccountId, Digest, Epoch, Height, PartyId, ValidatorId,
+    AccountId, Digest, Epoch, PartyId, ValidatorId,
     api::{NextProtocol, Status},
 };
 use tokio::time::timeout;
@@ -30,9 +30,6 @@ pub(crate) enum Command {
     Account {
         /// The account's id
         id: AccountId,
-        /// Accept nothing older than this. What your earlier commands saw counts already
-        #[arg(long, default_value = "0", value_name = "HEIGHT")]
-        min_height: Height,
         #[command(flatten)]
         connection: Connection,
     },
@@ -89,9 +86,9 @@ pub(crate) enum Command {
 
 pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
     match command {
-        Command::Account { id, min_height, connection } => {
+        Command::Account { id, connection } => {
             let session = connection.open()?;
-            let report = AccountReport::of(session.account(id, min_height).await?);
+            let report = AccountReport::of(session.account(id).await?);
             output.print(&report, report.text(&Assets::current(&session).await));
         }
         Command::Result { id, connection } => {

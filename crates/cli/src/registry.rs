@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tallyrun_client::now;
+use tallyrun_client::{Listed, now};
 use tallyrun_protocol::{
     AssetId, Governors, Motion,
     api::{MandateStatus, PartyStatus},
@@ -13,12 +13,12 @@ use crate::{
     assets::Assets,
     govern,
     instructions::show_time,
-    output::{Output, table},
+    output::{self, Output, table},
     session::Session,
 };
 
 pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
-    let parties: Vec<PartyStatus> = ask(session, "parties").await?;
+    let parties: Vec<PartyStatus> = announce(session, "parties").await?;
     let header = [
         "ID",
         "NAME",
@@ -53,7 +53,7 @@ pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
 }
 
 pub(crate) async fn mandates(session: &Session, output: Output) -> Result<()> {
-    let parties: Vec<PartyStatus> = ask(session, "parties").await?;
+    let parties: Vec<PartyStatus> = announce(session, "parties").await?;
     let assets = Assets::of_genesis(&session.genesis);
     let mut rows =
         vec![["MEMBER", "VENUE", "CASH TODAY", "UNITS TODAY", "UNTIL"].map(String::from)];
@@ -77,7 +77,7 @@ pub(crate) async fn mandates(session: &Session, output: Output) -> Result<()> {
 }
 
 pub(crate) async fn governors(session: &Session, output: Output) -> Result<()> {
-    let governors: Governors = ask(session, "governors").await?;
+    let governors: Governors = announce(session, "governors").await?;
     let Governors { keys, threshold } = &governors;
     let listed = String::from_iter(keys.iter().map(|key| format!("\n{key}")));
     output.print(&governors, format!("any {threshold} of these {} decide:{listed}", keys.len()));
@@ -85,8 +85,8 @@ pub(crate) async fn governors(session: &Session, output: Output) -> Result<()> {
 }
 
 pub(crate) async fn motions(session: &Session, output: Output) -> Result<()> {
-    let motions: Vec<Motion> = ask(session, "motions").await?;
-    let Governors { threshold, .. } = ask(session, "governors").await?;
+    let motions: Vec<Motion> = announce(session, "motions").await?;
+    let Governors { threshold, .. } = listed(session, "governors").await?.list;
     let assets = Assets::current(session).await;
     let mut rows = vec![["ID", "APPROVALS", "OPEN FOR", "DECISION"].map(String::from)];
     rows.extend(motions.iter().map(|motion| {
@@ -102,9 +102,14 @@ pub(crate) async fn motions(session: &Session, output: Output) -> Result<()> {
     Ok(())
 }
 
-pub(crate) async fn ask<T: DeserializeOwned>(session: &Session, what: &str) -> Result<T> {
-    let failed = || format!("cannot list the {what}; try another --validator");
-    let path = format!("/v1/{what}");
-    let body = session.client.unverified(session.validator, &path, session.timeout).await;
-    serde_json::from_slice(&body.with_context(failed)?).with_context(failed)
+/// Asks for the list that the command prints, and says how recent it is.
+async fn announce<T: DeserializeOwned>(session: &Session, what: &str) -> Result<T> {
+    let Listed { height, list } = listed(session, what).await?;
+    output::note(format!("at height {height}, as one validator says"));
+    Ok(list)
+}
+
+async fn listed<T: DeserializeOwned>(session: &Session, what: &str) -> Result<Listed<T>> {
+    let listed = session.client.list(&format!("/v1/{what}"), session.timeout).await;
+    listed.with_context(|| format!("cannot list the {what}; see `tallyrun status`"))
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, path::PathBuf};
 use anyhow::{Result, bail, ensure};
 use tallyrun_node::KeyFile;
 use tallyrun_protocol::{
-    AccountId, Entry, Genesis, Height, Opening, PartyId, SecretKey, Transaction, development,
+    AccountId, Entry, Genesis, Opening, PartyId, SecretKey, Transaction, development,
 };
 
 use crate::{assets::Assets, session::Session};
@@ -85,7 +85,6 @@ async fn development_keys(
 
 async fn development_member(account: AccountId, session: &Session) -> Result<PartyId> {
     let generated = matches!(session.genesis.opening, Opening::Development { accounts } if account.0 < accounts);
-    let opened =
-        if generated { None } else { session.account(account, Height(0)).await?.state.account };
+    let opened = if generated { None } else { session.account(account).await?.state.account };
     Ok(opened.map_or(development::member_of(account), |opened| opened.member))
 }

@@ -51,6 +51,11 @@ impl Memory {
         self.height
     }
 
+    /// Whether this is a copy of the other, to which nothing has been added.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.epochs, &other.epochs) && self.height == other.height
+    }
+
     /// For [`recall`](Self::recall) at the next start.
     pub fn to_bytes(&self) -> Vec<u8> {
         codec::encode(&(self.epochs.changes(), self.epochs.closing(), self.height))

@@ -3,9 +3,9 @@
 //! A read asks further validators while the first are slow, and a liar can fill its answer up to the
 //! limit and then stall. So only so many questions are open at once, which bounds the read's memory.
 
-use std::{future::poll_fn, pin::Pin, task::Poll};
+use std::{future::poll_fn, pin::Pin, sync::atomic::Ordering::Relaxed, task::Poll, time::Duration};
 
-use crate::{Failure, ReadError, client::Shared, policy::Fault};
+use crate::{Failure, ReadError, client::Shared, policy::Fault, read::patience};
 
 pub(crate) struct OpenQuestions<'a, F> {
     shared: &'a Shared,
@@ -15,6 +15,15 @@ pub(crate) struct OpenQuestions<'a, F> {
     /// They have refused for good.
     refusers: Vec<usize>,
     last_failure: Option<Failure>,
+    is_settled: bool,
+}
+
+impl<F> Drop for OpenQuestions<'_, F> {
+    fn drop(&mut self) {
+        if !self.is_settled {
+            self.shared.read_was_cut_short.store(true, Relaxed);
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -26,7 +35,26 @@ pub(crate) struct Asked {
 impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
     /// `most` is at least 2.
     pub(crate) fn new(shared: &'a Shared, most: usize) -> Self {
-        Self { shared, open: Vec::new(), most, refusers: Vec::new(), last_failure: None }
+        Self {
+            shared,
+            open: Vec::new(),
+            most,
+            refusers: Vec::new(),
+            last_failure: None,
+            is_settled: false,
+        }
+    }
+
+    /// How long the first question stays the only one. A caller that cancels its calls has not said how long
+    /// they last, so after one that came to nothing, the next asks a second validator at once.
+    pub(crate) fn first_patience(&self, within: Duration) -> Duration {
+        let was_cut_short = self.shared.read_was_cut_short.swap(false, Relaxed);
+        if was_cut_short { Duration::ZERO } else { patience(within) }
+    }
+
+    /// The read has its answer.
+    pub(crate) fn settle(mut self) {
+        self.is_settled = true;
     }
 
     pub(crate) fn has_refused(&self, validator: usize) -> bool {
@@ -81,7 +109,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
         Ok((asked, None))
     }
 
-    pub(crate) fn timed_out(self) -> ReadError {
-        ReadError::TimedOut(self.last_failure)
+    pub(crate) fn timed_out(mut self) -> ReadError {
+        ReadError::TimedOut(self.last_failure.take())
     }
 }

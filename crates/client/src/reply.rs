@@ -4,7 +4,7 @@ use std::slice;
 
 use tallyrun_protocol::{
     CertifiedAccount, CertifiedAssets, CertifiedNotice, ProofError,
-    api::{Fate, NOTICES_PAGE_BYTES, PendingInstruction, Status},
+    api::{Fate, NOTICES_PAGE_BYTES, Status},
 };
 
 use crate::{Verifier, page::MAX_PART_BYTES};
@@ -60,12 +60,6 @@ impl Reply for Vec<CertifiedNotice> {
 
     async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
         verifier.verify(self).await
-    }
-}
-
-impl Reply for Vec<PendingInstruction> {
-    async fn verify(&mut self, _: &Verifier) -> Result<(), ProofError> {
-        Ok(())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Fetches and verifies blocks while the database is busy, within a bound on their memory.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyrun_client::ReadError;
 use tallyrun_protocol::{CertifiedBlock, Height};
@@ -33,7 +33,13 @@ pub(crate) struct Run {
 }
 
 impl ReadAhead {
-    pub(crate) fn start(export: &Export, first: Height, last: Height) -> Self {
+    /// It waits for the first block with this `patience`, and for later ones as long as the export says.
+    pub(crate) fn start(
+        export: &Export,
+        first: Height,
+        last: Height,
+        mut patience: Duration,
+    ) -> Self {
         let (mut follower, timeout) = (export.client.follow(first, 0), export.timeout);
         let ((sender, fetched), mut fetching) = (mpsc::unbounded_channel(), JoinSet::new());
         let room = Arc::new(Semaphore::new(ROOM));
@@ -42,7 +48,7 @@ impl ReadAhead {
             for _ in first.0..=last.0 {
                 // Fetching takes memory too, which must not come on top of the largest block's.
                 drop(take(1).await);
-                let block = match follower.next(timeout).await {
+                let block = match follower.next(std::mem::replace(&mut patience, timeout)).await {
                     Ok(block) => block,
                     Err(failure) => return drop(sender.send(Err(failure))),
                 };

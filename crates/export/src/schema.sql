@@ -65,7 +65,8 @@ CREATE TABLE accounts (
 -- The exporter's own tables follow.
 --
 -- The work is divided into shards, each on a connection of its own. One of the task 'write' has
--- written its share of the envelopes up to its height, which may be past `progress.height`. One of
+-- written its share of the envelopes up to its height, which may be past `progress.height` until the
+-- run is visible, or an exporter that starts has discarded it. One of
 -- the task 'fold' has added the postings of its share of the accounts to `folded` up to its height,
 -- which may be short of that.
 CREATE TABLE shards (

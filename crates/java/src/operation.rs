@@ -9,7 +9,7 @@ use std::{
 use futures::FutureExt;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyrun_client::{Client, Signer};
+use tallyrun_client::{Client, Listed, Signer};
 use tallyrun_protocol::{
     AccountId, Digest, Entry, Instruction, KeyUse, PartyId, ProvenKey, api::Whose,
 };
@@ -113,7 +113,8 @@ impl Operation {
                 views::ending(ending, certified.height(), time)
             }
             Self::Instructions { member, whose } => {
-                json!(client.instructions(member, whose, within).await?)
+                let Listed { height, list } = client.instructions(member, whose, within).await?;
+                json!({ "height": height, "list": list })
             }
             Self::Item { follower, nth } => {
                 objects::get::<Mutex<Feed>>(follower)?.lock().await.item(nth, within).await?

@@ -16,9 +16,9 @@
 //! | `GET /v1/health` | | [`Health`] |
 //! | `GET /v1/genesis` | | [`Genesis`](crate::Genesis) |
 //! | `GET /v1/epochs` | `after` | a list of the [`EpochChange`](crate::EpochChange)s that follow that epoch; ask again until it is empty |
-//! | `GET /v1/parties` | | a list of [`PartyStatus`], by id |
-//! | `GET /v1/governors` | | the present [`Governors`](crate::Governors) |
-//! | `GET /v1/motions` | | a list of the governors' open [`Motion`](crate::Motion)s |
+//! | `GET /v1/parties` | `min_height`, `timeout_ms` | a list of [`PartyStatus`], by id |
+//! | `GET /v1/governors` | `min_height`, `timeout_ms` | the present [`Governors`](crate::Governors) |
+//! | `GET /v1/motions` | `min_height`, `timeout_ms` | a list of the governors' open [`Motion`](crate::Motion)s |
 //! | `GET /v1/assets` | `min_height`, `timeout_ms` | [`CertifiedAssets`](crate::CertifiedAssets) |
 //! | `GET /v1/validators` | | a list of [`ValidatorStatus`] |
 //! | `GET /v1/keys` | | a list of the identity [`PublicKey`]s whose files the validator can read: its present one and its next |
@@ -35,6 +35,9 @@ use crate::{
 };
 
 pub const BINARY: &str = "application/octet-stream";
+
+/// A read that has no proof states in this header the executed height that it reflects.
+pub const HEIGHT_HEADER: &str = "tallyrun-height";
 
 /// A page of blocks ends with the one that takes the sum of their [sizes](crate::CertifiedBlock::size) to
 /// this. Readers refuse what is longer than such a page can be.

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from tallyrun import Problem
+from tallyrun._claims import Claims
 from tallyrun._delivery import Attempt, Delivery, Terms
 from tallyrun._roster import Roster
 
@@ -18,6 +19,7 @@ class Replay:
     def network(self, _now, validators, max_faulty=None):
         self.max_faulty = int(max_faulty or (int(validators) - 1) // 3)
         self.roster = Roster(0, range(100, 100 + int(validators)))
+        self.claims = Claims([0] * int(validators))
         self.named, self.unnamed, self.lots = {}, [], itertools.count(2)
         return ""
 
@@ -85,6 +87,20 @@ class Replay:
         self.roster.blame(int(validator), "failed", now, now)
         waits = itertools.count(0, 1_000)
         return str(next(ms for ms in waits if not self.roster.is_avoided(int(validator), now + ms)))
+
+    def floor(self, _now):
+        return str(self.claims.highest)
+
+    def receipt(self, now, validator, height):
+        self.claims.hear(int(validator), int(height))
+        return self.floor(now)
+
+    def tips(self, now, *tips):
+        for liar in self.claims.refuted(
+            [*map(int, tips)], 2 * self.max_faulty + 1, self.max_faulty
+        ):
+            self.claims.dismiss(liar)
+        return self.floor(now)
 
     def rounds(self, now):
         return str(sum(bool(delivery.poll(now)) for delivery in self.unnamed))

@@ -58,7 +58,7 @@ async fn a_false_result_is_caught_and_the_true_one_found() {
 }
 
 #[tokio::test]
-async fn a_receipt_does_not_raise_the_minimum_height() {
+async fn a_false_receipt_does_not_raise_the_minimum_height() {
     let receipt = |_: &_, _, _: &_| Fate::Committed(Receipt { height: Height(99), first_index: 0 });
     let client = Stage::with_home(Act::ForgeFate(receipt)).await.client();
     let mut heights = Vec::new();

@@ -237,15 +237,18 @@ async fn blocks(State((script, me)): Actor, query: Params) -> Response {
 }
 
 async fn status(State((script, me)): Actor) -> Response {
-    let script = script.lock();
-    let height = Height(script.chain.blocks.len() as u64);
-    reply(&Status {
+    reply(&Status { validator: ValidatorId(me as u16), ..status_of(&script.lock().chain) })
+}
+
+pub(crate) fn status_of(chain: &Chain) -> Status {
+    let height = Height(chain.blocks.len() as u64);
+    Status {
         release: tallyrun_protocol::Release::current(),
         protocol: 1,
         next_protocol: None,
         epoch: Default::default(),
-        network: script.chain.committee.network(),
-        validator: ValidatorId(me as u16),
+        network: chain.committee.network(),
+        validator: ValidatorId(0),
         health: Health { healthy: true, reason: None },
         view: View(height.0),
         leaders: Vec::new(),
@@ -258,5 +261,5 @@ async fn status(State((script, me)): Actor) -> Response {
         oldest: Height(1),
         time: now(),
         lag_work: 0,
-    })
+    }
 }

@@ -5,13 +5,14 @@ use std::{
     ops::RangeFrom,
 };
 
-use tallyrun_client::policy::{Attempt, Delivery, Fault, Reply, Role, Roster, Terms};
-use tallyrun_protocol::api::Problem;
+use tallyrun_client::policy::{Attempt, Claims, Delivery, Fault, Reply, Role, Roster, Terms};
+use tallyrun_protocol::{Height, api::Problem};
 
 struct Replay {
     validators: usize,
     max_faulty: usize,
     roster: Roster,
+    claims: Claims,
     named: HashMap<String, (Delivery, Vec<Attempt>)>,
     unnamed: Vec<Delivery>,
     lots: RangeFrom<u64>,
@@ -34,6 +35,7 @@ impl Replay {
             validators,
             max_faulty,
             roster,
+            claims: Claims::new(validators),
             named: HashMap::new(),
             unnamed: Vec::new(),
             lots: 2..,
@@ -113,6 +115,18 @@ impl Replay {
                 let mut waits = (0..).step_by(1_000);
                 waits.find(|ms| !self.roster.is_avoided(validator, now + ms)).unwrap().to_string()
             }
+            ["floor"] => self.claims.highest().to_string(),
+            ["receipt", validator, height] => {
+                self.claims.hear(number(validator) as usize, Height(number(height)));
+                self.run(now, &["floor"])
+            }
+            ["tips", ref tips @ ..] => {
+                let tips = Vec::from_iter(tips.iter().map(|tip| Height(number(tip))));
+                for liar in self.claims.refuted(&tips, 2 * self.max_faulty + 1, self.max_faulty) {
+                    self.claims.dismiss(liar);
+                }
+                self.run(now, &["floor"])
+            }
             ["rounds"] => {
                 let polls = self.unnamed.iter_mut().map(|it| it.poll(&mut self.roster, now));
                 polls.filter(|begun| !begun.is_empty()).count().to_string()
@@ -189,6 +203,11 @@ fn liars_are_left_and_the_honest_are_not() {
 #[test]
 fn a_refusal_is_reported_only_when_no_hold_remains() {
     replay(include_str!("../transcripts/refusals.txt"));
+}
+
+#[test]
+fn a_reader_never_goes_back_behind_a_receipt_that_may_be_true() {
+    replay(include_str!("../transcripts/heights.txt"));
 }
 
 #[test]

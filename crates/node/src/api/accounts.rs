@@ -18,8 +18,8 @@ use crate::clients::problem::retry;
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(crate) struct Params {
-    min_height: Height,
-    timeout_ms: TimeoutMs,
+    pub min_height: Height,
+    pub timeout_ms: TimeoutMs,
 }
 
 pub(crate) async fn read(

@@ -9,14 +9,12 @@ use tallyrun_protocol::{
 use tokio::time::timeout_at;
 
 use super::{
+    accounts,
     extract::{Caller, Path, Query, TimeoutMs},
-    history,
+    history, lists,
     reply::Reply,
 };
-use crate::{
-    certification::ExecutedBlock,
-    clients::problem::{refuse, retry},
-};
+use crate::{certification::ExecutedBlock, clients::problem::refuse};
 
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(default)]
@@ -31,24 +29,17 @@ pub(crate) struct Params {
 
 /// This validator's word, but only ever on a committed state.
 pub(crate) async fn pending(
-    Caller { shared, address, format, .. }: Caller,
+    caller: Caller,
     Path(member): Path<PartyId>,
     Query(Params { whose, height, index, min_height, timeout_ms, .. }): Query<Params>,
 ) -> Reply {
-    shared.answering()?;
     let list = move |state: &tallyrun_state::State| {
         let list = state.pending_for(member, whose, (height, index), PendingInstruction::PAGE);
         let bytes = size_of_val(&list[..]);
         (list, bytes)
     };
-    let read = async {
-        shared.certification.wait_for(|progress| progress.executed >= min_height).await;
-        shared.execution_queue.read(&address, list).await
-    };
-    let late = |_| retry(Code::Behind, "no committed state in time", 250);
-    let (list, _held, _) = timeout_at(timeout_ms.deadline(), read).await.map_err(late)??;
-    shared.answering()?;
-    Ok(format.reply(&list))
+    let params = accounts::Params { min_height, timeout_ms };
+    lists::read(&caller, params, list, |list| caller.format.reply(&list)).await
 }
 
 /// There is none if the instruction does not end in time.

@@ -24,6 +24,11 @@ pub(crate) struct Item {
 }
 
 impl Latest {
+    /// That of the newest.
+    pub(crate) fn height(&self) -> Height {
+        self.0.front().map_or(Height(0), |item| item.height)
+    }
+
     /// `envelopes` are those that were given to be executed.
     pub(crate) fn record(&mut self, executed: &Executed, envelopes: &[Envelope]) {
         let height = executed.checkpoint.height;

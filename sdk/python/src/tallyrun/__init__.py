@@ -19,6 +19,7 @@ from .errors import (
 )
 from .genesis import Genesis
 from .keys import SecretKey, Signer
+from .lists import Listed
 from .notices import Cancelled, End, Ending, Lapsed, Notice, PendingInstruction, Settled
 from .parties import (
     AdmitParty,
@@ -125,6 +126,7 @@ __all__ = [
     "Issue",
     "KeyUse",
     "Lapsed",
+    "Listed",
     "MalformedError",
     "MandateLimits",
     "Memory",

@@ -27,11 +27,11 @@ _WAIT_MS = 5_000
 """How long a validator is asked to keep a request before it says how far things have got."""
 
 _BINARY = "application/octet-stream"
-_TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=2, sock_read=_WAIT_MS / 1e3 + 3)
+_TRANSFER_S = 30
 _SILENCE = aiohttp.ClientTimeout(total=3)
 _MAX_MESSAGE_CHARS = 300
-# An answer is flowing while it grows by so much in each period. That is about the pace at which the
-# longest page arrives before its request times out.
+# An answer is flowing while it grows by so much in each period. At that pace the
+# longest page arrives in half a minute.
 _STRIDE_BYTES, _STRIDE_MS = 2 << 20, 1_000
 
 
@@ -76,8 +76,9 @@ class Link:
         headers: Mapping[str, str],
         body: bytes | None,
         max_bytes: int,
-    ) -> bytes:
-        """Posts ``body`` if there is one, and otherwise gets."""
+        seconds: float | None = None,
+    ) -> tuple[bytes, int | None]:
+        """Posts ``body`` if there is one, and otherwise gets. A list also states its height."""
         answer = io.BytesIO()
         try:
             async with session.request(
@@ -87,7 +88,9 @@ class Link:
                 headers={"Accept": _BINARY, "Content-Type": _BINARY, **headers},
                 data=body,
                 allow_redirects=False,
-                timeout=_TIMEOUT,
+                timeout=aiohttp.ClientTimeout(
+                    total=seconds or _TRANSFER_S, sock_connect=2, sock_read=_WAIT_MS / 1e3 + 3
+                ),
             ) as response:
                 limit = max_bytes if response.status == 200 else MAX_PROBLEM_BYTES
                 async for chunk in response.content.iter_any():
@@ -99,7 +102,9 @@ class Link:
         except (aiohttp.ClientError, OSError) as error:
             raise UnreachableError(str(error) or type(error).__name__) from error
         if response.status == 200:
-            return answer.getvalue()
+            stated = response.headers.get("Tallyrun-Height", "")
+            is_height = stated.isascii() and stated.isdigit() and len(stated) <= 20
+            return answer.getvalue(), int(stated) if is_height else None
         raise RefusedError(_problem(response.status, answer.getvalue()))
 
 

@@ -59,6 +59,8 @@ class _Record:
 
 class Roster:
     def __init__(self, home: int, guesses_ms: Iterable[int]) -> None:
+        self.read_was_cut_short = False
+        """Whether a read has ended without an answer, and none has begun since."""
         self._home = home
         self._records = [_Record(guess) for guess in guesses_ms]
         self._records[home].trust = _HOME_TRUST

@@ -9,6 +9,7 @@ from .accounts import CertifiedAccount
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
 from .keys import Signer
+from .lists import Listed
 from .notices import PendingInstruction
 from .proofs import CertifiedNotice, CheckpointProof, Executed
 from .transactions import Instruction, Transaction
@@ -87,7 +88,7 @@ class BlockingClient:
 
     def instructions(
         self, member: int, *, of_others: bool = False, timeout: float = DEFAULT_TIMEOUT
-    ) -> list[PendingInstruction]:
+    ) -> Listed[PendingInstruction]:
         return self._run(self._client.instructions(member, of_others=of_others, timeout=timeout))
 
     def _iterate(self, stream: AsyncIterator[T]) -> Iterator[T]:

@@ -130,12 +130,12 @@ public final class Client implements AutoCloseable {
   }
 
   /** The member's own pending instructions. This is one validator's word, and is not verified. */
-  public CompletableFuture<List<PendingInstruction>> pendingOf(PartyId member) {
+  public CompletableFuture<Listed<PendingInstruction>> pendingOf(PartyId member) {
     return ask("instructions", timeout, Client::pending, "member", member, "whose", "own");
   }
 
   /** The pending instructions of others that wait for this member. They are not verified either. */
-  public CompletableFuture<List<PendingInstruction>> pendingFor(PartyId member) {
+  public CompletableFuture<Listed<PendingInstruction>> pendingFor(PartyId member) {
     return ask("instructions", timeout, Client::pending, "member", member, "whose", "others");
   }
 
@@ -219,8 +219,9 @@ public final class Client implements AutoCloseable {
     return Json.readVariant(json, Verdict.class).orElseThrow();
   }
 
-  private static List<PendingInstruction> pending(JsonNode json) {
-    return List.of(Json.read(json, PendingInstruction[].class));
+  private static Listed<PendingInstruction> pending(JsonNode json) {
+    var items = List.of(Json.read(json.get("list"), PendingInstruction[].class));
+    return new Listed<>(json.get("height").asLong(), items);
   }
 
   /** A client's settings. None has to be given. */

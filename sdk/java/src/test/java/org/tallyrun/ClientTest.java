@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.tallyrun.Devnet.PATIENCE;
 import static org.tallyrun.Fixtures.failure;
@@ -112,6 +113,8 @@ class ClientTest {
 
     assertEquals(Outcome.PENDING, instruct(sale));
     assertEquals(Amount.of(990), client.account(sale.account()).join().get().available(security));
+    long seen = client.minHeight();
+    assertTrue(client.pendingFor(buyer).join().height() >= seen);
     assertEquals(sale, client.pendingFor(buyer).join().get(0).instruction());
     assertEquals("OURS/T-1", client.pendingOf(seller).join().get(0).reference());
     assertEquals(client.pendingFor(buyer).join(), client.pendingOf(seller).join());
@@ -138,6 +141,17 @@ class ClientTest {
       assertThrows(InterruptedException.class, () -> notices.next(PATIENCE));
       assertEquals(Ending.Kind.CANCELLED, notices.next(PATIENCE).endings().get(0).kind());
       assertEquals(Ending.Kind.EXPIRED, notices.next(PATIENCE).endings().get(0).kind());
+    }
+  }
+
+  @Test
+  void aWaitAfterAnInterruptedOneHasItsOwnTimeLimit() {
+    try (var notices = client.notices(new PartyId(50), 1_000)) {
+      Thread.currentThread().interrupt();
+      assertThrows(InterruptedException.class, () -> notices.next(Duration.ofDays(1)));
+      assertTimeoutPreemptively(
+          Devnet.PATIENCE,
+          () -> assertThrows(DeadlineException.class, () -> notices.next(Duration.ofMillis(100))));
     }
   }
 

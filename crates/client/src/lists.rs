@@ -1,0 +1,80 @@
+//! Reads the lists that have no proof.
+//!
+//! A list is one validator's word, and so is the height that it states. That validator must then prove
+//! a state that is as high, which raises the client's own height. So no later read goes back behind a
+//! list, and a liar gains nothing by stating a height that never comes.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use tallyrun_protocol::{
+    AccountId, Height, PartyId,
+    api::{PendingInstruction, Whose},
+};
+
+use crate::{Client, Failure, ReadError, read::OPEN_PAGES};
+
+/// So many take 25 MB. A liar could otherwise send pages without end.
+const MAX_INSTRUCTIONS: usize = 100_000;
+
+/// A list, and the height of the state that it was taken from. Neither is proven.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed<T> {
+    pub height: Height,
+    pub list: T,
+}
+
+impl Client {
+    /// The member's pending instructions, or those that wait for it, oldest first. The height is that of
+    /// the first thousand, and later ones may be of a later state. A list of over 100,000 is not taken.
+    ///
+    /// This is the word of whichever validator answers, and is not proven. Nothing needs to rest on
+    /// it: an instruction is pending by its certified outcome, and has ended by its certified notice.
+    pub async fn instructions(
+        &self,
+        member: PartyId,
+        whose: Whose,
+        within: Duration,
+    ) -> Result<Listed<Vec<PendingInstruction>>, ReadError> {
+        let ask = |validator, mut min_height| async move {
+            let (mut list, mut first) = (Vec::<PendingInstruction>::new(), None);
+            loop {
+                let from = list.last().map_or((Height(0), 0), |it| (it.height, it.index + 1));
+                let page =
+                    self.ask_instructions(validator, member, whose, from, min_height).await?;
+                if list.len() + page.list.len() > MAX_INSTRUCTIONS {
+                    return Err(Failure::TooManyInstructions(MAX_INSTRUCTIONS));
+                }
+                list.extend(&page.list);
+                min_height = page.height;
+                let height = *first.get_or_insert(page.height);
+                if page.list.len() < PendingInstruction::PAGE {
+                    self.have_proven(validator, page.height).await?;
+                    return Ok(Listed { height, list });
+                }
+            }
+        };
+        self.read_state(Height(0), OPEN_PAGES, within, ask).await
+    }
+
+    /// `/v1/parties`, `/v1/governors` or `/v1/motions`, on the word of whichever validator answers.
+    pub async fn list<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        within: Duration,
+    ) -> Result<Listed<T>, ReadError> {
+        let ask = |validator, min_height| async move {
+            let listed = self.ask_list(validator, path, min_height).await?;
+            self.have_proven(validator, listed.height).await?;
+            Ok(listed)
+        };
+        self.read_state(Height(0), OPEN_PAGES, within, ask).await
+    }
+
+    async fn have_proven(&self, validator: usize, height: Height) -> Result<(), Failure> {
+        if height > self.0.verifier.memory().height() {
+            self.ask_account(validator, AccountId(0), height).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! The reads that have no proof. Each is of a committed state at or above `min_height`, and states its height.
+
+use std::sync::Arc;
+
+use axum::response::{IntoResponse, Response};
+use tallyrun_protocol::{
+    Height,
+    api::{Code, HEIGHT_HEADER, Problem},
+};
+use tallyrun_state::State;
+use tokio::time::timeout_at;
+
+use super::{
+    accounts::Params,
+    extract::{Caller, Query},
+    reply::Reply,
+};
+use crate::{clients::problem::retry, runtime::clock};
+
+pub(crate) async fn parties(caller: Caller, Query(params): Query<Params>) -> Reply {
+    read(&caller, params, registry, |it| {
+        caller.format.reply(&Vec::from_iter(it.parties(clock::wall())))
+    })
+    .await
+}
+
+pub(crate) async fn governors(caller: Caller, Query(params): Query<Params>) -> Reply {
+    read(&caller, params, registry, |it| caller.format.reply(it.governors())).await
+}
+
+pub(crate) async fn motions(caller: Caller, Query(params): Query<Params>) -> Reply {
+    read(&caller, params, registry, |it| caller.format.reply(&Vec::from_iter(it.motions()))).await
+}
+
+pub(crate) async fn latest(caller: Caller, Query(params): Query<Params>) -> Reply {
+    let Caller { shared, format, .. } = caller;
+    shared.answering()?;
+    let reached = shared.certification.wait_for(|it| it.executed >= params.min_height);
+    timeout_at(params.timeout_ms.deadline(), reached).await.map_err(|_| late())?;
+    shared.answering()?;
+    let executed = shared.certification.progress().executed;
+    let latest = shared.latest.lock();
+    Ok(stating(executed.max(latest.height()), format.reply(&*latest)))
+}
+
+/// `look` also returns how many bytes it has taken.
+pub(super) async fn read<T: Send + 'static>(
+    Caller { shared, address, .. }: &Caller,
+    Params { min_height, timeout_ms }: Params,
+    look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
+    reply: impl FnOnce(T) -> Response,
+) -> Reply {
+    shared.answering()?;
+    let read = async {
+        shared.certification.wait_for(|progress| progress.executed >= min_height).await;
+        shared.execution_queue.read(address, look).await
+    };
+    let (found, _held, block) =
+        timeout_at(timeout_ms.deadline(), read).await.map_err(|_| late())??;
+    shared.answering()?;
+    Ok(stating(block.checkpoint.height, reply(found)))
+}
+
+/// Execution only shares its registry, so a long list does not hold up the next block.
+fn registry(state: &State) -> (Arc<tallyrun_ledger::Registry>, usize) {
+    (state.registry().clone(), 0)
+}
+
+fn stating(height: Height, reply: Response) -> Response {
+    ([(HEIGHT_HEADER, height.0)], reply).into_response()
+}
+
+fn late() -> Problem {
+    retry(Code::Behind, "no committed state in time", 250)
+}
