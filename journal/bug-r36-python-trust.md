@@ -11,3 +11,6 @@ State: fixed
 **Test.** `test_python_hangs_up_on_nobody_who_may_yet_show_a_trusted_checkpoint`.
 
 **Cost.** Each validator that is asked can hold a page of 8 MiB.
+
+**Also.** All the questions of one call build one chain of epochs, so what one validator has proven is not checked again for the next.
+`test_trust_waits_for_a_slow_validator_however_many_liars_stall` failed before the fix too.

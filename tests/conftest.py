@@ -11,6 +11,8 @@ expect.set_options(timeout=PATIENCE * 1000)
 def pytest_addoption(parser):
     text = "run attacks at their full size, and the benchmarks too"
     parser.addoption("--full-size", action="store_true", help=text)
+    text = "how often test_kills.py kills a payer"
+    parser.addoption("--kills", type=int, default=30, help=text)
 
 
 def pytest_configure(config):

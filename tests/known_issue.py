@@ -1,7 +1,7 @@
 """Marks the point at which a test shows one of the README's known issues.
 
-Such a test has `@pytest.mark.xfail(strict=True, raises=KnownIssue, reason=ID)`. It then fails the run if it fails
-for any other reason, and also once it passes.
+Such a test has `@pytest.mark.xfail(strict=True, raises=KnownIssue, reason=ID)`. It then fails the
+run if it fails for any other reason, and also once it passes.
 """
 
 

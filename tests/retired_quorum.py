@@ -94,7 +94,7 @@ def certify(genesis: t.Genesis, checkpoint: Checkpoint, signers: range) -> State
     secret = (sum(map(_voting_secret, signers)) % _GROUP_ORDER).to_bytes(32, "big")
     signed = _statement(genesis, checkpoint.epoch, b"\0" + checkpoint.id)
     signature = G1Point.hash_to_curve(signed, _bls.SIGNATURE) * Scalar.from_be_bytes(secret)
-    bits = bytes([sum(1 << signer for signer in signers)])
+    bits = sum(1 << signer for signer in signers).to_bytes(max(signers) // 8 + 1, "little")
     return StateCertificate(checkpoint, bits, bytes(signature.to_xy_bytes_be()))
 
 

@@ -25,7 +25,7 @@ def client(tmp_path):
 def send(client: t.BlockingClient, transaction: t.Transaction, key: t.SecretKey) -> str:
     """The outcome, or the code of the refusal."""
     verdict = client.submit(client.sign([transaction], [key]))
-    return verdict.problem.code if isinstance(verdict, t.Refused) else verdict.outcomes[0]
+    return verdict.refusal.code if isinstance(verdict, t.Unknown) else verdict.outcomes[0]
 
 
 def test_a_member_is_told_which_quota_it_has_used_up_and_another_notices_nothing(client):

@@ -55,10 +55,10 @@ async def test_a_trade_settles_once_and_reads_show_it(network):
             assert (await anext(chain)).entry.transaction == overdraft
 
 
-async def test_refused_expired_and_unknown_are_different_results(network):
+async def test_a_refusal_is_a_reason_and_only_an_expiry_is_a_verdict(network):
     async with t.Client(network.genesis, network.urls, lifetime=3) as client:
         refused = await client.submit(client.sign([PAYMENT], [t.SecretKey.generate()]))
-        assert isinstance(refused, t.Refused) and refused.problem.code == "unknown_signer"
+        assert isinstance(refused, t.Unknown) and refused.refusal.code == "unknown_signer"
 
         unsent = client.sign([PAYMENT], [MEMBER])
         assert isinstance(await client.lookup(unsent, timeout=0.5), t.Unknown)

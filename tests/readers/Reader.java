@@ -105,7 +105,7 @@ public class Reader {
     if (verdict instanceof Verdict.Certified certified) {
       return place(certified.height(), certified.time());
     }
-    if (verdict instanceof Verdict.Unknown unknown) {
+    if (verdict instanceof Verdict.Unknown unknown && unknown.refusal() == null) {
       throw new IOException(unknown.lastFailure());
     }
     return verdict instanceof Verdict.Expired ? "expired" : "refused";

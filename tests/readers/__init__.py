@@ -125,9 +125,11 @@ async def _read_in_python(client: t.Client, question: Question) -> list[int] | s
             await client.trust(bytes.fromhex(question.checkpoint), timeout=timeout)
             return "followed"
     if isinstance(answer, t.Unknown):
+        if answer.refusal:
+            return "refused"
         raise t.TallyrunError(repr(answer))
-    if isinstance(answer, t.Expired | t.Refused):
-        return type(answer).__name__.lower()
+    if isinstance(answer, t.Expired):
+        return "expired"
     return [answer.proof.checkpoint.height, answer.proof.checkpoint.time]
 
 

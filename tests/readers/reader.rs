@@ -89,8 +89,10 @@ fn verdict(verdict: Verdict) -> Result<Value, Box<dyn Error>> {
     match verdict {
         Verdict::Certified(certified) => Ok(place(&certified.proof)),
         Verdict::Expired(_) => Ok(json!("expired")),
-        Verdict::Refused(_) => Ok(json!("refused")),
-        Verdict::Unknown(failure) => Err(failure.unwrap_or("not known".into()).into()),
+        Verdict::Unknown { refusal: Some(_), .. } => Ok(json!("refused")),
+        Verdict::Unknown { last_failure, .. } => {
+            Err(last_failure.unwrap_or("not known".into()).into())
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io::{self, ErrorKind},
     path::Path,
 };
 
@@ -20,16 +21,48 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<
 }
 
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    replace(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+    replace(path, &json(value)?)
+}
+
+pub(crate) fn json(value: &impl Serialize) -> Result<Vec<u8>> {
+    Ok((serde_json::to_string_pretty(value)? + "\n").into())
 }
 
 /// A reader sees the old file or the new one, never a part, even after a power cut.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
-    let partial = path.with_added_extension("partial");
-    fs::write(&partial, bytes)
-        .and_then(|()| File::open(&partial)?.sync_all())
-        .and_then(|()| fs::rename(&partial, path))
+    put(path, bytes, |partial| fs::rename(partial, path))
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Returns false if the name is taken. Of any number of processes that try at once, one succeeds.
+pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<bool> {
+    match put(path, bytes, |partial| fs::hard_link(partial, path)) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        done => done.map(|()| true).with_context(|| format!("cannot write {}", path.display())),
+    }
+}
+
+/// Afterwards there is no such file, even after a power cut.
+pub(crate) fn remove(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => sync_folder_of(path),
+    }
+    .with_context(|| format!("cannot replace {}", path.display()))
+}
+
+/// Writes a file whose name no other writer has, which `place` then gives the name `path`.
+fn put(path: &Path, bytes: &[u8], place: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+    let partial = path.with_added_extension(format!("{:016x}.partial", rand::random::<u64>()));
+    let placed = fs::write(&partial, bytes)
+        .and_then(|()| File::open(&partial)?.sync_all())
+        .and_then(|()| place(&partial));
+    fs::remove_file(&partial).ok();
+    placed.and_then(|()| sync_folder_of(path))
+}
+
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
 /// Turns each row of `bytes`, which came from `path`, into a value. The header names the fields.
@@ -54,4 +87,29 @@ pub(crate) fn parse_csv<Row: DeserializeOwned, T>(
         row.and_then(&mut convert).with_context(|| format!("{}, line {line}", named()))
     });
     rows.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Barrier, thread};
+
+    use super::*;
+
+    #[test]
+    fn of_many_who_create_one_file_at_once_one_succeeds_and_its_bytes_stay() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, start) = (&folder.path().join("draft"), &Barrier::new(8));
+        let winners = thread::scope(|scope| {
+            let write = |writer: u8| {
+                scope.spawn(move || {
+                    start.wait();
+                    create(path, &[writer]).unwrap().then_some(writer)
+                })
+            };
+            let writers = Vec::from_iter((0..8).map(write));
+            Vec::from_iter(writers.into_iter().filter_map(|writer| writer.join().unwrap()))
+        });
+        assert_eq!(winners, fs::read(path).unwrap());
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
 }

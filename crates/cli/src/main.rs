@@ -49,9 +49,9 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 const EPILOGUE: &str = "\
 Start with `tallyrun devnet`, which prints what to try next.
 
-Exit status: 0 done, 1 error, 2 bad usage, 3 certified but not settled, 4 refused, 5 expired,
-6 not known yet, 7 a saved proof that must be renewed. After 4 or 6 a payment may still settle; only
-after 3 or 5 is it safe to repeat.";
+Exit status: 0 done, 1 error (nothing was sent), 2 bad usage, 3 certified but not settled, 5 expired,
+6 not known yet, 7 a saved proof that must be renewed. After 6 a payment may have settled, or may still,
+even if validators refuse it; only after 3 or 5 is it safe to repeat.";
 
 /// Settlement among parties that do not trust each other.
 #[derive(Parser)]

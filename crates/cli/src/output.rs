@@ -17,7 +17,6 @@ pub(crate) enum Exit {
     Done = 0,
     Error = 1,
     NotSettled = 3,
-    Refused = 4,
     Expired = 5,
     NotKnown = 6,
     RetiredKeys = 7,

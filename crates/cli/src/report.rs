@@ -4,7 +4,7 @@ use serde::Serialize;
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
     Account, AccountId, AssetId, CertifiedAccount, CertifiedResult, Digest, Envelope, Height,
-    Holding, Outcome, Timestamp, Transaction,
+    Holding, Outcome, Timestamp, Transaction, api::Problem,
 };
 
 use crate::{
@@ -19,6 +19,8 @@ pub(crate) struct EnvelopeReport {
     fate: &'static str,
     #[serde(flatten)]
     summary: Option<Summary>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusal: Option<Problem>,
     #[serde(skip_serializing_if = "Option::is_none")]
     expiry: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -62,10 +64,14 @@ impl EnvelopeReport {
                 ("certified", Some(summary))
             }
             Verdict::Expired(_) => ("expired", None),
-            Verdict::Refused(_) => ("refused", None),
-            Verdict::Unknown(_) => ("unknown", None),
+            Verdict::Unknown { .. } => ("unknown", None),
         };
-        Self { id, fate, summary, expiry: None, envelope: None, instructions: Vec::new(), verdict }
+        let refusal = match &verdict {
+            Verdict::Unknown { refusal, .. } => refusal.clone(),
+            _ => None,
+        };
+        let (expiry, envelope, instructions) = (None, None, Vec::new());
+        Self { id, fate, summary, refusal, expiry, envelope, instructions, verdict }
     }
 
     pub(crate) fn exit(&self) -> Exit {
@@ -75,8 +81,7 @@ impl EnvelopeReport {
                 if failed { Exit::NotSettled } else { Exit::Done }
             }
             Verdict::Expired(_) => Exit::Expired,
-            Verdict::Refused(_) => Exit::Refused,
-            Verdict::Unknown(_) => Exit::NotKnown,
+            Verdict::Unknown { .. } => Exit::NotKnown,
         }
     }
 
@@ -85,15 +90,15 @@ impl EnvelopeReport {
             Some(_) => format!("Before you pay again, ask:\n  tallyrun result {}", self.id),
             None => "An id alone cannot prove an expiry: ask where the envelope was sent.".into(),
         };
-        let advice = format!("It may yet settle. {advice}");
+        let advice = format!("It may have settled, or may yet. {advice}");
         match &self.verdict {
             Verdict::Certified(certified) => self.certified_text(certified, assets),
             Verdict::Expired(statements) => {
                 format!("expired: {} validators attest that it can never commit", statements.len())
             }
-            Verdict::Refused(problem) => format!("refused: {problem}\n{advice}"),
-            Verdict::Unknown(Some(failure)) => format!("not known yet (last: {failure})\n{advice}"),
-            Verdict::Unknown(None) => format!("not known yet\n{advice}"),
+            Verdict::Unknown { refusal, last_failure } => {
+                format!("{}\n{advice}", not_known(refusal.as_ref(), last_failure.as_deref()))
+            }
         }
     }
 
@@ -113,6 +118,14 @@ impl EnvelopeReport {
         let (height, index) = (certified.height(), result.first_index);
         lines.push(format!("  height {height}, index {index}, {}", witnesses(&certified.proof)));
         lines.join("\n")
+    }
+}
+
+pub(crate) fn not_known(refusal: Option<&Problem>, last_failure: Option<&str>) -> String {
+    match (refusal, last_failure) {
+        (Some(problem), _) => format!("not known yet: validators refuse it ({problem})"),
+        (None, Some(failure)) => format!("not known yet (last: {failure})"),
+        (None, None) => "not known yet".into(),
     }
 }
 

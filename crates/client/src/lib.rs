@@ -17,7 +17,7 @@
 //! match client.submit(&envelope, Duration::from_secs(10)).await {
 //!     Verdict::Certified(certified) => println!("{}", certified.result.outcomes[0]),
 //!     Verdict::Expired(_) => println!("it will never commit, so it is safe to sign a new one"),
-//!     Verdict::Refused(_) | Verdict::Unknown(_) => println!("submit the same envelope again"),
+//!     Verdict::Unknown { .. } => println!("submit the same envelope again"),
 //! }
 //! # Ok(()) }
 //! ```

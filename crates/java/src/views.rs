@@ -40,8 +40,7 @@ pub(crate) fn verdict(verdict: Verdict, envelope: Option<&Envelope>) -> Value {
             json!({ "certified": view })
         }
         Verdict::Expired(_) => json!({ "expired": { "proof": proof() } }),
-        Verdict::Refused(problem) => json!({ "refused": problem }),
-        Verdict::Unknown(failure) => json!({ "unknown": { "last_failure": failure } }),
+        Verdict::Unknown { .. } => json!(verdict),
     }
 }
 

@@ -60,7 +60,7 @@ def test_a_submission_ends_unknown(name):
         return verdict
 
     verdict = asyncio.run(submit())
-    assert isinstance(verdict, t.Unknown)
+    assert isinstance(verdict, t.Unknown) and verdict.refusal is None
     assert "\x1b" not in str(astuple(verdict)[0])
 
 
@@ -113,7 +113,8 @@ def test_a_result_whose_epoch_nobody_will_prove_is_no_refusal():
         server.close()
         return verdict
 
-    assert isinstance(asyncio.run(submit()), t.Unknown)
+    verdict = asyncio.run(submit())
+    assert isinstance(verdict, t.Unknown) and verdict.refusal is None
 
 
 def test_closing_a_blocking_client_ends_the_calls_that_wait_on_it():

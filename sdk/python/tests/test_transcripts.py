@@ -5,9 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from tallyrun import Problem
+from tallyrun import ExpiryStatement, Problem
 from tallyrun._claims import Claims
 from tallyrun._delivery import Attempt, Delivery, Terms
+from tallyrun._inquiry import Inquest
 from tallyrun._roster import Roster
 
 TRANSCRIPTS = Path(__file__).parents[3] / "crates/client/tests/transcripts"
@@ -21,6 +22,7 @@ class Replay:
         self.roster = Roster(0, range(100, 100 + int(validators)))
         self.claims = Claims([0] * int(validators))
         self.named, self.unnamed, self.lots = {}, [], itertools.count(2)
+        self.inquest, self.latest = Inquest(60_000, 10_000), 0
         return ""
 
     def send(self, now, name, patience=None):
@@ -45,7 +47,25 @@ class Replay:
 
     def deadline(self, now, name):
         problem = self.named[name][0].refusal(now)
-        return f"refused {problem.code}" if problem else "unknown"
+        return f"unknown, as they refuse {problem.code}" if problem else "unknown"
+
+    def lookup(self, now, name):
+        return "look up" * self.named[name][0].looks_up(now)
+
+    def stated(self, now, epoch, validator):
+        statement = ExpiryStatement(int(epoch), int(validator), bytes(32), 60_000, bytes(64))
+        self.inquest.stated(statement)
+        return self.epoch(now, self.latest)
+
+    def certificate(self, now, epoch, time):
+        self.inquest.certified(int(epoch), int(time))
+        return self.epoch(now, self.latest)
+
+    def epoch(self, now, epoch):
+        self.latest = int(epoch)
+        if self.inquest.proof(self.latest, self.max_faulty, now):
+            return "expired"
+        return "ask for a certificate" * self.inquest.has_statements(self.latest, self.max_faulty)
 
     def certified(self, now, name, ordered):
         return self._settle([self.named.pop(name)[0]], int(ordered), now)

@@ -68,3 +68,38 @@ fn rows_whose_envelope_has_provably_expired_are_signed_anew() {
     assert!(shell.read("day.csv.journal").contains("expired"));
     assert_eq!(shell.balance(100, 0), OPENING_CASH - 1);
 }
+
+#[test]
+fn a_run_that_is_killed_leaves_no_results_that_call_paid_rows_unsent() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--delays continents-half");
+    shell.write("day.csv", &format!("{HEADER}{}", "transfer,100,101,id:0,1,,\n".repeat(35_000)));
+    shell.write("day.results.csv", "row,reference,result\n1,1,unsent\n");
+    let job = shell.spawn("submit day.csv");
+    wait_for(|| shell.read("day.csv.journal").contains("\"certified\""));
+    job.stop(Signal::KILL);
+    assert!(!shell.read("day.results.csv").contains("unsent"));
+}
+
+#[test]
+fn files_that_differ_only_in_their_extension_have_results_of_their_own() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    for name in ["pay.0104", "pay.0105"] {
+        shell.write(name, &format!("{HEADER}transfer,100,101,id:0,1,,\n"));
+        shell.fails(&format!("submit {name} --results {name}.journal"), "another file");
+        shell.ok(&format!("submit {name}"));
+        assert!(shell.read(&format!("{name}.results.csv")).contains("settled"));
+    }
+}
+
+#[test]
+fn a_run_that_fails_after_it_has_paid_rows_does_not_say_that_nothing_was_sent() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    shell.write("day.csv", &format!("{HEADER}transfer,100,101,id:0,1,,\n"));
+    // The longest name that a file can have leaves no room for that of the partial one.
+    let told = shell.expect(6, &format!("submit day.csv --results {}", "r".repeat(255)));
+    assert!(told.contains("cannot write"), "{told}");
+    assert_eq!(shell.balance(100, 0), OPENING_CASH - 1);
+}

@@ -103,7 +103,7 @@ fn four_strangers_found_a_network_and_settle_on_it() {
     );
     shell.expect(3, &format!("{admit} --key buyer.key"));
     assert!(shell.ok(&format!("{admit} --key chair.key")).starts_with("pending"));
-    shell.expect(4, "upkeep open-account 4 --key new.key");
+    assert!(shell.expect(6, "upkeep open-account 4 --key new.key").contains("refuse it"));
     assert!(shell.ok("motions").contains("1 of 2"));
     assert_eq!(shell.json(&format!("{admit} --motion 0 --key clerk.key"))["created"][0], 4);
     shell.ok("upkeep open-account 4 --key new.key");

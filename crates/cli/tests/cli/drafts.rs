@@ -1,9 +1,10 @@
 //! A draft comes from the other side of a deal, who may be out to cheat.
 
 use serde_json::{Value, json};
-use tallyrun_protocol::{PartyId, development};
+use tallyrun_client::now;
+use tallyrun_protocol::{Content, PartyId, development};
 
-use crate::shell::{OPENING_CASH, Shell};
+use crate::shell::{OPENING_CASH, Shell, wait_for};
 
 /// Member 21 proposes to member 20: your 1,000 S21 for my 1,000 S22. Returns the draft.
 fn swap(shell: &Shell, linked: bool) -> Value {
@@ -70,4 +71,50 @@ fn a_symbol_of_digits_is_never_read_as_an_id() {
     shell.fails("transfer 5 0 --from 100 --to 200", "id:0");
     shell.ok("transfer 5 id:0 --from 100 --to 200");
     assert_eq!(shell.balance(200, 0), OPENING_CASH + 5);
+}
+
+#[test]
+fn the_writer_of_a_draft_is_told_what_became_of_the_copy_that_was_finished() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    let keys = [21, 20].map(|party| development::party_key(PartyId(party)));
+    let mut content: Content =
+        serde_json::from_value(swap(&shell, true)["content"].take()).unwrap();
+    let mut write = |lifetime_ms| {
+        content.expiry = now() + lifetime_ms;
+        let signatures = keys.each_ref().map(|key| key.sign(&content.id()));
+        let copy = |signatures| json!({ "content": content, "signatures": signatures }).to_string();
+        shell.write("ours.json", &copy(json!([signatures[0], null])));
+        shell.write("theirs.json", &copy(json!(signatures)));
+        content.expiry
+    };
+    write(0);
+    assert!(shell.expect(5, "sign ours.json").contains("expired: "));
+
+    // On a busy machine the first may expire on its way.
+    let lifetimes = [2_000, 8_000, 32_000].into_iter();
+    let expiry = lifetimes.map(write).find(|_| shell.run("sign theirs.json").status.success());
+    wait_for(|| now() > expiry.unwrap());
+    assert_eq!(shell.json("sign ours.json")["outcomes"], json!(["settled", "settled"]));
+}
+
+#[test]
+fn a_draft_that_has_settled_is_not_said_to_wait_for_a_signer() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    shell.ok("transfer 1 USD --from 100 --to 101 --draft paid.json");
+    shell.ok("sign paid.json");
+    let mut draft: Value = serde_json::from_str(&shell.read("paid.json")).unwrap();
+    draft["signatures"] = json!([null]);
+    shell.write("ours.json", &draft.to_string());
+    wait_for(|| shell.json("sign ours.json")["fate"] == "certified");
+}
+
+/// A link to nothing is a name that is taken although no file exists, as it is for the loser of a race.
+#[test]
+fn a_draft_never_takes_a_name_that_is_taken() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    std::os::unix::fs::symlink("elsewhere.json", shell.path("pay.json")).unwrap();
+    shell.fails("transfer 1 USD --from 100 --to 101 --draft pay.json", "may hold a payment");
 }

@@ -12,7 +12,7 @@ fn a_member_is_told_which_quota_it_has_used_up() {
     assert!(shell.expect(3, "transfer 1 S51 --from 50 --to 60").starts_with("holdings_quota"));
     assert!(shell.ok("parties").contains("11/11"));
     shell.ok(&format!("{set} 0"));
-    let refusal = shell.expect(4, "transfer 1 USD --from 50 --to 60");
+    let refusal = shell.expect(6, "transfer 1 USD --from 50 --to 60");
     assert!(refusal.contains("party 50 has used 0 of its 0 work a day"), "{refusal}");
 }
 
@@ -33,9 +33,9 @@ fn a_member_comes_back_from_a_theft_with_its_recovery_key() {
     let pay = "transfer 1 USD --from 50 --to 60 --key";
     shell.ok("govern suspend 50");
     assert_eq!(shell.json("parties")[50]["suspended"], json!(true));
-    assert!(shell.expect(4, &format!("{pay} thief.key")).contains("suspended party 50"));
+    assert!(shell.expect(6, &format!("{pay} thief.key")).contains("suspended party 50"));
     shell.ok(&format!("upkeep rotate-key 50 {next} --key recovery.key"));
     shell.ok("govern reinstate 50");
-    shell.expect(4, &format!("{pay} thief.key"));
+    assert!(shell.expect(6, &format!("{pay} thief.key")).contains("refuse it"));
     shell.ok(&format!("{pay} next.key"));
 }

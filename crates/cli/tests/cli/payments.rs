@@ -16,7 +16,14 @@ fn a_trade_settles_or_says_why_not() {
     assert!(short.starts_with("insufficient_securities"));
     shell.fails("transfer 0.001 USD --from 100 --to 101", "2 decimals");
     shell.ok("keys new stranger.key");
-    shell.expect(4, "transfer 1 USD --from 100 --to 101 --key stranger.key");
+    let stranger = "transfer 1 USD --from 100 --to 101 --key stranger.key";
+    assert!(shell.expect(6, stranger).contains("not known yet: validators refuse it"));
+    let told: Value =
+        serde_json::from_str(&shell.expect(6, &format!("{stranger} --json"))).unwrap();
+    assert_eq!(
+        json!([told["fate"], told["refusal"]["code"]]),
+        json!(["unknown", "unknown_signer"])
+    );
     shell.ok("keys new other.key --development 7");
     let theft = shell.expect(3, "transfer 1 USD --from 100 --to 101 --key other.key");
     assert!(theft.starts_with("unauthorized"));

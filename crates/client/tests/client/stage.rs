@@ -212,9 +212,14 @@ async fn fate(State((script, me)): Actor, Path(id): Path<Digest>, query: Params)
 }
 
 async fn account(State((script, me)): Actor, Path(id): Path<AccountId>) -> Response {
-    let Script { chain, acts, .. } = &*script.lock();
+    let Script { chain, acts, .. } = &mut *script.lock();
+    if id == AccountId(u64::MAX) {
+        // A client asks this for a block that is later than an expiry, and a real chain goes on.
+        chain.append(Vec::new());
+    }
     let mut account = chain.account(id);
     match acts[me] {
+        Act::Refuse(Code::Expired, _) => {}
         Act::Refuse(code, retry_after_ms) => return refuse(code, retry_after_ms),
         Act::ForgeAccount(forge) => forge(chain, &mut account),
         _ => {}

@@ -5,8 +5,12 @@ use std::{
     ops::RangeFrom,
 };
 
-use tallyrun_client::policy::{Attempt, Claims, Delivery, Fault, Reply, Role, Roster, Terms};
-use tallyrun_protocol::{Height, api::Problem};
+use tallyrun_client::policy::{
+    Attempt, Claims, Delivery, Fault, Inquest, Reply, Role, Roster, Terms,
+};
+use tallyrun_protocol::{
+    Digest, Epoch, ExpiryStatement, Height, Signature, Timestamp, ValidatorId, api::Problem,
+};
 
 struct Replay {
     validators: usize,
@@ -16,6 +20,8 @@ struct Replay {
     named: HashMap<String, (Delivery, Vec<Attempt>)>,
     unnamed: Vec<Delivery>,
     lots: RangeFrom<u64>,
+    inquest: Inquest,
+    epoch: Epoch,
 }
 
 fn number(word: &str) -> u64 {
@@ -39,6 +45,8 @@ impl Replay {
             named: HashMap::new(),
             unnamed: Vec::new(),
             lots: 2..,
+            inquest: Inquest::new(Timestamp(60_000), 10_000),
+            epoch: Epoch(0),
         }
     }
 
@@ -68,6 +76,28 @@ impl Replay {
                 let next =
                     delivery.replied(&mut self.roster, *attempt.unwrap(), reply(answer), now);
                 self.poll(name, next, now)
+            }
+            ["lookup", name] => {
+                let is_due = self.named.get_mut(name).unwrap().0.looks_up(now);
+                if is_due { "look up" } else { "" }.into()
+            }
+            ["stated", epoch, validator] => {
+                self.inquest.stated(ExpiryStatement {
+                    epoch: Epoch(number(epoch)),
+                    validator: ValidatorId(number(validator) as u16),
+                    envelope: Digest::ZERO,
+                    expiry: Timestamp(60_000),
+                    signature: Signature([0; 64]),
+                });
+                self.finding(now)
+            }
+            ["certificate", epoch, time] => {
+                self.inquest.certified(Epoch(number(epoch)), Timestamp(number(time)));
+                self.finding(now)
+            }
+            ["epoch", epoch] => {
+                self.epoch = Epoch(number(epoch));
+                self.finding(now)
             }
             ["deadline", name] => self.verdict(name, now),
             ["certified", name, ordered] => {
@@ -152,10 +182,21 @@ impl Replay {
         Vec::from_iter(requests.iter().map(show)).join(", ")
     }
 
+    fn finding(&self, now: u64) -> String {
+        let Self { inquest, epoch, max_faulty, .. } = self;
+        match inquest.proof(*epoch, *max_faulty, Timestamp(now)) {
+            Some(_) => "expired".into(),
+            None if inquest.has_statements(*epoch, *max_faulty) => "ask for a certificate".into(),
+            None => String::new(),
+        }
+    }
+
     fn verdict(&self, name: &str, now: u64) -> String {
         let code = |problem: &Problem| serde_json::json!(problem.code).to_string().replace('"', "");
         let refusal = self.named[name].0.refusal(&self.roster, now);
-        refusal.map_or("unknown".into(), |problem| format!("refused {}", code(&problem)))
+        refusal.map_or("unknown".into(), |problem| {
+            format!("unknown, as they refuse {}", code(&problem))
+        })
     }
 
     fn settle(&mut self, deliveries: Vec<Delivery>, ordered: u64, now: u64) -> String {
@@ -201,7 +242,7 @@ fn liars_are_left_and_the_honest_are_not() {
 }
 
 #[test]
-fn a_refusal_is_reported_only_when_no_hold_remains() {
+fn a_refusal_is_only_a_reason_and_is_given_when_no_hold_remains() {
     replay(include_str!("../transcripts/refusals.txt"));
 }
 
@@ -223,4 +264,9 @@ fn a_validator_that_refuses_is_sent_little_and_the_oldest_envelope_first() {
 #[test]
 fn a_silent_lead_is_replaced_and_a_slow_one_forgiven() {
     replay(include_str!("../transcripts/silence.txt"));
+}
+
+#[test]
+fn an_expiry_takes_statements_and_a_certificate_of_the_latest_epoch() {
+    replay(include_str!("../transcripts/expiry.txt"));
 }

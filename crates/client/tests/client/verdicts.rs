@@ -2,14 +2,20 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tallyrun_client::{Failure, ReadError, Verdict};
 use tallyrun_protocol::{
-    AccountId, Digest, Envelope, Epoch, Height, PartyId, Timestamp,
-    api::{Code, Fate},
+    AccountId, Checkpoint, Digest, Envelope, Epoch, Height, PartyId, Timestamp,
+    api::{Code, Fate, Problem},
     development::party_key,
 };
 
-use crate::stage::{AMPLE, Act, Stage, envelope, expired};
+use crate::stage::{AMPLE, Act, Stage, envelope, expired, listen};
 
 const BRIEF: Duration = Duration::from_secs(1);
+const NOTHING_KNOWN: Verdict = Verdict::Unknown { refusal: None, last_failure: None };
+
+fn refusal(verdict: Verdict) -> Problem {
+    let Verdict::Unknown { refusal: Some(problem), .. } = verdict else { panic!("{verdict:?}") };
+    problem
+}
 
 #[tokio::test]
 async fn one_refusal_is_not_final() {
@@ -19,21 +25,22 @@ async fn one_refusal_is_not_final() {
     let mut alone = Stage::with_home(Act::Refuse(Code::BadSignature, None)).await;
     alone.config.urls.truncate(1);
     let client = alone.client();
-    assert!(matches!(client.submit(&envelope(&client), AMPLE).await, Verdict::Unknown(Some(_))));
+    let verdict = client.submit(&envelope(&client), AMPLE).await;
+    assert!(matches!(verdict, Verdict::Unknown { refusal: None, last_failure: Some(_) }));
 }
 
 #[tokio::test]
 async fn a_validator_cannot_write_a_line_of_its_own_on_the_terminal() {
     let client = Stage::new([Act::Refuse(Code::BadSignature, None); 4]).await.client();
     let verdict = client.submit(&envelope(&client), AMPLE).await;
-    assert!(matches!(verdict, Verdict::Refused(problem) if problem.message == "no  [2Jexpired"));
+    assert_eq!(refusal(verdict).message, "no  [2Jexpired");
 }
 
 #[tokio::test]
-async fn more_refusals_than_there_are_liars_are_a_refusal() {
+async fn more_refusals_than_there_are_liars_give_a_reason_and_no_verdict() {
     let client = Stage::new([Act::Refuse(Code::UnknownSigner, None); 4]).await.client();
     let verdict = client.submit(&envelope(&client), AMPLE).await;
-    assert!(matches!(verdict, Verdict::Refused(problem) if problem.code == Code::UnknownSigner));
+    assert_eq!(refusal(verdict).code, Code::UnknownSigner);
 }
 
 #[tokio::test]
@@ -80,7 +87,7 @@ async fn an_expiry_takes_more_statements_than_there_are_liars() {
     stage.config.lifetime = Duration::ZERO;
     let client = stage.client();
     let sent = envelope(&client);
-    assert!(matches!(client.submit(&sent, 2 * BRIEF).await, Verdict::Unknown(_)));
+    assert!(matches!(client.submit(&sent, 2 * BRIEF).await, Verdict::Unknown { .. }));
 
     stage.script.lock().acts[3] = refuse;
     let Verdict::Expired(statements) = client.submit(&sent, AMPLE).await else { panic!() };
@@ -95,7 +102,7 @@ async fn an_id_alone_never_proves_an_expiry() {
     let client = stage.client();
     let unsent = envelope(&client);
     assert!(matches!(client.lookup(&unsent, AMPLE).await, Verdict::Expired(_)));
-    assert_eq!(client.lookup_id(unsent.id(), BRIEF).await, Verdict::Unknown(None));
+    assert_eq!(client.lookup_id(unsent.id(), BRIEF).await, NOTHING_KNOWN);
 
     stage.script.lock().chain.commit(&unsent);
     assert!(matches!(client.lookup_id(unsent.id(), AMPLE).await, Verdict::Certified(_)));
@@ -117,8 +124,8 @@ async fn a_liar_that_commits_and_reports_an_expiry_is_not_believed() {
 async fn every_call_ends_at_its_deadline() {
     let client = Stage::new([Act::Censor; 4]).await.client();
     let sent = envelope(&client);
-    assert_eq!(client.submit(&sent, BRIEF).await, Verdict::Unknown(None));
-    assert_eq!(client.lookup_id(sent.id(), BRIEF).await, Verdict::Unknown(None));
+    assert_eq!(client.submit(&sent, BRIEF).await, NOTHING_KNOWN);
+    assert_eq!(client.lookup_id(sent.id(), BRIEF).await, NOTHING_KNOWN);
     assert!(matches!(client.blocks(Height(9), 0, BRIEF).await, Err(ReadError::TimedOut(_))));
 }
 
@@ -141,4 +148,60 @@ async fn an_envelope_of_another_network_is_never_called_expired() {
     for verdict in [client.submit(&foreign, AMPLE).await, client.lookup(&foreign, AMPLE).await] {
         assert!(format!("{verdict:?}").contains("for another network"), "{verdict:?}");
     }
+}
+
+#[tokio::test]
+async fn a_settled_envelope_that_waits_in_line_gets_its_result() {
+    let mut stage = Stage::new([Act::Refuse(Code::Backlog, Some(30_000)); 4]).await;
+    stage.config.lifetime = 2 * AMPLE;
+    let client = stage.client();
+    let (settled, new) = (envelope(&client), envelope(&client));
+    stage.script.lock().chain.commit(&settled);
+    let again = async {
+        let has_refused = |validator| stage.failures.lock().iter().any(|(by, _)| *by == validator);
+        while !(0..4).all(has_refused) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        client.submit(&settled, AMPLE).await
+    };
+    tokio::select! {
+        verdict = client.submit(&new, AMPLE) => panic!("{verdict:?}"),
+        verdict = again => assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}"),
+    }
+}
+
+#[tokio::test]
+async fn an_overload_is_reported_before_the_deadline_while_one_validator_is_down() {
+    let mut stage = Stage::new([Act::Refuse(Code::Backlog, Some(250)); 4]).await;
+    stage.config.patience = Some(Duration::from_millis(500));
+    stage.config.lifetime = 2 * AMPLE;
+    // Nobody listens there once the listener is dropped.
+    stage.config.urls[0] = listen().await.1;
+    let client = stage.client();
+    let sent = envelope(&client);
+    let verdict = tokio::time::timeout(AMPLE, client.submit(&sent, 2 * AMPLE)).await;
+    assert!(matches!(verdict.unwrap(), Verdict::Unknown { .. }));
+}
+
+#[tokio::test]
+async fn statements_of_expiry_count_only_beside_a_recent_certificate_of_their_epoch() {
+    let mut stage = Stage::new([Act::Honest; 4]).await;
+    stage.config.lifetime = Duration::ZERO;
+    let client = stage.client();
+    let unsent = envelope(&client);
+    // All that two retired keys can show: their own signatures, or a quorum's of long ago.
+    let too_few = Act::ForgeAccount(|chain, read| {
+        read.proof = chain.certify(*read.proof.checkpoint(), 2);
+    });
+    let too_old = Act::ForgeAccount(|chain, read| {
+        let time = Timestamp(read.proof.checkpoint().time.0 - 3_600_000);
+        read.proof = chain.certify(Checkpoint { time, ..*read.proof.checkpoint() }, 3);
+    });
+    for lie in [too_few, too_old] {
+        stage.script.lock().acts = [lie, lie, Act::Censor, Act::Censor];
+        let verdict = client.lookup(&unsent, 2 * BRIEF).await;
+        assert!(matches!(verdict, Verdict::Unknown { .. }), "{verdict:?}");
+    }
+    stage.script.lock().acts[1] = Act::Honest;
+    assert!(matches!(client.lookup(&unsent, AMPLE).await, Verdict::Expired(_)));
 }

@@ -75,7 +75,7 @@ from .transactions import (
     Unfreeze,
     Withdraw,
 )
-from .verdicts import Expired, Refused, Unknown, Verdict
+from .verdicts import Expired, Unknown, Verdict
 from .verifier import Verifier
 
 __all__ = [
@@ -144,7 +144,6 @@ __all__ = [
     "Reconfiguration",
     "Reconfigure",
     "Redeem",
-    "Refused",
     "RefusedError",
     "Reinstate",
     "ReplaceCredentials",

@@ -11,6 +11,9 @@ MAX_RESULT_BYTES = 768 << 10
 MAX_PART_BYTES = 128 << 10
 """No notice is longer, and no proof."""
 
+MAX_FATE_BYTES = MAX_RESULT_BYTES + 2 * MAX_PART_BYTES
+"""A result, its path and its proof."""
+
 PAGE_SIZE = 4 << 20
 MAX_PAGE_BYTES = PAGE_SIZE + MAX_BLOCK_BYTES + MAX_PART_BYTES
 MAX_NOTICES_BYTES = (1 << 20) + 2 * MAX_PART_BYTES

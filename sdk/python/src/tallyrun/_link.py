@@ -113,14 +113,15 @@ def clock_ms() -> int:
     return time.monotonic_ns() // 1_000_000
 
 
-def describe(validator: int, failure: TallyrunError) -> str:
+def describe(validator: int, failure: Exception) -> str:
     """Also logs a false or stale answer."""
     if isinstance(failure, EpochEndedError):
         # The validator may only be behind.
         _log.warning("validator %d of the list gave a stale answer: %s", validator, failure)
     elif isinstance(failure, ForgeryError | MalformedError):
         _log.warning("validator %d of the list gave a false answer: %s", validator, failure)
-    return f"validator {validator} of the list: {failure}"
+    reason = failure if isinstance(failure, TallyrunError) else _one_line(repr(failure))
+    return f"validator {validator} of the list: {reason}"
 
 
 def _problem(status: int, body: bytes) -> Problem:

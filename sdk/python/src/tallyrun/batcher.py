@@ -11,7 +11,7 @@ from .envelope import Entry, Envelope
 from .keys import Signer
 from .proofs import Certified, Outcome
 from .transactions import Transaction
-from .verdicts import Verdict
+from .verdicts import Unknown, Verdict
 
 # That many of the longest entries still fit in an envelope with the most signers.
 _MAX_ENTRIES = 1_200
@@ -37,6 +37,7 @@ class Batcher:
 
     Envelopes travel side by side, so only transactions in the same one are sure to keep their
     order. ``save`` is called with each envelope before it is sent; if it raises, nothing is sent.
+    A future has an exception only if nothing was sent.
     """
 
     def __init__(
@@ -96,12 +97,15 @@ class Batcher:
             envelope = await asyncio.to_thread(self._client.sign, entries, self._keys)
             if self._save:
                 self._save(envelope)
-            verdict = await self._client.submit(envelope, timeout=self._timeout)
         except Exception as error:
             for _, future in gathered:
                 if not future.done():
                     future.set_exception(error)
             return
+        try:
+            verdict = await self._client.submit(envelope, timeout=self._timeout)
+        except Exception as error:
+            verdict = Unknown(repr(error))
         for position, (_, future) in enumerate(gathered):
             if not future.done():
                 future.set_result(Batched(envelope, position, verdict))

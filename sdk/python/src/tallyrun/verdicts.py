@@ -17,20 +17,13 @@ class Expired:
 
 
 @dataclass(frozen=True)
-class Refused:
-    """At least f+1 validators turned it down, for good or until the time was up, and none holds it.
-
-    A liar may have kept a copy all the same, so submit the same envelope again or see it expire.
-    """
-
-    problem: Problem
-
-
-@dataclass(frozen=True)
 class Unknown:
     """Not known yet: it may have committed, or may still. Submit the same envelope again."""
 
     last_failure: str | None
+    refusal: Problem | None = None
+    """Why f+1 validators refuse it, for good or for want of room. That is no proof: a liar may have
+    kept a copy, an earlier call may have delivered it, and the reason may cease."""
 
 
-Verdict = Certified | Expired | Refused | Unknown
+Verdict = Certified | Expired | Unknown

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * What a client could establish about an envelope. {@link Certified} and {@link Expired} are proven
- * and final. After the other two, <b>send the same envelope again, and never sign a new one.</b>
+ * and final. After {@link Unknown}, <b>send the same envelope again, and never sign a new one.</b>
  */
 public sealed interface Verdict {
   /**
@@ -48,17 +48,18 @@ public sealed interface Verdict {
   }
 
   /**
-   * More validators than can lie have turned it down. That is no proof: a liar may have kept a
-   * copy.
+   * Not known yet. It may have settled, or may still.
+   *
+   * @param refusal why validators refuse it, or null
+   * @param lastFailure the last thing that went wrong, or null
+   */
+  record Unknown(Refusal refusal, String lastFailure) implements Verdict {}
+
+  /**
+   * Why more validators than can lie refuse an envelope. That is no proof: a liar may have kept a
+   * copy, an earlier call may have delivered it, and the reason may cease before the expiry.
    *
    * @param code as in the API, such as {@code unknown_signer} or {@code backlog}
    */
-  record Refused(String code, String message) implements Verdict {}
-
-  /**
-   * The time ran out first. It may still settle.
-   *
-   * @param lastFailure the last thing that went wrong, or null
-   */
-  record Unknown(String lastFailure) implements Verdict {}
+  record Refusal(String code, String message) {}
 }

@@ -162,7 +162,7 @@ class ClientTest {
     SecretKey next = SecretKey.read(file);
     assertEquals(printed, next.publicKey().toString());
     Verdict early = client.sign(payment(123, 1), next).thenCompose(client::submit).join();
-    assertEquals("unknown_signer", assertInstanceOf(Verdict.Refused.class, early).code());
+    assertEquals("unknown_signer", assertInstanceOf(Verdict.Unknown.class, early).refusal().code());
 
     PartyId member = new PartyId(23);
     ProvenKey proven = client.prove(next, new KeyUse.Signing(member)).join();

@@ -3,6 +3,7 @@ package org.tallyrun;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.tallyrun.Fixtures.failure;
 import static org.tallyrun.Fixtures.key;
@@ -100,7 +101,7 @@ class FaultsTest {
               assertEquals(
                   List.of(Outcome.SETTLED, Outcome.INSUFFICIENT_CASH), believed.outcomes());
             } else {
-              assertInstanceOf(Verdict.Unknown.class, verdict.join());
+              assertNull(assertInstanceOf(Verdict.Unknown.class, verdict.join()).refusal());
             }
           }
         }

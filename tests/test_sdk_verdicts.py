@@ -1,0 +1,266 @@
+"""No liar and no failing signer makes the Python SDK give a false verdict, or none."""
+
+import asyncio
+import contextlib
+import re
+import time
+from dataclasses import replace
+
+import aiohttp
+import pytest
+from py_arkworks_bls12381 import G1Point, G2Point, Scalar
+
+import tallyrun as t
+from devnet import PATIENCE, Devnet, eventually
+from false_api import false_api
+from retired_quorum import RetiredQuorum, _seed, _statement, _voting_secret, certify
+from tallyrun import _bls, _hedged_read
+from tallyrun._codec import U64, encode
+from tallyrun._hashing import Path, digest
+from tallyrun.accounts import StateSummary
+from tallyrun.genesis import Validator
+from tallyrun.proofs import Checkpoint, CheckpointProof, ExpiryStatement, Fate
+
+GOVERNOR = t.SecretKey(digest("development-governor", b""))
+PAYMENT, MEMBER = t.Transfer(100, 101, t.CASH, 777), t.SecretKey.development(0)
+ZERO = bytes(32)
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    """Its first epoch has ended."""
+    with Devnet(tmp_path_factory.mktemp("network"), "--accounts", "300") as network:
+        parameters = network.genesis.parameters
+        parameters = replace(parameters, max_skew_ms=parameters.max_skew_ms - 1)
+        decision = t.Propose(t.Reconfigure(t.SetParameters(parameters)))
+        with t.BlockingClient(t.Client(network.genesis, network.urls)) as client:
+            client.submit(client.sign([decision], [GOVERNOR]), timeout=PATIENCE)
+        eventually(lambda: all(network.get(nth, "/v1/status")["epoch"] for nth in range(4)))
+        yield network
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+async def the_change(network: Devnet) -> t.EpochChange:
+    async with t.Client(network.genesis, network.urls) as client:
+        await client.account(0, timeout=PATIENCE)
+        return client.verifier.changes[0]
+
+
+def certified_absence(genesis: t.Genesis, path: str, time_ms: int, signers: range) -> bytes:
+    """A read of an account that does not exist, in the first epoch."""
+    summary = StateSummary(0, ZERO, ZERO, ZERO, ZERO)
+    root = digest("state", encode(summary))
+    checkpoint = Checkpoint(1, ZERO, time_ms, 0, ZERO, root, ZERO, ZERO, 0, ZERO, False, None)
+    proof = CheckpointProof((), certify(genesis, checkpoint, signers))
+    account = int(re.search(r"/accounts/(\d+)", path)[1])
+    return bytes(t.CertifiedAccount(account, None, (), Path(0, ()), summary, proof))
+
+
+@contextlib.asynccontextmanager
+async def serving(answer):
+    """Yields the port. ``answer`` is given each request's head, its reader and its writer."""
+
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        ended = contextlib.suppress(OSError, EOFError, asyncio.CancelledError)
+        with contextlib.closing(writer), ended:
+            await answer(await reader.readuntil(b"\r\n\r\n"), reader, writer)
+
+    server = await asyncio.start_server(serve, "127.0.0.1", 0)
+    try:
+        yield server.sockets[0].getsockname()[1]
+    finally:
+        server.close()
+
+
+@pytest.mark.parametrize("certificate", ["by those keys alone", "of long ago"])
+async def test_fewer_retired_keys_than_a_quorum_prove_no_expiry(network, certificate):
+    retired = RetiredQuorum(network.genesis, await the_change(network))
+    async with t.Client(network.genesis, network.urls) as client:
+        settled = client.sign([PAYMENT], [MEMBER])
+        assert isinstance(await client.submit(settled, timeout=PATIENCE), t.Certified)
+    expiry = settled.content.expiry
+    shown = (expiry + 1, range(2)) if certificate == "by those keys alone" else (1, range(3))
+
+    def lie(path: str, _: bytes) -> tuple[int, bytes]:
+        if "/accounts/" in path:
+            return 200, certified_absence(network.genesis, path, *shown)
+        return 200, encode(retired.statement_of_expiry(int(path[1]), settled.id, expiry), Fate)
+
+    with false_api(lie) as url:
+        liars = [f"{url}/0", f"{url}/1"]
+        async with t.Client(network.genesis, liars) as client:
+            assert isinstance(await client.lookup(settled, timeout=2), t.Unknown)
+        async with t.Client(network.genesis, [*liars, *network.urls[2:]]) as client:
+            assert isinstance(await client.lookup(settled, timeout=PATIENCE), t.Certified)
+
+
+async def test_an_expiry_is_asked_of_more_validators_at_once_than_can_be_silent(network):
+    keys = [t.SecretKey(digest("identity-key", _seed(seat))) for seat in range(100)]
+
+    def validator(seat: int) -> Validator:
+        secret = Scalar.from_be_bytes(_voting_secret(seat).to_bytes(32, "big"))
+        key, identity = bytes((G2Point() * secret).to_compressed_bytes()), keys[seat].public
+        claim = key + digest("founding", encode(network.genesis.name, str)) + identity
+        possession = G1Point.hash_to_curve(claim, _bls.POSSESSION) * secret
+        return Validator(f"v{seat}", identity, key, bytes(possession.to_xy_bytes_be()))
+
+    genesis = replace(network.genesis, validators=tuple(map(validator, range(100))))
+    unsent = t.Envelope.sign(genesis.network, 1, 0, [t.Entry("", False, PAYMENT)], [MEMBER])
+    signed = _statement(genesis, 0, b"\1" + unsent.id + encode(1, U64))
+    waiting, enough_wait = set(), asyncio.Event()
+
+    async def request(seat: int, path: str, *_: object, **__: object) -> bytes:
+        """A third are silent, and the others answer once 34 questions are open together."""
+        waiting.add(seat)
+        try:
+            if len(waiting) == 34:
+                enough_wait.set()
+            await (asyncio.Event() if seat % 3 == 1 else enough_wait).wait()
+        finally:
+            waiting.discard(seat)
+        if "/accounts/" in path:
+            return certified_absence(genesis, path, now_ms(), range(67))
+        return encode(ExpiryStatement(0, seat, unsent.id, 1, keys[seat].sign(signed)), Fate)
+
+    async with t.Client(genesis, [f"http://127.0.0.1:1/{seat}" for seat in range(100)]) as client:
+        client._request = request
+        assert isinstance(await client.lookup(unsent, timeout=PATIENCE), t.Expired)
+
+
+async def test_a_settled_envelope_that_waits_in_line_gets_its_result(network):
+    async with t.Client(network.genesis, network.urls) as client:
+        settled = client.sign([PAYMENT], [MEMBER])
+        first = await client.submit(settled, timeout=PATIENCE)
+    async with t.Client(network.genesis, network.urls) as client:
+        refused, request = set(), client._request
+
+        async def without_room(validator: int, path: str, *rest: object) -> bytes:
+            if path == "/v1/envelopes":
+                refused.add(validator)
+                raise t.RefusedError(t.Problem("backlog", "", 30_000))
+            return await request(validator, path, *rest)
+
+        client._request = without_room
+        other = asyncio.create_task(client.submit(client.sign([PAYMENT], [MEMBER])))
+        await asyncio.to_thread(eventually, lambda: len(refused) == 4)
+        # The one validator that is asked must have it.
+        for nth in range(4):
+            eventually(lambda n=nth: network.get(n, "/v1/status")["certified"] >= first.height)
+        assert (await client.submit(settled)).result == first.result
+        other.cancel()
+
+
+async def test_a_payment_gets_its_verdict_although_the_signer_of_passes_fails(network):
+    class Hsm:
+        public, calls = MEMBER.public, 0
+
+        def sign(self, digest: bytes) -> bytes:
+            self.calls += 1
+            if self.calls > 1:
+                raise ConnectionError("the HSM is away")
+            return MEMBER.sign(digest)
+
+    async with t.Client(network.genesis, network.urls, reader=Hsm()) as client:
+        verdict = await client.submit(client.sign([PAYMENT], [MEMBER]), timeout=PATIENCE)
+        assert isinstance(verdict, t.Certified)
+
+
+async def test_nothing_is_raised_once_an_envelope_may_have_left(network):
+    async def overflow(*_: object, **__: object) -> None:
+        raise OverflowError
+
+    async with t.Client(network.genesis, network.urls, lifetime=0.2) as client:
+        client._request = overflow
+        verdict = await client.submit(client.sign([PAYMENT], [MEMBER]), timeout=0.5)
+        assert isinstance(verdict, t.Unknown)
+
+        client.submit = overflow
+        async with t.Batcher(client, [MEMBER]) as batcher:
+            payment = batcher.add(PAYMENT)
+        assert isinstance(payment.result().verdict, t.Unknown)
+
+
+async def test_a_standby_that_never_ends_its_answer_is_hung_up_on(network, monkeypatch):
+    endless = aiohttp.ClientTimeout()
+    monkeypatch.setattr(aiohttp, "ClientTimeout", lambda **_: endless)
+    holding, hung_up = asyncio.Event(), asyncio.Event()
+
+    async def hold(head: bytes, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if b"hold=true" in head:
+            holding.set()
+            writer.write(b"HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\n")
+            with contextlib.suppress(OSError):
+                await reader.read()
+            hung_up.set()
+
+    async with (
+        serving(hold) as port,
+        asyncio.timeout(PATIENCE),
+        t.Client(network.genesis, [network.urls[0], f"http://127.0.0.1:{port}"]) as client,
+    ):
+        while not holding.is_set():
+            verdict = await client.submit(client.sign([PAYMENT], [MEMBER]), timeout=PATIENCE)
+            assert isinstance(verdict, t.Certified)
+        await hung_up.wait()
+
+
+async def test_an_answer_about_an_envelope_is_no_longer_than_a_result_can_be(network):
+    with false_api(lambda *_: (200, bytes(2 << 20))) as url:
+        async with t.Client(network.genesis, [url]) as client:
+            envelope = client.sign([PAYMENT], [MEMBER])
+            for seconds in (0.25 * 2**doublings for doublings in range(8)):
+                if failure := (await client.submit(envelope, timeout=seconds)).last_failure:
+                    break
+    assert "too long" in failure
+
+
+async def test_no_cookie_of_a_validator_is_ever_sent(network):
+    heads: asyncio.Queue[bytes] = asyncio.Queue()
+
+    async def plant(head: bytes, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        heads.put_nowait(head.lower())
+        writer.write(b"HTTP/1.1 500 X\r\nset-cookie: a=b; Path=/\r\ncontent-length: 0\r\n\r\n")
+
+    # Cookies of a bare address would be ignored anyway.
+    async with (
+        serving(plant) as port,
+        asyncio.timeout(PATIENCE),
+        t.Client(network.genesis, [f"http://localhost:{port}"]) as client,
+    ):
+        reading = asyncio.create_task(client.account(1, timeout=PATIENCE))
+        seen = [await heads.get() for _ in range(2)]
+        reading.cancel()
+        for _ in range(2):
+            await client._watcher._ping(0)
+    seen += [heads.get_nowait() for _ in range(heads.qsize())]
+    assert not any(b"cookie" in head for head in seen)
+
+
+async def test_trust_waits_for_a_slow_validator_however_many_liars_stall(network, monkeypatch):
+    monkeypatch.setattr(_hedged_read, "_PATIENCE_S", 0.01)
+    checkpoint = (await the_change(network)).certificate.checkpoint.id
+    liars = [f"http://127.0.0.1:1/{nth}" for nth in range(11)]
+    waiting, all_wait = set(), asyncio.Event()
+
+    async with t.Client(network.genesis, [*liars, network.urls[0]]) as client:
+        request = client._request
+
+        async def slowly(validator: int, *rest: object) -> bytes:
+            """The honest one answers only if its question is open when all others are."""
+            waiting.add(validator)
+            try:
+                if len(waiting) == 12:
+                    all_wait.set()
+                await (all_wait if validator == 11 else asyncio.Event()).wait()
+            finally:
+                waiting.discard(validator)
+            return await request(validator, *rest)
+
+        client._request = slowly
+        await client.trust(checkpoint, timeout=PATIENCE)
+        assert client.verifier.memory.leads_through(checkpoint)
