@@ -57,6 +57,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="TallyrunSuspect", reason="double_vote"}', value: 1 }
 
+  - name: missing history raises an alert unless the validator prunes
+    interval: 1m
+    input_series:
+      - { series: 'tallyrun_missing_heights{instance="keeps"}', values: 7+0x40 }
+      - { series: 'tallyrun_prunes{instance="keeps"}', values: 0+0x40 }
+      - { series: 'tallyrun_missing_heights{instance="prunes"}', values: 7+0x40 }
+      - { series: 'tallyrun_prunes{instance="prunes"}', values: 1+0x40 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="TallyrunHistoryMissing", instance="keeps"}', value: 1 }
+
   - name: a leader is slow only if its views last long, and far longer than the others'
     interval: 1m
     input_series:

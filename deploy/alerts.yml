@@ -101,6 +101,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} will be full within a day"
           runbook: docs/operating.md#a-full-disk
 
+      - alert: TallyrunHistoryMissing
+        expr: tallyrun_missing_heights > 0 and tallyrun_prunes == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} heights of history; replace no other disk"
+          runbook: docs/operating.md#missing-history
+
       - alert: TallyrunSlowDisk
         expr: histogram_quantile(0.99, rate(tallyrun_sync_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -37,7 +37,7 @@ CONFIGURE, INIT, START = commands("installing", "With the Debian package")
 AUTHORITY, CERTIFICATE = commands("ceremony", "A certificate")
 [FIRST_PAYMENT] = commands("ceremony", "5.")
 SAVE_KEYS, SAVE_DATA = commands("backups", "What to back up")
-RESTORE_KEYS, START_AGAIN = commands("backups", "Restoring one validator")
+RESTORE_KEYS, START_AGAIN, WAIT_FOR_HISTORY = commands("backups", "Restoring one validator")
 [RESTORE_DATA] = commands("backups", "Restoring the data folder")
 
 
@@ -207,6 +207,7 @@ def test_no_payment_is_lost_with_one_two_or_three_of_four_disks(machines):
             machines.each(first, RESTORE_DATA)
         for names in filter(None, [first, rest]):
             machines.each(names, START_AGAIN)
+        machines.each(lost, WAIT_FOR_HISTORY)
         for result in results:
             again = json.loads(desk.run(f"tallyrun result {result['id']} --validator 1 --json"))
             assert (again["height"], again["outcomes"]) == (result["height"], ["settled"])

@@ -67,7 +67,7 @@ pub(crate) struct Stages {
 /// Of the history that this validator skipped.
 #[derive(Clone, Default)]
 pub(crate) struct BackfillMetrics {
-    pub missing_heights: Gauge,
+    pub unchecked_heights: Gauge,
     pub filled_heights: Counter,
     pub failed_requests: ByReason,
 }
@@ -115,9 +115,13 @@ impl Metrics {
         page.register("no_room", "Envelopes that found no room, and why", self.no_room.0.clone());
         let help = "Ordered work that no party paid for, by the lane that carried it";
         page.register("unpaid_work", help, self.unpaid_work.clone());
-        let BackfillMetrics { missing_heights, filled_heights, failed_requests } =
+        let BackfillMetrics { unchecked_heights, filled_heights, failed_requests } =
             self.backfill.clone();
-        page.register("missing_heights", "Heights that are skipped or pruned", missing_heights);
+        page.register(
+            "unchecked_heights",
+            "Held heights that are yet to be read for damage",
+            unchecked_heights,
+        );
         page.register("filled_heights", "Heights filled in from peers", filled_heights);
         page.register("failed_fills", "Requests for history that brought none", failed_requests.0);
         let help = "Blocks that were executed ahead of their commit, and taken back";

@@ -100,7 +100,9 @@ struct LogLine;
 impl Write for LogLine {
     fn write(&mut self, event: &[u8]) -> io::Result<usize> {
         let line = printable(String::from_utf8_lossy(event).trim_end()) + "\n";
-        io::stderr().write_all(line.as_bytes()).map(|()| event.len())
+        // The library would report a failure with `eprintln!`, which panics.
+        let _ = io::stderr().write_all(line.as_bytes());
+        Ok(event.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

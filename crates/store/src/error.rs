@@ -36,7 +36,7 @@ pub enum Error {
     Foreign { path: PathBuf, found: String, expected: String },
     #[error("{} was written by release 0.2.0 or an earlier one, whose networks cannot be upgraded; found the network anew, with an empty data folder", .0.display())]
     Withdrawn(PathBuf),
-    #[error("executing height {height} again gave other results than before; run `tallyrun audit`, then delete {}", path.display())]
+    #[error("executing height {height} again gave other results than before; run `tallyrun audit`, then move {} aside", path.display())]
     Conflict { path: PathBuf, height: Height },
 }
 
@@ -47,15 +47,15 @@ impl Error {
 }
 
 fn remedy(file: &Path) -> &'static str {
-    if file.ancestors().nth(2).is_some_and(|folder| folder.ends_with(layout::BACKFILL)) {
-        return "stop the validator and delete that folder, which it will fetch again";
-    }
     match file.parent().and_then(Path::file_name).and_then(|name| name.to_str()) {
         Some(layout::IDS) => "stop the validator and delete that folder, which it will rebuild",
-        Some(layout::RESULTS) => {
-            "stop the validator and delete that folder, which it can do without"
+        Some(layout::CHAIN) => {
+            "a running validator fetches those heights again; if it cannot start, move the data folder aside, keep it, and start with an empty one, to recover from the peers"
         }
-        _ => "move the data folder aside and start with an empty one, to recover from the peers",
+        _ if file.ends_with("FORMAT") => {
+            "move the data folder aside, keep it, and start with an empty one, to recover from the peers"
+        }
+        _ => "delete nothing: a running validator computes or fetches those heights again",
     }
 }
 

@@ -4,6 +4,7 @@ use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use tallyrun_protocol::{Digest, ValidatorId};
@@ -12,6 +13,7 @@ use crate::{Error, Result, error::At, layout::CHAIN};
 
 const FORMAT: &str = "FORMAT";
 const LOCK: &str = "LOCK";
+const ASIDE: &str = ".damaged";
 const TITLE: &str = "tallyrun store format";
 const VERSION: u32 = 4;
 /// That of release 0.3.0. No release reads an earlier one.
@@ -22,6 +24,8 @@ const FIRST_LASTING_VERSION: u32 = 4;
 pub(crate) struct Folder {
     pub path: PathBuf,
     reserved_bytes: u64,
+    /// The first sync that failed, and why.
+    failure: OnceLock<(PathBuf, String)>,
     _lock: File,
 }
 
@@ -49,7 +53,20 @@ impl Folder {
             sync(&path.join(".."))?;
         }
         check(path, &expected)?;
-        Ok(Self { path: path.into(), reserved_bytes, _lock: lock })
+        Ok(Self { path: path.into(), reserved_bytes, failure: OnceLock::new(), _lock: lock })
+    }
+
+    /// Passes on the outcome of a write by a thread that carries on after errors.
+    pub(crate) fn watch<T>(&self, written: Result<T>) -> Result<T> {
+        if let Err(Error::SyncFailed { path, cause }) = &written {
+            self.failure.get_or_init(|| (path.clone(), cause.clone()));
+        }
+        written
+    }
+
+    pub(crate) fn check_syncs(&self) -> Result<()> {
+        let failed = |(path, cause)| Err(Error::SyncFailed { path, cause });
+        self.failure.get().cloned().map_or(Ok(()), failed)
     }
 
     pub(crate) fn free_bytes(&self) -> Result<u64> {
@@ -108,6 +125,66 @@ pub(crate) fn sync(folder: &Path) -> Result<()> {
 pub(crate) fn rename(from: &Path, to: &Path) -> Result<()> {
     fs::rename(from, to).at(to)?;
     sync(to.parent().expect("a file is in a folder"))
+}
+
+/// Renames a damaged file or folder so that it is left alone. It may be the only copy of something.
+pub fn set_aside(path: &Path) -> Result<()> {
+    let aside = unused_aside(path)?;
+    tracing::warn!(file = %path.display(), moved_to = %aside.display(), "moving what is damaged aside");
+    rename(path, &aside)
+}
+
+/// The same for a file whose sound part stays in use.
+pub(crate) fn copy_aside(path: &Path) -> Result<()> {
+    let aside = unused_aside(path)?;
+    tracing::warn!(file = %path.display(), copy = %aside.display(), "cutting off a damaged end");
+    let draft = path.with_extension("new");
+    fs::copy(path, &draft).and_then(|_| File::open(&draft)?.sync_all()).at(&draft)?;
+    rename(&draft, &aside)
+}
+
+pub(crate) fn is_aside(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().contains(ASIDE))
+}
+
+fn unused_aside(path: &Path) -> Result<PathBuf> {
+    let mut name = path.as_os_str().to_owned();
+    name.push(ASIDE);
+    unused(name.as_ref())
+}
+
+/// `path` itself, or else with `-2`, `-3` and so on after it.
+pub(crate) fn unused(path: &Path) -> Result<PathBuf> {
+    let (mut candidate, mut number) = (path.as_os_str().to_owned(), 1);
+    while exists(candidate.as_ref())? {
+        number += 1;
+        candidate = path.into();
+        candidate.push(format!("-{number}"));
+    }
+    Ok(candidate.into())
+}
+
+/// All that is in a folder, which need not exist, in order of name.
+pub(crate) fn list(dir: &Path) -> Result<Vec<PathBuf>> {
+    let entries = match fs::read_dir(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.at(dir)?,
+    };
+    let mut paths = entries.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>().at(dir)?;
+    paths.sort();
+    Ok(paths)
+}
+
+/// Makes a folder inside an existing one, durably.
+pub(crate) fn create(dir: &Path) -> Result<()> {
+    fs::create_dir_all(dir).at(dir)?;
+    sync(&dir.join(".."))
+}
+
+/// The number that a log's folder is named for, with or without what [`unused`] adds.
+pub(crate) fn number(path: &Path) -> Option<u64> {
+    let name = path.file_name()?.to_str().filter(|name| !name.contains('.'))?;
+    name.split('-').next()?.parse().ok()
 }
 
 /// Removes a file or a whole folder, and says whether it was there.

@@ -36,6 +36,20 @@ impl Heights {
         self.0.iter().any(|range| range.contains(&height))
     }
 
+    pub fn count(&self) -> u64 {
+        self.0.iter().map(|range| range.end().since(*range.start()) + 1).sum()
+    }
+
+    pub fn add(&mut self, range: Range) {
+        *self = self.ranges().chain([range]).collect();
+    }
+
+    pub fn without(&self, other: &Self) -> Self {
+        let Some(last) = other.0.last() else { return self.clone() };
+        let above = *last.end() + 1..=Height(u64::MAX - 1);
+        self.intersection(&other.gaps().into_iter().chain([above]).collect())
+    }
+
     /// What is missing between height 1 and the highest in the set, lowest first.
     pub fn gaps(&self) -> Vec<Range> {
         let starts = [Height(1)].into_iter().chain(self.0.iter().map(|range| *range.end() + 1));
@@ -50,7 +64,7 @@ impl Heights {
         range.map_or(last + 1, |range| *range.start())..=last
     }
 
-    pub(crate) fn intersection(&self, other: &Self) -> Self {
+    pub fn intersection(&self, other: &Self) -> Self {
         let pairs = self.0.iter().flat_map(|a| other.0.iter().map(move |b| (a, b)));
         pairs.map(|(a, b)| *a.start().max(b.start())..=*a.end().min(b.end())).collect()
     }
@@ -80,6 +94,8 @@ mod tests {
         assert_eq!(heights.to_string(), "3 to 9, 20 to 30");
         assert_eq!(Heights::from_iter(heights.gaps()), set(&[(1, 2), (10, 19)]));
         assert_eq!(heights.intersection(&set(&[(9, 21)])), set(&[(9, 9), (20, 21)]));
+        assert_eq!(heights.without(&set(&[(4, 4), (9, 21)])), set(&[(3, 3), (5, 8), (22, 30)]));
+        assert_eq!(heights.count(), 18);
         assert_eq!(heights.unbroken_up_to(Height(25)), Height(20)..=Height(25));
         assert_eq!(heights.unbroken_up_to(Height(12)), Height(13)..=Height(12));
     }

@@ -5,3 +5,6 @@ pub(crate) const RESULTS: &str = "results";
 /// Inside [`RESULTS`] and each stretch of [`BACKFILL`], so that it goes when they go.
 pub(crate) const IDS: &str = "ids";
 pub(crate) const BACKFILL: &str = "backfill";
+pub(crate) const RECOMPUTED: &str = "recomputed";
+/// A file.
+pub(crate) const CHECKPOINTS: &str = "checkpoints";

@@ -14,6 +14,8 @@
 
 mod backfill;
 mod chain;
+mod checkpoints;
+mod damage;
 mod error;
 mod folder;
 mod heights;
@@ -26,6 +28,7 @@ mod store;
 
 pub use backfill::WholeHeight;
 pub use error::{Error, Result};
+pub use folder::set_aside;
 pub use heights::Heights;
 pub use reader::{Lookup, Reader};
 pub use results::Results;

@@ -1,6 +1,7 @@
 //! Reading a store, from any thread. It does not show which heights were filled in afterwards.
 //!
-//! Everywhere `None` means "not yet", and [`Error::Pruned`] means "not here any more".
+//! Everywhere `None` means "not yet", and [`Error::Pruned`] means "not here any more". A height that
+//! is found damaged gives [`Error::Damaged`], and no longer counts as held until it is filled in again.
 
 use std::{ops::RangeInclusive, path::Path, sync::Arc};
 
@@ -13,10 +14,11 @@ use tallyrun_protocol::{
 
 use crate::{
     Error, Heights, Result,
-    backfill::Backfill,
+    backfill::{Backfill, Stretch},
     chain::{Chain, History},
+    checkpoints::Checkpoints,
     folder, layout,
-    results::Executed,
+    results::{Executed, Recomputed},
 };
 
 /// A certificate further above a height than this makes a long proof: look for a nearer one.
@@ -45,26 +47,39 @@ pub struct Reader {
     pub(crate) history: Arc<History>,
     pub(crate) executed: Arc<Executed>,
     pub(crate) backfill: Arc<Backfill>,
+    pub(crate) recomputed: Arc<Recomputed>,
+    pub(crate) checkpoints: Arc<Checkpoints>,
     /// Neighbouring heights share most of their links, and reading one reads its block's results too.
     links: Arc<Cache<Height, Checkpoint>>,
 }
 
 impl Reader {
     pub(crate) fn new(
+        dir: &Path,
         history: Arc<History>,
-        executed: Arc<Executed>,
-        backfill: Arc<Backfill>,
+        executed: Executed,
+        backfill: Backfill,
+        recomputed: Recomputed,
     ) -> Self {
-        Self { history, executed, backfill, links: Arc::new(Cache::new(CACHED_LINKS)) }
+        Self {
+            history,
+            executed: executed.into(),
+            backfill: backfill.into(),
+            recomputed: recomputed.into(),
+            checkpoints: Checkpoints::new(&dir.join(layout::CHECKPOINTS)).into(),
+            links: Cache::new(CACHED_LINKS).into(),
+        }
     }
 
     /// Opens a data folder as it is now, without changing or locking it, so its validator may be
     /// running. It leaves the index of envelopes aside: every [`find`](Self::find) is unknown.
     pub fn inspect(dir: &Path, network: Digest) -> Result<Self> {
         folder::inspect(dir, network)?;
-        let executed = Arc::new(Executed::inspect(&dir.join(layout::RESULTS))?);
-        let backfill = Arc::new(Backfill::inspect(&dir.join(layout::BACKFILL))?);
-        Ok(Self::new(Chain::inspect(&dir.join(layout::CHAIN))?.0, executed, backfill))
+        let executed = Executed::inspect(&dir.join(layout::RESULTS))?;
+        let backfill = Backfill::inspect(&dir.join(layout::BACKFILL))?;
+        let recomputed = Recomputed::open(&dir.join(layout::RECOMPUTED), Executed::inspect)?;
+        let history = Chain::inspect(&dir.join(layout::CHAIN))?.0;
+        Ok(Self::new(dir, history, executed, backfill, recomputed))
     }
 
     /// The proofs of the epochs that such a folder holds, in order.
@@ -92,53 +107,63 @@ impl Reader {
         self.with_blocks().intersection(&self.with_results())
     }
 
-    fn with_blocks(&self) -> Heights {
-        self.history.log.ranges().into_iter().chain(self.backfill.ranges()).collect()
+    /// The heights whose block and batches are held.
+    pub fn with_blocks(&self) -> Heights {
+        self.history.held().ranges().chain(self.backfill.held().ranges()).collect()
     }
 
-    fn with_results(&self) -> Heights {
-        self.executed.log.ranges().into_iter().chain(self.backfill.ranges()).collect()
+    /// The heights whose results are held.
+    pub fn with_results(&self) -> Heights {
+        let recomputed = self.recomputed.logs().into_iter().map(|it| it.held());
+        let all = Vec::from_iter(recomputed.chain([self.executed.held(), self.backfill.held()]));
+        all.iter().flat_map(Heights::ranges).collect()
     }
 
     /// A committed or restored block, with its QC if that is known.
     pub fn block(&self, height: Height) -> Result<Option<(Block, Option<Qc>)>> {
-        match self.backfill.holding(height) {
-            Some(stretch) => stretch.block(height).map(Some),
-            None => self.history.block(height),
-        }
+        self.filled(height, Stretch::block, || self.history.block(height))
     }
 
     pub fn batch(&self, lane: ValidatorId, sequence: u64) -> Result<Option<Batch>> {
         let in_the_chain = self.history.batch(lane, sequence);
-        if let Err(Error::Pruned) = in_the_chain {
-            for stretch in self.backfill.stretches() {
-                if let Some(batch) = stretch.batch(lane, sequence)? {
-                    return Ok(Some(batch));
-                }
-            }
+        if in_the_chain.is_ok() {
+            return in_the_chain;
         }
-        in_the_chain
+        let filled = self.backfill.stretches().into_iter().map(|it| it.batch(lane, sequence));
+        first_sound(filled.chain([in_the_chain]))
     }
 
     pub fn committed(&self, height: Height) -> Result<Option<CommittedBlock>> {
-        match self.backfill.holding(height) {
-            Some(stretch) => stretch.committed(height).map(Some),
-            None => self.history.committed(height),
-        }
+        self.filled(height, Stretch::committed, || self.history.committed(height))
     }
 
+    /// It may be held although nothing else of its height is.
     pub fn checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
-        match self.backfill.holding(height) {
-            Some(stretch) => stretch.checkpoint(height).map(Some),
-            None => self.executed.checkpoint(height),
+        let computed = || self.computed(|log| log.checkpoint(height));
+        match self.filled(height, Stretch::checkpoint, computed) {
+            Ok(Some(checkpoint)) => Ok(Some(checkpoint)),
+            lacking => self.checkpoints.get(height).map(Some).or(lacking),
         }
     }
 
     pub fn results(&self, height: Height) -> Result<Option<(Checkpoint, BlockResults)>> {
-        match self.backfill.holding(height) {
-            Some(stretch) => stretch.results(height).map(Some),
-            None => self.executed.results(height),
-        }
+        self.filled(height, Stretch::results, || self.computed(|log| log.results(height)))
+    }
+
+    /// Reads from the stretches that hold `height`, or else as `own` does.
+    fn filled<T>(
+        &self,
+        height: Height,
+        read: impl Fn(&Stretch, Height) -> Result<T>,
+        own: impl FnOnce() -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let filled =
+            self.backfill.holding(height).into_iter().map(|it| read(&it, height).map(Some));
+        first_sound(filled.chain(std::iter::once_with(own)))
+    }
+
+    fn computed<T>(&self, read: impl Fn(&Executed) -> Result<Option<T>>) -> Result<Option<T>> {
+        first_sound(self.recomputed.logs().iter().chain([&self.executed]).map(|log| read(log)))
     }
 
     /// A certificate for `height`, or for a height as little above it as can be found.
@@ -146,7 +171,13 @@ impl Reader {
         let Some(recent) = self.history.recent_certificate(height) else { return Ok(None) };
         if recent.checkpoint.height.since(height) > NEAR_HEIGHTS {
             for carrier in height.0 + 1..=recent.checkpoint.height.0 {
-                let Some((block, _)) = self.block(Height(carrier))? else { break };
+                let block = match self.block(Height(carrier)) {
+                    Ok(Some((block, _))) => block,
+                    // The recent one may still prove it, by the checkpoints between.
+                    Ok(None) | Err(Error::Pruned) => break,
+                    Err(Error::Damaged { .. }) => continue,
+                    Err(error) => return Err(error),
+                };
                 let carried = block.certificate.as_ref();
                 if let Some(carried) = carried.filter(|it| it.checkpoint.height >= height) {
                     return Ok(Some(carried.clone()));
@@ -174,13 +205,17 @@ impl Reader {
     }
 
     /// Looks for an envelope in all executed blocks whose time is at or after `since`, and perhaps
-    /// in earlier ones. The later `since` is, the less there is to read. Damage is an error, never
-    /// an absence.
+    /// in earlier ones. The later `since` is, the less there is to read. Damage is an error or a gap,
+    /// never an absence.
     pub fn find(&self, envelope: &Digest, since: Timestamp) -> Result<Lookup> {
-        let held_before = self.with_results();
+        let mut held_before = self.with_results();
         for height in self.candidates(envelope, since)? {
             let results = match self.results(height) {
-                Err(Error::Pruned) => continue,
+                Err(Error::Pruned | Error::Damaged { .. }) => {
+                    // It may be held again by the end of the search.
+                    held_before = held_before.without(&Heights::from_iter([height..=height]));
+                    continue;
+                }
                 results => results?.into_iter().flat_map(|(_, results)| results.envelopes),
             };
             if let Some(result) = { results }.find(|result| result.envelope == *envelope) {
@@ -194,7 +229,7 @@ impl Reader {
         let searched = held_before.intersection(&self.with_results());
         match self.searched_through(&searched, since) {
             Ok(Some(through)) => Ok(Lookup::Absent { through }),
-            Ok(None) | Err(Error::Pruned) => Ok(Lookup::Unknown),
+            Ok(None) | Err(Error::Pruned | Error::Damaged { .. }) => Ok(Lookup::Unknown),
             Err(error) => Err(error),
         }
     }
@@ -220,6 +255,9 @@ impl Reader {
         for stretch in self.backfill.stretches() {
             heights.extend(stretch.candidates(envelope, since)?);
         }
+        for log in self.recomputed.logs() {
+            heights.extend(log.candidates(envelope, since)?);
+        }
         Ok(heights)
     }
 
@@ -239,10 +277,23 @@ impl Archive for Reader {
     }
 }
 
+/// The first copy that can be read. Failing that the first fault, or else what the last place says.
+fn first_sound<T>(reads: impl Iterator<Item = Result<Option<T>>>) -> Result<Option<T>> {
+    let mut outcome = Ok(None);
+    for read in reads {
+        match (read, &outcome) {
+            (Ok(Some(found)), _) => return Ok(Some(found)),
+            (read, Ok(_) | Err(Error::Pruned)) => outcome = read,
+            _ => {}
+        }
+    }
+    outcome
+}
+
 /// The peer will ask another. Only the operator needs to know why.
 fn for_a_peer<T>(read: Result<Option<T>>) -> Option<T> {
     read.unwrap_or_else(|error| {
-        if !matches!(error, Error::Pruned) {
+        if !matches!(error, Error::Pruned | Error::Damaged { .. }) {
             tracing::error!("cannot give a peer history: {error}");
         }
         None

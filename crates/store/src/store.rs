@@ -4,16 +4,15 @@ use std::{path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyrun_consensus::{Record, Recovered, Safety};
-use tallyrun_protocol::{Digest, Height, ValidatorId};
+use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, ValidatorId};
 
 use crate::{
-    Error, Reader, Result, Results,
+    Error, Heights, Reader, Result, Results,
     backfill::{Backfill, WholeHeight},
     chain::Chain,
     folder::Folder,
     layout,
-    log::Log,
-    results::{Executed, Upkeep},
+    results::{Executed, Recomputed, Upkeep},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,17 +74,13 @@ impl Store {
         let folder =
             Arc::new(Folder::claim(dir, config.network, config.validator, config.reserved_bytes)?);
         let (chain, recovered) = Chain::open(&dir.join(layout::CHAIN), config.segment_bytes)?;
-        let executed = Arc::new(Executed::open(&dir.join(layout::RESULTS), &config)?);
-        let _upkeep = Upkeep::start(executed.clone(), folder.clone())?;
-        let backfill = Arc::new(Backfill::open(&dir.join(layout::BACKFILL), &config)?);
-        let disk = Disk {
-            config,
-            chain: chain.history.log.clone(),
-            executed,
-            backfill,
-            pruning: Arc::default(),
-            folder,
-        };
+        let open_results = |dir: &Path| Executed::open(dir, &config, &folder);
+        let executed = open_results(&dir.join(layout::RESULTS))?;
+        let recomputed = Recomputed::open(&dir.join(layout::RECOMPUTED), open_results)?;
+        let backfill = Backfill::open(&dir.join(layout::BACKFILL), &config, &folder)?;
+        let reader = Reader::new(dir, chain.history.clone(), executed, backfill, recomputed);
+        let _upkeep = Upkeep::start(reader.executed.clone(), folder.clone())?;
+        let disk = Disk { config, reader, pruning: Arc::default(), folder };
         Ok((Self { chain, _upkeep, disk }, recovered))
     }
 
@@ -103,13 +98,12 @@ impl Store {
     }
 
     pub fn results(&self) -> Results {
-        let (executed, history) = (self.disk.executed.clone(), self.chain.history.clone());
-        Results { executed, history, _folder: self.disk.folder.clone() }
+        let (executed, history) = (self.disk.reader.executed.clone(), self.chain.history.clone());
+        Results { executed, history, folder: self.disk.folder.clone() }
     }
 
     pub fn reader(&self) -> Reader {
-        let Disk { executed, backfill, .. } = &self.disk;
-        Reader::new(self.chain.history.clone(), executed.clone(), backfill.clone())
+        self.disk.reader.clone()
     }
 }
 
@@ -117,10 +111,9 @@ impl Store {
 #[derive(Clone, Debug)]
 pub struct Disk {
     config: Config,
-    chain: Arc<Log>,
-    executed: Arc<Executed>,
-    backfill: Arc<Backfill>,
-    pruning: Arc<Mutex<()>>,
+    reader: Reader,
+    /// Held while pruning. The checkpoints of the results below this height have been saved.
+    pruning: Arc<Mutex<Height>>,
     folder: Arc<Folder>,
 }
 
@@ -128,7 +121,12 @@ impl Disk {
     /// Makes every record appended before the call durable, with one write and one sync, while
     /// appending goes on. After [`Error::Full`] it may be tried again; any other error is fatal.
     pub fn sync(&self) -> Result<()> {
-        self.chain.sync()
+        self.reader.history.log.sync()
+    }
+
+    /// Fails for good once a sync has failed anywhere else in the folder, which is fatal too.
+    pub fn check_syncs(&self) -> Result<()> {
+        self.folder.check_syncs()
     }
 
     /// The space left on the file system.
@@ -143,13 +141,31 @@ impl Disk {
 
     /// The size of all history: the chain, the results, what was filled in, and their indexes.
     pub fn used_bytes(&self) -> u64 {
-        self.chain.bytes() + self.executed.bytes() + self.backfill.bytes_from(Height(0))
+        let Reader { history, executed, backfill, recomputed, .. } = &self.reader;
+        history.log.bytes() + executed.bytes() + recomputed.bytes() + backfill.bytes_from(Height(0))
     }
 
     /// About how much of that is for `height` and later ones.
     pub fn used_bytes_from(&self, height: Height) -> Result<u64> {
-        let logs = self.chain.bytes_from(height)? + self.executed.bytes_from(height)?;
-        Ok(logs + self.backfill.bytes_from(height))
+        let Reader { history, executed, backfill, .. } = &self.reader;
+        Ok(history.log.bytes_from(height)?
+            + executed.bytes_from(height)?
+            + backfill.bytes_from(height))
+    }
+
+    /// How many stretches of filled-in history there are. Each keeps a few files open.
+    pub fn stretches(&self) -> usize {
+        self.reader.backfill.stretches().len()
+    }
+
+    /// Keeps verified checkpoints of heights that are not held, durably and for good.
+    pub fn fill_checkpoints(&self, checkpoints: &[Checkpoint]) -> Result<()> {
+        self.folder.watch(self.reader.checkpoints.put(checkpoints.iter().copied().map(Ok)))
+    }
+
+    /// Fills in verified results for blocks that are held, durably. Their heights must rise.
+    pub fn fill_results(&self, heights: &[(Checkpoint, BlockResults)]) -> Result<()> {
+        self.folder.watch(self.reader.recomputed.add(heights, &self.config, &self.folder))
     }
 
     /// Fills in heights that are not held, durably. They must be consecutive, the highest first, and
@@ -159,25 +175,54 @@ impl Disk {
         if heights.is_empty() {
             return Ok(());
         }
-        let stretch = self.backfill.add(heights, &self.config)?;
+        let stretch =
+            self.folder.watch(self.reader.backfill.add(heights, &self.config, &self.folder))?;
         stretch.merge(|bytes| self.folder.check_room(bytes).is_ok(), pause)
     }
 
     /// Drops the oldest history until the rest fits the budget, but keeps the height `keep` and
     /// all above it whatever their size. `keep` is the oldest snapshot that a restart may use.
+    /// The checkpoints of what is dropped stay, outside the budget.
     pub fn prune(&self, budget_bytes: u64, keep: Height) -> Result<()> {
-        let _alone = self.pruning.lock();
+        self.folder.watch(self.drop_oldest(budget_bytes, keep))
+    }
+
+    fn drop_oldest(&self, budget_bytes: u64, keep: Height) -> Result<()> {
+        let Reader { history, executed, backfill, recomputed, .. } = &self.reader;
+        let mut saved_below = self.pruning.lock();
         let excess = || self.used_bytes().saturating_sub(budget_bytes);
         loop {
             // The logs go as far as the lowest stretch, then that goes, and so on.
-            let stretch = self.backfill.lowest().filter(|stretch| stretch.top() < keep);
-            self.chain.prune(excess(), stretch.as_ref().map_or(keep, |stretch| stretch.top()))?;
+            let stretch = backfill.lowest().filter(|stretch| stretch.top() < keep);
+            history.log.prune(excess(), stretch.as_ref().map_or(keep, |stretch| stretch.top()))?;
+            let floor = history.log.floor();
+            let dropped = Heights::from_iter([*saved_below..=Height(floor.0.saturating_sub(1))]);
+            self.save_checkpoints(&dropped.intersection(&self.reader.with_results()))?;
+            *saved_below = floor;
             // The index of the results follows in its next upkeep.
-            self.executed.log.prune(u64::MAX, self.chain.floor())?;
+            executed.log.prune(u64::MAX, floor)?;
+            recomputed.prune(floor)?;
             match stretch {
-                Some(stretch) if excess() > 0 => self.backfill.remove(&stretch)?,
+                Some(stretch) if excess() > 0 => {
+                    self.save_checkpoints(&stretch.held())?;
+                    backfill.remove(&stretch)?;
+                }
                 _ => return Ok(()),
             }
+        }
+    }
+
+    /// Those that are damaged, or find no space, are left to be fetched: a full disk must be pruned.
+    fn save_checkpoints(&self, heights: &Heights) -> Result<()> {
+        let heights = heights.ranges().flat_map(|range| range.start().0..=range.end().0);
+        let checkpoints =
+            heights.filter_map(|height| match self.reader.checkpoint(Height(height)) {
+                Err(Error::Pruned | Error::Damaged { .. }) => None,
+                read => read.transpose(),
+            });
+        match self.reader.checkpoints.put(checkpoints) {
+            Err(Error::Full(_)) => Ok(()),
+            saved => saved,
         }
     }
 }

@@ -58,3 +58,22 @@ fn what_stands_in_its_way_is_named() {
     let _squatter = TcpListener::bind(api).unwrap();
     shell.fails("devnet --dir net --json", "already in use");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_validator_whose_log_cannot_be_written_carries_on() {
+    let shell = Shell::new();
+    let devnet = shell.devnet("--validators 1");
+    let command = shell.validators()[0]["command"].take();
+    let command: Vec<String> = serde_json::from_value(command).unwrap();
+    assert!(devnet.stop(Signal::INT));
+    wait_for(|| shell.pids().iter().all(is_gone));
+
+    let full = std::fs::File::create("/dev/full").unwrap();
+    let mut node = Job(Command::new(&command[0]).args(&command[1..]).stderr(full).spawn().unwrap());
+    wait_for(|| {
+        assert_eq!(node.0.try_wait().unwrap(), None);
+        String::from_utf8_lossy(&shell.run("status").stdout).contains("1 of 1")
+    });
+    assert!(node.stop(Signal::TERM));
+}

@@ -89,7 +89,7 @@ impl Story {
         network.kill_all();
 
         for &pruner in self.pruners() {
-            fs::write(network.site(pruner).join("data/snapshots/left-by-a-crash"), "")?;
+            fs::write(network.site(pruner).join("data/snapshots/own-draft.partial"), "")?;
         }
         if self == Self::Saving { Ok(()) } else { network.wipe(LAGGARD) }
     }

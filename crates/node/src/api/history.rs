@@ -33,7 +33,7 @@ pub(crate) async fn search(
 ) -> Result<Search, Problem> {
     let shared = &*caller.shared;
     let since = expiry.map_or(Timestamp(0), |expiry| window_start(shared, expiry));
-    let consult = move |shared: &Shared| shared.history.candidates(&id, since).map_err(unreadable);
+    let consult = move |shared: &Shared| shared.history.candidates(&id, since).map_err(internal);
     // Every submission comes this way, and the index of the live windows is small and cached.
     let live = expiry.is_some_and(|expiry| expiry >= clock::wall());
     let mut heights = if live { consult(shared)? } else { off_thread(caller, consult).await? };
@@ -60,7 +60,7 @@ pub(crate) async fn search_notices(
     look: impl Fn(&ExecutedBlock) -> Option<usize>,
 ) -> Result<Option<(Arc<ExecutedBlock>, usize)>, Problem> {
     let consult =
-        move |shared: &Shared| shared.history.candidates(&id, Timestamp(0)).map_err(unreadable);
+        move |shared: &Shared| shared.history.candidates(&id, Timestamp(0)).map_err(internal);
     for height in off_thread(caller, consult).await? {
         caller.shared.certification.wait_for(|progress| progress.executed >= height).await;
         let block = match executed_block(caller, height).await {
@@ -83,7 +83,7 @@ pub(crate) async fn absent_through(
     expiry: Timestamp,
 ) -> Result<Option<Checkpoint>, Problem> {
     let since = window_start(&caller.shared, expiry);
-    let find = move |shared: &Shared| shared.history.find(&id, since).map_err(unreadable);
+    let find = move |shared: &Shared| shared.history.find(&id, since).map_err(internal);
     match off_thread(caller, find).await? {
         store::Lookup::Absent { through } => Ok(Some(through)),
         store::Lookup::Found { .. } | store::Lookup::Unknown => Ok(None),
@@ -192,6 +192,15 @@ pub(crate) fn oldest(shared: &Shared) -> Height {
     *history.committed_heights().start().max(history.executed_heights().start())
 }
 
+/// How many heights are not held whole. It is at least 1 until the validator has caught up, since it
+/// cannot know before.
+pub(crate) fn missing(shared: &Shared) -> u64 {
+    let is_current = shared.answering().is_ok();
+    let executed =
+        store::Heights::from_iter([Height(1)..=shared.certification.progress().executed]);
+    executed.without(&shared.history.whole_heights()).count().max((!is_current).into())
+}
+
 pub(crate) fn check_held(shared: &Shared, height: Height) -> Result<(), Problem> {
     if height < oldest(shared) && !shared.history.whole_heights().contains(height) {
         return Err(pruned(shared));
@@ -223,7 +232,10 @@ fn stored_proof(shared: &Shared, checkpoint: &Checkpoint) -> Result<CheckpointPr
 
 fn unreadable(error: store::Error) -> Problem {
     match error {
-        store::Error::Pruned => refuse(Code::Pruned, error),
+        // The store has logged the damage, and counts the height as a gap.
+        store::Error::Pruned | store::Error::Damaged { .. } => {
+            refuse(Code::Pruned, store::Error::Pruned)
+        }
         _ => internal(error),
     }
 }

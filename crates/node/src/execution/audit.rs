@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tallyrun_executor::Executor;
 use tallyrun_protocol::{
-    Block, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, Epochs, Genesis,
-    Height, StateCertificate, ed25519,
+    Block, Checkpoint, Committee, Envelope, EnvelopeResult, Epochs, Genesis, Height,
+    StateCertificate,
 };
 use tallyrun_state::{Divergence, Executed, Execution, State};
-use tallyrun_store::{Error, Reader};
+use tallyrun_store::{Error, Heights, Reader};
 
 use crate::{
+    execution::serial,
     setup::{config::Config, genesis_file, identity},
     snapshots::SnapshotStore,
 };
@@ -30,6 +30,9 @@ pub struct Audit {
     /// The highest height at which the replay is proven right: by a certificate in the latest epoch, and
     /// in an earlier one by its closing checkpoint alone.
     pub certified: Height,
+    /// Of the heights up to `from`, how many are held. They were read and compared with their hashes,
+    /// but not executed. The others are not in the folder.
+    pub only_read: u64,
     /// The first thing that differs from the replay.
     pub fault: Option<String>,
 }
@@ -42,8 +45,17 @@ pub struct Audit {
 pub fn audit(
     config: &Config,
     known: Option<Epochs>,
-    mut progress: impl FnMut(Height),
+    progress: impl FnMut(Height),
 ) -> Result<Audit> {
+    run(config, known, progress).map_err(|error| match error.downcast_ref() {
+        Some(Error::Pruned) => anyhow::anyhow!(
+            "the validator has pruned the heights that the audit had reached, which is no fault; audit it while it is stopped, or audit a copy"
+        ),
+        _ => error,
+    })
+}
+
+fn run(config: &Config, known: Option<Epochs>, mut progress: impl FnMut(Height)) -> Result<Audit> {
     let genesis = genesis_file::read(&config.genesis)?;
     let history = Reader::inspect(&config.data, genesis.network())?;
     let held = history.committed_heights();
@@ -76,7 +88,34 @@ pub fn audit(
         replay.audit.fault = replay.check_next()?;
         progress(replay.audit.height);
     }
+    // These come last, since retention takes them first and the replay cannot do without its own.
+    let older = replay.history.with_blocks().intersection(&Heights::from_iter([Height(1)..=from]));
+    for height in older.ranges().flat_map(|range| range.start().0..=range.end().0).map(Height) {
+        if replay.audit.fault.is_some() {
+            break;
+        }
+        match matches_its_hashes(&replay.history, height) {
+            Ok(true) => replay.audit.only_read += 1,
+            Ok(false) => {
+                replay.audit.height = height;
+                replay.audit.fault =
+                    Some(format!("what is stored for height {height} does not match its hashes"));
+            }
+            Err(Error::Pruned) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
     Ok(replay.audit)
+}
+
+/// Whether a height's block and results are those that its checkpoint names, and the next one names that.
+fn matches_its_hashes(history: &Reader, height: Height) -> Result<bool, Error> {
+    let committed = history.committed(height)?.ok_or(Error::Pruned)?;
+    let (checkpoint, results) = history.results(height)?.ok_or(Error::Pruned)?;
+    let above = history.checkpoint(height + 1).ok().flatten();
+    Ok(checkpoint.block == committed.block.id()
+        && checkpoint.results_root == results.tree().root()
+        && above.is_none_or(|above| above.previous == checkpoint.id()))
 }
 
 struct Replay<'a> {
@@ -117,14 +156,8 @@ impl Replay<'_> {
         let height = self.state.checkpoint().height + 1;
         let committed = self.history.committed(height)?;
         let committed = committed.with_context(|| format!("the store lacks height {height}"))?;
-        let is_honest = |envelopes: &Vec<Envelope>| {
-            ed25519::all_well_signed(&Vec::from_iter(envelopes), rand::random())
-        };
-        let CommittedBlock { block, batches, .. } = committed;
-        let envelopes =
-            Vec::from_iter(batches.iter().map(|batch| batch.open()).filter(is_honest).flatten());
-        let executed = self.state.execute(&block, &batches, &envelopes, &Executor::serial());
-        Ok((block, envelopes, executed))
+        let (envelopes, executed) = serial::execute(&mut self.state, &committed);
+        Ok((committed.block, envelopes, executed))
     }
 
     /// Compares the replay with the certificate that the block carries, and with its epoch's end.

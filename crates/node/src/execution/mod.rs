@@ -5,5 +5,6 @@ pub(crate) mod driver;
 pub(crate) mod latest;
 pub(crate) mod queue;
 pub(crate) mod replay;
+pub(crate) mod serial;
 pub(crate) mod sigverify;
 pub(crate) mod tentative;

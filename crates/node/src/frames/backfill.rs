@@ -1,10 +1,14 @@
 //! What validators say to each other about skipped history, and how a request is answered.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Batch, Block, Checkpoint, EnvelopeResult, Height, Notice, Qc, codec};
-use tallyrun_store::{Error, Reader};
+use tallyrun_protocol::{
+    Batch, Block, Checkpoint, CheckpointProof, EnvelopeResult, Epochs, Height, Notice, Qc, codec,
+};
+use tallyrun_store::{Error, Heights, Reader};
 
 /// A page ends with the height that takes it past either of these.
 pub const PAGE_BYTES: usize = 2 << 20;
@@ -19,7 +23,14 @@ const _: () = assert!(
         < tallyrun_consensus::Message::max_bytes(1)
 );
 
-/// Asks for a page of the heights from `top` down to `bottom`.
+/// So many fit in one reply.
+const PAGE_CHECKPOINTS: usize = 900;
+/// A checkpoint or a proof may have to be read with large results, so a search ends after this long.
+const SEARCH_TIME: Duration = Duration::from_millis(20);
+/// The first few heights that are tried are given any time, so that a slow disk finds a foothold too.
+const FOOTHOLD_TRIES: usize = 16;
+
+/// Asks about the heights from `top` down to `bottom`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// Tells the replies from those to an earlier request.
@@ -28,6 +39,19 @@ pub struct Request {
     pub bottom: Height,
     /// How many of the page's parts the asker already has.
     pub skip: u64,
+    pub wanted: Wanted,
+}
+
+/// What the replies are to hold. Nothing, if the peer has none of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wanted {
+    /// The [`Part`]s of some heights, from `top` down.
+    Page,
+    /// Only [`Checkpoint`]s, one after another from `top` down, in one reply.
+    Checkpoints,
+    /// The [`CheckpointProof`] of the highest of these heights at which the peer could begin a page.
+    /// With it the asker can go on below a height that nobody holds.
+    Foothold,
 }
 
 /// A page comes as several replies, in order. It is empty if the peer does not hold `top`.
@@ -71,7 +95,45 @@ pub struct Heading {
 }
 
 impl Request {
-    pub fn answer(self, history: &Reader) -> Vec<Reply> {
+    pub fn answer(self, history: &Reader, epochs: &Epochs) -> Vec<Reply> {
+        let parts = match self.wanted {
+            Wanted::Page => return self.answer_with_page(history),
+            Wanted::Checkpoints => self.checkpoints(history),
+            Wanted::Foothold => {
+                self.foothold(history, epochs).map_or(Vec::new(), |it| codec::encode(&it))
+            }
+        };
+        vec![Reply { nonce: self.nonce, position: 0, parts: parts.into(), then: Then::EndOfPage }]
+    }
+
+    fn checkpoints(self, history: &Reader) -> Vec<u8> {
+        let (started, mut bytes) = (Instant::now(), Vec::new());
+        for height in (self.bottom.0.max(1)..=self.top.0).rev().take(PAGE_CHECKPOINTS) {
+            let Ok(Some(checkpoint)) = history.checkpoint(Height(height)) else { break };
+            bytes = codec::encode_into(bytes, &checkpoint);
+            if started.elapsed() > SEARCH_TIME {
+                break;
+            }
+        }
+        bytes
+    }
+
+    fn foothold(self, history: &Reader, epochs: &Epochs) -> Option<CheckpointProof> {
+        let prove = |height: Height| {
+            history.block(Height(height.0 - 1)).ok()?;
+            let checkpoint = history.checkpoint(height).ok()??;
+            let end = epochs.end_of(checkpoint.epoch).cloned();
+            history.proof(&checkpoint, end.or_else(|| history.certificate(height).ok()?)?).ok()?
+        };
+        let asked = Heights::from_iter([self.bottom.max(Height(1))..=self.top]);
+        let (held, started) = (history.whole_heights().intersection(&asked), Instant::now());
+        let heights = held.ranges().rev().flat_map(|range| (range.start().0..=range.end().0).rev());
+        (heights.enumerate())
+            .take_while(|&(tries, _)| tries < FOOTHOLD_TRIES || started.elapsed() < SEARCH_TIME)
+            .find_map(|(_, height)| prove(Height(height)))
+    }
+
+    fn answer_with_page(self, history: &Reader) -> Vec<Reply> {
         let reply = |position, parts: Vec<u8>, then| Reply {
             nonce: self.nonce,
             position,
@@ -101,7 +163,7 @@ impl Request {
         for height in (self.bottom.0.max(1)..=self.top.0).rev().take(PAGE_HEIGHTS) {
             let parts = match parts_of(Height(height), history) {
                 Ok(Some(parts)) => parts,
-                Ok(None) | Err(Error::Pruned) => break,
+                Ok(None) | Err(Error::Pruned | Error::Damaged { .. }) => break,
                 Err(error) => {
                     tracing::error!("cannot give a peer history: {error}");
                     break;

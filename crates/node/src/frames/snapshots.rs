@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Epochs, Height};
+use tallyrun_protocol::{Epochs, Height, ValidatorId};
 use tallyrun_state::{Seal, SnapshotFile};
 use tallyrun_store::Reader;
 
@@ -51,6 +51,7 @@ pub struct Piece {
 impl Request {
     pub(crate) fn answer(
         self,
+        asker: ValidatorId,
         snapshot_store: &SnapshotStore,
         history: &Reader,
         epochs: &Epochs,
@@ -58,7 +59,7 @@ impl Request {
         match self {
             Self::Offer { above } => {
                 let newest = snapshot_store.newest().filter(|&newest| newest > above);
-                let file = newest.and_then(|height| snapshot_store.lend(height));
+                let file = newest.and_then(|height| snapshot_store.lend(asker, height));
                 let Some(mut seal) = file.and_then(|file| file.seal().cloned()) else {
                     return Ok(None);
                 };
@@ -72,7 +73,7 @@ impl Request {
                 }
                 Ok(Some(Reply::Offer(seal.into())))
             }
-            Self::Piece(id) => match snapshot_store.lend(id.snapshot) {
+            Self::Piece(id) => match snapshot_store.lend(asker, id.snapshot) {
                 Some(file) => Ok(Piece::read(&file, id)?.map(Reply::Piece)),
                 None => Ok(None),
             },

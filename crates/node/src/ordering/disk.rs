@@ -53,6 +53,7 @@ pub(crate) fn serve(shared: &Handles, disk: &Disk, requests: Receiver<SyncId>) -
         if measures {
             next_measurement = started + PERIOD;
             free_bytes = disk.free_bytes()?;
+            disk.check_syncs()?;
         }
         let full = free_bytes >> 20 < shared.min_free_mib || wanted.is_some();
         let changed = full != std::mem::replace(&mut was_full, full);

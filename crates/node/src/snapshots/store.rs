@@ -4,6 +4,7 @@
 //! such a name is thus complete in itself, and depends on nothing in the chain.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs::{self, DirEntry, File},
     io,
     path::{Path, PathBuf},
@@ -13,13 +14,14 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tallyrun_protocol::{Genesis, Height};
-use tallyrun_state::{Seal, SnapshotFile, State};
+use tallyrun_protocol::{Genesis, Height, ValidatorId};
+use tallyrun_state::{Seal, SnapshotError, SnapshotFile, State};
 
 const EXTENSION: &str = "snapshot";
 /// A deleted snapshot stays open until no peer has asked for it for this long.
 const LEASE: Duration = Duration::from_secs(10);
-const MAX_LOANS: usize = 2;
+const OWN_DRAFT: &str = "own-draft";
+const FETCHED_DRAFT: &str = "fetched-draft";
 
 pub(crate) struct SnapshotStore {
     dir: PathBuf,
@@ -39,8 +41,9 @@ pub(crate) enum Origin {
 struct Files {
     /// Oldest first.
     kept: Vec<Arc<SnapshotFile>>,
-    /// Those that peers have asked about, with when, the latest last. A download may outlast a file.
-    lent: Vec<(Arc<SnapshotFile>, Instant)>,
+    /// What each peer last asked about, and when. A download may outlast a file, and no peer can end
+    /// another's loan.
+    lent: BTreeMap<ValidatorId, (Arc<SnapshotFile>, Instant)>,
 }
 
 impl SnapshotStore {
@@ -49,25 +52,29 @@ impl SnapshotStore {
         Self { dir: data.join("snapshots"), files: Mutex::default(), changing: Mutex::default() }
     }
 
-    /// The state from the newest snapshot that is sound. Deletes drafts, and the snapshots that it
-    /// finds damaged. Those that it keeps are durable.
+    /// The state from the newest snapshot that is sound. Deletes drafts, and moves aside the snapshots
+    /// that it finds damaged. Those that it keeps are durable.
     pub(crate) fn load(&self, genesis: &Genesis) -> Result<Option<(State, Seal)>> {
         let (mut loaded, mut kept) = (None, Vec::new());
         for path in self.paths()?.iter().rev() {
-            let discard = |error| tracing::warn!("{error}; deleting it");
-            let file =
-                is_finished(path).then(|| SnapshotFile::open(path).map_err(discard).ok()).flatten();
-            if let Some(file) = file
+            if path.file_stem().is_some_and(|it| it == OWN_DRAFT || it == FETCHED_DRAFT) {
+                fs::remove_file(path).with_context(|| self.unusable())?;
+            }
+            if !is_finished(path) {
+                continue;
+            }
+            if let Some(file) = unless_damaged(SnapshotFile::open(path))?
                 && let Some(seal) = file.seal()
             {
-                loaded = loaded
-                    .or_else(|| Some((file.load(genesis).map_err(discard).ok()?, seal.clone())));
+                if loaded.is_none() {
+                    loaded = unless_damaged(file.load(genesis))?.map(|it| (it, seal.clone()));
+                }
                 if loaded.is_some() {
                     kept.insert(0, Arc::new(file));
                     continue;
                 }
             }
-            fs::remove_file(path).with_context(|| self.unusable())?;
+            tallyrun_store::set_aside(path)?;
         }
         // The last run may have been killed between naming a snapshot and syncing that name.
         if !kept.is_empty() {
@@ -92,13 +99,17 @@ impl SnapshotStore {
 
     /// Deletes all snapshots but the newest, and says where to write the draft of the next.
     pub(crate) fn make_room(&self, origin: Origin) -> Result<PathBuf> {
-        let _alone = self.changing.lock();
         fs::create_dir_all(&self.dir)?;
-        self.keep_only_the_newest()?;
+        self.delete_the_older()?;
         Ok(self.dir.join(match origin {
-            Origin::Own => "own-draft",
-            Origin::Fetched => "fetched-draft",
+            Origin::Own => OWN_DRAFT,
+            Origin::Fetched => FETCHED_DRAFT,
         }))
+    }
+
+    pub(crate) fn delete_the_older(&self) -> io::Result<()> {
+        let _alone = self.changing.lock();
+        self.keep_only_the_newest()
     }
 
     /// Seals the draft and names it, durably. The draft is gone afterwards, even if that fails.
@@ -148,24 +159,35 @@ impl SnapshotStore {
         self.files.lock().kept.last().map(|file| height(file))
     }
 
+    pub(crate) fn newest_below(&self, limit: Height) -> Option<Arc<SnapshotFile>> {
+        self.files.lock().kept.iter().rfind(|file| height(file) < limit).cloned()
+    }
+
     /// The snapshot at `wanted`, for a peer.
-    pub(crate) fn lend(&self, wanted: Height) -> Option<Arc<SnapshotFile>> {
+    pub(crate) fn lend(&self, peer: ValidatorId, wanted: Height) -> Option<Arc<SnapshotFile>> {
         let Files { kept, lent } = &mut *self.files.lock();
-        let is_wanted = |file: &&Arc<SnapshotFile>| height(file) == wanted;
-        let file = kept.iter().chain(lent.iter().map(|(file, _)| file)).find(is_wanted)?.clone();
-        lent.retain(|(other, _)| !is_wanted(&other));
-        lent.push((file.clone(), Instant::now()));
-        lent.drain(..lent.len().saturating_sub(MAX_LOANS));
+        let mut open = kept.iter().chain(lent.values().map(|(file, _)| file));
+        let file = open.find(|file| height(file) == wanted)?.clone();
+        lent.insert(peer, (file.clone(), Instant::now()));
         Some(file)
     }
 
-    pub(crate) fn end_idle_loans(&self) {
-        self.files.lock().lent.retain(|(_, asked_at)| asked_at.elapsed() <= LEASE);
+    /// Ends those that are idle. Liars can keep a deleted file open each, so while space `is_short` it
+    /// also ends the loans of the oldest, if more than two are open.
+    pub(crate) fn end_loans(&self, is_short: bool) {
+        let Files { kept, lent } = &mut *self.files.lock();
+        lent.retain(|_, (_, asked_at)| asked_at.elapsed() <= LEASE);
+        let is_deleted = |lent: &Height| kept.iter().all(|file| height(file) != *lent);
+        let deleted =
+            BTreeSet::from_iter(lent.values().map(|(file, _)| height(file)).filter(is_deleted));
+        if is_short && deleted.len() > 2 {
+            lent.retain(|_, (file, _)| Some(&height(file)) != deleted.first());
+        }
     }
 
     /// All files in the folder, the snapshots oldest first.
     fn paths(&self) -> Result<Vec<PathBuf>> {
-        if !self.dir.exists() {
+        if !self.dir.try_exists().with_context(|| self.unusable())? {
             return Ok(Vec::new());
         }
         let entries = fs::read_dir(&self.dir).and_then(Iterator::collect::<io::Result<Vec<_>>>);
@@ -184,10 +206,61 @@ impl SnapshotStore {
     }
 }
 
+/// A file that cannot be read now may still be sound, so that stops the start.
+fn unless_damaged<T>(read: Result<T, SnapshotError>) -> Result<Option<T>> {
+    match read {
+        Err(error @ SnapshotError::Io { .. }) => {
+            anyhow::bail!("{error}; check the disk and the permissions, or move that file aside")
+        }
+        read => Ok(read.map_err(|error| tracing::warn!("{error}")).ok()),
+    }
+}
+
 fn is_finished(path: &Path) -> bool {
     path.extension().is_some_and(|it| it == EXTENSION)
 }
 
 fn height(file: &SnapshotFile) -> Height {
     file.checkpoint().height
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_executor::Executor;
+    use tallyrun_protocol::{
+        Block, BlockBody, Committee, Timestamp, development, validity::genesis_block,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_liar_ends_no_loan_but_its_own_and_cannot_fill_the_disk() {
+        let (dir, genesis) =
+            (tempfile::tempdir().unwrap(), development::genesis(4, 0, Timestamp(0)));
+        let (store, mut state) =
+            (SnapshotStore::new(dir.path()), State::genesis(&genesis, None).unwrap());
+        let mut block = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
+        let mut save = || {
+            let (height, parent) = (block.height + 1, block.id());
+            block = Block::new(BlockBody { height, parent, ..BlockBody::clone(&block) });
+            state.execute(&block, &[], &[], &Executor::serial());
+            store.make_room(Origin::Own).unwrap();
+            state.snapshot().unwrap().save(&store.path(height)).unwrap();
+            store.files.lock().kept.push(SnapshotFile::open(&store.path(height)).unwrap().into());
+            height
+        };
+        let (honest, liar) = (ValidatorId(0), ValidatorId(1));
+        let first = save();
+        for _ in 0..4 {
+            assert!(store.lend(honest, first).is_some());
+            let newest = save();
+            assert!(store.lend(liar, Height(newest.0 - 1)).and(store.lend(liar, newest)).is_some());
+        }
+        store.files.lock().lent.clear();
+
+        let pinned = Vec::from_iter((1..10).map(|liar| store.lend(ValidatorId(liar), save())));
+        let pinned = Vec::from_iter(pinned.into_iter().flatten().map(|it| Arc::downgrade(&it)));
+        (0..10).for_each(|_| store.end_loans(true));
+        assert!(pinned.iter().filter(|file| file.strong_count() > 0).count() <= 4);
+    }
 }

@@ -55,7 +55,9 @@ impl SnapshotWriter {
                 Some(Err(error)) if !self.stopping => tracing::warn!("no snapshot: {error:#}"),
                 Some(_) => {}
             }
-            self.shared.snapshot_store.end_idle_loans();
+            let reserve = self.shared.config.admission.min_free_mib.saturating_mul(2 << 20);
+            let is_short = !self.disk.free_bytes().is_ok_and(|free| free >= reserve);
+            self.shared.snapshot_store.end_loans(is_short);
             let pruned = self.prune();
             if let (Err(error), false) = (&pruned, pruning_fails) {
                 tracing::warn!("cannot prune history: {error:#}");
@@ -105,15 +107,25 @@ impl SnapshotWriter {
         Ok(Seal { proof, block })
     }
 
+    /// Over its budget, only a newer snapshot lets retention free anything, so that may use the reserve.
     fn check_room(&self) -> io::Result<()> {
+        if self.exceeded_budget().is_some() {
+            return Ok(());
+        }
         self.disk.check_room().map_err(io::Error::other)
     }
 
+    fn exceeded_budget(&self) -> Option<u64> {
+        self.shared.config.history.retention_bytes().filter(|&it| self.disk.used_bytes() > it)
+    }
+
     fn prune(&self) -> Result<()> {
-        let budget = self.shared.config.history.retention_bytes();
-        if let (Some(budget), Some(keep)) = (budget, self.shared.snapshot_store.oldest())
-            && self.disk.used_bytes() > budget
-        {
+        let Some(budget) = self.exceeded_budget() else { return Ok(()) };
+        // On a disk that is full the chain stands still, and no other snapshot falls due.
+        if self.disk.check_room().is_err() {
+            self.shared.snapshot_store.delete_the_older()?;
+        }
+        if let Some(keep) = self.shared.snapshot_store.oldest() {
             self.disk.prune(budget, keep)?;
         }
         Ok(())

@@ -171,9 +171,16 @@ fn keep_frames_of_history(
     )));
 
     let history = Reader::inspect(data, network.layout.genesis.network()).unwrap();
-    let request = backfill_message::Request { nonce: 1, top: height, bottom: height, skip: 0 };
+    let epochs = network.client(0).verifier().epochs();
+    let request = backfill_message::Request {
+        nonce: 1,
+        top: height,
+        bottom: height,
+        skip: 0,
+        wanted: backfill_message::Wanted::Page,
+    };
     frames.keep(PeerMessage::BackfillRequest(request));
-    frames.keep(PeerMessage::BackfillReply(request.answer(&history).remove(0)));
+    frames.keep(PeerMessage::BackfillReply(request.answer(&history, &epochs).remove(0)));
 }
 
 struct Answers<'a> {

@@ -268,7 +268,13 @@ impl Maker<'_> {
         let ranges =
             (0..).map(ValidatorId).zip(cut).map(|(lane, &tip)| BatchRange { lane, after: 0, tip });
         let piece = snapshots::PieceId { snapshot, chunk: 0, piece: 0 };
-        let history = backfill::Request { nonce: 0, top: snapshot, bottom: Height(0), skip: 0 };
+        let history = backfill::Request {
+            nonce: 0,
+            top: snapshot,
+            bottom: Height(0),
+            skip: 0,
+            wanted: backfill::Wanted::Page,
+        };
         vec![
             lie(
                 "a request for all blocks",

@@ -162,7 +162,13 @@ async fn no_query_is_answered_with_more_than_a_page_however_much_history_there_i
 /// Each with its length. Queries are taken in order, so the answer to a later one shows that it was.
 async fn answers(asker: &mut Seat, query: &PeerMessage) -> Vec<(usize, PeerMessage)> {
     let (nonce, mut heard) = (rand::random(), Vec::new());
-    let mark = backfill::Request { nonce, top: Height(0), bottom: Height(0), skip: 0 };
+    let mark = backfill::Request {
+        nonce,
+        top: Height(0),
+        bottom: Height(0),
+        skip: 0,
+        wanted: backfill::Wanted::Page,
+    };
     asker.send(query.frame());
     eventually(async || {
         asker.send(PeerMessage::BackfillRequest(mark).frame());

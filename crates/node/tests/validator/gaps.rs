@@ -16,6 +16,7 @@ use tallyrun_protocol::{
 };
 
 use crate::{
+    epochs::replace_keys,
     network::{Network, PATIENCE, eventually},
     sieve::sieve,
     snapshots::{frequent, pruned_past, running, snapshot_above, snapshots},
@@ -51,7 +52,7 @@ pub(crate) async fn start_by_snapshot(
 }
 
 /// Reads and verifies the chain from height 1 up to `last`, and returns its envelopes.
-async fn read_chain(network: &Network, validator: usize, last: Height) -> Vec<Envelope> {
+pub(crate) async fn read_chain(network: &Network, validator: usize, last: Height) -> Vec<Envelope> {
     let epochs = network.client(validator).verifier().epochs();
     let (mut next, mut envelopes) = (Height(1), Vec::new());
     while next <= last {
@@ -174,4 +175,30 @@ async fn a_validator_whose_newest_snapshot_is_lost_replays_the_gap_that_it_has_f
     // Nothing is certified unless validator 3 executes, and no peer has a snapshot for it.
     (1..4).for_each(|validator| network.start(validator, Hooks::default()));
     network.settle(3, &network.payment(1, 100_000)).await;
+}
+
+#[tokio::test]
+async fn what_is_held_below_a_gap_is_still_served_when_its_epoch_has_ended() {
+    let mut network = Network::lay_out(4);
+    for peer in 0..3 {
+        network.config(peer).history = History { retention_mib: Some(0), ..frequent() };
+    }
+    network.start_the_rest().await;
+    let envelope = network.payment(25, 100_000);
+    let before = network.settle(3, &envelope).await.height();
+    let last = network.settle(3, &network.payment(1, 100_000)).await.height();
+    network.stop(3);
+    for peer in 0..3 {
+        pruned_past(&network, peer, last + 40).await;
+    }
+    network.start_the_rest().await;
+    let later = replace_keys(&mut network, 1).await;
+    let status = network.until(3, |status| status.certified >= later).await;
+    assert!(status.oldest > last + 1);
+
+    let path = format!("/v1/blocks?height={before}&limit=1");
+    eventually(async || network.get::<Vec<CertifiedBlock>>(3, &path).await.ok()).await;
+    // The client checks the proof against the epoch's end.
+    let result = network.settle(3, &envelope).await;
+    assert!(result.height() == before && result.proof.certificate.checkpoint.next_epoch.is_some());
 }

@@ -11,12 +11,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tallyrun_node::{Hooks, Node, audit, config::History};
+use tallyrun_node::{Hooks, audit, config::History};
 use tallyrun_protocol::{
     AssetId, Block, CertifiedBlock, Envelope, Height,
     api::{Code, Fate},
 };
-use tokio::net::TcpStream;
 
 use crate::{
     network::{Network, OPENING_CASH, PATIENCE, PAYER, eventually},
@@ -88,9 +87,11 @@ async fn a_restart_executes_only_what_follows_the_newest_sound_snapshot() {
     snapshot_above(&mut network, 3, newest).await;
     network.stop(3);
     let mut held = snapshots(&data);
-    damage(&held.pop().unwrap().1);
+    let (_, damaged) = held.pop().unwrap();
+    damage(&damaged);
     let older = held.pop().map_or(Height(0), |older| older.0);
     assert_eq!(restart(&mut network, 3).await, older + 1);
+    assert!(damaged.with_added_extension("damaged").exists());
 
     assert_eq!(network.settle(3, &envelope).await.result, before.result);
     assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);
@@ -182,52 +183,6 @@ async fn a_validator_whose_first_blocks_are_slow_to_come_still_replays() {
     let slow = sieve(move |_, _| started.elapsed() > Duration::from_secs(3));
     network.start(3, Hooks { before_block: Some(Box::new(note)), ..slow });
     assert_eq!(eventually(async || executed.try_recv().ok()).await, Height(1));
-}
-
-#[tokio::test]
-async fn damage_in_an_old_segment_fails_what_needs_it_and_nothing_else() {
-    let mut network = Network::lay_out(4);
-    // A small budget makes small segments.
-    network.config(3).history = History { retention_mib: Some(1), ..History::default() };
-    network.start_the_rest().await;
-    let envelope = network.payment(25, 100_000);
-    let before = network.settle(3, &envelope).await;
-    let data = network.config(3).data.clone();
-    let segment = |number: u32| data.join(format!("chain/{number:010}.log"));
-    let find = |number| {
-        let (bytes, wanted) = (fs::read(segment(number)).unwrap(), envelope.bytes());
-        Some((number, bytes.windows(wanted.len()).position(|it| it == wanted)?, bytes))
-    };
-    let (number, offset, mut bytes) = eventually(async || {
-        network.settle(3, &network.payment(u64::MAX, 100_000)).await;
-        (0..).take_while(|number| segment(number + 2).exists()).find_map(find)
-    })
-    .await;
-    network.stop(3);
-    network.config(3).history = frequent();
-    network.start_the_rest().await;
-    snapshot_above(&mut network, 3, before.height()).await;
-    network.stop(3);
-    bytes[offset] ^= 1;
-    fs::write(segment(number), bytes).unwrap();
-
-    network.start_the_rest().await;
-    let path = format!("/v1/blocks?height={}", before.height());
-    assert_eq!(network.get::<Vec<CertifiedBlock>>(3, &path).await, Err(Code::Internal));
-    assert_eq!(network.settle(3, &envelope).await.result, before.result);
-    assert_eq!(cash(&network, 3).await, OPENING_CASH - 25);
-    network.stop(3);
-    let named = format!("{} is damaged at byte", segment(number).display());
-    let error = audit(network.config(3), None, |_| {}).unwrap_err().to_string();
-    assert!(error.starts_with(&named), "{error}");
-
-    // Without a snapshot it would have to execute the damaged block.
-    fs::remove_dir_all(data.join("snapshots")).unwrap();
-    let node = Node::start(network.config(3).clone(), Hooks::default()).unwrap();
-    let api = network.config(3).api.listen;
-    eventually(async || TcpStream::connect(api).await.err()).await;
-    let error = node.stop().unwrap_err().to_string();
-    assert!(error.starts_with(&named) && error.ends_with("recover from the peers"), "{error}");
 }
 
 /// Payments that fail make the chain grow and leave the balances alone.

@@ -7,7 +7,6 @@
 mod stretch;
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -16,7 +15,10 @@ use parking_lot::{Mutex, RwLock};
 use tallyrun_protocol::{BlockResults, Checkpoint, CommittedBlock, Height};
 
 pub(crate) use self::stretch::Stretch;
-use crate::{Config, Error, Result, error::At, folder, heights::Range};
+use crate::{
+    Config, Heights, Result,
+    folder::{self, Folder},
+};
 
 /// All that a validator keeps of one height.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,28 +37,36 @@ pub(crate) struct Backfill {
 }
 
 impl Backfill {
-    /// Deletes what an interruption has left, and stretches that are damaged: peers can supply
-    /// those again.
-    pub(crate) fn open(dir: &Path, config: &Config) -> Result<Self> {
+    /// Deletes what an interruption has left, and nothing else.
+    pub(crate) fn open(dir: &Path, config: &Config, folder: &Folder) -> Result<Self> {
         let mut stretches = Vec::new();
-        for (path, top) in entries(dir)? {
-            match top.map(|top| Stretch::open(&path, top, config.segment_bytes)) {
-                Some(Ok(stretch)) if !stretch.heights().is_empty() => stretches.push(stretch),
-                Some(Err(Error::Damaged { path: file, .. })) => {
-                    tracing::warn!(file = %file.display(), "filled-in history is damaged; deleting it");
-                    stretch::remove_folder(&path)?;
-                }
-                Some(Err(error)) => return Err(error),
-                Some(Ok(_empty)) => stretch::remove_folder(&path)?,
-                None => drop(folder::remove(&path)?),
+        for path in folder::list(dir)? {
+            if path.extension().is_some_and(|it| it == "new" || it == "removed") {
+                folder::remove(&path)?;
+            }
+            let Some(top) = folder::number(&path) else { continue };
+            let stretch = Stretch::open(&path, Height(top), config.segment_bytes, folder)?;
+            if !stretch.heights().is_empty() {
+                stretches.push(stretch);
+            } else if folder::list(&path)?.iter().any(|file| folder::is_aside(file)) {
+                folder::set_aside(&path)?;
+            } else {
+                stretch::remove_folder(&path)?;
             }
         }
         Ok(Self::new(dir, stretches))
     }
 
     pub(crate) fn inspect(dir: &Path) -> Result<Self> {
-        let stretch = |(path, top): (PathBuf, Option<Height>)| Some(Stretch::inspect(&path, top?));
-        Ok(Self::new(dir, entries(dir)?.into_iter().filter_map(stretch).collect::<Result<_>>()?))
+        let mut stretches = Vec::new();
+        for path in folder::list(dir)? {
+            match folder::number(&path).map(|top| Stretch::inspect(&path, Height(top))) {
+                // Retention has taken it meanwhile.
+                Some(Err(_)) if !folder::exists(&path)? => {}
+                stretch => stretches.extend(stretch.transpose()?),
+            }
+        }
+        Ok(Self::new(dir, stretches))
     }
 
     fn new(dir: &Path, stretches: Vec<Stretch>) -> Self {
@@ -68,12 +78,14 @@ impl Backfill {
         self.stretches.read().clone()
     }
 
-    pub(crate) fn holding(&self, height: Height) -> Option<Arc<Stretch>> {
-        self.stretches.read().iter().find(|stretch| stretch.heights().contains(&height)).cloned()
+    /// More than one holds a height that was damaged, and has been filled in again.
+    pub(crate) fn holding(&self, height: Height) -> Vec<Arc<Stretch>> {
+        let stretches = self.stretches.read();
+        stretches.iter().rev().filter(|it| it.heights().contains(&height)).cloned().collect()
     }
 
-    pub(crate) fn ranges(&self) -> Vec<Range> {
-        self.stretches.read().iter().map(|stretch| stretch.heights()).collect()
+    pub(crate) fn held(&self) -> Heights {
+        self.stretches.read().iter().flat_map(|it| Vec::from_iter(it.held().ranges())).collect()
     }
 
     /// Of the stretches that reach `height` or beyond.
@@ -83,8 +95,22 @@ impl Backfill {
     }
 
     /// Adds consecutive heights, the highest first, durably. Returns the stretch that took them.
-    pub(crate) fn add(&self, heights: &[WholeHeight], config: &Config) -> Result<Arc<Stretch>> {
+    pub(crate) fn add(
+        &self,
+        mut heights: &[WholeHeight],
+        config: &Config,
+        folder: &Folder,
+    ) -> Result<Arc<Stretch>> {
         let _alone = self.changing.lock();
+        // What found no space last time is still in memory.
+        if let Some(unsaved) = self.stretches().into_iter().find(|it| it.is_unsaved()) {
+            unsaved.save()?;
+            let is_saved = |it: &&WholeHeight| unsaved.held().contains(it.checkpoint.height);
+            heights = &heights[heights.iter().take_while(is_saved).count()..];
+            if heights.is_empty() {
+                return Ok(unsaved);
+            }
+        }
         let top = heights[0].checkpoint.height;
         let goes_on = |stretch: &Arc<Stretch>| {
             *stretch.heights().start() == top + 1
@@ -92,18 +118,17 @@ impl Backfill {
         };
         let stretch = match self.stretches().into_iter().find(goes_on) {
             Some(stretch) => stretch,
-            None => self.begin(top, config)?,
+            None => self.begin(top, config, folder)?,
         };
         heights.iter().for_each(|height| stretch.append(height));
         stretch.save()?;
         Ok(stretch)
     }
 
-    fn begin(&self, top: Height, config: &Config) -> Result<Arc<Stretch>> {
-        fs::create_dir_all(&self.dir).at(&self.dir)?;
-        folder::sync(&self.dir.join(".."))?;
-        let path = self.dir.join(format!("{:012}", top.0));
-        let stretch = Arc::new(Stretch::open(&path, top, config.segment_bytes)?);
+    fn begin(&self, top: Height, config: &Config, folder: &Folder) -> Result<Arc<Stretch>> {
+        folder::create(&self.dir)?;
+        let path = folder::unused(&self.dir.join(format!("{:012}", top.0)))?;
+        let stretch = Arc::new(Stretch::open(&path, top, config.segment_bytes, folder)?);
         self.stretches.write().push(stretch.clone());
         Ok(stretch)
     }
@@ -114,21 +139,8 @@ impl Backfill {
 
     pub(crate) fn remove(&self, stretch: &Arc<Stretch>) -> Result<()> {
         let _alone = self.changing.lock();
-        self.stretches.write().retain(|other| !Arc::ptr_eq(other, stretch));
-        stretch.remove()
+        let removed = stretch.remove();
+        self.stretches.write().retain(|other| !other.is_removed());
+        removed
     }
-}
-
-/// All that is in the folder, with the top height of whatever is named like a stretch.
-fn entries(dir: &Path) -> Result<Vec<(PathBuf, Option<Height>)>> {
-    if !folder::exists(dir)? {
-        return Ok(Vec::new());
-    }
-    let mut entries = Vec::new();
-    for entry in fs::read_dir(dir).at(dir)? {
-        let entry = entry.at(dir)?;
-        let top = entry.file_name().to_str().and_then(|name| name.parse().ok());
-        entries.push((entry.path(), top));
-    }
-    Ok(entries)
 }

@@ -14,7 +14,8 @@ use tallyrun_protocol::{Batch, Block, CommittedBlock, Height, Qc, StateCertifica
 
 use super::{Commit, Label};
 use crate::{
-    Error, Result,
+    Error, Heights, Result,
+    damage::Damage,
     heights::Range,
     log::{Log, Place},
 };
@@ -32,6 +33,7 @@ pub(crate) struct History {
     hint: AtomicU64,
     certificates: Mutex<BTreeMap<Height, StateCertificate>>,
     pub evidence: Mutex<Vec<Evidence>>,
+    damage: Damage,
 }
 
 impl History {
@@ -42,6 +44,7 @@ impl History {
             hint: AtomicU64::new(u64::MAX),
             certificates: Mutex::default(),
             evidence: Mutex::default(),
+            damage: Damage::default(),
         }
     }
 
@@ -57,17 +60,24 @@ impl History {
         self.advance(block, unbroken_from);
     }
 
+    pub(crate) fn held(&self) -> Heights {
+        self.damage.spares(self.log.ranges())
+    }
+
     pub(crate) fn block(&self, height: Height) -> Result<Option<(Block, Option<Qc>)>> {
-        Ok(self.record(height)?.map(|(_, block, qc)| (block, qc)))
+        Ok(self.damage.watch(height, self.record(height))?.map(|(_, block, qc)| (block, qc)))
     }
 
     pub(crate) fn committed(&self, height: Height) -> Result<Option<CommittedBlock>> {
-        let Some((commit, block, qc)) = self.record(height)? else { return Ok(None) };
+        let Some((commit, block, qc)) = self.damage.watch(height, self.record(height))? else {
+            return Ok(None);
+        };
         if height < commit.unbroken_from {
             return Err(Error::Pruned);
         }
         let batches = commit.batches.iter().map(|&(_, place)| self.batch_at(place));
-        Ok(Some(CommittedBlock { block, qc, batches: batches.collect::<Result<_>>()? }))
+        let batches = self.damage.watch(height, batches.collect())?;
+        Ok(Some(CommittedBlock { block, qc, batches }))
     }
 
     pub(crate) fn batch(&self, lane: ValidatorId, sequence: u64) -> Result<Option<Batch>> {
@@ -75,7 +85,7 @@ impl History {
         if last == 0 || sequence == 0 || sequence > self.commit(last)?.reached(lane) {
             return Ok(None);
         }
-        for range in self.log.ranges() {
+        for range in self.held().ranges().rev() {
             if let Some(batch) = self.batch_within(range, lane, sequence)? {
                 return Ok(Some(batch));
             }
@@ -94,13 +104,13 @@ impl History {
         let (mut probe, mut step) = (self.hint.load(Relaxed), 1u64);
         while low <= high {
             probe = probe.clamp(low, high);
-            let commit = self.commit(probe)?;
+            let commit = self.damage.watch(Height(probe), self.commit(probe))?;
             let mut latest_first = commit.batches.iter().rev().filter(|&&(of, _)| of == lane);
             let behind = commit.reached(lane).checked_sub(sequence);
             match behind.map(|behind| latest_first.nth(behind as usize)) {
                 Some(Some(&(_, place))) => {
                     self.hint.store(probe, Relaxed);
-                    return self.batch_at(place).map(Some);
+                    return self.damage.watch(Height(probe), self.batch_at(place)).map(Some);
                 }
                 Some(None) => {
                     high = probe - 1;

@@ -28,6 +28,9 @@ const FAN_IN: usize = 4;
 /// A height counts as this many ids, so that even an idle chain has few to re-read at a start.
 const HEIGHT_WEIGHT: u64 = 16;
 
+/// Stands for the ids of a height whose results were damaged when it was indexed.
+const UNREAD: u64 = 0;
+
 /// Any thread may search it, one may add to it, and one may do its upkeep.
 #[derive(Debug)]
 pub(crate) struct Ids {
@@ -70,31 +73,37 @@ impl Table {
 
 impl Ids {
     /// Takes the runs that cover the heights from `floor` without a gap and without passing `last`.
-    /// The caller must add the heights from the returned one on.
+    /// The caller must add the heights from the returned one on. It must claim nothing of those in the
+    /// returned list, which were [unread](Self::add_unread).
     pub(crate) fn open(
         dir: &Path,
         ids_per_run: u64,
         floor: Height,
         last: Height,
-    ) -> Result<(Self, Height)> {
+    ) -> Result<(Self, Height, Vec<Height>)> {
         fs::create_dir_all(dir).at(dir)?;
         let mut found = Vec::new();
         for entry in fs::read_dir(dir).at(dir)? {
             let path = entry.at(dir)?.path();
             let finished = path.extension().is_some_and(|it| it == Run::EXTENSION);
-            match finished.then(|| Run::open(&path)) {
+            let with_unread = |run: Run| {
+                let mut unread = Vec::new();
+                run.find(UNREAD, &mut unread).map(|()| (run, unread))
+            };
+            match finished.then(|| Run::open(&path).and_then(with_unread)) {
                 Some(Ok(run)) => found.push(run),
                 None | Some(Err(Error::Damaged { .. })) => drop(folder::remove(&path)?),
                 Some(Err(error)) => return Err(error),
             }
         }
         // An interrupted merge leaves its inputs beside its output, which is to be preferred.
-        found.sort_by_key(|run| (run.span.first, Reverse(run.span.last)));
-        let (mut runs, mut next) = (Vec::new(), floor);
-        for run in found {
+        found.sort_by_key(|(run, _)| (run.span.first, Reverse(run.span.last)));
+        let (mut runs, mut next, mut all_unread) = (Vec::new(), floor, Vec::new());
+        for (run, unread) in found {
             if (run.span.first..=run.span.last).contains(&next) && run.span.last <= last {
                 next = run.span.last + 1;
                 runs.push(Arc::new(run));
+                all_unread.extend(unread);
             } else {
                 folder::remove(&run.path)?;
             }
@@ -104,11 +113,20 @@ impl Ids {
         let recent_span = Span { first: next, last: Height(0), last_time: Timestamp(0), level: 0 };
         let parts =
             Parts { runs, frozen: None, recent: Table::default(), recent_span, recent_weight: 0 };
-        Ok((Self { dir: dir.into(), ids_per_run, parts: parts.into() }, next))
+        Ok((Self { dir: dir.into(), ids_per_run, parts: parts.into() }, next, all_unread))
     }
 
     pub(crate) fn add(&self, height: Height, time: Timestamp, results: &BlockResults) {
         let entries = Vec::from_iter(results.ids().map(|id| (prefix(&id), height)));
+        self.insert(height, time, &entries);
+    }
+
+    /// A run vouches for its whole span, so it must remember a height whose ids it lacks.
+    pub(crate) fn add_unread(&self, height: Height) {
+        self.insert(height, Timestamp(0), &[(UNREAD, height)]);
+    }
+
+    fn insert(&self, height: Height, time: Timestamp, entries: &[Entry]) {
         let mut parts = self.parts.write();
         entries.iter().for_each(|&entry| parts.recent.insert(entry));
         parts.recent_span.last = height;
@@ -157,6 +175,20 @@ impl Ids {
         Ok(())
     }
 
+    /// Flushes and merges, for results that are durable. Each run is an open file, so they must not pile up.
+    pub(crate) fn tidy(&self, floor: Height, has_room: &dyn Fn(u64) -> bool) -> Result<()> {
+        let tidy = || {
+            self.flush(|| Ok(()))?;
+            while self.merge(floor, has_room, || true)? {}
+            Ok(())
+        };
+        match tidy() {
+            // The entries stay where they are. A search that meets the damage reports it.
+            Err(Error::Full(_) | Error::Damaged { .. }) => Ok(()),
+            tidied => tidied,
+        }
+    }
+
     fn freeze(&self) -> Option<Arc<(Span, Table)>> {
         let parts = &mut *self.parts.write();
         if parts.frozen.is_none() && parts.recent_weight >= self.ids_per_run {
@@ -192,7 +224,7 @@ impl Ids {
             first: oldest.first,
             level: oldest.level + 1,
             last: latest.last,
-            last_time: oldest.last_time.max(latest.last_time),
+            last_time: inputs.iter().map(|run| run.span.last_time).fold(Timestamp(0), Ord::max),
         };
         let mut draft = Draft::new(&self.dir, span)?;
         // An error counts as the least, so it ends the merge at once.
@@ -222,5 +254,6 @@ impl Ids {
 }
 
 fn prefix(id: &Digest) -> u64 {
-    u64::from_be_bytes(*id.0.first_chunk().expect("a digest is longer than its prefix"))
+    let first = id.0.first_chunk().expect("a digest is longer than its prefix");
+    u64::from_be_bytes(*first).max(UNREAD + 1)
 }

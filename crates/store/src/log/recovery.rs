@@ -23,6 +23,14 @@ use crate::{Error, Result, error::At, folder};
 pub(crate) trait Replay: FnMut(Place, &[u8]) -> Option<Option<Height>> {}
 impl<F: FnMut(Place, &[u8]) -> Option<Option<Height>>> Replay for F {}
 
+/// What to do about a record that was synced, and is damaged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rigour {
+    Strict,
+    /// Pass over it, if that leads to the end of the log.
+    Lenient,
+}
+
 impl Log {
     /// Creates the log if there is none, and repairs a torn tail.
     pub(crate) fn open(dir: &Path, segment_bytes: u32, replay: impl Replay) -> Result<Self> {
@@ -30,7 +38,12 @@ impl Log {
             create(dir)?;
         }
         let mark = Mark::read(dir)?;
-        let mut log = Self::load(dir, mark, replay)?;
+        Self::load(dir, mark, Rigour::Strict, replay)?.resume(mark, segment_bytes)
+    }
+
+    /// Makes a log that has been loaded ready for appending.
+    pub(super) fn resume(self, mark: Mark, segment_bytes: u32) -> Result<Self> {
+        let (dir, mut log) = (&self.dir.clone(), self);
         let end = log.tail.get_mut().end();
         let torn_bytes = log.segment(end.segment)?.len()? - u64::from(end.offset);
         if folder::remove(&Segment::path(dir, end.segment + 1))? || torn_bytes > 0 {
@@ -44,19 +57,29 @@ impl Log {
 
     /// The log as it is now, for reading. Changes nothing, so it may be in use.
     pub(crate) fn inspect(dir: &Path, replay: impl Replay) -> Result<Self> {
-        Self::load(dir, Mark::read(dir)?, replay)
+        let mark = Mark::read(dir)?;
+        unless_pruned_since(dir, mark, Self::load(dir, mark, Rigour::Strict, replay))
     }
 
-    fn load(dir: &Path, mark: Mark, mut replay: impl Replay) -> Result<Self> {
+    pub(super) fn load(
+        dir: &Path,
+        mark: Mark,
+        rigour: Rigour,
+        mut replay: impl Replay,
+    ) -> Result<Self> {
         let (segment, opening, synced) = last_segment(dir, mark.synced)?;
         let start = Position::start_of(segment.number);
         let mut log = Self::new(dir, Tail::new(mark.beginning, &opening, start));
         for &place in &opening.alive {
-            replay(place, &log.payload(place)?).ok_or_else(|| log.damaged(place.start))?;
+            match log.payload(place) {
+                Err(Error::Damaged { .. }) if rigour == Rigour::Lenient => {}
+                read => _ = replay(place, &read?).ok_or_else(|| log.damaged(place.start))?,
+            }
         }
 
         let mut contents = Vec::new();
-        let end = segment.scan(|place, payload| {
+        let lenient_until = if rigour == Rigour::Lenient { synced } else { start };
+        let end = segment.scan(lenient_until, |place, payload| {
             let height = replay(place, payload).ok_or_else(|| log.damaged(place.start))?;
             contents.extend(height.map(|height| (height, place)));
             Ok(())
@@ -69,6 +92,12 @@ impl Log {
         tail.contents = contents;
         Ok(log)
     }
+}
+
+/// Files that the validator has dropped since `mark` was read are not damaged.
+pub(super) fn unless_pruned_since<T>(dir: &Path, mark: Mark, inspected: Result<T>) -> Result<T> {
+    let is_passed = || Mark::read(dir).is_ok_and(|now| now.beginning.segment > mark.synced.segment);
+    inspected.map_err(|error| if is_passed() { Error::Pruned } else { error })
 }
 
 /// The last segment with a whole opening, and how far the log must be whole.
@@ -104,7 +133,7 @@ fn forget_cached(segment: &Segment, from: u32) {
 fn forget_cached(_: &Segment, _: u32) {}
 
 /// Makes an empty log appear at once or not at all.
-fn create(dir: &Path) -> Result<()> {
+pub(super) fn create(dir: &Path) -> Result<()> {
     let draft = dir.with_extension("new");
     let (mut bytes, start) = (Vec::new(), Position::start_of(0));
     let opening = frame::push(&mut bytes, start, frame::encoding(&Opening::default()));

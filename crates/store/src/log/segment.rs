@@ -63,32 +63,40 @@ impl Segment {
             .ok_or_else(|| Error::damaged(&self.path, 0u64))
     }
 
-    /// Visits the frames after the opening, and returns where the last good one ends.
+    /// Visits the frames after the opening, and returns where the last good one ends. A bad frame ends
+    /// the scan, unless it begins before `lenient_until` and its length leads on.
     pub(crate) fn scan(
         &self,
+        lenient_until: Position,
         mut visit: impl FnMut(Place, &[u8]) -> Result<()>,
     ) -> Result<Position> {
         let file_len = self.len()?;
         let mut file = BufReader::with_capacity(256 << 10, &self.file);
         file.rewind().at(&self.path)?;
         let (mut start, mut bytes) = (Position::start_of(self.number), Vec::new());
+        let mut end = start;
         loop {
             let (left, mut header) = (file_len - u64::from(start.offset), [0; HEADER]);
             if left < HEADER as u64 {
-                return Ok(start);
+                return Ok(end);
             }
             file.read_exact(&mut header).at(&self.path)?;
             let place = Place { start, len: frame::claimed_len(&header) };
             if !(HEADER as u64..=left).contains(&place.len.into()) {
-                return Ok(start);
+                return Ok(end);
             }
             bytes.resize(place.len as usize, 0);
             bytes[..HEADER].copy_from_slice(&header);
             file.read_exact(&mut bytes[HEADER..]).at(&self.path)?;
             match frame::payload(&bytes, start) {
-                None => return Ok(start),
-                Some(payload) if start.offset > 0 => visit(place, payload)?,
-                Some(_opening) => {}
+                None if start < lenient_until => {}
+                None => return Ok(end),
+                Some(payload) => {
+                    if start.offset > 0 {
+                        visit(place, payload)?;
+                    }
+                    end = place.end();
+                }
             }
             start = place.end();
         }

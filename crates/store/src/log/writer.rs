@@ -49,8 +49,12 @@ impl Writer {
         writer.file.set_len(end.offset.into()).at(dir)?;
         writer.must(|writer| writer.file.sync_all())?;
         writer.must(Self::sync_folder)?;
-        writer.sync()?;
-        Ok(writer)
+        // The same goes for the mark, by whose beginning the caller is about to delete segments.
+        writer.must(|writer| writer.mark_file.sync_data())?;
+        match writer.sync() {
+            Ok(()) | Err(Error::Full(_)) => Ok(writer),
+            Err(error) => Err(error),
+        }
     }
 
     /// After an error the same chunk may be written again.
@@ -71,19 +75,25 @@ impl Writer {
     }
 
     pub(crate) fn sync(&mut self) -> Result<()> {
-        self.must(|writer| {
-            if writer.mark.synced == writer.written {
-                return Ok(());
-            }
-            writer.file.sync_data()?;
-            writer.mark.synced = writer.written;
-            writer.mark.write(&writer.mark_file)?;
-            if writer.mark_synced_at.elapsed() >= MARK_SYNC_PERIOD {
-                writer.mark_file.sync_data()?;
-                writer.mark_synced_at = Instant::now();
-            }
-            Ok(())
-        })
+        let is_synced = self.mark.synced == self.written;
+        self.must(|writer| if is_synced { Ok(()) } else { writer.file.sync_data() })?;
+        if is_synced {
+            return Ok(());
+        }
+        self.write_mark(Mark { synced: self.written, ..self.mark })?;
+        if self.mark_synced_at.elapsed() >= MARK_SYNC_PERIOD {
+            self.must(|writer| writer.mark_file.sync_data())?;
+            self.mark_synced_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    /// On a file system that copies on write, even this can find no space.
+    fn write_mark(&mut self, mark: Mark) -> Result<()> {
+        match mark.write(&self.mark_file).at(&Mark::path(&self.dir)) {
+            Err(Error::Io { cause, .. }) => self.must(|_| Err(cause)),
+            written => written.map(|()| self.mark = mark),
+        }
     }
 
     pub(crate) fn synced(&self) -> Position {
@@ -91,8 +101,7 @@ impl Writer {
     }
 
     pub(crate) fn begin_at(&mut self, beginning: Beginning) -> Result<()> {
-        self.mark.beginning = beginning;
-        self.must(|writer| writer.mark.write(&writer.mark_file))?;
+        self.write_mark(Mark { beginning, ..self.mark })?;
         self.must(|writer| writer.mark_file.sync_data())
     }
 
@@ -127,5 +136,31 @@ mod tests {
 
         swap(good);
         assert!(matches!(log.sync(), Err(Error::SyncFailed { .. })));
+    }
+
+    #[test]
+    fn a_mark_that_finds_no_space_is_written_by_a_later_sync() {
+        let dir = tempfile::tempdir().unwrap();
+        let log = Log::open(&dir.path().join("log"), 1 << 20, |_, _| Some(None)).unwrap();
+        let swap = |file| std::mem::replace(&mut log.writer().lock().mark_file, file);
+
+        let good = swap(File::create("/dev/full").unwrap());
+        let place = log.append(None, &"kept");
+        assert!(matches!(log.sync(), Err(Error::Full(_))));
+
+        swap(good);
+        log.sync().unwrap();
+        assert_eq!(Mark::read(log.dir()).unwrap().synced, place.end());
+    }
+
+    #[test]
+    fn a_start_syncs_the_mark_before_it_relies_on_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let log = Log::open(&dir.path().join("log"), 1 << 20, |_, _| Some(None)).unwrap();
+        let mark = Mark::read(log.dir()).unwrap();
+        std::fs::remove_file(Mark::path(log.dir())).unwrap();
+        std::os::unix::fs::symlink("/dev/null", Mark::path(log.dir())).unwrap();
+        let resumed = Writer::resume(log.dir(), mark, mark.synced);
+        assert!(matches!(resumed, Err(Error::SyncFailed { .. })));
     }
 }

@@ -1,5 +1,6 @@
 //! The recomputable side: each executed height's checkpoint and results, searchable by envelope.
 
+mod recomputed;
 mod upkeep;
 
 use std::{path::Path, sync::Arc};
@@ -8,14 +9,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, StateCertificate, Timestamp};
 
-pub(crate) use self::upkeep::Upkeep;
+pub(crate) use self::{recomputed::Recomputed, upkeep::Upkeep};
 use crate::{
-    Config, Error, Result,
+    Config, Error, Heights, Result,
     chain::History,
-    folder::{self, Folder},
+    damage::Damage,
+    folder::Folder,
     ids::Ids,
     layout,
-    log::{Log, Place},
+    log::{Last, Log, Place, unless_damaged},
 };
 
 /// The execution thread's handle.
@@ -23,7 +25,7 @@ use crate::{
 pub struct Results {
     pub(crate) executed: Arc<Executed>,
     pub(crate) history: Arc<History>,
-    pub(crate) _folder: Arc<Folder>,
+    pub(crate) folder: Arc<Folder>,
 }
 
 impl Results {
@@ -43,7 +45,7 @@ impl Results {
     /// Makes the results so far durable. A restart does not execute the heights up to its
     /// snapshot again, so do this before relying on one.
     pub fn sync(&self) -> Result<()> {
-        self.executed.log.sync()
+        self.folder.watch(self.executed.log.sync())
     }
 }
 
@@ -62,57 +64,61 @@ pub(crate) struct Executed {
     ids: Option<Ids>,
     /// The last record. It is held while appending.
     last: Mutex<Option<(Heading, Place)>>,
+    damage: Damage,
 }
 
 impl Executed {
-    /// Carries on without results that it finds damaged: they then count as pruned.
-    pub(crate) fn open(dir: &Path, config: &Config) -> Result<Self> {
-        Self::load(dir, config).or_else(|error| {
-            let Error::Damaged { path, .. } = &error else { return Err(error) };
-            let aside = dir.with_extension("damaged");
-            let (file, moved_to) = (path.display(), aside.display());
-            tracing::warn!(%file, %moved_to, "results are damaged; carrying on without the old ones");
-            folder::remove(&aside)?;
-            folder::rename(dir, &aside)?;
-            Self::load(dir, config)
-        })
-    }
-
-    fn load(dir: &Path, config: &Config) -> Result<Self> {
-        let mut last = None;
+    /// Carries on without results that it finds damaged: they then count as a gap.
+    pub(crate) fn open(dir: &Path, config: &Config, folder: &Folder) -> Result<Self> {
         // Results are a fraction of the chain, and retention drops both in step.
-        let log = Log::open(dir, config.segment_bytes.div_ceil(4), replay(&mut last))?;
-        let mut executed = Self::new(log, last);
+        let (log, last) = Log::salvage(dir, config.segment_bytes.div_ceil(4), key)?;
+        let mut executed = Self::new(log, last)?;
         let (floor, top) = (executed.log.floor(), executed.log.last_height());
-        let (ids, next) =
+        let (ids, mut next, unread) =
             Ids::open(&dir.join(layout::IDS), config.staggered_ids_per_run(), floor, top)?;
-        let mut next = executed.log.next_held(next)?;
-        while let Some((height, place)) = next {
-            let (heading, results): (Heading, BlockResults) = executed.log.read(place)?;
-            ids.add(height, heading.checkpoint.time, &results);
+        executed.damage.note(unread);
+        next = next.max(Height(1));
+        while next <= top {
+            next = executed.index(next, &ids)?;
             // Opening the log synced it.
-            match ids.flush(|| Ok(())) {
-                Ok(()) | Err(Error::Full(_)) => {}
-                Err(error) => return Err(error),
-            }
-            next = executed.log.next_held(height + 1)?;
+            ids.tidy(floor, &|bytes| folder.check_room(bytes).is_ok())?;
         }
         executed.ids = Some(ids);
         Ok(executed)
     }
 
-    pub(crate) fn inspect(dir: &Path) -> Result<Self> {
-        let mut last = None;
-        let log = Log::inspect(dir, replay(&mut last))?;
-        Ok(Self::new(log, last))
+    /// Adds `height` to the index unless it was skipped, and returns the next that may be held.
+    fn index(&self, height: Height, ids: &Ids) -> Result<Height> {
+        match self.results(height) {
+            Ok(Some((checkpoint, results))) => ids.add(height, checkpoint.time, &results),
+            Err(Error::Damaged { .. }) => ids.add_unread(height),
+            Ok(None) | Err(Error::Pruned) => {
+                let held = unless_damaged(self.log.next_held(height))?.flatten();
+                let starts = self.log.ranges().into_iter().map(|range| *range.start());
+                let later = starts.chain(held.map(|(held, _)| held)).filter(|&it| it > height);
+                return Ok(later.min().unwrap_or(height + 1));
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(height + 1)
     }
 
-    fn new(log: Log, last: Option<(Heading, Place)>) -> Self {
+    pub(crate) fn inspect(dir: &Path) -> Result<Self> {
+        Log::inspect_leniently(dir, key).and_then(|(log, last)| Self::new(log, last))
+    }
+
+    fn new(log: Log, last: Last) -> Result<Self> {
+        let with_heading = |(_, place)| log.read::<Heading>(place).map(|heading| (heading, place));
+        let last = last.map(with_heading).transpose()?;
         if let Some((heading, _)) = last {
             let begins = |place| Ok(log.read::<Heading>(place)?.unbroken_from);
             log.recover_ranges(heading.unbroken_from..=heading.checkpoint.height, begins);
         }
-        Self { log, ids: None, last: last.into() }
+        Ok(Self { log, ids: None, last: last.into(), damage: Damage::default() })
+    }
+
+    pub(crate) fn held(&self) -> Heights {
+        self.damage.spares(self.log.ranges())
     }
 
     fn append(&self, checkpoint: &Checkpoint, results: &BlockResults) -> Result<()> {
@@ -142,12 +148,8 @@ impl Executed {
             Ok(Some(held)) if held != *checkpoint => {
                 Err(Error::Conflict { path: self.log.dir().into(), height: held.height })
             }
-            Ok(_) | Err(Error::Pruned) => Ok(()),
             // Execution needs nothing from old results, and a certificate will check it anyway.
-            Err(error @ Error::Damaged { .. }) => {
-                tracing::warn!("{error}");
-                Ok(())
-            }
+            Ok(_) | Err(Error::Pruned | Error::Damaged { .. }) => Ok(()),
             Err(error) => Err(error),
         }
     }
@@ -162,7 +164,12 @@ impl Executed {
     }
 
     fn record<T: DeserializeOwned>(&self, height: Height) -> Result<Option<T>> {
-        self.log.find(height)?.map(|place| self.log.read(place)).transpose()
+        let place = match self.log.ranges().iter().any(|range| range.contains(&height)) {
+            true => self.log.find_appended(height).map(Some),
+            false => self.log.find(height),
+        };
+        let record = place.and_then(|place| place.map(|place| self.log.read(place)).transpose());
+        self.damage.watch(height, record)
     }
 
     pub(crate) fn candidates(&self, id: &Digest, since: Timestamp) -> Result<Vec<Height>> {
@@ -183,11 +190,6 @@ impl Executed {
     }
 }
 
-fn replay(
-    last: &mut Option<(Heading, Place)>,
-) -> impl FnMut(Place, &[u8]) -> Option<Option<Height>> {
-    |place, record| {
-        let (heading, _) = last.insert((postcard::from_bytes(record).ok()?, place));
-        Some(Some(heading.checkpoint.height))
-    }
+fn key(record: &[u8]) -> Option<Option<Height>> {
+    Some(Some(postcard::from_bytes::<Heading>(record).ok()?.checkpoint.height))
 }

@@ -85,7 +85,7 @@ impl Worker<'_> {
     /// What cannot be saved stays in memory, where it is still found, and is tried again.
     fn save(&mut self) {
         let log = &self.executed.log;
-        let saved = log.sync().and_then(|()| self.ids.flush(|| log.sync()));
+        let saved = self.folder.watch(log.sync().and_then(|()| self.ids.flush(|| log.sync())));
         if let (Err(error), false) = (&saved, self.failing) {
             tracing::warn!("cannot save results: {error}");
         }

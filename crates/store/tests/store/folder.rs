@@ -68,3 +68,14 @@ fn a_folder_in_use_can_be_inspected_and_is_left_alone() {
     assert_eq!(reader.checkpoint(Height(1)).unwrap(), Some(checkpoint(1)));
     assert_eq!(fs::read(&last).unwrap(), torn);
 }
+
+#[test]
+fn what_is_pruned_during_an_inspection_is_not_called_damaged() {
+    let (dir, config) = (scratch(), config(2000));
+    let mut store = Store::open(dir.path(), config).unwrap().0;
+    fill(&mut store, &mut Traffic::new(1), 2_000);
+    store.disk().sync().unwrap();
+    let reader = Reader::inspect(dir.path(), config.network).unwrap();
+    store.disk().prune(0, *reader.committed_heights().end()).unwrap();
+    assert!(matches!(reader.committed(Height(1)), Err(Error::Pruned)));
+}

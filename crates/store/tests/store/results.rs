@@ -146,10 +146,46 @@ fn a_lost_or_cut_run_is_rebuilt_or_an_error() {
     fs::remove_dir_all(dir.path().join("results/ids")).unwrap();
     check_found(&open(dir.path()).reader(), 1..=35);
 
-    let first = &runs(dir.path())[0];
+    let (store, first) = (open(dir.path()), &runs(dir.path())[0]);
     fs::write(first, &fs::read(first).unwrap()[..4096]).unwrap();
-    let lookup = open(dir.path()).reader().find(&envelope(1, 0), Timestamp(0));
+    let lookup = store.reader().find(&envelope(1, 0), Timestamp(0));
     assert!(lookup.unwrap_err().to_string().ends_with("which it will rebuild"));
+    drop(store);
+    check_found(&open(dir.path()).reader(), 1..=35);
+}
+
+#[test]
+fn an_index_that_is_rebuilt_is_merged_as_it_grows() {
+    let dir = scratch();
+    execute(&open(dir.path()), 1..=400);
+    fs::remove_dir_all(dir.path().join("results/ids")).unwrap();
+    let store = open(dir.path());
+    assert!(runs(dir.path()).len() <= 10, "{} runs", runs(dir.path()).len());
+    check_found(&store.reader(), 1..=400);
+}
+
+#[test]
+fn one_damaged_record_costs_one_height_even_if_the_index_is_rebuilt_around_it() {
+    for from_the_end in [1, 3] {
+        let dir = scratch();
+        build(dir.path(), 7);
+        let segments = segments(&dir.path().join("results"));
+        let path = &segments[segments.len() - from_the_end];
+        let (bytes, wanted) = (fs::read(path).unwrap(), |height| envelope(height, 0).0);
+        let place = |height| Some((height, bytes.windows(32).position(|it| it == wanted(height))?));
+        let (lost, offset) = (1..35).find_map(place).unwrap();
+        flip(path, offset);
+        fs::remove_dir_all(dir.path().join("results/ids")).unwrap();
+
+        // The second start does not read that record, and must still know.
+        for _ in 0..2 {
+            let reader = open(dir.path()).reader();
+            let lookup = reader.find(&envelope(lost, 1), checkpoint(lost).time).unwrap();
+            assert_eq!(lookup, Lookup::Unknown);
+            check_found(&reader, 1..=lost - 1);
+            check_found(&reader, lost + 1..=35);
+        }
+    }
 }
 
 #[test]
@@ -158,7 +194,7 @@ fn a_flipped_bit_never_makes_an_envelope_absent() {
     build(dir.path(), 3);
     let side = dir.path().join("results");
     let image = Vec::from_iter(files(&side).into_iter().map(|it| (fs::read(&it).unwrap(), it)));
-    let (mut errors, mut unknowns) = (0, 0);
+    let mut unknowns = 0;
     for (bytes, path) in &image {
         for offset in (0..bytes.len()).step_by(37) {
             fs::remove_dir_all(&side).unwrap();
@@ -169,12 +205,13 @@ fn a_flipped_bit_never_makes_an_envelope_absent() {
             let reader = open(dir.path()).reader();
             for (height, index) in (1..=15).map(|height| (height, offset as u32 % ENVELOPES)) {
                 match reader.find(&envelope(height, index), Timestamp(0)) {
-                    Err(Error::Damaged { .. }) => errors += 1,
                     Ok(Lookup::Unknown) => unknowns += 1,
+                    // This says nothing of the envelope's height.
+                    Ok(Lookup::Absent { through }) if through.height.0 < height => unknowns += 1,
                     lookup => assert_eq!(lookup.unwrap(), found(height, index)),
                 }
             }
         }
     }
-    assert!(errors > 0 && unknowns > 0);
+    assert!(unknowns > 0);
 }

@@ -13,7 +13,9 @@ use tallyrun_protocol::{Height, ValidatorId};
 
 use super::page::{Falsehood, Page};
 use crate::{
-    frames::backfill::{ANSWER_BYTES, PAGE_BYTES, PAGE_HEIGHTS, REPLY_BYTES, Reply, Request, Then},
+    frames::backfill::{
+        ANSWER_BYTES, PAGE_BYTES, PAGE_HEIGHTS, REPLY_BYTES, Reply, Request, Then, Wanted,
+    },
     sync::replies::{Receiver, Stopped},
 };
 
@@ -124,7 +126,8 @@ impl<'a> Fetcher<'a> {
             } else if asked != Some(top) {
                 let usual_bottom = Height((top.0 + 1).saturating_sub(self.page_heights));
                 let bottom = usual_bottom.max(asked.map_or(self.bottom, |asked| asked + 1));
-                let request = Request { nonce: rand::random(), top, bottom, skip: 0 };
+                let request =
+                    Request { nonce: rand::random(), top, bottom, skip: 0, wanted: Wanted::Page };
                 let peer = self.next_source();
                 self.errands.insert(place, Errand { peer, request, unread: VecDeque::new() });
                 self.replies.expect(&Vec::from_iter(self.errands.iter().map(|errand| errand.peer)));

@@ -5,7 +5,13 @@
 //!
 //! The `filler` decides what to fill in, and the `fetcher` whom to ask. Peers answer with a
 //! page of heights, the highest first. Each `page` is verified against the one above, so a liar can only waste time.
+//!
+//! Damage makes gaps too, and `scrub` looks for it. Results whose blocks are held can be had without
+//! peers, by `recompute`. `links` fetches the checkpoints that lead across what nobody holds.
 
 mod fetcher;
 pub(crate) mod filler;
+mod links;
 mod page;
+pub(crate) mod recompute;
+pub(crate) mod scrub;

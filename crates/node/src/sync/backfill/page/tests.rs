@@ -239,3 +239,14 @@ fn a_liar_that_never_fails_does_not_keep_out_a_peer_that_has_failed_once() {
     }
     panic!("the liar has stayed the only source");
 }
+
+#[test]
+#[should_panic(expected = "known issue D17")]
+fn a_liar_cannot_leave_out_the_qcs_that_a_replay_needs() {
+    // A peer that replays is sent at most 384 blocks at a time, and needs a QC on the last.
+    let mut truth = Truth::up_to(400);
+    truth.heights.iter_mut().for_each(|whole| whole.committed.qc = None);
+    let mut page = truth.page();
+    let _ = page.receive(&encode(&truth.parts()));
+    assert!(page.heights.len() <= 384, "known issue D17");
+}

@@ -1,0 +1,107 @@
+//! Computing lost results again, from the blocks that this validator holds.
+//!
+//! It executes them in a second state, from the genesis or a snapshot. A result is kept only once a
+//! checkpoint at or above it has been confirmed, by one that is stored or that a committed block carries.
+
+use std::{
+    collections::VecDeque,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use tallyrun_protocol::{BlockResults, Checkpoint, Genesis, Height};
+use tallyrun_state::{SnapshotFile, State};
+use tallyrun_store::{Disk, Heights, Reader};
+
+use crate::{execution::serial, snapshots::SnapshotStore};
+
+/// It saves what it has, and pauses, once in this time.
+const TURN: Duration = Duration::from_millis(500);
+
+pub(crate) struct Recompute {
+    pub genesis: Arc<Genesis>,
+    pub balances: Option<PathBuf>,
+    pub snapshot_store: Arc<SnapshotStore>,
+    pub history: Reader,
+    pub disk: Disk,
+}
+
+/// One run through consecutive blocks.
+pub(super) struct Plan {
+    /// Without one it begins at the genesis.
+    snapshot: Option<Arc<SnapshotFile>>,
+    from: Height,
+    /// The heights whose results it would supply.
+    pub heights: Heights,
+    last: Height,
+}
+
+impl Plan {
+    /// Peers are quicker for a few heights of a long chain, but what comes from them brings its blocks
+    /// again, and takes several times the space.
+    pub(super) fn is_better_than_fetching(&self) -> bool {
+        2 * self.heights.count() >= self.last.since(self.from)
+    }
+}
+
+impl Recompute {
+    /// For those of these heights that lack only their results, if any can be reached.
+    pub(super) fn plan(&self, gaps: &Heights) -> Option<Plan> {
+        let blocks = self.history.with_blocks();
+        let lacking = gaps.without(&self.history.with_results());
+        blocks.ranges().rev().find_map(|held| {
+            let lacking = lacking.intersection(&Heights::from_iter([held.clone()]));
+            let (snapshot, from) = lacking.ranges().find_map(|range| {
+                let snapshot = self.snapshot_store.newest_below(*range.start());
+                let from = snapshot.as_ref().map_or(Height(0), |it| it.checkpoint().height);
+                held.contains(&(from + 1)).then_some((snapshot, from))
+            })?;
+            let heights = lacking.intersection(&Heights::from_iter([from + 1..=*held.end()]));
+            let last = *heights.ranges().next_back()?.end();
+            Some(Plan { snapshot, from, heights, last })
+        })
+    }
+
+    /// Gives up when `pause` returns false.
+    pub(super) fn run(&self, plan: &Plan, mut pause: impl FnMut() -> bool) -> Result<()> {
+        tracing::info!(heights = %plan.heights, from = plan.from.0, "computing lost results again");
+        let mut state = match &plan.snapshot {
+            Some(snapshot) => snapshot.load(&self.genesis)?,
+            None => State::genesis(&self.genesis, self.balances.as_deref())?,
+        };
+        let (mut unconfirmed, mut confirmed) = (VecDeque::<(Checkpoint, _)>::new(), Vec::new());
+        let mut turn = Instant::now();
+        let is_needed = |(it, _): &(Checkpoint, BlockResults)| plan.heights.contains(it.height);
+        while state.checkpoint().height < plan.last || unconfirmed.iter().any(is_needed) {
+            let height = state.checkpoint().height + 1;
+            let Ok(Some(committed)) = self.history.committed(height) else { break };
+            let (_, executed) = serial::execute(&mut state, &committed);
+            let results = BlockResults { envelopes: executed.results, notices: executed.notices };
+            unconfirmed.push_back((executed.checkpoint, results));
+
+            let carried = committed.block.certificate.as_ref().map(|it| it.checkpoint);
+            let stored = self.history.checkpoint(height).ok().flatten();
+            for known in carried.into_iter().chain(stored) {
+                if let Some(at) = unconfirmed.iter().position(|(it, _)| it.height == known.height) {
+                    ensure!(
+                        unconfirmed[at].0 == known,
+                        "executing up to height {} gives another checkpoint; run `tallyrun audit`",
+                        known.height
+                    );
+                    confirmed.extend(unconfirmed.drain(..=at).filter(is_needed));
+                }
+            }
+            if turn.elapsed() >= TURN {
+                self.disk.check_room().context("results can wait")?;
+                self.disk.fill_results(&std::mem::take(&mut confirmed))?;
+                if !pause() {
+                    break;
+                }
+                turn = Instant::now();
+            }
+        }
+        Ok(self.disk.fill_results(&confirmed)?)
+    }
+}

@@ -1,0 +1,291 @@
+//! Disks that are damaged, fail, fill up or are replaced lose no history, and hide no loss.
+
+use std::{fs, os::unix::fs::symlink, path::Path};
+
+use tallyrun_node::{Hooks, Node, audit, config::History};
+use tallyrun_protocol::{
+    CertifiedBlock, CertifiedResult, Envelope, Height,
+    api::{Code, Fate},
+};
+use tokio::net::TcpStream;
+
+use crate::{
+    gaps::{read_chain, start_by_snapshot},
+    network::{Network, OPENING_CASH, eventually},
+    snapshots::{cash, frequent, pruned_past, running, snapshot_above, snapshots},
+};
+
+async fn gauge(network: &Network, validator: usize, name: &str) -> u64 {
+    let (_, page) = network.exchange(validator, "GET /metrics HTTP/1.0", &[]).await;
+    let value = page.lines().find_map(|line| line.strip_prefix(&format!("tallyrun_{name} ")));
+    value.unwrap().parse().unwrap()
+}
+
+async fn until_gauge(network: &Network, validator: usize, name: &str, holds: fn(u64) -> bool) {
+    eventually(async || holds(gauge(network, validator, name).await).then_some(())).await;
+}
+
+/// It leaves the balances alone.
+async fn grow(network: &Network, validator: usize) -> Height {
+    network.settle(validator, &network.payment(u64::MAX, 100_000)).await.height()
+}
+
+/// Validator 0 keeps everything, in small files. The others do too, or else as little as they can.
+/// Of two validators neither can fall behind, since each is in every quorum.
+async fn with_an_archive(validators: u16, others_prune: bool) -> Network {
+    let mut network = Network::lay_out(validators);
+    for peer in 1..validators.into() {
+        network.config(peer).history =
+            History { retention_mib: others_prune.then_some(0), ..frequent() };
+    }
+    // A small budget makes small files, and drops nothing before there is a snapshot.
+    network.config(0).history = History { retention_mib: Some(1), ..History::default() };
+    network.start_the_rest().await;
+    network
+}
+
+/// Settles a payment, and stops validator 0 with a snapshot that is some files later.
+async fn pay_long_ago(network: &mut Network) -> (Envelope, CertifiedResult) {
+    let envelope = network.payment(25, 100_000);
+    let result = network.settle(0, &envelope).await;
+    let chain = network.config(0).data.join("chain");
+    let files = || fs::read_dir(&chain).unwrap().count();
+    let enough = files() + 3;
+    while files() < enough {
+        grow(network, 0).await;
+    }
+    if network.config(1).history.retention_mib.is_some() {
+        pruned_past(network, 1, result.height()).await;
+    }
+    network.stop(0);
+    network.config(0).history = frequent();
+    network.start_the_rest().await;
+    let last = grow(network, 0).await;
+    snapshot_above(network, 0, last).await;
+    network.stop(0);
+    (envelope, result)
+}
+
+/// Flips a bit in the first copy of `wanted` among a log's files, and returns how the errors begin.
+fn damage(log: &Path, wanted: &[u8]) -> String {
+    let (path, offset, mut bytes) = (0..)
+        .find_map(|number| {
+            let path = log.join(format!("{number:010}.log"));
+            let bytes = fs::read(&path).unwrap();
+            Some((path, bytes.windows(wanted.len()).position(|it| it == wanted)?, bytes))
+        })
+        .unwrap();
+    bytes[offset] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    format!("{} is damaged at byte", path.display())
+}
+
+async fn page(
+    network: &Network,
+    validator: usize,
+    height: Height,
+) -> Result<Vec<CertifiedBlock>, Code> {
+    network.get(validator, &format!("/v1/blocks?height={height}&limit=1")).await
+}
+
+/// Why the validator stops by itself.
+async fn failure(network: &mut Network, validator: usize, node: Node) -> String {
+    let api = network.config(validator).api.listen;
+    eventually(async || TcpStream::connect(api).await.err()).await;
+    format!("{:#}", node.stop().unwrap_err())
+}
+
+#[tokio::test]
+async fn a_validator_that_lacks_history_never_says_that_it_misses_none() {
+    let mut network = running(History { retention_mib: Some(0), ..frequent() }).await;
+    for peer in 0..3 {
+        pruned_past(&network, peer, Height(1)).await;
+    }
+    network.stop(3);
+    fs::remove_dir_all(&network.config(3).data).unwrap();
+    network.start(3, Hooks::default());
+    eventually(async || {
+        let status = network.until(3, |_| true).await;
+        assert!(gauge(&network, 3, "missing_heights").await > 0, "{status:?}");
+        (status.health.healthy && status.oldest > Height(1)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn every_disk_is_replaced_as_the_runbook_says_while_payments_go_on() {
+    let (mut network, mut settled) = (running(frequent()).await, Vec::new());
+    for lost in 0..4 {
+        network.stop(lost);
+        fs::remove_dir_all(&network.config(lost).data).unwrap();
+        let other = (lost + 1) % 4;
+        let beyond = grow(&network, other).await + 1;
+        for peer in (0..4).filter(|&peer| peer != lost) {
+            snapshot_above(&mut network, peer, beyond).await;
+        }
+        start_by_snapshot(&mut network, lost, beyond).await;
+        eventually(async || {
+            settled.push(network.payment(1, 100_000));
+            network.settle(other, settled.last().unwrap()).await;
+            (gauge(&network, lost, "missing_heights").await == 0).then_some(())
+        })
+        .await;
+    }
+    let last = grow(&network, 0).await;
+    for validator in 0..4 {
+        let chain = read_chain(&network, validator, last).await;
+        assert!(settled.iter().all(|envelope| chain.contains(envelope)));
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_that_cannot_be_read_stops_the_start_and_is_still_there_for_the_next() {
+    let mut network = Network::lay_out(1);
+    network.config(0).history = History { retention_mib: Some(0), ..frequent() };
+    network.start_the_rest().await;
+    let height = network.settle(0, &network.payment(25, 100_000)).await.height();
+    pruned_past(&network, 0, height).await;
+    network.stop(0);
+    // They are on a volume that is not there at first.
+    let data = network.config(0).data.clone();
+    let (volume, unmounted) = (data.join("volume"), data.join("unmounted"));
+    fs::create_dir(&unmounted).unwrap();
+    for (_, path) in snapshots(&data) {
+        fs::rename(&path, unmounted.join(path.file_name().unwrap())).unwrap();
+        symlink(volume.join(path.file_name().unwrap()), &path).unwrap();
+    }
+    let node = Node::start(network.config(0).clone(), Hooks::default()).unwrap();
+    let error = failure(&mut network, 0, node).await;
+    assert!(error.contains("cannot use the snapshot"), "{error}");
+
+    fs::rename(unmounted, volume).unwrap();
+    network.start_the_rest().await;
+    assert_eq!(cash(&network, 0).await, OPENING_CASH - 25);
+}
+
+#[tokio::test]
+async fn old_damage_is_found_without_a_reader_and_mended_from_the_peers() {
+    let mut network = with_an_archive(2, false).await;
+    let (envelope, before) = pay_long_ago(&mut network).await;
+    let named = damage(&network.config(0).data.join("chain"), envelope.bytes());
+    let error = audit(network.config(0), None, |_| {}).unwrap_err().to_string();
+    assert!(error.starts_with(&named), "{error}");
+
+    network.start_the_rest().await;
+    until_gauge(&network, 0, "filled_heights_total", |filled| filled > 0).await;
+    until_gauge(&network, 0, "unchecked_heights", |unchecked| unchecked == 0).await;
+    assert_eq!(gauge(&network, 0, "missing_heights").await, 0);
+    assert!(read_chain(&network, 0, before.height()).await.contains(&envelope));
+    network.stop(0);
+    let audit = audit(network.config(0), None, |_| {}).unwrap();
+    assert_eq!((audit.from, audit.fault), (Height(0), None));
+}
+
+#[tokio::test]
+async fn a_start_that_must_execute_a_damaged_block_fetches_it() {
+    let mut network = with_an_archive(2, false).await;
+    let (envelope, _) = pay_long_ago(&mut network).await;
+    damage(&network.config(0).data.join("chain"), envelope.bytes());
+    network.stop(1);
+    for validator in 0..2 {
+        network.config(validator).history = History::default();
+        fs::remove_dir_all(network.config(validator).data.join("snapshots")).unwrap();
+    }
+    network.start_the_rest().await;
+    assert_eq!(cash(&network, 0).await, OPENING_CASH - 25);
+}
+
+#[tokio::test]
+async fn damage_that_no_peer_can_mend_is_a_gap_and_what_lies_below_it_is_passed_on() {
+    let mut network = with_an_archive(2, true).await;
+    let early = network.payment(1, 100_000);
+    let below = network.settle(0, &early).await;
+    grow(&network, 0).await;
+    let (envelope, before) = pay_long_ago(&mut network).await;
+    damage(&network.config(0).data.join("chain"), envelope.bytes());
+    network.start_the_rest().await;
+    assert_eq!(page(&network, 0, before.height()).await, Err(Code::Pruned));
+    assert_eq!(gauge(&network, 0, "missing_heights").await, 1);
+    assert_eq!(network.until(0, |_| true).await.oldest, before.height() + 1);
+    assert_eq!(network.settle(0, &envelope).await.result, before.result);
+
+    let later = grow(&network, 0).await;
+    snapshot_above(&mut network, 0, later).await;
+    network.stop(1);
+    fs::remove_dir_all(&network.config(1).data).unwrap();
+    network.config(1).history = frequent();
+    start_by_snapshot(&mut network, 1, before.height() + 1).await;
+    until_gauge(&network, 1, "missing_heights", |missing| missing == 1).await;
+    network.until(1, |status| status.health.healthy).await;
+    eventually(async || page(&network, 1, below.height()).await.ok()).await;
+    assert_eq!(network.settle(1, &early).await.result, below.result);
+}
+
+#[tokio::test]
+async fn lost_results_are_computed_again_from_the_blocks_which_no_peer_has() {
+    let mut network = with_an_archive(2, true).await;
+    let (envelope, before) = pay_long_ago(&mut network).await;
+    let (data, id) = (network.config(0).data.clone(), envelope.id());
+    let one_record = || drop(damage(&data.join("results"), &id.0));
+    let all = || ["results", "recomputed"].map(|it| fs::remove_dir_all(data.join(it)).unwrap());
+    for lose in [&one_record as &dyn Fn(), &|| _ = all()] {
+        lose();
+        network.start_the_rest().await;
+        let path = format!("/v1/envelopes/{id}?wait=none");
+        let found = eventually(async || match network.get(0, &path).await {
+            Ok(Fate::Certified(found)) => Some(found),
+            _ => None,
+        });
+        assert_eq!(found.await.result, before.result);
+        until_gauge(&network, 0, "missing_heights", |missing| missing == 0).await;
+        assert!(!data.join("backfill").exists(), "the blocks are stored twice");
+        network.stop(0);
+    }
+    assert_eq!(audit(network.config(0), None, |_| {}).unwrap().fault, None);
+}
+
+#[tokio::test]
+async fn an_audit_that_begins_at_a_snapshot_still_reads_the_heights_below_it() {
+    let mut network = with_an_archive(4, true).await;
+    let (envelope, _) = pay_long_ago(&mut network).await;
+    let last = grow(&network, 1).await;
+    for peer in 1..4 {
+        pruned_past(&network, peer, last + 40).await;
+    }
+    network.start_the_rest().await;
+    let last = grow(&network, 0).await;
+    snapshot_above(&mut network, 0, last).await;
+    network.stop(0);
+    let sound = audit(network.config(0), None, |_| {}).unwrap();
+    assert!(sound.from > Height(0) && sound.fault.is_none());
+
+    let named = damage(&network.config(0).data.join("chain"), envelope.bytes());
+    let error = audit(network.config(0), None, |_| {}).unwrap_err().to_string();
+    assert!(error.starts_with(&named), "{error}");
+}
+
+#[tokio::test]
+async fn retention_goes_on_when_the_disk_is_nearly_full() {
+    let mut network = Network::lay_out(4);
+    network.config(3).history = History { retention_mib: Some(0), ..frequent() };
+    network.config(3).admission.min_free_mib = 1 << 40;
+    (0..4).for_each(|validator| network.start(validator, Hooks::default()));
+    eventually(async || {
+        grow(&network, 0).await;
+        (network.until(3, |_| true).await.oldest > Height(1)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_failed_sync_of_the_results_stops_the_validator() {
+    let mut network = Network::lay_out(4);
+    network.config(3).history.retention_mib = Some(1);
+    let node = Node::start(network.config(3).clone(), Hooks::default()).unwrap();
+    // It takes writes but refuses to sync.
+    symlink("/dev/null", network.config(3).data.join("results/0000000001.log")).unwrap();
+    (0..3).for_each(|validator| network.start(validator, Hooks::default()));
+    while grow(&network, 0).await < Height(60) {}
+    let error = failure(&mut network, 3, node).await;
+    assert!(error.starts_with("syncing") && error.contains("results"), "{error}");
+}
