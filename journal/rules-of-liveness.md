@@ -74,7 +74,7 @@ From where they stand, that leader looks exactly like a liar who makes use of a 
 | Believe small jumps at once | One validator whose clock alone jumps would lose its turn, and that is the commoner fault |
 | **Keep the old time for our own blocks, but vote for a block that makes a jump of up to 30 s** | Chosen. Being wrong costs an envelope half of its usual life |
 
-A larger correction is still disbelieved for up to ten minutes, which costs the turns of those who were right.
+A larger correction was still disbelieved for up to ten minutes. [K5](bug-k5-slow-clocks.md) has since changed that.
 
 ## Recoveries that take over 5 s
 

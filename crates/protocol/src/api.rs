@@ -130,6 +130,8 @@ pub enum Code {
     HoldEnded,
     /// This node only observes, or is about to, and so has no lane for envelopes.
     NotAValidator,
+    /// Block time and this validator's clock differ, and by block time the envelope would be dropped.
+    Clock,
 }
 
 /// A party as it stands in one validator's latest state.

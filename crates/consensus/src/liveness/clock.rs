@@ -2,16 +2,17 @@
 //!
 //! Block time never goes back. So if one bad time source made every system clock jump ahead for a
 //! moment, and blocks followed, all envelopes would count as expired until real time had caught up.
-//! This clock therefore runs on through a jump, as long as the chain goes on without it.
+//! This clock therefore runs on through a jump, until the chain makes it too or it has lasted.
 
 use tallyrun_protocol::Timestamp;
 
 use crate::Now;
 
-/// If no QC forms for this long, our own disbelief may be the cause. It exceeds a failed view.
-const STALL_MS: u64 = 3_000;
 /// A jump that lasts this long was a correction. Operators have this time to say otherwise.
 const DISBELIEF_MS: u64 = 600_000;
+/// A jump of no more than [`DISBELIEF_MS`] costs less if it is false and believed than if it is true and
+/// doubted. So it need only outlast a glitch, and commits still resume within 5 s of a true one.
+const GLITCH_MS: u64 = 3_000;
 /// Half of an envelope's usual life. If blocks follow a false jump of this size, nothing expires that is
 /// about to commit. A true one is likelier, since slow clocks are put right in such steps.
 const SMALL_JUMP_MS: u64 = 30_000;
@@ -20,27 +21,28 @@ const SMALL_JUMP_MS: u64 = 30_000;
 #[derive(Default)]
 pub(crate) struct Clock {
     offset: i64,
-    /// The offset of the last block that got a QC, and when that was.
-    chain: Option<(i64, u64)>,
+    /// The offset of the last block that got a QC. It stands through an outage, which says nothing of the time.
+    chain: Option<i64>,
     /// Since when the system clock has been disbelieved, and how far ahead of ours it is.
     jump: Option<(u64, i64)>,
 }
 
 impl Clock {
     pub(crate) fn saw_qc(&mut self, time: Timestamp, now_ms: u64) {
-        self.chain = Some((time.0.wrapping_sub(now_ms) as i64, now_ms));
+        self.chain = Some(time.0.wrapping_sub(now_ms) as i64);
     }
 
     /// Corrects `now`. Returns the size of a jump when that is first ignored.
     pub(crate) fn correct(&mut self, now: &mut Now, max_skew_ms: u64) -> Option<i64> {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
         // A time by which we would refuse the chain's own blocks is not worth keeping.
-        let chain_is_with_us = self.chain.is_some_and(|(chain, at_ms)| {
-            now.ms <= at_ms + STALL_MS
-                && chain.abs_diff(self.offset) < chain.abs_diff(system)
+        let chain_is_with_us = self.chain.is_some_and(|chain| {
+            chain.abs_diff(self.offset) < chain.abs_diff(system)
                 && chain <= self.offset.saturating_add_unsigned(max_skew_ms)
         });
-        let has_lasted = self.jump.is_some_and(|(since_ms, _)| now.ms > since_ms + DISBELIEF_MS);
+        let is_large = system.abs_diff(self.offset) > DISBELIEF_MS;
+        let patience_ms = if is_large { DISBELIEF_MS } else { GLITCH_MS };
+        let has_lasted = self.jump.is_some_and(|(since_ms, _)| now.ms > since_ms + patience_ms);
         if system.abs_diff(self.offset) <= max_skew_ms || !chain_is_with_us || has_lasted {
             (self.offset, self.jump) = (system, None);
             return None;
@@ -51,10 +53,14 @@ impl Clock {
         earlier.is_none().then_some(ahead_ms)
     }
 
+    /// How far the system clock is ahead of this one.
+    pub(crate) fn doubt_ms(&self) -> i64 {
+        self.jump.map_or(0, |(_, ahead_ms)| ahead_ms)
+    }
+
     /// How much further ahead another's block may be, because it makes a small jump that we disbelieve.
     /// Otherwise the few whose clocks were right all along would lose their turns.
     pub(crate) fn leeway_ms(&self) -> u64 {
-        let ahead_ms = self.jump.and_then(|(_, ahead_ms)| u64::try_from(ahead_ms).ok());
-        ahead_ms.filter(|&ms| ms <= SMALL_JUMP_MS).unwrap_or(0)
+        u64::try_from(self.doubt_ms()).ok().filter(|&ms| ms <= SMALL_JUMP_MS).unwrap_or(0)
     }
 }

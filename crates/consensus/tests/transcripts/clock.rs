@@ -41,17 +41,16 @@ fn a_jump_is_believed_if_the_chain_makes_it_too() {
     assert!(follows_its_clock(&mut s));
 }
 
-/// When slow clocks are put right, those who disbelieve that could keep the others' blocks from a QC.
+/// They may be f liars, and one who restarted during the jump.
 #[test]
-fn a_jump_is_believed_once_more_than_f_vote_for_a_block_that_makes_it_too() {
+fn votes_that_are_no_quorum_are_no_evidence_for_a_jump() {
     let mut s = Stage::new();
     s.now.wall = s.now.wall + HOUR_MS;
     let b10 = altered(&s.block(&s.tip, 10), |block| block.time = s.now.wall);
     s.propose(&b10);
     s.hear(1, s.vote(1, &b10));
-    assert_eq!(s.transcript(), NOTHING);
     s.hear(2, s.vote(2, &b10));
-    assert!(s.transcript().contains(&"vote 10".into()));
+    assert_eq!(s.transcript(), NOTHING);
 }
 
 #[test]
@@ -89,14 +88,25 @@ fn a_jump_is_believed_if_our_old_time_would_refuse_the_chain() {
     assert!(follows_its_clock(&mut s));
 }
 
-/// Our disbelief may be all that keeps the next block from its QC.
 #[test]
-fn a_jump_is_believed_once_the_chain_has_stood_still_for_three_seconds() {
+fn an_outage_is_no_evidence_for_a_jump() {
     let mut s = Stage::new();
     s.now.wall = s.now.wall + HOUR_MS;
-    s.wait(3_000);
+    s.wait(60_000);
     s.show(1, s.certificates(&s.tip, Some(10)));
-    assert!(follows_its_clock(&mut s));
+    assert!(!follows_its_clock(&mut s));
+}
+
+/// Every clock was minutes slow, and was put right at the same moment.
+#[test]
+fn a_small_jump_is_believed_once_it_has_lasted_three_seconds() {
+    for (lasted_ms, is_believed) in [(2_000, false), (3_200, true)] {
+        let mut s = Stage::new();
+        s.now.wall = s.now.wall + 130_000;
+        s.handle(Event::RoundTrips(Vec::new()));
+        (0..lasted_ms / 200).for_each(|_| grow(&mut s, 130_000));
+        assert_eq!(follows_its_clock(&mut s), is_believed, "{lasted_ms}");
+    }
 }
 
 /// Every clock was an hour slow, and was put right at the same moment. No block would ever make that jump.

@@ -109,14 +109,23 @@ impl Ingress {
     pub(crate) fn inspect(&self, envelope: &Envelope) -> Result<Holder, Problem> {
         let (Shared { genesis, registry, .. }, committee) =
             (&*self.shared, self.shared.committee());
-        let (content, now, horizon_ms) =
+        let (content, wall, horizon_ms) =
             (envelope.content(), clock::wall(), genesis.parameters.horizon_ms);
         if content.network != committee.network() {
             let message = format!("the envelope is not for this network, {}", committee.network());
             return Err(refuse(Code::WrongNetwork, message));
         }
-        // Block time never goes back, whatever this validator's clock says.
-        if content.expiry < now.max(self.shared.node_status.lock().time) {
+        // Execution goes by block time, whatever this validator's clock says.
+        let (now, trouble) = {
+            let node_status = self.shared.node_status.lock();
+            let max_skew_ms = committee.record().parameters.max_skew_ms;
+            (node_status.block_time(wall), node_status.clock_trouble(wall, max_skew_ms))
+        };
+        let is_live_at = |time| (time..=time + horizon_ms).contains(&content.expiry);
+        if let Some(trouble) = trouble.filter(|_| is_live_at(wall) && !is_live_at(now)) {
+            return Err(retry(Code::Clock, trouble, RETRY_MS));
+        }
+        if content.expiry < now {
             let message = "the expiry has passed; ask for the envelope's fate before signing anew";
             return Err(retry(Code::Expired, message, RETRY_MS));
         }

@@ -81,7 +81,7 @@ fn status_of(code: Code) -> StatusCode {
         Oversized => StatusCode::PAYLOAD_TOO_LARGE,
         RateLimited | QueueFull => StatusCode::TOO_MANY_REQUESTS,
         Internal => StatusCode::INTERNAL_SERVER_ERROR,
-        Backlog | NoQuorum | CatchingUp | DiskFull | Diverged | NotAValidator => {
+        Backlog | NoQuorum | CatchingUp | DiskFull | Diverged | NotAValidator | Clock => {
             StatusCode::SERVICE_UNAVAILABLE
         }
     }

@@ -58,7 +58,7 @@ impl Notices {
             }
             Notice::ClockJumped { ms } => {
                 self.clock_jumps.inc();
-                warn!(ms, "the system clock has jumped; blocks will follow it in ten minutes");
+                warn!(ms, "the system clock has jumped; blocks will follow it if it lasts");
             }
             Notice::Forked { epoch, height } => error!(
                 epoch = epoch.0,
