@@ -1,6 +1,6 @@
 //! Catching up ends, whatever the liars do and however long the absence was.
 
-use tallyrun_consensus::Message;
+use tallyrun_consensus::{Event, Message};
 use tallyrun_protocol::{Epoch, EpochRecord, Height};
 
 use crate::{RECOVERY_MS, cluster::Cluster};
@@ -82,4 +82,21 @@ fn a_validator_catches_up_however_many_blocks_have_not_committed() {
         took_ms
     };
     assert!(recovery_ms(400).is_some(), "the chain has halted");
+}
+
+#[test]
+#[should_panic(expected = "known issue K6")]
+fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind() {
+    let mut cluster = Cluster::of(4);
+    cluster.start(0..4);
+    cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
+    cluster.passes = Box::new(|from, to, _| from != 2 && to != 2);
+    for tick in 0..3_000 {
+        cluster.give(tick % 2, Event::Submit(tick.to_string().into()));
+        cluster.run(100);
+    }
+    cluster.passes = Box::new(|from, to, _| from != 3 && to != 3);
+    let stalled_at = cluster.nodes[&0].core.status().proposed.0;
+    let took_ms = cluster.until(600_000, |cluster| cluster.height(0) > stalled_at).unwrap();
+    assert!(took_ms <= RECOVERY_MS, "known issue K6: {took_ms} ms");
 }
