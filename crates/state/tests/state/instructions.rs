@@ -441,3 +441,47 @@ fn a_state_from_a_snapshot_or_from_undoing_goes_on_as_one_that_never_stopped() {
     assert_eq!(rebuilt.execute(&next).checkpoint, executed.checkpoint);
     assert_eq!(rebuilt.wait(100_000).checkpoint, chain.wait(100_000).checkpoint);
 }
+
+/// Member 20 may have two instructions, and has used both. Returns the outcome of a third, so much later.
+fn third_after(ms: u64, valid_until: Timestamp) -> Outcome {
+    let mut chain = Chain::new(200, 1);
+    let quotas = Quotas { instructions: 2, ..Quotas::STANDARD };
+    chain.run(&[governor()], &[propose(Decision::SetQuotas { party: PartyId(20), quotas })]);
+    let side = |it| give(Instruction { quantity: 1, valid_until, ..it });
+    let trades = [sell(1), buy(1), sell(2), buy(2)].map(side);
+    assert_eq!(
+        chain.run(&[key(20), key(21)], &trades).outcomes,
+        [Pending, Settled, Pending, Settled]
+    );
+    chain.wait(ms);
+    chain.run(&[key(20)], &[side(sell(3))]).outcomes[0]
+}
+
+#[test]
+#[should_panic(expected = "known issue L7")]
+fn instructions_that_have_settled_give_their_room_back() {
+    assert_eq!(third_after(3_600_000, START + Timestamp::DAY_MS), Pending, "known issue L7");
+}
+
+#[test]
+#[should_panic(expected = "known issue K13")]
+fn a_thief_cannot_fill_a_quota_of_instructions_for_good() {
+    let years = 10 * 365 * Timestamp::DAY_MS;
+    assert_eq!(third_after(years, Timestamp(u64::MAX)), Pending, "known issue K13");
+}
+
+/// The manual allows a party's history twice its work. This counts the envelope, its result, the notices,
+/// and the least that the index can take for each ending.
+#[test]
+#[should_panic(expected = "known issue L6")]
+fn instructions_and_their_endings_take_at_most_twice_their_work() {
+    let mut chain = Chain::new(200, 1);
+    let instructions = Vec::from_iter((0..1_000).map(|nth| give(sell(format!("{nth:025}")))));
+    let envelope = chain.envelope(&[key(20)], &instructions, false);
+    let results = chain.execute(std::slice::from_ref(&envelope)).results;
+    let expired = chain.wait(200_000);
+    assert_eq!(ends(&expired).len(), 1_000);
+    let bytes =
+        envelope.bytes().len() + codec::encoded_len(&(results, expired.notices)) + 8 * 1_000;
+    assert!(bytes as u64 <= 2 * envelope.charge(), "known issue L6: {bytes}");
+}

@@ -237,3 +237,14 @@ fn ordinary_instructions_take_no_more_quota_than_their_bytes() {
     chain.execute(&[envelope]);
     assert_eq!(used(&chain, 20).work_per_day, size);
 }
+
+#[test]
+#[should_panic(expected = "known issue K19")]
+fn a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds() {
+    let mut chain = Chain::new(1_000, 1);
+    let before = used(&chain, 50).holdings;
+    chain.run(&[key(100)], &[trade(0, 50, 200, 10, 1)]);
+    chain.run(&[key(1)], &[transfer(1, 50, 200, 1)]);
+    assert_eq!(chain.run(&[key(100)], &[trade(50, 0, 200, 10, 1)]).outcomes, [Settled]);
+    assert_eq!(used(&chain, 50).holdings, before, "known issue K19");
+}

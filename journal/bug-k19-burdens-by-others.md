@@ -1,0 +1,21 @@
+# K19: one party can burden another
+
+State: open
+
+**How it showed.** A share that somebody adds to a member's holding keeps it on that member's quota after it has sold all that it
+bought. A member can also fill the list of instructions that wait for another, and a liar's copies can have a client without a
+pass refused at some validators.
+
+**Cause.** Anybody may send a security or an instruction to anybody, and nothing shows who has sent a copy.
+
+**Fix.** None has been tried yet.
+
+**Tests.** `a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds` is expected to fail. The other two
+ways have no such test yet.
+
+## Known issue
+
+Anybody can add a share to a member's holding, which then stays on its quota until it [sweeps it out](../docs/ledger.md#holdings), or
+fill the list of instructions that wait for it. A liar's copies can have a client refused at some validators, unless it shows
+[passes](../docs/integrating.md#passes). Test, of the first:
+`a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds`.

@@ -1,0 +1,67 @@
+"""CI's last lines name what has failed, also an expected failure that has passed."""
+
+import os
+import subprocess
+
+import pytest
+
+from devnet import ROOT
+
+FAILED_RUN = "echo 'smoke: 4 validators, seed 77'; echo 'VIOLATION P1: a receipt moved'; exit 1"
+
+
+def lab(tmp_path, script, **environment):
+    """Runs `.ci/lab` on a lab that does what the script says."""
+    stand_in = tmp_path / "lab"
+    stand_in.write_text(f"#!/bin/sh\n{script}\n")
+    stand_in.chmod(0o755)
+    command = [ROOT / ".ci/lab", tmp_path / "smoke.txt", "run", "smoke.toml"]
+    environment = os.environ | environment | {"lab": str(stand_in)}
+    return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+
+def last_lines(tmp_path, log):
+    (tmp_path / "ci-stage.log").write_text(log + "noise\n" * 100)
+    command = [ROOT / ".ci/summary", tmp_path, "stage"]
+    return "\n".join(subprocess.check_output(command, text=True).splitlines()[-20:])
+
+
+def test_a_failed_scenario_is_named_with_its_reason_and_seed(tmp_path):
+    run = lab(tmp_path, FAILED_RUN)
+    assert run.returncode == 1
+    named = "smoke: VIOLATION P1: a receipt moved. Repeat: tallyrun-lab run smoke.toml --seed 77"
+    assert named in last_lines(tmp_path, run.stdout)
+
+
+@pytest.mark.parametrize(
+    ("script", "reason", "named"),
+    [
+        (FAILED_RUN, "a receipt moved", None),
+        (FAILED_RUN, "something else", "a receipt moved"),
+        ("echo PASSED", "a receipt moved", "known issue X1 no longer shows"),
+    ],
+)
+def test_a_known_issue_must_fail_and_for_its_own_reason(tmp_path, script, reason, named):
+    run = lab(tmp_path, script, KNOWN_ISSUE="X1", REASON=reason)
+    assert run.returncode == (1 if named else 0)
+    assert not named or named in last_lines(tmp_path, run.stdout)
+
+
+def test_failures_of_every_runner_and_what_was_skipped_are_named(tmp_path):
+    log = """\
+---- a::rust stdout ----
+note: test did not panic as expected at a.rs:1:1
+failures:
+error: test failed, to rerun pass `-p crate --test file`
+FAILED tests/test_a.py::test_python[x] - [XPASS(strict)] X1
+[ERROR]   JavaTest.method:12 expected: <1> but was: <2>
+SKIPPED: disk-full: this machine allows no mount namespace
+"""
+    lines = last_lines(tmp_path, log)
+    assert (
+        "did not panic as expected at a.rs:1:1. Repeat: cargo test -p crate --test file a::rust"
+        in lines
+    )
+    assert "XPASS(strict)] X1. Repeat: .ci/product -k 'test_python'" in lines
+    assert "but was: <2>. Repeat: mvn -f sdk/java verify -Dtest=JavaTest#method" in lines
+    assert "SKIPPED disk-full" in lines
