@@ -244,7 +244,12 @@ def test_changing_the_validators(machines):
     # The genesis knows neither birch's key nor cedar's address. Without dogwood it takes both.
     replace_the_machines(machines, ["birch"])
     assert "it is in epoch 6" in machines["birch"].fails(f"cd /etc/tallyrun; {INIT.strip()}")
+    # Its backup is from epoch 3.
+    trusted = json.loads(desk.run("tallyrun epoch --json"))["checkpoint"]
+    config = "/etc/tallyrun/config.toml"
+    machines["birch"].run(f"sed -i '1i trusted_checkpoint = \"{trusted}\"' {config}")
     machines["birch"].run(START_AGAIN)
+    machines["birch"].run("ls /etc/tallyrun/validator.key.epochs/*.6")
     desk.until("tallyrun status", "4 of 4 are healthy")
     machines["dogwood"].run("systemctl stop tallyrun")
     desk.run(PAY)

@@ -47,6 +47,7 @@ spec:
           volumeMounts:
             - { name: config, mountPath: /etc/tallyrun, readOnly: true }
             - { name: state, mountPath: /var/lib/tallyrun }
+            - { name: key-epochs, mountPath: /var/lib/tallyrun-key-epochs }
       volumes:
         - name: config
           projected:
@@ -56,3 +57,5 @@ spec:
               - configMap: { name: tallyrun }
         - name: state
           persistentVolumeClaim: { claimName: tallyrun }
+        - name: key-epochs
+          persistentVolumeClaim: { claimName: tallyrun-key-epochs }

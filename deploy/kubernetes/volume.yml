@@ -1,4 +1,4 @@
-# The validator's disk, and a pod through which files are copied onto it. docs/installing.md says how.
+# The validator's two disks, and a pod through which files are copied onto the first. docs/installing.md says how.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:
@@ -9,6 +9,18 @@ spec:
   resources:
     requests:
       storage: 500Gi
+---
+# The proofs of epochs that belong with the key, since a pod cannot write to a secret. Never roll this
+# volume back together with the other: it is what tells the validator that its data is old.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: tallyrun-key-epochs
+spec:
+  accessModes: [ReadWriteOncePod]
+  resources:
+    requests:
+      storage: 1Gi
 ---
 apiVersion: v1
 kind: Pod

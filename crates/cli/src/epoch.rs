@@ -44,14 +44,21 @@ pub(crate) async fn show(
     let deadline = Instant::now() + session.timeout;
     loop {
         let answers = join_all((0..session.network.validators.len()).map(ask)).await;
-        let answered = answers.iter().any(|answer| matches!(answer, Ok(Ok(()))));
+        // That no epoch follows is a validator's own word, so it takes an honest one among them. A list
+        // that is out of date may not have as many as the latest epoch would ask for.
+        let needed = 1 + client.committee().max_faulty().min(answers.len().saturating_sub(1) / 3);
+        let answered = answers.iter().filter(|answer| matches!(answer, Ok(Ok(())))).count();
         let failure = answers.into_iter().flatten().find_map(Result::err);
         let example = failure.map(|failure| format!(" (one: {failure})")).unwrap_or_default();
-        ensure!(answered, "no validator showed its epochs{example}; see `tallyrun status`");
-        if client.committee().epoch() >= wanted {
+        if answered >= needed && client.committee().epoch() >= wanted {
             break;
         }
-        ensure!(Instant::now() < deadline, "epoch {wanted} has not begun; see `tallyrun motions`");
+        let has_time = Instant::now() < deadline;
+        ensure!(
+            has_time || answered >= needed,
+            "{answered} validators showed their epochs, and it takes {needed}{example}; see `tallyrun status`"
+        );
+        ensure!(has_time, "epoch {wanted} has not begun; see `tallyrun motions`");
         sleep(PAUSE).await;
     }
 

@@ -43,6 +43,8 @@ pub(crate) enum Input {
     NextEpoch(EpochRecord),
     /// From a peer, and not yet verified.
     EpochChanges(Vec<Arc<EpochChange>>),
+    /// The time after the start in which to hear of later epochs is over.
+    Listened,
     /// The state now comes from a snapshot taken after this block.
     Restored(Block),
 }

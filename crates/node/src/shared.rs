@@ -98,6 +98,7 @@ pub(crate) fn deal(
         epochs: epochs::Handles {
             config: reloader.config.reader(),
             epochs: known.clone(),
+            links: links.clone(),
             node_status: node_status.reader(),
             ordering: ordering.clone(),
             stop: stop.clone(),

@@ -23,6 +23,7 @@ fn a_new_key_on_an_empty_disk_waits_for_peers_that_are_down() {
     fs::rename(shell.path(&format!("{key}.next")), shell.path(key)).unwrap();
     assert!(devnet.stop(Signal::TERM));
     fs::remove_dir_all(shell.path("net/validator-1/data")).unwrap();
+    fs::remove_dir_all(shell.path(&format!("{key}.epochs"))).unwrap();
 
     let node = |seat: u16| format!("node --config net/validator-{seat}/config.toml");
     assert!(shell.spawn_until(&node(1), "has no seat").stop(Signal::TERM));

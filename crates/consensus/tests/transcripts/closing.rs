@@ -1,8 +1,9 @@
-//! Rules 8 and 10: the end of an epoch.
+//! Rules 8, 10 and 11: the end of an epoch.
 
-use tallyrun_consensus::{Action, Certificates, Event, Message, Record, Recovered};
+use tallyrun_consensus::{Action, Certificates, Event, Message, Record, Recovered, Timeout};
 use tallyrun_protocol::{
-    Block, Checkpoint, Digest, Epoch, Height, Qc, SeatStatus, StateCertificate, Tip,
+    Block, Checkpoint, Digest, Epoch, Height, Qc, SeatStatus, StateCertificate, Statement, Tip,
+    ValidatorId, View, development,
 };
 
 use crate::{
@@ -75,6 +76,60 @@ fn join(node: &mut Node, epoch: u64, qc: Option<Qc>) {
     }
 }
 
+fn end_the_epoch(node: &mut Node) {
+    node.learn_the_end(|_| {});
+    node.s.committee = node.replica.epochs().latest().clone();
+    node.chain.push(altered(node.chain.last().unwrap(), |block| {
+        (block.epoch, block.height) = (block.epoch + 1, block.height + 3);
+    }));
+}
+
+#[test]
+fn rule_11_nobody_is_answered_from_a_chain_that_falls_short_of_its_epochs_end() {
+    let mut node = Node::new(3);
+    join(&mut node, 0, None);
+    assert_eq!(node.replica.status().answer_from, Some(Height(0)));
+    node.learn_the_end(|_| {});
+    node.wait(0);
+    assert_eq!(node.replica.status().answer_from, None);
+    node.supply(usize::MAX);
+    assert_eq!(node.replica.status().answer_from, Some(Height(3)));
+}
+
+/// Those who answered its start may have had disks as old as its own.
+#[test]
+fn rule_11_a_start_in_an_epoch_that_turns_out_to_be_long_over_is_made_again() {
+    let mut node = Node::new(3);
+    join(&mut node, 0, None);
+    (0..2).for_each(|_| end_the_epoch(&mut node));
+    node.replica.handle(node.s.now, Event::Restore(node.chain.last().unwrap().clone()));
+    node.wait(0);
+    node.wait(1);
+    let status = node.replica.status();
+    assert_eq!((status.epoch, status.answer_from, status.voting), (Epoch(2), None, false));
+}
+
+#[test]
+fn rule_11_a_start_waits_for_later_epochs_unless_a_quorum_signs_without_it() {
+    for others_sign in [false, true] {
+        let mut node = Node::new(3);
+        node.replica.handle(node.s.now, Event::Listening(true));
+        join(&mut node, 0, None);
+        for from in OTHERS {
+            assert_eq!(node.replica.status().answer_from, None);
+            let view = View(1);
+            let digest = node.s.committee.digest(Statement::Timeout { view, high_qc: View(0) });
+            let signature = development::validator_keys(ValidatorId(from)).voting.sign(&digest);
+            if others_sign {
+                node.hear(from, 0, Message::Timeout(Timeout { view, high_qc: None, signature }));
+            }
+        }
+        node.replica.handle(node.s.now, Event::Listening(others_sign));
+        node.wait(0);
+        assert_eq!(node.replica.status().answer_from, Some(Height(0)));
+    }
+}
+
 /// An earlier run may have dropped the envelope on losing its vote, and taken later ones since. That
 /// cannot be if this run joined the first epoch.
 #[test]
@@ -99,10 +154,8 @@ fn an_old_disk_brings_back_no_envelope_from_before_an_epoch_without_a_vote() {
         }
         node.replica.handle(node.s.now, Event::Restore(node.chain.last().unwrap().clone()));
         node.wait(0);
-        if !joins {
-            let qc = node.s.qc(node.chain.last().unwrap());
-            join(&mut node, 2, Some(qc));
-        }
+        let qc = node.s.qc(node.chain.last().unwrap());
+        join(&mut node, 2, Some(qc));
         node.wait(DELAY_MS);
         let is_sealed = |it: &Action| matches!(it, Action::Append(Record::Batch(batch)) if batch.epoch == Epoch(2));
         assert_eq!(node.actions.iter().any(is_sealed), is_carried_over, "{status:?}");

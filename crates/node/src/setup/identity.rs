@@ -12,11 +12,14 @@ use tallyrun_protocol::{
 };
 use tallyrun_store::Reader;
 
-use crate::setup::{config::Config, genesis_file, key_file::KeyFile, peer_epochs};
+use crate::setup::{
+    config::Config, genesis_file, key_epochs::KeyEpochs, key_file::KeyFile, peer_epochs,
+};
 
 pub(crate) struct Identity {
     pub genesis: Arc<Genesis>,
     pub me: ValidatorId,
+    pub key_epochs: KeyEpochs,
     /// The key file, and the same path with `.next` added, for the key that is to replace it.
     paths: [PathBuf; 2],
     /// All that those files have held since the start, the first key first.
@@ -25,27 +28,51 @@ pub(crate) struct Identity {
 
 /// The key has no seat in any epoch that is known so far. It may be the wrong key. But it may also be
 /// that of a validator which has lost its disk, while the peers that could prove its seat are down.
+/// Nor is any seat believed before the way to a trusted checkpoint is known.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct NoSeat(String);
 
 impl Identity {
-    /// Also returns the epochs that had to be learnt to find the seat. That is none for a key of the
-    /// genesis. Any other is looked for in the data folder's epochs, and then in those of the peers.
+    /// Also returns the epochs that are kept with the key, and those that had to be learnt to reach the
+    /// trusted checkpoint and to find the seat: from the data folder, and then from the peers.
     pub(crate) fn load(config: &Config) -> Result<(Self, Epochs)> {
         let (genesis, key) = (genesis_file::read(&config.genesis)?, KeyFile::read(&config.key)?);
         key.check_fit_for(&genesis)?;
         let mut epochs = Epochs::new(Arc::new(Committee::new(&genesis)?));
+        let key_epochs = KeyEpochs::new(config, genesis.network());
+        key_epochs.read(&mut epochs)?;
         let mut identity = Self {
+            key_epochs,
             genesis: Arc::new(genesis),
             me: ValidatorId(0),
             paths: [config.key.clone(), config.key.with_added_extension("next")],
             keys: Mutex::new(vec![key.validator_keys()?]),
         };
         identity.read_keys();
-        if identity.find_seat(&epochs).is_none() {
+        let unreached =
+            |epochs: &Epochs| config.trusted_checkpoint.filter(|&it| !epochs.lead_through(it));
+        if identity.find_seat(&epochs).is_none() || unreached(&epochs).is_some() {
             let stored = Reader::inspect_epochs(&config.data, identity.genesis.network());
             extend(&mut epochs, stored.unwrap_or_default())?;
+        }
+        if let Some(checkpoint) = unreached(&epochs) {
+            let trusted = peer_epochs::lead_to(checkpoint, config, &epochs)?.with_context(|| {
+                NoSeat(format!(
+                    "no peer has shown epochs that lead to the trusted checkpoint {checkpoint}; check \
+                     it, and that `peers.addresses` has the validators that have joined"
+                ))
+            })?;
+            if let Some(end) = epochs.ends().find(|end| trusted.check_end(end).is_err()) {
+                bail!(
+                    "epoch {} did not end as this node remembers, if the trusted checkpoint is right; \
+                     move {} and {} away, and start again",
+                    end.epoch,
+                    config.data.display(),
+                    config.key_epochs().display()
+                );
+            }
+            epochs = trusted;
         }
         if identity.find_seat(&epochs).is_none() {
             peer_epochs::learn_from_peers(config, &mut epochs)?;
@@ -167,7 +194,8 @@ impl Identity {
 pub(crate) fn extend(epochs: &mut Epochs, stored: Vec<Arc<EpochChange>>) -> Result<()> {
     for change in stored {
         let epoch = change.next.epoch;
-        epochs.extend(change).with_context(|| {
+        let agrees = epochs.check_end(&change.certificate.checkpoint);
+        agrees.and_then(|()| epochs.extend(change)).with_context(|| {
             format!("the stored proof of epoch {epoch} is false; start with an empty data folder")
         })?;
     }

@@ -3,5 +3,6 @@
 pub mod config;
 pub mod genesis_file;
 pub(crate) mod identity;
+pub(crate) mod key_epochs;
 pub(crate) mod key_file;
 pub(crate) mod peer_epochs;

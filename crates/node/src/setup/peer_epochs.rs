@@ -2,13 +2,16 @@
 //!
 //! The asker connects to the peer port over plain TCP. It sends the network's id and the last epoch that it knows, as eight
 //! little-endian bytes. The answer is the canonical list of the changes that follow, and then the connection is closed.
+//!
+//! A peer that knows fewer epochs than the asker adds its own last epoch to its empty list, in eight bytes too, and closes
+//! only its half of the connection. The asker then hands it the list of the changes that follow.
 
 use std::{collections::BTreeSet, io, net::IpAddr, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
-use tallyrun_protocol::{EpochChange, Epochs, codec};
+use tallyrun_protocol::{Digest, Epoch, EpochChange, Epochs, codec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream, lookup_host},
@@ -24,26 +27,78 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const PAUSE: Duration = Duration::from_millis(250);
 /// A page, or one change with the most seats that there can be.
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
+/// For one search for a trusted checkpoint. A liar needs no keys to go on for ever.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(30);
+
+/// What came of a question.
+#[derive(Default)]
+pub(crate) struct Exchange {
+    /// Not yet verified. None, if the peer has nothing to add or does not answer.
+    pub changes: Vec<Arc<EpochChange>>,
+    /// What we sent to a peer that is behind.
+    pub handed_bytes: usize,
+}
 
 /// Asks every known peer, again and again until none can prove a later epoch.
 pub(crate) fn learn_from_peers(config: &Config, epochs: &mut Epochs) -> Result<()> {
-    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-    let learn = async {
+    block_on(async {
         loop {
             let (known, peers) = (epochs.clone(), addresses(config, epochs));
             let mut answers =
                 FuturesUnordered::from_iter(peers.iter().map(|it| ask(config, it, &known)));
             while epochs.latest().epoch() == known.latest().epoch() {
-                let Some(changes) = answers.next().await else { return };
+                let Some(Exchange { changes, .. }) = answers.next().await else { return };
                 changes.into_iter().map_while(|change| epochs.extend(change).ok()).for_each(drop);
             }
             sleep(PAUSE).await;
         }
+    })
+}
+
+/// The epochs from the genesis up to this closing checkpoint, if any known peer shows them.
+pub(crate) fn lead_to(
+    checkpoint: Digest,
+    config: &Config,
+    known: &Epochs,
+) -> Result<Option<Epochs>> {
+    let genesis = known.until(Epoch(0));
+    let page = async |peer: &str, after| {
+        let page = ask_after(config, peer, &genesis, after).await.changes;
+        (!page.is_empty()).then_some(page)
     };
-    // The caller may be inside a runtime of its own.
-    std::thread::scope(|scope| drop(scope.spawn(|| runtime.block_on(learn))));
+    // As a client does, we first follow the hashes, and keep nothing else. Then we verify what is on that way.
+    let search = async |peer: String| {
+        let (mut way, mut trusted) = (vec![Digest::ZERO], genesis.clone());
+        while !way.contains(&checkpoint) {
+            for change in page(&peer, genesis.latest().epoch() + (way.len() as u64 - 1)).await? {
+                let end = change.certificate.checkpoint;
+                (way.last() == Some(&end.opened_by)).then(|| way.push(end.id()))?;
+            }
+        }
+        while !trusted.lead_through(checkpoint) {
+            for change in page(&peer, trusted.latest().epoch()).await? {
+                if !trusted.lead_through(checkpoint) {
+                    let is_next = way.get(trusted.committees().len())
+                        == Some(&change.certificate.checkpoint.id());
+                    (is_next && trusted.extend(change).ok()?).then_some(())?;
+                }
+            }
+        }
+        Some(trusted)
+    };
+    block_on(async {
+        let searches =
+            FuturesUnordered::from_iter(addresses(config, known).into_iter().map(search));
+        timeout(SEARCH_PATIENCE, searches.filter_map(std::future::ready).next()).await.ok()?
+    })
+}
+
+/// The caller may be inside a runtime of its own.
+fn block_on<T: Send>(task: impl Future<Output = T> + Send) -> Result<T> {
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let ended = std::thread::scope(|scope| scope.spawn(|| runtime.block_on(task)).join());
     runtime.shutdown_background();
-    Ok(())
+    Ok(ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
 }
 
 /// Those of the config, and those in the latest record, in a random order.
@@ -55,18 +110,28 @@ pub(crate) fn addresses(config: &Config, epochs: &Epochs) -> Vec<String> {
     addresses
 }
 
-/// Nothing, if the peer has nothing to add or does not answer. The changes are not yet verified.
-pub(crate) async fn ask(config: &Config, address: &str, known: &Epochs) -> Vec<Arc<EpochChange>> {
+/// Whichever of us knows later epochs tells the other.
+pub(crate) async fn ask(config: &Config, address: &str, known: &Epochs) -> Exchange {
+    ask_after(config, address, known, known.latest().epoch()).await
+}
+
+async fn ask_after(config: &Config, address: &str, known: &Epochs, after: Epoch) -> Exchange {
+    let mut handed_bytes = 0;
     let exchange = async {
         let mut socket = connect(config.peers.listen.ip(), address).await?;
         let (latest, mut answer) = (known.latest(), Vec::new());
-        socket
-            .write_all(&[&latest.network().0[..], &latest.epoch().0.to_le_bytes()].concat())
-            .await?;
-        socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
-        anyhow::Ok(codec::decode(&answer)?)
+        socket.write_all(&[&latest.network().0[..], &after.0.to_le_bytes()].concat()).await?;
+        (&mut socket).take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
+        let [0, ref its_epoch @ ..] = answer[..] else { return Ok(codec::decode(&answer)?) };
+        let page = known.page_after(Epoch(u64::from_le_bytes(its_epoch.try_into()?)));
+        ensure!(!page.is_empty(), "it is not behind");
+        let page = codec::encode(page);
+        handed_bytes = page.len();
+        socket.write_all(&page).await?;
+        Ok(Vec::new())
     };
-    timeout(PATIENCE, exchange).await.ok().and_then(Result::ok).unwrap_or_default()
+    let changes = timeout(PATIENCE, exchange).await.ok().and_then(Result::ok).unwrap_or_default();
+    Exchange { changes, handed_bytes }
 }
 
 /// A node that listens on a specific address also dials from it, as its links do.

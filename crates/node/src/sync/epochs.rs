@@ -4,10 +4,14 @@
 //! therefore have no link over which to hear of it, and a newcomer does not even know its own id. So
 //! each node also gives out its proofs on its peer port, over plain TCP and to anybody who knows the
 //! network's id. They prove themselves, and say no more than a genesis does.
+//!
+//! A node with an old disk does not know that it lacks any, nor whom to ask. So by rule 11 every node keeps
+//! asking, and hands its proofs to whoever turns out to be behind.
 
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    future::pending,
     io,
     net::{self, IpAddr},
     sync::Arc,
@@ -15,15 +19,16 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::future::join_all;
-use tallyrun_protocol::{Epoch, Epochs, codec};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use rand::seq::SliceRandom;
+use tallyrun_protocol::{Epoch, EpochChange, Epochs, ValidatorId, codec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream, lookup_host},
     runtime,
     sync::Mutex,
     task::{AbortHandle, yield_now},
-    time::{Instant, sleep, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -33,12 +38,21 @@ use crate::{
     mailbox::{Input, Mailbox},
     runtime::published::Reader,
     setup::config::Config,
-    setup::peer_epochs::{PATIENCE, PAUSE, addresses, ask},
+    setup::peer_epochs::{Exchange, PATIENCE, PAUSE, addresses, ask},
 };
 
-/// While nothing has committed for a period, a few peers are asked in each.
+/// One peer is asked in each period, and a few while nothing commits.
 const PERIOD: Duration = Duration::from_secs(1);
 const SOURCES: usize = 4;
+/// In each such period, so many seats that have no link are offered our proofs.
+const OFFER_PERIOD: Duration = Duration::from_millis(250);
+const OFFERS: usize = 8;
+/// What one such seat can make us send.
+const HANDED_BYTES_PER_SECOND: u32 = 16 << 10;
+/// A page, with its length. That is all that a stranger can make a node hold.
+const MAX_HANDED_BYTES: u64 = 257 << 10;
+/// A room's queue stands still for this long before a page is checked, which is some times what that takes.
+const CHECK_PAUSE: Duration = Duration::from_millis(10);
 /// How many connections strangers can make a node hold. The seats have as many, and one for each host.
 const PLACES: usize = 64;
 /// What strangers together can make a node send, and the seats as much again. A full page for
@@ -52,6 +66,7 @@ const LOOKUP_PERIOD: Duration = Duration::from_secs(60);
 pub(crate) struct Handles {
     pub config: Reader<Arc<Config>>,
     pub epochs: Reader<Epochs>,
+    pub links: tallyrun_net::Sender,
     pub node_status: Reader<NodeStatus>,
     pub ordering: Mailbox,
     pub stop: CancellationToken,
@@ -66,7 +81,9 @@ pub(crate) fn run(shared: &Handles, listener: net::TcpListener) -> Result<()> {
         tokio::select! {
             () = serve(shared, listener, &seat_hosts) => {}
             () = look_up_seats(shared, &seat_hosts) => {}
-            () = ask_while_stalled(shared) => {}
+            () = listen_at_the_start(shared) => {}
+            () = ask_now_and_then(shared) => {}
+            () = hand_to_unlinked_seats(shared) => {}
             () = shared.stop.cancelled() => {}
         }
         Ok(())
@@ -92,8 +109,8 @@ async fn serve(shared: &Handles, listener: TcpListener, seat_hosts: &RefCell<BTr
         };
         // If it takes too long, the asker will try another node, or again.
         room.admit(host, places, |queues| {
-            tokio::spawn(timeout(PATIENCE, answer(socket, shared.epochs.clone(), queues)))
-                .abort_handle()
+            let answer = answer(socket, shared.epochs.clone(), shared.ordering.clone(), queues);
+            tokio::spawn(timeout(PATIENCE, answer)).abort_handle()
         });
         // Those that have been let in get their turn before the next can displace them.
         yield_now().await;
@@ -138,11 +155,27 @@ impl Room {
     }
 }
 
-async fn answer(mut socket: TcpStream, epochs: Reader<Epochs>, queues: Queues) -> io::Result<()> {
+async fn answer(
+    mut socket: TcpStream,
+    epochs: Reader<Epochs>,
+    ordering: Mailbox,
+    queues: Queues,
+) -> io::Result<()> {
     let mut network = [0; 32];
     socket.read_exact(&mut network).await?;
     let after = Epoch(socket.read_u64_le().await?);
     if network != epochs.lock().latest().network().0 {
+        return Ok(());
+    }
+    let ours = epochs.lock().latest().epoch();
+    if after > ours {
+        socket.write_all(&[&[0], &ours.0.to_le_bytes()[..]].concat()).await?;
+        socket.shutdown().await?;
+        let mut page = Vec::new();
+        socket.take(MAX_HANDED_BYTES).read_to_end(&mut page).await?;
+        let _turn = (queues.host.lock().await, queues.room.lock().await);
+        sleep(CHECK_PAUSE).await;
+        pass_on(codec::decode(&page).unwrap_or_default(), &epochs, &ordering);
         return Ok(());
     }
     let turn = (queues.host.lock().await, queues.room.lock().await);
@@ -176,25 +209,86 @@ async fn look_up_seats(shared: &Handles, hosts: &RefCell<BTreeSet<IpAddr>>) {
     }
 }
 
-async fn ask_while_stalled(shared: &Handles) {
+/// Rule 11: asks everybody at once, and lets ordering begin once they have had their time to tell us.
+async fn listen_at_the_start(shared: &Handles) {
+    let (config, epochs) = (shared.config.lock().clone(), shared.epochs.lock().clone());
+    let peers = addresses(&config, &epochs);
+    let asking = join_all(peers.iter().map(|peer| exchange(shared, peer)));
+    let waiting = async {
+        sleep(Duration::from_millis(config.peers.start_wait_ms)).await;
+        shared.ordering.tell(Input::Listened);
+    };
+    tokio::join!(biased; asking, waiting);
+    pending().await
+}
+
+/// Goes round all known addresses, also while blocks commit: a false chain commits too.
+async fn ask_now_and_then(shared: &Handles) {
     let mut peers = Vec::new();
     loop {
         sleep(PERIOD).await;
-        if shared.node_status.lock().last_commit.is_some_and(|at| at.elapsed() < PERIOD) {
-            continue;
-        }
-        let (config, epochs) = (shared.config.lock().clone(), shared.epochs.lock().clone());
+        let commits = shared.node_status.lock().last_commit.is_some_and(|at| at.elapsed() < PERIOD);
         if peers.is_empty() {
+            let (config, epochs) = (shared.config.lock().clone(), shared.epochs.lock().clone());
             peers = addresses(&config, &epochs);
         }
-        let asked = peers.split_off(peers.len().saturating_sub(SOURCES));
-        let ask_one = async |peer: &String| {
-            let changes = ask(&config, peer, &epochs).await;
-            if !changes.is_empty() {
-                shared.ordering.tell(Input::EpochChanges(changes));
+        let asked = peers.split_off(peers.len().saturating_sub(if commits { 1 } else { SOURCES }));
+        join_all(asked.iter().map(|peer| exchange(shared, peer))).await;
+    }
+}
+
+/// A seat that we have no link with may have come back with an old disk. It then knows neither our key nor
+/// our address, so we must go to it, and within the time for which it listens after its start.
+async fn hand_to_unlinked_seats(shared: &Handles) {
+    let (mut open, mut due) = (FuturesUnordered::new(), BTreeMap::<ValidatorId, Instant>::new());
+    let mut ticks = interval(OFFER_PERIOD);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            _ = ticks.tick() => {}
+            Some((seat, bytes)) = open.next() => {
+                // A liar would say for ever that it is behind.
+                let rest = Duration::from_secs(bytes as u64) / HANDED_BYTES_PER_SECOND;
+                due.entry(seat).and_modify(|at| *at = Instant::now().max(*at) + rest);
+                continue;
             }
-        };
-        join_all(asked.iter().map(ask_one)).await;
+        }
+        let (config, epochs) = (shared.config.lock().clone(), shared.epochs.lock().clone());
+        if epochs.changes().is_empty() {
+            continue;
+        }
+        let now = Instant::now();
+        let unlinked = shared.links.links().into_iter().filter(|(_, link)| !link.connected);
+        let mut seats = Vec::from_iter(unlinked.map(|(id, _)| (*due.entry(id).or_insert(now), id)));
+        seats.retain(|&(at, _)| at <= now);
+        // Each validator has an order of its own, so that together they reach every seat in every period.
+        seats.shuffle(&mut rand::rng());
+        seats.sort_by_key(|&(at, _)| at);
+        for (_, seat) in seats.into_iter().take(OFFERS) {
+            let recorded =
+                epochs.latest().record().seats.get(seat.index()).and_then(|it| it.address.as_ref());
+            if let Some(address) = recorded.or(config.peers.addresses.get(seat.index())).cloned() {
+                due.insert(seat, now);
+                open.push(async move { (seat, exchange(shared, &address).await) });
+            }
+        }
+    }
+}
+
+/// Returns how many bytes the peer was handed.
+async fn exchange(shared: &Handles, peer: &str) -> usize {
+    let (config, epochs) = (shared.config.lock().clone(), shared.epochs.lock().clone());
+    let Exchange { changes, handed_bytes } = ask(&config, peer, &epochs).await;
+    pass_on(changes, &shared.epochs, &shared.ordering);
+    handed_bytes
+}
+
+/// Ordering verifies them all, but is troubled only if the first that is new here is true.
+fn pass_on(changes: Vec<Arc<EpochChange>>, known: &Reader<Epochs>, ordering: &Mailbox) {
+    let mut known = known.lock().clone();
+    let first = changes.iter().find(|change| change.next.epoch > known.latest().epoch());
+    if first.is_some_and(|first| known.extend(first.clone()) == Ok(true)) {
+        ordering.tell(Input::EpochChanges(changes));
     }
 }
 

@@ -1,0 +1,119 @@
+//! A node with an empty disk, and a liar who has a quorum of the first epoch's keys and answers first.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpListener,
+    sync::mpsc,
+    thread,
+};
+
+use tallyrun_node::{Hooks, Node};
+use tallyrun_protocol::{development::validator_keys, *};
+
+use crate::{
+    epochs::replace_keys,
+    network::{Network, OPENING_CASH, eventually},
+    snapshots::cash,
+};
+
+/// Four validators of which none is running, and validator 3 has lost its disk. Also the true end of the
+/// first epoch, and another one that is just as well signed.
+async fn after_the_first_epoch() -> (Network, EpochChange, EpochChange) {
+    let mut network = Network::running(4).await;
+    let height = replace_keys(&mut network, 1).await;
+    for validator in 0..4 {
+        network.until(validator, |status| status.executed >= height).await;
+    }
+    let true_end = network.get::<Vec<EpochChange>>(0, "/v1/epochs").await.unwrap().remove(0);
+    (0..4).for_each(|validator| network.stop(validator));
+    fs::remove_dir_all(&network.config(3).data).unwrap();
+
+    let mut false_end = true_end.clone();
+    let StateCertificate { checkpoint, quorum } = &mut false_end.certificate;
+    checkpoint.block = Digest::ZERO;
+    let digest = Committee::new(&network.layout.genesis).unwrap().digest(checkpoint.statement());
+    let signers = [0, 1, 2].map(ValidatorId);
+    let signature = bls::Signature::sum(&signers.map(|id| validator_keys(id).voting.sign(&digest)));
+    *quorum = Aggregate { signers: signers.into_iter().collect(), signature: signature.unwrap() };
+    (network, true_end, false_end)
+}
+
+/// Takes validator 0's place, and tells of each lie that it has told.
+fn lie(network: &mut Network, end: EpochChange) -> mpsc::Receiver<()> {
+    let port = TcpListener::bind(network.config(0).peers.listen).unwrap();
+    let (told, lies) = mpsc::channel();
+    thread::spawn(move || {
+        for mut socket in port.incoming().flatten() {
+            let _ = socket.read_exact(&mut [0; 40]);
+            let _ = socket.write_all(&codec::encode(&vec![&end]));
+            if told.send(()).is_err() {
+                return;
+            }
+        }
+    });
+    lies
+}
+
+/// Without validator 3 there is no quorum.
+async fn comes_back(network: &mut Network) {
+    network.until(3, |status| status.health.healthy).await;
+    network.settle(3, &network.payment(1, 100_000)).await;
+    assert_eq!(cash(network, 3).await, OPENING_CASH - 2);
+}
+
+#[tokio::test]
+async fn an_empty_disk_believes_no_other_end_than_the_one_that_is_kept_with_its_key() {
+    let (mut network, _, false_end) = after_the_first_epoch().await;
+    let lies = lie(&mut network, false_end);
+    network.start(3, Hooks::default());
+    for _ in 0..2 {
+        eventually(async || lies.try_recv().ok()).await;
+    }
+    [1, 2].into_iter().for_each(|honest| network.start(honest, Hooks::default()));
+    comes_back(&mut network).await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_and_an_old_key_believe_no_other_end_than_the_trusted_one() {
+    let (mut network, true_end, false_end) = after_the_first_epoch().await;
+    let lies = lie(&mut network, false_end);
+    let config = network.config(3);
+    fs::remove_dir_all(config.key_epochs()).unwrap();
+    config.trusted_checkpoint = Some(true_end.certificate.checkpoint.id());
+    assert!(Node::start(config.clone(), Hooks::default()).is_err());
+    eventually(async || lies.try_recv().ok()).await;
+    (1..4).for_each(|honest| network.start(honest, Hooks::default()));
+    comes_back(&mut network).await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_deceived_says_so_once_it_is_given_the_true_checkpoint() {
+    let (mut network, true_end, false_end) = after_the_first_epoch().await;
+    let _lies = lie(&mut network, false_end);
+    let kept = network.config(3).key_epochs();
+    fs::remove_dir_all(&kept).unwrap();
+    network.start(3, Hooks::default());
+    let proof = kept.join(format!("{}.1", network.layout.genesis.network()));
+    eventually(async || proof.exists().then_some(())).await;
+    network.stop(3);
+
+    network.start(1, Hooks::default());
+    network.config(3).trusted_checkpoint = Some(true_end.certificate.checkpoint.id());
+    let refusal = Node::start(network.config(3).clone(), Hooks::default()).err().unwrap();
+    assert!(refusal.to_string().contains("did not end as this node remembers"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_node_does_not_start_if_the_proofs_with_its_key_are_damaged_or_cannot_be_kept() {
+    let (mut network, ..) = after_the_first_epoch().await;
+    let mut config = network.config(3).clone();
+    let refusal = |config: &tallyrun_node::Config| {
+        Node::start(config.clone(), Hooks::default()).err().expect("it has started").to_string()
+    };
+    let proof = config.key_epochs().join(format!("{}.1", network.layout.genesis.network()));
+    fs::write(&proof, &fs::read(&proof).unwrap()[1..]).unwrap();
+    assert!(refusal(&config).contains("is missing or damaged"));
+    config.key_epochs = Some(config.key_epochs().join("no such folder/epochs"));
+    assert!(refusal(&config).contains("name another as `key_epochs`"));
+}
