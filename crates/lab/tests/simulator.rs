@@ -30,6 +30,27 @@ fn changes_of_epoch_among_the_faults_break_no_promise() {
 }
 
 #[test]
+fn disks_of_earlier_epochs_do_not_fork_a_network_that_has_grown() {
+    for seed in 0..20 {
+        let options = Options { epochs: true, growth: true, ..Options::default() };
+        run(seed, options).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
+fn they_do_fork_it_without_the_proofs_beside_the_keys() {
+    let options = Options {
+        epochs: true,
+        growth: true,
+        old_keys: true,
+        no_audit: true,
+        ..Options::default()
+    };
+    let forks = |seed| run(seed, options).is_err_and(|found| found.promise == Promise::Agreement);
+    assert!((0..100).any(forks));
+}
+
+#[test]
 fn faults_on_a_long_chain_break_no_promise() {
     let options = Options { validators: Some(4), early_absence: true, ..Options::default() };
     for seed in 0..10 {

@@ -7,7 +7,12 @@ fn violation(
     lost_disks: u8,
     restarts: Option<u8>,
 ) -> Option<(&'static str, Vec<String>)> {
-    check(3, Faults { liars, restarts, lost_disks, only_forks: false }, 2).violation
+    check(
+        3,
+        Faults { liars, restarts, lost_disks, late_disks: 0, old_keys: 0, only_forks: false },
+        2,
+    )
+    .violation
 }
 
 #[test]
@@ -18,6 +23,26 @@ fn one_liar_and_any_restarts_fork_nothing() {
 #[test]
 fn an_old_or_empty_disk_in_place_of_the_liar_forks_nothing() {
     assert_eq!(violation(0, 1, Some(0)), None);
+}
+
+/// After the end of the epoch, every honest validator may lose its disk.
+fn violation_after_the_end(liars: u8, old_keys: u8) -> Option<&'static str> {
+    let faults = Faults {
+        liars,
+        restarts: Some(0),
+        lost_disks: 0,
+        late_disks: 4,
+        old_keys,
+        only_forks: true,
+    };
+    check(3, faults, 2).violation.map(|(property, _)| property)
+}
+
+#[test]
+fn disks_that_are_lost_after_the_end_count_only_if_the_proofs_beside_the_keys_go_too() {
+    assert_eq!(violation_after_the_end(1, 0), None);
+    assert_eq!(violation_after_the_end(0, 1), None);
+    assert_eq!(violation_after_the_end(0, 3), Some("a committed block is never abandoned"));
 }
 
 #[test]

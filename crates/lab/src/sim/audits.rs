@@ -61,6 +61,10 @@ impl Audits {
     }
 
     pub(super) fn committed(&self, validator: ValidatorId, block: &Block) -> Checked {
+        // A lone founder sends its signatures to nobody, so the audit has seen none.
+        if self.succession.committee(block.epoch).seats() == 1 {
+            return Ok(());
+        }
         self.by_epoch[block.epoch.0 as usize].committed(validator, block)
     }
 }

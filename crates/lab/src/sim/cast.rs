@@ -62,23 +62,31 @@ impl Cast {
 
     /// Adds newcomers, of whom some have the role of a faulty founder or `spare_role`, and draws the epochs.
     /// No change is due before `from_ms`.
-    pub(super) fn add_epochs(&mut self, spare_role: Role, from_ms: u64, dice: &mut Dice) {
+    pub(super) fn add_epochs(
+        &mut self,
+        spare_role: Role,
+        from_ms: u64,
+        grows: bool,
+        dice: &mut Dice,
+    ) {
+        // Liars in a network that grows would leave few of its faults for lost disks.
+        let (newcomers, one_liar_in) =
+            if grows { (succession::NEWCOMERS_FOR_GROWTH, 12) } else { (succession::NEWCOMERS, 3) };
         let (twins, config) = (self.parts.split_off(self.seats), self.parts[0].config);
         let role = self.faulty().first().map_or(spare_role, |id| self.parts[id.index()].role);
-        let newcomers = Vec::from_iter(
-            (0..succession::NEWCOMERS).map(|nth| ValidatorId(self.seats as u16 + nth)),
-        );
+        let newcomers =
+            Vec::from_iter((0..newcomers).map(|nth| ValidatorId(self.seats as u16 + nth)));
         self.parts.extend(newcomers.iter().map(|&id| Part { id, role: Role::Honest, config }));
         self.seats = self.parts.len();
         self.parts.extend(twins);
         for id in newcomers {
-            if dice.random_ratio(1, 3) {
+            if dice.random_ratio(1, one_liar_in) {
                 self.corrupt(id, role);
             }
         }
-        let (_, keys) = founders(self.seats as u16 + succession::CHANGES);
-        self.succession =
-            Succession::draw(self.committee.clone(), keys, &self.faulty(), START + from_ms, dice);
+        let (_, keys) = founders(self.seats as u16 + if grows { 0 } else { succession::CHANGES });
+        let draw = if grows { Succession::draw_growth } else { Succession::draw };
+        self.succession = draw(self.committee.clone(), keys, &self.faulty(), START + from_ms, dice);
     }
 
     pub(super) fn corrupt(&mut self, validator: ValidatorId, role: Role) {

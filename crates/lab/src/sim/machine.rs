@@ -1,10 +1,10 @@
 //! One simulated computer: a disk, a clock, and the validator that may be running on it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rand::RngExt;
-use tallyrun_consensus::{Certificates, Event, Message, Now, Replica, ReplicaSetup};
-use tallyrun_protocol::{Epoch, Epochs, Height, Timestamp, ValidatorId};
+use tallyrun_consensus::{Certificates, Event, Message, Now, Record, Replica, ReplicaSetup};
+use tallyrun_protocol::{Epoch, EpochChange, Epochs, Height, Timestamp, ValidatorId};
 
 use super::{
     Dice,
@@ -36,6 +36,14 @@ pub(super) struct Machine {
     pub backup: Image,
     /// Its disk was rolled back or lost, and it is not yet voting again.
     pub stale: bool,
+    /// While it is stale, the first epoch in which that is a fault. It knows that the earlier ones have ended.
+    pub stale_from: Epoch,
+    /// It is a newcomer that has never caught up.
+    pub is_new: bool,
+    /// Rule 11: the proofs beside its key. Only a network that grows has them.
+    pub key_epochs: Vec<Arc<EpochChange>>,
+    /// In such a network, a backup from each epoch that it has been in.
+    pub archive: BTreeMap<Epoch, Image>,
     pub pace: Pace,
     pub prices: Prices,
     pub skew_ms: i64,
@@ -84,6 +92,10 @@ impl Machine {
             disk: Disk::new(Image::first()),
             backup: Image::first(),
             stale: false,
+            stale_from: Epoch(0),
+            is_new: false,
+            key_epochs: Vec::new(),
+            archive: BTreeMap::new(),
             pace: Pace::BRISK,
             // Liars can buy all the processors that they want.
             prices: if part.role == Role::Honest { Prices::REAL } else { Prices::default() },
@@ -114,7 +126,11 @@ impl Machine {
     pub(super) fn start(&mut self, cast: &Cast, dice: &mut Dice, ms: u64, chain: &Chain) {
         let (Part { id, config, .. }, owed) = (self.part, chain.certified);
         let mut epochs = Epochs::new(cast.committee.clone());
-        for change in &self.disk.synced.epochs {
+        let stored = self.disk.synced.epochs.len();
+        for change in self.key_epochs.iter().skip(stored) {
+            self.disk.append(Record::Epoch(change.clone()));
+        }
+        for change in self.disk.synced.epochs.iter().chain(&self.key_epochs) {
             epochs.extend_with(change.clone(), |_, _| Ok(())).expect("it was verified before");
         }
         let thread = Thread::new(self.prices);

@@ -171,6 +171,8 @@ impl Args {
             no_audit.then(|| " --no-audit".into()),
             self.options.epochs.then(|| " --epochs".into()),
             self.options.long_epoch.then(|| " --long-epoch".into()),
+            self.options.growth.then(|| " --growth".into()),
+            self.options.old_keys.then(|| " --old-keys".into()),
             (stricter_ms > 0).then(|| format!(" --stricter-ms {stricter_ms}")),
             absence.then(|| " --absence".into()),
             early_absence.then(|| " --early-absence".into()),

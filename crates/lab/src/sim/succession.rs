@@ -1,6 +1,9 @@
 //! The epochs of a run, drawn beforehand. They stand in for the ledger's decisions.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use rand::{RngExt, seq::IteratorRandom};
 use tallyrun_protocol::{
@@ -12,6 +15,8 @@ use super::Dice;
 
 /// How many machines beyond the founders may get a seat.
 pub(crate) const NEWCOMERS: u16 = 3;
+/// The same in a network that is to grow, which lets four become ten.
+pub(crate) const NEWCOMERS_FOR_GROWTH: u16 = 6;
 /// How many keys may be replaced, which is one in each change at most.
 pub(crate) const CHANGES: u16 = 6;
 /// Every change is due within this time, so most fall among the faults.
@@ -29,12 +34,26 @@ struct Term {
     committee: Arc<Committee>,
     /// The block time from which it is ending.
     due: Timestamp,
+    /// A later such time, if the governors have had to wait for a newcomer. They may still be waiting.
+    put_off: AtomicU64,
+    /// The latest time of any of its blocks that has been executed. What came of those cannot change.
+    executed: AtomicU64,
+}
+
+impl Term {
+    fn new(committee: Arc<Committee>, due: Timestamp) -> Self {
+        Self { committee, due, put_off: 0.into(), executed: 0.into() }
+    }
+
+    fn is_ending_at(&self, time: u64) -> bool {
+        time >= self.due.0.max(self.put_off.load(Relaxed))
+    }
 }
 
 impl Succession {
     /// One epoch without end.
     pub(super) fn none(committee: Arc<Committee>, keys: Arc<[ValidatorKeys]>) -> Self {
-        Self { terms: [Term { committee, due: Timestamp(u64::MAX) }].into(), keys }
+        Self { terms: [Term::new(committee, Timestamp(u64::MAX))].into(), keys }
     }
 
     /// No epoch has more than its f of the `faulty`, though others of them observe or have left.
@@ -63,13 +82,76 @@ impl Succession {
             let drafts = (0..100).map(|_| amend(last, (&keys[..seats], spare), faulty, dice));
             let Some(next) = { drafts }.find(is_allowed) else { break };
             let next = Arc::new(committee.followed_by(next).expect("the keys are valid"));
-            terms.push(Term {
-                committee: std::mem::replace(&mut committee, next),
-                due: from + due_ms,
-            });
+            terms.push(Term::new(std::mem::replace(&mut committee, next), from + due_ms));
         }
-        terms.push(Term { committee, due: Timestamp(u64::MAX) });
+        terms.push(Term::new(committee, Timestamp(u64::MAX)));
         Self { terms: terms.into(), keys }
+    }
+
+    /// All newcomers are admitted, and get their votes as far as that leaves no epoch more than its f of the
+    /// `faulty`. In every other run, validators then leave again.
+    pub(super) fn draw_growth(
+        first: Arc<Committee>,
+        keys: Arc<[ValidatorKeys]>,
+        faulty: &[ValidatorId],
+        mut due: Timestamp,
+        dice: &mut Dice,
+    ) -> Self {
+        use SeatStatus::*;
+        let mut admitted = EpochRecord { epoch: first.epoch() + 1, ..first.record().clone() };
+        keys[first.size()..].iter().for_each(|keys| admit(&mut admitted, keys));
+        let mut records = vec![admitted];
+        let fewest = if dice.random() { keys.len() } else { dice.random_range(4..keys.len()) };
+        for (from, to) in [(Observing, [Voting; 2]), (Voting, [Observing, Vacant])] {
+            loop {
+                let last = records.last().expect("they have been admitted");
+                let mut draft = |_| {
+                    let mut next = EpochRecord { epoch: last.epoch + 1, ..last.clone() };
+                    let (seats, count) = (next.seats.iter_mut(), dice.random_range(1..=3));
+                    for seat in seats.filter(|seat| seat.status == from).sample(dice, count) {
+                        seat.status = to[dice.random_range(0..2)];
+                    }
+                    next
+                };
+                let Some(next) = (0..20).map(&mut draft).find(|next| {
+                    let liars = next.validators().filter(|(id, _)| faulty.contains(id)).count();
+                    next.seats != last.seats
+                        && last.may_precede(next)
+                        && liars <= next.max_faulty()
+                        && (from == Observing || next.validators().count() >= fewest)
+                }) else {
+                    break;
+                };
+                records.push(next);
+            }
+        }
+        let (mut terms, mut committee) = (Vec::new(), first);
+        for record in records {
+            let next = Arc::new(committee.followed_by(record).expect("the keys are valid"));
+            due = due + dice.random_range(0..LAST_DUE_MS / 4);
+            terms.push(Term::new(std::mem::replace(&mut committee, next), due));
+        }
+        terms.push(Term::new(committee, Timestamp(u64::MAX)));
+        Self { terms: terms.into(), keys }
+    }
+
+    /// Whether it is too late to put this epoch off.
+    pub(super) fn is_decided(&self, epoch: Epoch) -> bool {
+        let before = epoch.0.checked_sub(1).map(|before| &self.terms[before as usize]);
+        before.is_none_or(|term| term.is_ending_at(term.executed.load(Relaxed)))
+    }
+
+    /// As the runbook asks, the governors decide on no epoch before its validators are ready for it.
+    pub(super) fn wait_until(&self, is_ready: impl Fn(&Committee) -> bool) {
+        for (term, next) in self.terms.iter().zip(self.committees().skip(1)) {
+            if self.is_decided(next.epoch()) {
+                continue;
+            } else if !is_ready(next) {
+                term.put_off.store(u64::MAX, Relaxed);
+            } else if term.put_off.load(Relaxed) == u64::MAX {
+                term.put_off.store(term.executed.load(Relaxed) + 1, Relaxed);
+            }
+        }
     }
 
     pub(super) fn committees(&self) -> impl DoubleEndedIterator<Item = &Arc<Committee>> {
@@ -94,7 +176,8 @@ impl Succession {
 
     /// What executing the block comes to. The roots stand in for a ledger's.
     pub(super) fn checkpoint(&self, block: &Block, parent: &Checkpoint) -> Checkpoint {
-        let previous = parent.id();
+        let (previous, term) = (parent.id(), &self.terms[block.epoch.0 as usize]);
+        term.executed.fetch_max(block.time.0, Relaxed);
         Checkpoint {
             height: block.height,
             block: block.id(),
@@ -106,7 +189,7 @@ impl Succession {
             skip: Digest::ZERO,
             epoch: block.epoch,
             opened_by: parent.next_opened_by(),
-            ending: block.time >= self.terms[block.epoch.0 as usize].due,
+            ending: term.is_ending_at(block.time.0),
             next_epoch: block
                 .is_closing()
                 .then(|| self.committee(block.epoch + 1).record().identify()),
@@ -148,9 +231,13 @@ fn amend(
         next.parameters.max_block_work *= 2;
     }
     for keys in machines[last.seats.len()..].iter().take(dice.random_range(0..=3)) {
-        let (identity_key, voting_key) = (keys.identity.public(), keys.voting.public());
-        let name = format!("newcomer-{}", next.seats.len());
-        next.seats.push(Seat { name, identity_key, voting_key, address: None, status: Observing });
+        admit(&mut next, keys);
     }
     next
+}
+
+fn admit(record: &mut EpochRecord, keys: &ValidatorKeys) {
+    let (identity_key, voting_key) = (keys.identity.public(), keys.voting.public());
+    let (name, status) = (format!("newcomer-{}", record.seats.len()), SeatStatus::Observing);
+    record.seats.push(Seat { name, identity_key, voting_key, address: None, status });
 }

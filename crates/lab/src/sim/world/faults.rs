@@ -1,15 +1,13 @@
 //! What can be done to a running network, and how a seed picks among it.
 
-use std::sync::Arc;
-
 use rand::RngExt;
-use tallyrun_protocol::{Committee, Height};
+use tallyrun_protocol::{Epoch, Height};
 
 use super::World;
 use crate::sim::{
     Dice,
     dice::up_to_one_of,
-    disk::{Disk, Image},
+    disk::Image,
     machine::Pace,
     network::{Sieve, Weather},
 };
@@ -62,6 +60,13 @@ pub(crate) enum Fault {
         empty: bool,
         down_ms: u64,
     },
+    /// As many of an epoch's validators as the later epochs can spare come back together, with disks of
+    /// that epoch or with none. They may be cut off from all others.
+    OldDisks {
+        epoch: Epoch,
+        apart: bool,
+        down_ms: u64,
+    },
     Prune {
         machine: usize,
     },
@@ -73,6 +78,8 @@ impl Fault {
     pub(crate) const KINDS: u32 = 17;
     pub(crate) const PARTITION: u32 = 3;
     pub(crate) const MEND: u32 = Self::KINDS;
+    /// Only for a network that grows.
+    pub(crate) const OLD_DISKS: u32 = Self::MEND + 1;
 
     pub(crate) fn draw(kind: u32, world: &mut World) -> Self {
         let (machines, dice) = (world.machines.len(), &mut world.dice);
@@ -108,6 +115,11 @@ impl Fault {
             14 => Self::BackUp,
             15 if dice.random() => Self::Prune { machine },
             15 => Self::PruneAll,
+            Self::OLD_DISKS => {
+                let latest = dice.random_range(0..=world.chain.head().block.epoch.0);
+                let epoch = Epoch(dice.random_range(0..=latest));
+                Self::OldDisks { epoch, apart: dice.random(), down_ms }
+            }
             _ => Self::Mend,
         }
     }
@@ -158,22 +170,17 @@ impl Fault {
                 world.machines.iter_mut().for_each(|it| it.backup = it.disk.synced.clone())
             }
             Self::LoseDisk { machine, empty, down_ms } => {
-                let stale = world.honest().filter(|it| it.stale || it.life.machine == machine);
-                let faulty = Vec::from_iter(stale.map(|it| it.part.id).chain(world.cast.faulty()));
-                let is_too_many = |committee: &Arc<Committee>| {
-                    faulty.iter().filter(|&&id| committee.is_validator(id)).count()
-                        > committee.max_faulty()
-                };
-                if world.machines[machine].is_honest()
-                    && world.cast.succession.committees().any(is_too_many)
-                {
+                // The key comes from the same backup.
+                if !world.may_lose_disk(machine, Epoch(0)) {
                     return false;
                 }
-                crash(world, machine, down_ms);
-                let host = &mut world.machines[machine];
-                host.disk = Disk::new(if empty { Image::default() } else { host.backup.clone() });
-                host.stale = true;
-                world.audit.iter_mut().for_each(|audit| audit.excuse(host.part.id));
+                let backup =
+                    if empty { Image::default() } else { world.machines[machine].backup.clone() };
+                world.machines[machine].key_epochs.truncate(backup.epochs.len());
+                world.replace_disk(machine, backup, Epoch(0), down_ms);
+            }
+            Self::OldDisks { epoch, apart, down_ms } => {
+                return world.bring_back(epoch, apart, down_ms);
             }
             Self::Prune { machine } => prune(world, machine),
             Self::PruneAll => everybody.for_each(|machine| prune(world, machine)),
@@ -182,7 +189,7 @@ impl Fault {
     }
 }
 
-fn crash(world: &mut World, machine: usize, down_ms: u64) {
+pub(super) fn crash(world: &mut World, machine: usize, down_ms: u64) {
     world.lose_power(machine);
     world.start_after(machine, down_ms);
 }
