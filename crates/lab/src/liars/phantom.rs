@@ -56,7 +56,9 @@ fn large_size(rogue: &Rogue) -> usize {
     let credit = LaneLimits::first(&rogue.parameters, rogue.committee.size()).of(rogue.me);
     let overhead = BatchBody::BASE_WORK + BatchBody::envelope_work(&Default::default());
     let gang = rogue.accomplices.len() + 1;
-    let largest = BatchBody::MAX_WORK.min(credit - overhead - gang as u64);
+    // A newcomer's seat may have no first credit to keep to.
+    let largest =
+        BatchBody::MAX_WORK.min(credit.checked_sub(overhead + gang as u64).unwrap_or(u64::MAX));
     let needed = (rogue.parameters.max_block_work.div_ceil(largest) - 1) as usize;
     let smaller = gang.saturating_sub(needed).min(MOST_HALVINGS);
     let halvings = (rogue.rank() + smaller).saturating_sub(rogue.accomplices.len());

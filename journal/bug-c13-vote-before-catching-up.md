@@ -1,0 +1,18 @@
+# C13: the governors can give a vote to an observer that has never caught up
+
+State: open
+
+**How it showed.** Four seeds in 100,000 of the simulator [never recovered](rules-of-liveness.md#five-of-them-never-recovered). Each gave a vote to an observer whose disk was
+still empty. Such a one answers no probe, so together with liars or a lost disk more than f were faulty. No answer was wrong.
+
+**Cause.** The ledger asks only that a seat has been an observer for an epoch. It cannot see how far that node has got, because an observer signs nothing and has no lane.
+
+**What was done.** The simulator's governors now wait as the runbook says: an epoch is put off while its liars, lost disks and newcomers that have never caught up
+are more than its f. The ledger is as it was.
+
+**What a fix takes.** A transaction by which an observer signs a recent checkpoint, and a way for it to send that through a validator. It would show that the node ran once, and not that it still does.
+
+## Known issue
+
+The ledger lets the governors add an observer that has never run or is far behind. It then counts among the f that may fail, and if that makes more than f, nothing commits until it has
+caught up. Add an observer only once `tallyrun status` shows it healthy. The test is `an_observer_that_has_given_no_sign_of_having_caught_up_gets_no_vote`.
