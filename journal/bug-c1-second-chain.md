@@ -23,7 +23,7 @@ together, and hear from nobody who knows better. `a_founder_that_has_forked_unaw
 
 **Tests.** In `crates/node/tests/validator/founders.rs`: `the_only_founder_of_a_network_of_four_does_not_fork_it_with_an_empty_disk`,
 `three_founders_of_a_network_of_ten_do_not_fork_it_with_old_disks` and `newcomers_hand_their_proofs_to_a_founder_whose_key_is_as_old_as_its_disk`.
-The `rule_11` transcripts. The simulator's [`--growth`](../docs/testing.md#a-network-that-grows), and the model checker's `--late-disks`. MUTATIONS
+The `rule_11` transcripts. The simulator's [`--growth`](../docs/testing.md#a-network-that-grows), and the model checker's `--late-disks`.
 
 **Cost.**
 
