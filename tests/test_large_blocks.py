@@ -20,6 +20,7 @@ import readers
 import tallyrun as t
 from devnet import PATIENCE, TALLYRUN, Devnet
 from false_api import Unfinished, false_api
+from known_issue import KnownIssue
 from retired_quorum import certify
 from tallyrun._codec import U64, decode_as, encode
 from tallyrun._hashing import tree_root
@@ -31,6 +32,9 @@ PER_ENVELOPE = 8_000
 MEMORY_MIB = 512
 # What a JVM chooses in a container of that memory and two cores.
 SMALL_JVM = ["-Xmx128m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2"]
+# The heap that it chooses on a machine of 128 GiB. This collector grows alike in every run.
+LARGE_JVM = ["-XX:MaxRAM=128g", "-XX:+UseSerialGC"]
+PROGRAMS = Path(readers.__file__).parent
 
 
 @pytest.fixture
@@ -190,7 +194,9 @@ def beside_liars(largest, tmp_path) -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def within_its_memory(*command: object, **options: object) -> Iterator[subprocess.Popen]:
+def within_its_memory(
+    *command: object, otherwise: type[Exception] = AssertionError, **options: object
+) -> Iterator[subprocess.Popen]:
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen([str(word) for word in command], **pipes, **options) as process:
         try:
@@ -200,7 +206,8 @@ def within_its_memory(*command: object, **options: object) -> Iterator[subproces
             process.kill()
     peak_mib = int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) >> 10
     print(f"it took {peak_mib} MiB")
-    assert peak_mib < MEMORY_MIB
+    if peak_mib >= MEMORY_MIB:
+        raise otherwise(f"it took {peak_mib} MiB")
 
 
 def test_the_export_passes_the_largest_blocks_beside_liars(largest, beside_liars):
@@ -218,14 +225,27 @@ def test_the_export_passes_the_largest_blocks_beside_liars(largest, beside_liars
         assert int(ask("SELECT count(*) FROM lapsed_instructions")) == chain.endings
 
 
+def java_follower(folder: Path, jvm: list[str]) -> list[str]:
+    """Compiles it beforehand, since the compiler's memory is not the follower's."""
+    subprocess.run(
+        ["javac", "-cp", readers.JARS, "-d", folder, PROGRAMS / "Follow.java"], check=True
+    )
+    return ["java", "-cp", f"{readers.JARS}:{folder}", *jvm, "Follow"]
+
+
 @pytest.mark.parametrize("sdk", ["java", "python"])
 def test_a_follower_passes_the_largest_blocks_beside_liars(largest, beside_liars, sdk):
-    chain, programs = largest[1], Path(readers.__file__).parent
-    command = [sys.executable, programs / "follow.py"]
+    chain, command = largest[1], [sys.executable, PROGRAMS / "follow.py"]
     if sdk == "java":
-        # Compiled beforehand, since the compiler's memory is not the follower's.
-        compiler = ["javac", "-cp", readers.JARS, "-d", beside_liars, programs / "Follow.java"]
-        subprocess.run(compiler, check=True)
-        command = ["java", "-cp", f"{readers.JARS}:{beside_liars}", *SMALL_JVM, "Follow"]
+        command = java_follower(beside_liars, SMALL_JVM)
     with within_its_memory(*command, beside_liars, len(chain.pages)) as follower:
+        assert follower.stdout.readline().split() == [str(chain.transactions), str(chain.endings)]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="K18")
+def test_a_java_follower_keeps_within_its_memory_without_a_limit_on_the_heap(largest, beside_liars):
+    chain, command = largest[1], java_follower(beside_liars, LARGE_JVM)
+    with within_its_memory(
+        *command, beside_liars, len(chain.pages), otherwise=KnownIssue
+    ) as follower:
         assert follower.stdout.readline().split() == [str(chain.transactions), str(chain.endings)]
