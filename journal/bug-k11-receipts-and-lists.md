@@ -17,7 +17,8 @@ list's height becomes a verified one, and is saved like any other.
 We considered two other ways to refute a receipt. The time of a later block would rest on the client's clock. The envelope's own verdict can take
 as long as its life, so the Rust client uses it only as a short cut.
 
-**Tests.** The transcript `heights.txt`, which Rust and Python replay. `no_read_is_older_than_a_true_receipt`, `a_false_receipt_blocks_no_read`,
+**Tests.** The transcript `heights.txt`, which Rust and Python replay. `no_read_is_older_than_a_true_receipt`,
+`a_read_rather_fails_than_goes_back_behind_a_receipt_that_no_quorum_refutes`, `a_false_receipt_blocks_no_read`,
 `no_list_is_older_than_what_the_client_has_seen`, `the_height_of_a_list_counts_as_seen_and_a_false_one_is_passed_over`,
 `test_a_python_read_is_not_older_than_a_receipt_unless_that_is_false`, `test_a_list_states_its_height_and_waits_for_the_least_that_is_asked` and
 `test_no_list_is_older_than_what_a_reader_has_seen`.

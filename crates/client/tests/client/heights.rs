@@ -66,6 +66,8 @@ async fn after_a_receipt(heights: [u64; 4], giver: usize, claimed: u64) -> Clien
     let on_receipt = |_, receipt: Receipt| seen.push(receipt.height.0);
     let verdict = client.submit_with_receipts(&envelope, AMPLE / 2, on_receipt).await;
     assert!(!matches!(verdict, Verdict::Certified(_)) && seen == [claimed]);
+    // The home has failed the envelope, and must be forgiven for that to be asked first.
+    tokio::time::sleep(Duration::from_secs(300)).await;
     client
 }
 
@@ -74,6 +76,21 @@ async fn no_read_is_older_than_a_true_receipt() {
     // The home is cut off, and another lies that it has seen nothing.
     let client = after_a_receipt([3, TOP, TOP, 1], 1, TOP).await;
     assert_eq!(client.account(ACCOUNT, AMPLE).await.unwrap().height(), Height(TOP));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_rather_fails_than_goes_back_behind_a_receipt_that_no_quorum_refutes() {
+    // Two have seen the block, and nobody has its certificate yet.
+    let client = client_of([3, 8, 8, 1], |validator, path| {
+        let receipt = Fate::Committed(Receipt { height: Height(8), first_index: 0 });
+        match validator {
+            1 if path.starts_with("/v1/envelopes?") => Some(Answer::of(&receipt)),
+            1 | 2 if path.starts_with("/v1/accounts") => Some(Answer::Never),
+            _ => None,
+        }
+    });
+    client.submit(&envelope(&client), AMPLE / 2).await;
+    client.account(ACCOUNT, AMPLE).await.unwrap_err();
 }
 
 #[tokio::test(start_paused = true)]
