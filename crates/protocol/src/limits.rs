@@ -23,7 +23,7 @@ impl Transaction {
 }
 
 impl BatchBody {
-    /// The most [`work`](Self::work) that one batch may hold.
+    /// The most [`work`](crate::Batch::work) that one batch may hold.
     pub const MAX_WORK: u64 = 512 << 10;
     /// What a batch costs before it holds anything.
     pub const BASE_WORK: u64 = 128;
