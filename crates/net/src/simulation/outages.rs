@@ -74,8 +74,28 @@ fn two_that_dial_each_other_at_once_keep_the_same_connection() {
 fn a_link_is_back_within_seconds_of_a_nat_giving_it_a_new_port() {
     let mut world = World::connected(2, Conditions { nat_port: Some(1), ..Conditions::default() });
     world.conditions.nat_port = Some(2);
-    world.run(4 * SECOND);
-    assert!(!world.is_connected() && world.time_until(World::is_connected) < 4 * SECOND);
+    let is_new = |world: &World| {
+        world.link(SENDER, PEER).connections > 1 && world.link(PEER, SENDER).connections > 1
+    };
+    let back = world.time_until(|world| world.is_connected() && is_new(world));
+    assert!(back < 3 * SECOND, "after {back:?}");
+    world.work(SECOND, 1_000);
+    assert!(world.delivered(Urgent).count() >= 9);
+}
+
+#[test]
+fn a_connection_that_still_works_after_an_outage_is_not_replaced() {
+    for local in [false, true] {
+        for length in (1_600..2_600).step_by(100) {
+            let mut world = World::connected(2, Conditions { local, ..Conditions::default() });
+            world.work(SECOND, 1_000);
+            world.conditions.cut = [true; 2];
+            world.run(length * MS);
+            world.conditions.cut = [false; 2];
+            world.work(2 * SECOND, 1_000);
+            assert_eq!(world.link(SENDER, PEER).connections, 1, "after {length} ms");
+        }
+    }
 }
 
 #[test]
