@@ -3,7 +3,8 @@
 State: open
 
 **How it showed.** In the links' simulation, while mending [E3](bug-e3-slow-after-loss.md). A validator that sends 1.5 MB/s of batches had a line of 250 kB/s for 6 s. After that, a new batch took 7.5 s to reach its peers.
-The simulation has no admission, which would keep the backlog shorter, and we have not tried it with real validators.
+The simulation has no admission, which would keep the backlog shorter. But `narrow-uplink --small --seed 2898222291`, on busy cores, reported a recovery of 7.8 and 9.2 s, and 14.7 s before E3 was mended;
+we have not shown that its cause is the same.
 
 **Cause.** A line that has been full is tried gently, by a sixth of its capacity each second, so that a TCP flow beside the links keeps a share.
 

@@ -10,9 +10,10 @@ State: fixed
 A line that shrinks less far is [E10](bug-e10-line-that-grows-again.md).
 
 **Test.** `new_batches_flow_within_seconds_of_a_spell_of_heavy_loss_or_of_a_line_that_carried_next_to_nothing`, on the simulated clock. It allows 3 s; before, its cases took up to 8 s.
-With real validators 200 ms apart, the first new receipt now came after 3.2 to 4.2 s in four rounds, and the slowest validator's own after 5.0 to 5.9 s. The narrow lines were not tried again with real validators.
+With real validators 200 ms apart, the first new receipt now came after 3.2 to 4.2 s in four rounds, and the slowest validator's own after 5.0 to 5.9 s. The case of O9 was not run again.
 
 **Cost.** A line that stays that small is overrun again and again. In the simulation, with 150 kB/s offered, frames got 28 to 40% of a line of 30 kB/s where they had 51 to 56%. On one of 100 kB/s with a deep
-queue, the median vote waits 520 ms where it waited 17. Stating `uplink_mbit` avoids that.
+queue, the median vote waits 520 ms where it waited 17. Stating `uplink_mbit` avoids that. A TCP flow beside such a line gets less too: in one small run each of
+`narrow-uplink` and `narrow-curve`, the worst got 0.00 and 0.01 of its share where it had 0.06 and 0.04, and the goodput was the same. They were not run at their full size.
 
 **What failed.** Judging by the capacity that the rate keeps. That includes the share of a queue which we may always have, so a line of 100 kB/s looked like one of 270.
