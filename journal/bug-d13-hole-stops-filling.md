@@ -8,6 +8,7 @@ When no peer has the next height, it now asks each for a foothold: the highest h
 and tries them from the highest down, so a liar's offer does not hide an honest one. It takes none once it has 1,024 stretches, since a liar that alone holds some history could offer it a height at a time.
 
 Test: `damage_that_no_peer_can_mend_is_a_gap_and_what_lies_below_it_is_passed_on`, which failed on the old code, though at an earlier assertion. The script that first showed it now passes.
+`no_false_checkpoint_or_foothold_is_taken` offers it forgeries. A foothold is trusted as a snapshot is, so a quorum of retired keys could deceive a validator that has not heard of their epoch's end.
 
 Cost: a request for history has a new field. If the hole is a block's own record, the height above it is not passed on either, as a page needs its parent. In an epoch that has ended, a foothold
 takes the checkpoints between it and that end ([K7](bug-k7-proofs-across-a-gap.md)).

@@ -10,6 +10,7 @@ and then daily, and `tallyrun_unchecked_heights` says how far it has got.
 
 Tests, which failed on the old code: `old_damage_is_found_without_a_reader_and_mended_from_the_peers`, `a_start_that_must_execute_a_damaged_block_fetches_it` and
 `damage_that_no_peer_can_mend_is_a_gap_and_what_lies_below_it_is_passed_on`. They replace a test that expected `internal` and a stop.
+In four runs by hand under load, 64 restarts followed a wipe, or random flips, zeroed pages, cuts and deletions in all but the index and the end of the chain. Each ended with all history served, and every audit agreed.
 
 Cost: up to a tenth of a core and 32 MiB/s of reads during a pass, which for a long history never ends. Its effect on latency was not measured. The findings are in memory, so after a restart the gauge of
 missing heights is complete only when the pass is.

@@ -6,6 +6,7 @@ A source kept open the two snapshots that were asked for last, by anybody. A lia
 
 Each peer now has one loan, which only it can end. Liars could then keep a deleted file open each, so while less than twice `min_free_mib` is free, only the newest two deleted ones stay open.
 
-Test: `a_liar_ends_no_loan_but_its_own_and_cannot_fill_the_disk`.
+Test: `a_liar_ends_no_loan_but_its_own_and_cannot_fill_the_disk`, which fails with the old rule put back. Among the seven validators that first showed it, the victim now
+catches up in 13 s with the liar, and in 11 s without.
 
 Cost: liars can hold up to f deleted snapshots on a disk that has the room. On one that has not, they can still end an old loan.

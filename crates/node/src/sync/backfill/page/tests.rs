@@ -1,17 +1,18 @@
 use std::cell::Cell;
 
 use tallyrun_protocol::{
-    Aggregate, BatchBody, Block, BlockBody, Checkpoint, Committee, EnvelopeResult, Epoch, Genesis,
-    Height, Notice, Outcome, PartyId, Qc, Signature, Statement, Timestamp, ValidatorId, bls, codec,
-    development, validity::genesis_block,
+    Aggregate, BatchBody, Block, BlockBody, Checkpoint, CheckpointProof, Committee, EnvelopeResult,
+    Epoch, Genesis, Height, Notice, Outcome, PartyId, Qc, Signature, Statement, Timestamp,
+    ValidatorId, bls, codec, development, validity::genesis_block,
 };
 
 use super::*;
 use crate::{
-    frames::backfill::{Reply, Request, Then},
+    frames::backfill::{Reply, Request, Then, Wanted},
     sync::backfill::{
         fetcher::{Failure, Fetcher},
         filler,
+        links::Links,
     },
 };
 
@@ -238,6 +239,36 @@ fn a_liar_that_never_fails_does_not_keep_out_a_peer_that_has_failed_once() {
         }
     }
     panic!("the liar has stayed the only source");
+}
+
+#[test]
+fn no_false_checkpoint_or_foothold_is_taken() {
+    let peers @ [honest, forger, stray] = [0, 1, 2].map(ValidatorId);
+    let (truth, (answers, replies)) = (Truth::up_to(6), filler::queue());
+    let at = |height: usize| truth.heights[6 - height].checkpoint;
+    let forged = Checkpoint { work: 1, ..at(4) };
+    let proof = |link: Checkpoint| {
+        let checkpoint = at(link.height.0 as usize + 1);
+        let quorum = sign(truth.epochs.latest(), checkpoint.statement());
+        CheckpointProof { links: vec![link], certificate: StateCertificate { checkpoint, quorum } }
+    };
+    let ask = |peer, Request { nonce, wanted, .. }| {
+        let parts = match wanted {
+            Wanted::Foothold if peer == honest => codec::encode(&proof(at(2))),
+            Wanted::Foothold if peer == stray => codec::encode(&proof(at(5))),
+            Wanted::Foothold => codec::encode(&proof(forged)),
+            _ if peer == forger => codec::encode(&[forged, at(3)]),
+            _ if peer == stray => codec::encode(&[at(3), at(2)]),
+            _ => codec::encode(&[at(4), at(3), at(2), at(1)]),
+        };
+        answers
+            .offer(peer, Reply { nonce, position: 0, parts: parts.into(), then: Then::EndOfPage });
+    };
+    let gap = (Height(2), Height(4));
+    let among = |peers: &[_]| Links { ask: &ask, replies: &replies, peers: peers.to_vec() };
+    assert_eq!(among(&peers).footholds(gap, &truth.epochs).ok().unwrap(), [proof(at(2))]);
+    assert_eq!(among(&peers[1..]).checkpoints(gap, at(4).id()).ok().unwrap(), []);
+    assert_eq!(among(&peers).checkpoints(gap, at(4).id()).ok().unwrap(), [at(4), at(3), at(2)]);
 }
 
 #[test]
