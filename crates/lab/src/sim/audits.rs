@@ -57,12 +57,19 @@ impl Audits {
             Rules,
             "{id} signs in epoch {epoch}, where it is no validator"
         );
+        if self.is_unseen(epoch) {
+            return Ok(());
+        }
         self.by_epoch[epoch.0 as usize].sent(signer, message)
     }
 
+    /// A lone founder sends its votes to nobody, so the audit cannot tell how its certificates came about.
+    fn is_unseen(&self, epoch: Epoch) -> bool {
+        self.succession.committee(epoch).seats() == 1
+    }
+
     pub(super) fn committed(&self, validator: ValidatorId, block: &Block) -> Checked {
-        // A lone founder sends its signatures to nobody, so the audit has seen none.
-        if self.succession.committee(block.epoch).seats() == 1 {
+        if self.is_unseen(block.epoch) {
             return Ok(());
         }
         self.by_epoch[block.epoch.0 as usize].committed(validator, block)
