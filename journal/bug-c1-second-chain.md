@@ -23,7 +23,12 @@ together, and hear from nobody who knows better. `a_founder_that_has_forked_unaw
 
 **Tests.** In `crates/node/tests/validator/founders.rs`: `the_only_founder_of_a_network_of_four_does_not_fork_it_with_an_empty_disk`,
 `three_founders_of_a_network_of_ten_do_not_fork_it_with_old_disks` and `newcomers_hand_their_proofs_to_a_founder_whose_key_is_as_old_as_its_disk`.
-The `rule_11` transcripts. The simulator's [`--growth`](../docs/testing.md#a-network-that-grows), and the model checker's `--late-disks`.
+The `rule_11` transcripts. The simulator's [`--growth`](../docs/testing.md#a-network-that-grows), and the model checker's `--late-disks`. Each of these tests of the node and each of the transcripts
+failed with its defence taken out.
+
+**An attempt that failed.** At first proofs were handed only over links that counted as down, and the exchange closed half of its connection. A check from outside, with ten processes,
+killed three founders and started them at once with old disks, keys and configs. They forked: a link counts as up for 3 s after a kill, and the check's proxy closed both halves. Now 400 ms of silence are enough, and nobody closes half a
+connection (`a_seat_is_offered_the_proofs_before_its_silent_link_counts_as_down`, `proofs_are_handed_through_a_proxy_that_cannot_close_half_a_connection`). With the same seed the three then had the proofs 0.3 s after their start.
 
 **Cost.**
 
@@ -31,7 +36,7 @@ The `rule_11` transcripts. The simulator's [`--growth`](../docs/testing.md#a-net
 - Ordering waits for two syncs at each change of epoch. If they fail, as on a full disk, the validator stops.
 - The folder must be writable, so containers and Kubernetes need one more mount.
 - A validator that is two or more epochs behind goes through rule 6 again, and sits out two views.
-- A node opens one TCP connection a second, and up to 32 more while seats have no link.
+- A node opens one TCP connection a second, and up to 32 more while seats are silent.
 - Anybody who knows the network's id can now offer proofs to a node, and need not wait to be asked. They are checked before ordering sees them, at most 100 a second for strangers. Retired keys can use that against a node that has
   neither its key's folder nor a trusted checkpoint.
 

@@ -3,8 +3,8 @@
 //! The asker connects to the peer port over plain TCP. It sends the network's id and the last epoch that it knows, as eight
 //! little-endian bytes. The answer is the canonical list of the changes that follow, and then the connection is closed.
 //!
-//! A peer that knows fewer epochs than the asker adds its own last epoch to its empty list, in eight bytes too, and closes
-//! only its half of the connection. The asker then hands it the list of the changes that follow.
+//! A peer that knows fewer epochs than the asker adds its own last epoch to its empty list, in eight bytes too. The asker
+//! then hands it the list of the changes that follow, and closes. Nobody closes half a connection, which many proxies cannot pass on.
 
 use std::{collections::BTreeSet, io, net::IpAddr, sync::Arc, time::Duration};
 
@@ -119,11 +119,14 @@ async fn ask_after(config: &Config, address: &str, known: &Epochs, after: Epoch)
     let mut handed_bytes = 0;
     let exchange = async {
         let mut socket = connect(config.peers.listen.ip(), address).await?;
-        let (latest, mut answer) = (known.latest(), Vec::new());
+        let latest = known.latest();
         socket.write_all(&[&latest.network().0[..], &after.0.to_le_bytes()].concat()).await?;
-        (&mut socket).take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
-        let [0, ref its_epoch @ ..] = answer[..] else { return Ok(codec::decode(&answer)?) };
-        let page = known.page_after(Epoch(u64::from_le_bytes(its_epoch.try_into()?)));
+        let mut answer = vec![socket.read_u8().await?];
+        if answer != [0] {
+            socket.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
+            return Ok(codec::decode(&answer)?);
+        }
+        let page = known.page_after(Epoch(socket.read_u64_le().await?));
         ensure!(!page.is_empty(), "it is not behind");
         let page = codec::encode(page);
         handed_bytes = page.len();

@@ -21,6 +21,7 @@ use std::{
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
+use tallyrun_net::LinkStatus;
 use tallyrun_protocol::{Epoch, EpochChange, Epochs, ValidatorId, codec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -47,6 +48,8 @@ const SOURCES: usize = 4;
 /// In each such period, so many seats that have no link are offered our proofs.
 const OFFER_PERIOD: Duration = Duration::from_millis(250);
 const OFFERS: usize = 8;
+/// A link that is this silent counts as none. By default an idle peer sends something every 360 ms.
+const SILENCE: Duration = Duration::from_millis(400);
 /// What one such seat can make us send.
 const HANDED_BYTES_PER_SECOND: u32 = 16 << 10;
 /// A page, with its length. That is all that a stranger can make a node hold.
@@ -170,7 +173,6 @@ async fn answer(
     let ours = epochs.lock().latest().epoch();
     if after > ours {
         socket.write_all(&[&[0], &ours.0.to_le_bytes()[..]].concat()).await?;
-        socket.shutdown().await?;
         let mut page = Vec::new();
         socket.take(MAX_HANDED_BYTES).read_to_end(&mut page).await?;
         let _turn = (queues.host.lock().await, queues.room.lock().await);
@@ -258,7 +260,7 @@ async fn hand_to_unlinked_seats(shared: &Handles) {
             continue;
         }
         let now = Instant::now();
-        let unlinked = shared.links.links().into_iter().filter(|(_, link)| !link.connected);
+        let unlinked = shared.links.links().into_iter().filter(|(_, link)| is_out_of_touch(link));
         let mut seats = Vec::from_iter(unlinked.map(|(id, _)| (*due.entry(id).or_insert(now), id)));
         seats.retain(|&(at, _)| at <= now);
         // Each validator has an order of its own, so that together they reach every seat in every period.
@@ -273,6 +275,11 @@ async fn hand_to_unlinked_seats(shared: &Handles) {
             }
         }
     }
+}
+
+/// A link counts as up for seconds after its peer was killed, by when that may be back with another disk.
+fn is_out_of_touch(link: &LinkStatus) -> bool {
+    !link.connected || link.last_heard.is_none_or(|at| at.elapsed() > SILENCE)
 }
 
 /// Returns how many bytes the peer was handed.
@@ -295,6 +302,12 @@ fn pass_on(changes: Vec<Arc<EpochChange>>, known: &Reader<Epochs>, ordering: &Ma
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_seat_is_offered_the_proofs_before_its_silent_link_counts_as_down() {
+        let last_heard = std::time::Instant::now().checked_sub(2 * SILENCE);
+        assert!(is_out_of_touch(&LinkStatus { connected: true, last_heard, ..Default::default() }));
+    }
 
     #[tokio::test]
     async fn a_full_room_drops_the_oldest_connection_of_the_host_that_has_the_most() {

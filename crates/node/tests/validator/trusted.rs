@@ -104,6 +104,32 @@ async fn a_node_that_was_deceived_says_so_once_it_is_given_the_true_checkpoint()
     assert!(refusal.to_string().contains("did not end as this node remembers"), "{refusal}");
 }
 
+/// The proxy closes both directions as soon as either has ended.
+#[tokio::test]
+async fn proofs_are_handed_through_a_proxy_that_cannot_close_half_a_connection() {
+    let (mut network, ..) = after_the_first_epoch().await;
+    let (kept, own) = (network.config(3).key_epochs(), network.config(3).peers.listen);
+    fs::remove_dir_all(&kept).unwrap();
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    network.config(0).peers.addresses[3] = proxy.local_addr().unwrap().to_string();
+    // It can ask nobody.
+    network.config(3).peers.addresses = vec![own.to_string(); 4];
+    [3, 0].into_iter().for_each(|validator| network.start(validator, Hooks::default()));
+    tokio::spawn(async move {
+        loop {
+            let (mut near, _) = proxy.accept().await.unwrap();
+            let mut far = tokio::net::TcpStream::connect(own).await.unwrap();
+            let (mut near, mut far) = (near.split(), far.split());
+            tokio::select! {
+                _ = tokio::io::copy(&mut near.0, &mut far.1) => {}
+                _ = tokio::io::copy(&mut far.0, &mut near.1) => {}
+            }
+        }
+    });
+    let proof = kept.join(format!("{}.1", network.layout.genesis.network()));
+    eventually(async || proof.exists().then_some(())).await;
+}
+
 #[tokio::test]
 async fn a_node_does_not_start_if_the_proofs_with_its_key_are_damaged_or_cannot_be_kept() {
     let (mut network, ..) = after_the_first_epoch().await;
