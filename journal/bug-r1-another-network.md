@@ -11,6 +11,6 @@ Nobody lied.
 the fate is not known and why. `Outbox` throws, since its callers loop on `Unknown`, and `tallyrun verify` refuses such a file.
 
 **Tests.** `an_envelope_of_another_network_is_never_called_expired` in Rust, `test_an_envelope_of_another_network_is_neither_sent_nor_called_expired` in
-Python, and `anOutboxDoesNotPayAgainInAnotherNetwork` in Java.
+Python, and `anOutboxDoesNotPayAgainInAnotherNetwork` in Java. Those in Rust and Java fail with the check taken out.
 
 **Cost.** That of K10.

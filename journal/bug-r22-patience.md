@@ -9,7 +9,7 @@ State: fixed
 **Fix.** Giving up is now always safe ([R4](bug-r4-refused-but-settled.md)). So only a validator's word that it has the envelope keeps an impatient caller
 waiting.
 
-**Tests.** `an_overload_is_reported_before_the_deadline_while_one_validator_is_down`, and two cases of the shared transcript `refusals.txt`, one of which pinned the old behaviour.
+**Tests.** `an_overload_is_reported_before_the_deadline_while_one_validator_is_down`, and two cases of the shared transcript `refusals.txt`, one of which pinned the old behaviour. They fail without the fix.
 
 **Cost.** An impatient caller hears `Unknown` sooner, and must submit again. The simulator's check that a refused envelope is neither held nor admitted used to follow
 the verdict. It now applies whenever every answer about that envelope was a refusal.

@@ -12,7 +12,7 @@ envelope, and every reason can cease before the expiry.
 in the client's line for 200 ms without being sent is looked up once. The lab's members go on submitting an envelope unless all whom it reached have refused it.
 
 **Tests.** `a_settled_envelope_that_waits_in_line_gets_its_result` in Rust and in Python, `more_refusals_than_there_are_liars_give_a_reason_and_no_verdict`,
-and the shared transcript `refusals.txt`.
+and the shared transcript `refusals.txt`. The first and the last fail without the lookup.
 
 **Cost.** Callers that name `Refused` no longer compile or import, and scripts must treat 6 as they treated 4. In an overload, each envelope that waits costs one
 short request.

@@ -10,7 +10,7 @@ State: fixed
 the expiry, and within `max_age`. The rule is `policy/inquest.rs`, and `Inquest` in Python.
 
 **Tests.** `statements_of_expiry_count_only_beside_a_recent_certificate_of_their_epoch`, `test_fewer_retired_keys_than_a_quorum_prove_no_expiry`, and the
-shared transcript `expiry.txt`.
+shared transcript `expiry.txt`. The first two fail without the fix.
 
 **Cost.** One more round trip for each expiry. None is proven while the chain has been stalled for longer than `max_age`, or the client's clock is that far
 ahead.

@@ -33,6 +33,7 @@ PAYEES, ROWS_EACH = 7, 1_100
 class Trial:
     def __init__(self, network: Devnet, folder: Path, kills: int) -> None:
         self.network, self.folder, self.kills = network, folder, kills
+        self.environment = {**os.environ, "XDG_STATE_HOME": str(folder / "state")}
         self.seen: Counter[str] = Counter()
         self.lock, self.is_over = threading.Lock(), threading.Event()
 
@@ -93,8 +94,7 @@ class Trial:
 
     def run(self, payer: str, command: list, longest_s: float) -> tuple[int, str]:
         """Runs a payer, and perhaps ends it. Gives its exit status and what it printed."""
-        environment = {**os.environ, "XDG_STATE_HOME": str(self.folder / "state")}
-        options = {"stdout": subprocess.PIPE, "text": True, "env": environment}
+        options = {"stdout": subprocess.PIPE, "text": True, "env": self.environment}
         with subprocess.Popen(list(map(str, command)), **options) as process:
             try:
                 if payer == "outbox":
@@ -117,17 +117,18 @@ class Trial:
         file, results = (self.folder / f"{payer}{end}" for end in (".csv", ".results.csv"))
         journal, days, height = Path(f"{file}.journal"), 0, 0
         file.write_text("kind,from,to,asset,quantity\n" + rows)
-        command = [TALLYRUN, "submit", file, "--network", self.network.folder, "--timeout", "3s"]
+        command = [TALLYRUN, "submit", file, "--network", self.network.folder]
+        if self.kills > 100:
+            self.leave_an_envelope_to_expire(file)
         while self.owes_kills("bulk"):
             status, deadline = None, None
             while status != 0:
                 if not self.owes_kills("bulk"):
                     deadline = deadline or time.monotonic() + 3 * PATIENCE
                     assert time.monotonic() < deadline, "the file is never finished"
-                elif self.kills > 100 and random.random() < 0.003:
-                    # Long enough for an envelope that never left to expire.
-                    time.sleep(61)
-                status, _ = self.run("bulk", [*command, "--validator", random.randrange(4)], 0.6)
+                home, timeout = random.randrange(4), random.choice(["300ms", "3s"])
+                options = ["--validator", home, "--timeout", timeout]
+                status, _ = self.run("bulk", [*command, *options], 0.6)
                 assert status in (0, 5, 6, -signal.SIGINT, -signal.SIGKILL)
                 if status >= 0 or results.exists():
                     told = list(csv.DictReader(results.read_text().splitlines()))
@@ -146,6 +147,16 @@ class Trial:
             journal.unlink()
             results.unlink()
             days += 1
+
+    def leave_an_envelope_to_expire(self, file: Path) -> None:
+        """A first run reaches nobody, and the next comes when its rows must be signed again."""
+        listing = json.loads((self.network.folder / "network.json").read_text())
+        for validator in listing["validators"]:
+            validator["api"] = "http://127.0.0.1:1"
+        (away := self.network.folder / f"{file.stem}.json").write_text(json.dumps(listing))
+        command = [TALLYRUN, "submit", file, "--network", away, "--timeout", "100ms"]
+        assert subprocess.run(command, env=self.environment, check=False).returncode == 6
+        time.sleep(60)
 
     def pay_from_outboxes(self, payer: int, rows: int = 8) -> None:
         days = 0

@@ -26,6 +26,9 @@ pub(crate) trait Reply {
 }
 
 impl Reply for Fate {
+    /// The longest result, its path and its proof. A client has thousands of such questions open.
+    const MAX_BYTES: usize = 1 << 20;
+
     async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
         match self {
             Self::Certified(result) => verifier.verify(slice::from_mut(&mut **result)).await,

@@ -175,8 +175,7 @@ async fn an_overload_is_reported_before_the_deadline_while_one_validator_is_down
     let mut stage = Stage::new([Act::Refuse(Code::Backlog, Some(250)); 4]).await;
     stage.config.patience = Some(Duration::from_millis(500));
     stage.config.lifetime = 2 * AMPLE;
-    // Nobody listens there once the listener is dropped.
-    stage.config.urls[0] = listen().await.1;
+    stage.config.urls[0] = "http://127.0.0.1:1".into();
     let client = stage.client();
     let sent = envelope(&client);
     let verdict = tokio::time::timeout(AMPLE, client.submit(&sent, 2 * AMPLE)).await;
@@ -204,4 +203,27 @@ async fn statements_of_expiry_count_only_beside_a_recent_certificate_of_their_ep
     }
     stage.script.lock().acts[1] = Act::Honest;
     assert!(matches!(client.lookup(&unsent, AMPLE).await, Verdict::Expired(_)));
+}
+
+#[tokio::test]
+async fn an_answer_about_an_envelope_is_no_longer_than_a_result_can_be() {
+    let mut stage = Stage::new([Act::Honest; 4]).await;
+    let (listener, url) = listen().await;
+    let flood = axum::Router::new().fallback(async || vec![0_u8; 2 << 20]);
+    tokio::spawn(axum::serve(listener, flood).into_future());
+    stage.config.urls = vec![url];
+    let client = stage.client();
+    let first_failure = async {
+        loop {
+            if let Some((_, failure)) = stage.failures.lock().first() {
+                return failure.to_string();
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let sent = envelope(&client);
+    tokio::select! {
+        verdict = client.submit(&sent, AMPLE) => panic!("{verdict:?}"),
+        failure = first_failure => assert!(failure.contains("too long"), "{failure}"),
+    }
 }
