@@ -1,20 +1,19 @@
 # O12: `Unknown` can give a refusal as its reason although the envelope was taken, and settles
 
-State: open
+State: fixed
 
 **How it showed.** In [the check from outside](outside-check.md), a lead took a payment and lost power before it had answered. Two others were starting, and said
 `catching_up`. At its deadline the client gave `Unknown` with that refusal, and the payment settled. Python and the command line both do so. The verdict is true, and its reason misleads.
 The rule is "P5 a client reported a refusal, yet it committed, with no liar and no other sender", which the check applies to that reason as it did to the verdict `Refused`.
 
-**Cause.** At 732dbe8 a request that failed kept the client from reporting a refusal. Since [R22](bug-r22-patience.md) only `pending` or a receipt does
-(`taken` in `_delivery.py` and `policy/delivery.rs`), and two cases of the transcript `refusals.txt` pin that.
+**Cause.** At 732dbe8 a request that failed kept the client from reporting a refusal. After [R22](bug-r22-patience.md) only `pending` or a receipt did
+(`taken` in `_delivery.py` and `policy/delivery.rs`), and two cases of the transcript `refusals.txt` pinned that.
 
-**Why it is open.** No fix has been tried. One would tell a connection that was never made from a request that was lost, and give no refusal after the second.
+**Fix.** After any request that ended in something other than a refusal, a want of room is no longer given as the reason. An impatient caller still hears
+`Unknown` in time.
 
-**Test.** `test_no_refusal_is_reported_of_an_envelope_that_a_lost_lead_may_have_taken`, which is expected to fail.
+**Test.** `test_no_refusal_is_reported_of_an_envelope_that_a_lost_lead_may_have_taken`, which failed before, and those two cases of the transcript. The check from
+outside was not run again for this fix.
 
-## Known issue
-
-If a validator dies just after an envelope has reached it, while others are starting or full, the verdict "not known yet" can name their refusal as its reason, and the envelope
-may settle all the same. Treat it like any `Unknown`: send the same envelope again, and never sign a new one.
-The test is `test_no_refusal_is_reported_of_an_envelope_that_a_lost_lead_may_have_taken`.
+**Cost.** A connection that was never made counts as a lost request. So an envelope that met a dead validator in an overload has only `last_failure`, and no `refusal`.
+A refusal of the envelope itself by f+1 validators, as for a wrong key, is still given as the reason whoever else may have it ([O11](bug-o11-refused-though-taken.md)).

@@ -1,14 +1,10 @@
 """The reason that comes with `Unknown` does not point away from what has happened."""
 
-import pytest
-
-from known_issue import KnownIssue
 from tallyrun import Problem
 from tallyrun._delivery import Delivery, Terms
 from tallyrun._roster import Roster
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="O12")
 def test_no_refusal_is_reported_of_an_envelope_that_a_lost_lead_may_have_taken():
     delivery = Delivery(Roster(0, range(100, 104)), Terms(100, 1, 2, 60_000), 0)
     starting = Problem("catching_up", "", 100)
@@ -17,5 +13,4 @@ def test_no_refusal_is_reported_of_an_envelope_that_a_lost_lead_may_have_taken()
     [second] = delivery.poll(10)
     delivery.replied(standby, starting, 20)
     delivery.replied(second, starting, 20)
-    if delivery.refusal(20):
-        raise KnownIssue
+    assert delivery.refusal(20) is None
