@@ -11,6 +11,115 @@ it, so many of its mechanisms have been replaced.
 The commits between 732dbe8 and 150b927 were folded into the latter. A figure that names a commit which this repository
 does not have was measured on one of those.
 
+## Bugs
+
+Worst first. Each page says how the bug showed, its cause, its fix and what that cost, and names its tests. The README's
+[known issues](../README.md#known-issues) are the open ones.
+
+| Bug | What went wrong | State |
+|---|---|---|
+| [C1](bug-c1-second-chain.md) | Founders that came back with old or empty disks started a second chain in a network that had grown | fixed |
+| [O5](bug-o5-false-expiries.md) | Founders on a second chain went on answering, and signed false expiries for the present epoch | fixed |
+| [K3](bug-k3-first-end-believed.md) | A validator with an empty disk believed whoever first showed it an end of an old epoch | fixed |
+| [D1](bug-d1-false-zero.md) | `tallyrun_missing_heights` was 0 just after a rebuild, so replacing disks by the runbook erased history | fixed |
+| [D2](bug-d2-snapshots-deleted.md) | A read that failed once at a start deleted sound snapshots | fixed |
+| [D3](bug-d3-stretch-deleted.md) | One flipped bit under `backfill/` made a start delete all that had been filled in | fixed |
+| [D12](bug-d12-results-not-recomputed.md) | One damaged record gave up all results, and nothing computed them again | fixed |
+| [D13](bug-d13-hole-stops-filling.md) | One height that no peer could supply stopped the filling of all below it | fixed |
+| [D16](bug-d16-damage-unreported.md) | A validator with damaged history said that it missed nothing, and never mended it | fixed |
+| [K7](bug-k7-proofs-across-a-gap.md) | What was held below a gap could not be proven once its epoch had ended | fixed |
+| [D15](bug-d15-mark.md) | A start relied on a `MARK` that was not synced, and a full disk counted as a failed sync | fixed |
+| [K9](bug-k9-lost-disks.md) | No page said what to back up or how to restore it, and a replaced disk was not seen to become whole | fixed |
+| [E1](bug-e1-endless-handshake.md) | A stranger with no key could hang any validator with one failed handshake | fixed |
+| [E2](bug-e2-answer-to-a-dial.md) | Whoever held the address of one seat could hang every validator that dialled it | fixed |
+| [R1](bug-r1-another-network.md) | An envelope that settled in one network was proven expired by another | fixed |
+| [K10](bug-k10-another-expiry.md) | Validators signed a statement of expiry for any expiry that the asker named | fixed |
+| [R7](bug-r7-forgotten-end.md) | A command that had verified the end of an epoch forgot it, and the next one paid a row twice | fixed |
+| [R8](bug-r8-two-retired-keys.md) | F+1 retired keys could make a new client call a settled payment expired | fixed |
+| [R4](bug-r4-refused-but-settled.md) | An envelope that had settled was reported as refused | fixed |
+| [O1](bug-o1-refused-unasked.md) | A settled payment was reported as refused without having been sent to anybody | fixed |
+| [O2](bug-o2-standby-refuses-a-result.md) | A standby refused an envelope that it had executed | fixed |
+| [O11](bug-o11-refused-though-taken.md) | A payment was reported as refused although a validator had taken it | fixed |
+| [O12](bug-o12-refusal-beside-a-lost-lead.md) | `Unknown` can give a refusal as its reason although the envelope was taken, and settles | fixed |
+| [E7](bug-e7-refused-for-good.md) | Validators refused an envelope for good, and took it a second later | fixed |
+| [E6](bug-e6-refused-and-ordered.md) | A validator refused an envelope that it had taken, and ordered it | fixed |
+| [R2](bug-r2-draft-called-unsigned.md) | The writer of a draft that had settled was told to ask for a new one | fixed |
+| [R3](bug-r3-false-assets.md) | Unsigned lists of assets decided how much the command line paid | fixed |
+| [R5](bug-r5-stale-results.md) | After a kill, a bulk file's results called paid rows unsent | fixed |
+| [R6](bug-r6-submit-raises.md) | Python's `submit` raised while the payment settled | fixed |
+| [R9](bug-r9-forgotten-height.md) | A command that was interrupted forgot the height that it had verified | fixed |
+| [K11](bug-k11-receipts-and-lists.md) | A read could be older than a receipt, and the lists stated no height | fixed |
+| [K1](bug-k1-pending-in-a-gap.md) | A validator with a gap in its history called a settled envelope pending | fixed |
+| [K2](bug-k2-pending-without-a-vote.md) | A validator that lost its vote dropped an envelope and still called it pending | fixed |
+| [K5 = O8](bug-k5-slow-clocks.md) | When slow clocks were put right, every envelope was taken and silently dropped | fixed |
+| [K12](bug-k12-dropped-and-pending.md) | An envelope that execution dropped stayed pending | fixed |
+| [O4](bug-o4-ended-epoch-as-latest.md) | A validator that had not caught up said that an epoch which had ended was the latest | fixed |
+| [R10](bug-r10-forged-rows.md) | Rows of a forged block could stay in the export for good, under a true checkpoint | fixed |
+| [R11](bug-r11-export-once.md) | `tallyrun export --once` exited with 0 although it had not caught up | fixed |
+| [R12](bug-r12-repeated-envelopes.md) | A liar could make a Rust follower that resumed inside a block repeat transactions | fixed |
+| [R13](bug-r13-retired-signer.md) | The export named a party as the signer of a key that it had given up | fixed |
+| [D4](bug-d4-audit-false-damage.md) | `tallyrun audit` called the chain of a sound, pruning validator damaged | fixed |
+| [L3](bug-l3-robbed-again.md) | A member that followed the runbook after a theft was robbed again | fixed |
+| [E4](bug-e4-stream-outlives-pass.md) | A stream of blocks went on after its pass had expired or its key had been replaced | fixed |
+| [E5](bug-e5-submit-tells-strangers.md) | A stranger could read parts of a closed ledger's registry by submitting unsigned envelopes | fixed |
+| [L7](bug-l7-settled-instructions.md) | Instructions that have settled use up their member's quota until their validity ends | **open, in part** |
+| [K13](bug-k13-quota-filled-for-good.md) | A thief can fill a member's quota of instructions for good | **open** |
+| [L8](bug-l8-retired-seat-keys.md) | A stolen validator's key could have a seat again | fixed |
+| [L2 = C6](bug-l2-lowered-lane.md) | Lowering `max_lane_work` under load stopped lanes for good | fixed |
+| [C3](bug-c3-restarts-in-a-jump.md) | Restarts during a jump of all clocks stop payments for as long as the jump was | **open, in part** |
+| [K4 = O7](bug-k4-fast-clocks-in-an-outage.md) | Fast clocks during an outage of four seconds stopped all payments for an hour | fixed |
+| [L4](bug-l4-wide-skew.md) | A skew that the ledger called sound let one clock expire every envelope | fixed |
+| [C4](bug-c4-near-liars.md) | Near liars that answered no request kept a validator in an ended epoch for ever | fixed |
+| [C5](bug-c5-long-uncommitted-chain.md) | No validator could catch up past 384 uncommitted blocks | fixed |
+| [C13](bug-c13-vote-before-catching-up.md) | The governors can give a vote to an observer that has never caught up | **open** |
+| [C2](bug-c2-dead-forks.md) | One liar could fill every disk with the batches of blocks that never commit | fixed |
+| [L1](bug-l1-hollow-trees.md) | One member could fill every validator's memory with empty trees | fixed |
+| [L5](bug-l5-shard-buffers.md) | Each shard kept the buffers of its largest block | fixed |
+| [C7](bug-c7-observer-leak.md) | An observer leaked 575 bytes for each block | fixed |
+| [D5](bug-d5-retention-deadlock.md) | With a retention budget, a disk that once fell below `min_free_mib` filled up for good | fixed |
+| [D6](bug-d6-damaged-opening.md) | One flipped bit in a segment's opening made nearly all history unreadable, and stopped retention | fixed |
+| [D7](bug-d7-log-aborts.md) | A validator aborted when a line of its log could not be written | fixed |
+| [D8](bug-d8-failed-sync.md) | After a failed sync under `results/` or `backfill/` the validator stayed healthy, and saved nothing more | fixed |
+| [D9](bug-d9-loans.md) | One liar could end the loan of a snapshot that a peer was fetching | fixed |
+| [D10](bug-d10-index-rebuild.md) | Rebuilding the index opened a file for each run, and never merged them | fixed |
+| [D11](bug-d11-failed-removal.md) | A stretch that retention failed to remove could abort the validator later | fixed |
+| [D17](bug-d17-qcs-left-out.md) | A liar can leave the QCs out of the history that a validator fills in | **open** |
+| [R14](bug-r14-hidden-notices.md) | One liar hid every notice and ending from the Python SDK (also found as O3) | fixed |
+| [R15](bug-r15-short-calls.md) | A caller whose reads were short never got past a dead home | fixed |
+| [R20](bug-r20-slow-expiry.md) | With a third of 100 validators silent, Python could not prove an expiry in time | fixed |
+| [R21](bug-r21-slow-line.md) | On a line of 32 Mbit/s the export never got past the largest block | fixed |
+| [R16](bug-r16-endless-list.md) | One liar took any client past 2 GiB with a list of instructions that never ended | fixed |
+| [R17](bug-r17-endless-headers.md) | Liars took the export past 512 MiB with HTTP/2 headers that never ended | fixed |
+| [R18](bug-r18-lying-standby.md) | One lying standby took a Python submitter to 2 GiB | fixed |
+| [R19](bug-r19-cookies.md) | One liar's cookies shut a Python client out of every honest validator | fixed |
+| [R35](bug-r35-assets-in-three-seconds.md) | A command waited only 3 s for the list of assets, whatever `--timeout` said | fixed |
+| [R36](bug-r36-python-trust.md) | Python's `trust` could fail however long it was given | fixed |
+| [K15](bug-k15-false-end.md) | A client that was shown a false end first made no progress until it was restarted | fixed |
+| [K16](bug-k16-early-protocol.md) | A flood could keep a validator from an epoch's proof, and a protocol that is raised early lets liars stop the chain | **open, in part** |
+| [C10](bug-c10-long-timers.md) | After a validator that could not vote returned, the next commit could take a minute | fixed |
+| [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open** |
+| [E3](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
+| [E8](bug-e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
+| [E9](bug-e9-history-after-loss.md) | After a spell of heavy loss, a link did not deliver the history that was on its way | fixed |
+| [E10](bug-e10-line-that-grows-again.md) | When a busy validator's line has shrunk for some seconds and is whole again, its new batches wait for over 5 s | **open** |
+| [C12](bug-c12-slow-epoch-ends.md) | Commits can take more than 5 s to resume around the end of an epoch | **open** |
+| [C8](bug-c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
+| [C9](bug-c9-empty-envelopes.md) | Batches of empty envelopes made honest leaders take most of a second to propose | fixed |
+| [C11](bug-c11-withheld-lane.md) | One withheld lane made an honest validator unhealthy for good | fixed |
+| [K8](bug-k8-steps-that-failed.md) | Three steps of the documents failed as they were written | fixed |
+| [L6](bug-l6-instructions-on-disk.md) | Instructions take more disk than the manual allows a party | **open** |
+| [L9](bug-l9-order-of-refusals.md) | `replace_credentials` answered `too_soon` where the table says `key_in_use` | fixed |
+| [D14](bug-d14-batches-of-a-new-seat.md) | Filled-in history did not serve the batches of a seat that was added within it | fixed |
+| [R22](bug-r22-patience.md) | `patience` had no effect while any validator was down | fixed |
+| [R23](bug-r23-draft-replaced.md) | `--draft` could replace a draft | fixed |
+| [R24](bug-r24-interrupted-follower.md) | After an interrupted wait, Java's `Follower.next` kept the earlier call's time limit | fixed |
+| [K18](bug-k18-java-heap.md) | A Java follower passes 512 MiB unless its JVM's heap is limited | **open** |
+| [K19](bug-k19-burdens-by-others.md) | One party can burden another | **open** |
+| [F1](bug-f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it | fixed |
+| [F2](bug-f2-what-failed.md) | A failed run of CI did not say what had failed | fixed |
+| [F3](bug-f3-left-out-of-ci.md) | CI was green although fault tests failed or were skipped | **open, in part** |
+| [K20](bug-k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
+
 ## Ordering
 
 | Page | The decision |

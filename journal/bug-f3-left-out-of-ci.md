@@ -14,3 +14,9 @@ their limits on time, and [the checks that were loosened](checks-that-can-fail.m
 **Tests.** `tests/test_ci.py`.
 
 **Cost.** About a minute of CI.
+
+## Known issue
+
+CI runs the fault scenarios only at their small size, and without their limits on time, since those need an idle machine. So a
+green run does not show that the full ones pass. Run them with [the lab](../docs/lab.md). This is a gap in the tests, and has no
+test of its own.
