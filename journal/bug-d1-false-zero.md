@@ -11,3 +11,5 @@ Tests, which both failed on the old code: `a_validator_that_lacks_history_never_
 The script that first showed it now ends with all history at all four validators.
 
 Cost: replacing the disks in turn takes as long as filling them.
+
+**Review.** Read for a moment at which the gauge is 0 too early; none was found. A stretch could hide lost heights from it ([D20](bug-d20-stretch-without-a-beginning.md)).

@@ -13,3 +13,6 @@ Two older tests changed with the behaviour. In `a_flipped_bit_never_makes_an_env
 `a_lost_or_cut_run_is_rebuilt_or_an_error` cuts the run after the start, since a start now finds the cut and rebuilds it.
 
 Cost: a second state in memory and one thread while it runs, which from the genesis takes as long as an audit. No other gap is filled meanwhile, and a restart begins it anew.
+
+**Review.** Under random damage no envelope was called absent because of a damaged record. Both changed tests are as strict: an absence that ends below the envelope's height
+is too early for a statement of expiry, and a cut run must now also be rebuilt. An attempt that ran out of space was never repeated ([D21](bug-d21-results-given-up.md)).

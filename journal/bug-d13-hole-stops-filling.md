@@ -12,3 +12,6 @@ Test: `damage_that_no_peer_can_mend_is_a_gap_and_what_lies_below_it_is_passed_on
 
 Cost: a request for history has a new field. If the hole is a block's own record, the height above it is not passed on either, as a page needs its parent. In an epoch that has ended, a foothold
 takes the checkpoints between it and that end ([K7](bug-k7-proofs-across-a-gap.md)).
+
+**Review.** Every checkpoint in a foothold's proof is verified before it is kept. Deceit takes more than f retired keys and a validator that has not heard of their end, which
+[A6](../docs/promises.md) excludes. The byte that was added to the recorded request is the encoding of `Wanted::Page`.

@@ -14,3 +14,6 @@ In four runs by hand under load, 64 restarts followed a wipe, or random flips, z
 
 Cost: up to a tenth of a core and 32 MiB/s of reads during a pass, which for a long history never ends. Its effect on latency was not measured. The findings are in memory, so after a restart the gauge of
 missing heights is complete only when the pass is.
+
+**Review.** Searches were made straight after a start, before any read had found the damage again, and none gave a false absence. [D19](bug-d19-history-below-a-gap.md) and
+[D20](bug-d20-stretch-without-a-beginning.md) were found. The new tests keep each assertion of the old one that the fix has not made wrong. The daily pass does not read the index: its damage stays an error for the searches that meet it.

@@ -10,3 +10,5 @@ Tests, which both failed on the old code: `a_snapshot_that_cannot_be_read_stops_
 `a_restart_executes_only_what_follows_the_newest_sound_snapshot`. In the script that first showed it, both snapshots now survive two reads that fail with EIO.
 
 Cost: a snapshot on a bad sector needs the operator to move it aside, and damaged ones take space until they are deleted by hand.
+
+**Review.** Read for other deletions of snapshots; none was found. The lab's planted leftover now has a real draft's name, which the fix requires, and its small crash points recover in all three stories.

@@ -11,3 +11,6 @@ Tests, which both failed on the old code: `damage_anywhere_in_a_stretch_costs_fe
 The second replaces a test that expected the deletion.
 
 Cost: none in running. Damage to a record's length, or to the last opening, still takes the rest of one segment out of service. Its bytes are kept, but no command reads them.
+
+**Review.** Random flips, zeroed sectors, cuts and deleted files, up to five at a time over four restarts, lost no record's bytes. A mark that is written anew brought two bugs,
+[D18](bug-d18-floor-sinks.md) and [D20](bug-d20-stretch-without-a-beginning.md). The test that replaces the old one demands more than it did.

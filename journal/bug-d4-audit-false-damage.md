@@ -10,3 +10,5 @@ It also reads every held height below its snapshot, compares block and results w
 Tests, which both failed on the old code: `what_is_pruned_during_an_inspection_is_not_called_damaged` and `an_audit_that_begins_at_a_snapshot_still_reads_the_heights_below_it`.
 
 Cost: an audit reads more. One that is overtaken still cannot finish, and must be run on a stopped validator or a copy.
+
+**Review.** Only read. The audit counted the heights of [D19](bug-d19-history-below-a-gap.md) as not held; nothing else was found.

@@ -9,3 +9,5 @@ A validator that is over its budget now saves snapshots whatever the reserve say
 Test: `retention_goes_on_when_the_disk_is_nearly_full`, which failed on the old code.
 
 Cost: such a snapshot uses the chain's reserve while it is written, and there is only one snapshot while the disk is short. A disk with no room for a second snapshot at all must still be grown.
+
+**Review.** Read, and the small `disk-full` scenario passes. Nothing was found.

@@ -10,3 +10,5 @@ Tests, which both failed on the old code: `a_failed_sync_of_the_results_stops_th
 In the script that first showed it the validator now stops in both cases.
 
 Cost: it stops where it used to carry on, as the manual always said that it would.
+
+**Review.** Read for syncs whose failure nobody sees; none was found.

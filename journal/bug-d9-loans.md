@@ -10,3 +10,5 @@ Test: `a_liar_ends_no_loan_but_its_own_and_cannot_fill_the_disk`, which fails wi
 catches up in 13 s with the liar, and in 11 s without.
 
 Cost: liars can hold up to f deleted snapshots on a disk that has the room. On one that has not, they can still end an old loan.
+
+**Review.** Only read. Nothing was found.

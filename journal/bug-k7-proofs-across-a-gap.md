@@ -12,3 +12,5 @@ Keeping only the checkpoints on the path across one's own gap would be far less,
 Tests, which both failed on the old code: `what_is_held_below_a_gap_is_still_served_when_its_epoch_has_ended` and `retention_keeps_the_checkpoints_of_all_that_it_drops`.
 
 Cost: 272 bytes a height for good, outside the retention budget, and a new field in the request for history. A saved proof is still renewed only by a validator that holds its height's results.
+
+**Review.** Read, and the small `backfill` and `snapshots` scenarios pass. The manual, the config and the changelog all give the 272 bytes.

@@ -9,3 +9,5 @@ come back, and it told the operator to delete the old data folder, which may hol
 One run by hand had four validators on five cores and 78,000 transfers a second: a replaced disk filled in 105 MiB, and was whole after 6 s.
 
 What remains is no fault of the software: a transaction that was only on disks that are all lost is lost. The page says when that can be, and what to do.
+
+**Review.** Only read. The page waits for the pass over history as well as for the missing heights.

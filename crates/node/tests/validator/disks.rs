@@ -244,6 +244,25 @@ async fn lost_results_are_computed_again_from_the_blocks_which_no_peer_has() {
     assert_eq!(audit(network.config(0), None, |_| {}).unwrap().fault, None);
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn lost_results_that_found_no_space_are_computed_again_once_there_is_some() {
+    let mut network = with_an_archive(2, true).await;
+    pay_long_ago(&mut network).await;
+    let data = network.config(0).data.clone();
+    fs::remove_dir_all(data.join("results")).unwrap();
+    // A new log gets its first segment, and then its mark.
+    let draft = data.join("recomputed/000000000001.new");
+    fs::create_dir_all(&draft).unwrap();
+    symlink("/dev/full", draft.join("MARK")).unwrap();
+    network.start_the_rest().await;
+    eventually(async || draft.join("0000000000.log").exists().then_some(())).await;
+    grow(&network, 0).await;
+
+    fs::remove_file(draft.join("MARK")).unwrap();
+    until_gauge(&network, 0, "missing_heights", |missing| missing == 0).await;
+}
+
 #[tokio::test]
 async fn an_audit_that_begins_at_a_snapshot_still_reads_the_heights_below_it() {
     let mut network = with_an_archive(4, true).await;

@@ -221,7 +221,8 @@ impl Ids {
         let (oldest, latest) = (inputs[0].span, inputs[FAN_IN - 1].span);
 
         let span = Span {
-            first: oldest.first,
+            // The floor can sink again, when a lost mark is written anew.
+            first: oldest.first.max(floor),
             level: oldest.level + 1,
             last: latest.last,
             last_time: inputs.iter().map(|run| run.span.last_time).fold(Timestamp(0), Ord::max),
@@ -238,7 +239,7 @@ impl Ids {
         let merged = Arc::new(draft.finish()?);
         {
             let runs = &mut self.parts.write().runs;
-            let at = runs.partition_point(|run| run.span.first < span.first);
+            let at = runs.partition_point(|run| run.span.first < oldest.first);
             runs.splice(at..at + FAN_IN, [merged]);
         }
         inputs.iter().try_for_each(|run| folder::remove(&run.path).map(drop))?;

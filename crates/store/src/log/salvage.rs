@@ -67,7 +67,7 @@ fn load(dir: &Path, mark: Mark, key: Key) -> Result<(Log, Mark, Last)> {
         Some(height)
     })?;
     if last.is_none() && log.tail.lock().first_height > Height(0) {
-        return Err(log.damaged(Position::start_of(log.last_segment())));
+        return Err(log.damaged_in(log.last_segment()));
     }
     Ok((log, mark, last))
 }

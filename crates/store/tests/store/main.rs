@@ -2,6 +2,7 @@
 
 mod backfill;
 mod crashes;
+mod damage;
 mod folder;
 mod model;
 mod reading;
