@@ -17,3 +17,5 @@ one more hash, of some 90 bytes, and 32 more bytes of memory. We did not measure
 
 **What lost.** Sending the whole content with each question keeps the id, but uploads up to 256 KiB to a third of the validators in every
 round. Writing the expiry into the id keeps the API, but leaves fewer bits against a collision in what is signed.
+
+**Review.** We read the one place where a validator signs a statement, and the clients' checks of its subject, and found no way to get one for another network or expiry.

@@ -25,4 +25,6 @@ as long as its life, so the Rust client uses it only as a short cut.
 
 **Cost.** A false receipt costs a read 1.2 s, or a quarter of its time if that is less, and a question to every validator. While fewer than a quorum are
 healthy it cannot be refuted, and reads wait. A list waits for one certificate, and comes from another validator if the first is slow. A client
-with fewer than a quorum of addresses makes do with all but f of them, which can drop a true receipt. A receipt's height is not saved across a restart.
+that lacks some addresses makes do with all but f of them, which can drop a true receipt. A receipt's height is not saved across a restart.
+
+**Review.** A short list of addresses does lose a true receipt ([R47](bug-r47-receipts-and-few-addresses.md)). A false receipt that no quorum is there to refute makes reads fail, and gives no wrong answer.

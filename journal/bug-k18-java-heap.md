@@ -19,6 +19,8 @@ of the third, and would leave one place to get past liars.
 
 **Test.** `test_a_java_follower_keeps_within_its_memory_without_a_limit_on_the_heap`, which is expected to fail.
 
+**Review.** The expected failure does not depend on the machine's memory or cores, since it names the memory that the JVM assumes, and a collector with one thread. It took 902 MiB on five busy cores, against the limit of 512.
+
 ## Known issue
 
 A Java program that follows the chain can take far more than 512 MiB on a large machine, because its JVM lets garbage pile up, and with the default

@@ -14,3 +14,5 @@ the fate is not known and why. `Outbox` throws, since its callers loop on `Unkno
 Python, and `anOutboxDoesNotPayAgainInAnotherNetwork` in Java. Those in Rust and Java fail with the check taken out.
 
 **Cost.** That of K10.
+
+**Review.** By reading: the bulk journal, drafts, `verify`, the outbox and both SDKs each compare the network before they conclude anything.

@@ -13,3 +13,5 @@ connection that holds the lock on `progress`. On a shard's connection, an export
 **Test.** `test_an_export_keeps_no_row_of_a_run_that_never_became_visible`.
 
 **Cost.** An interrupted run is written again. The format is 9, so older databases, which may hold such rows, must be exported anew.
+
+**Review.** We traced two exporters by reading, and ran none. A late shard of one that has lost the lock either commits before the deletion, or moves the shard's height, so that the other starts again and deletes its rows.

@@ -11,3 +11,5 @@ State: fixed
 **Tests.** `a_draft_never_takes_a_name_that_is_taken`, which failed before, and `of_many_who_create_one_file_at_once_one_succeeds_and_its_bytes_stay`.
 
 **Cost.** Drafts need a file system with hard links. A command that is killed while it writes can leave a file that ends in `.partial`.
+
+**Review.** By reading: the link fails for every writer but one, and no path renames onto a new draft.

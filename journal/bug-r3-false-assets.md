@@ -11,3 +11,5 @@ State: fixed
 **Tests.** `test_no_number_of_liars_changes_what_a_payment_in_a_new_asset_pays`, and the row `assets` of `tests/test_proven_reads.py`.
 
 **Cost.** Each payment from the command line waits for one more certificate, and `/v1/assets` has a new form.
+
+**Review.** By reading: every symbol comes from the genesis or the proven list, and nothing is signed without one of those.

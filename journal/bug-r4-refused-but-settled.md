@@ -16,3 +16,6 @@ and the shared transcript `refusals.txt`. The first and the last fail without th
 
 **Cost.** Callers that name `Refused` no longer compile or import, and scripts must treat 6 as they treated 4. In an overload, each envelope that waits costs one
 short request.
+
+**Review.** We read the tests that expected `Refused` or the status 4. Each now asks for the same reason, or for the words of a refusal, with `Unknown`. The simulator's check no longer covers an envelope
+that some request may have delivered, as such a refusal is no verdict now.

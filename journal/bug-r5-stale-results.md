@@ -12,4 +12,6 @@ no longer share results. A run that fails after it has sent something exits with
 **Tests.** `a_run_that_is_killed_leaves_no_results_that_call_paid_rows_unsent`, `files_that_differ_only_in_their_extension_have_results_of_their_own`,
 `a_run_that_fails_after_it_has_paid_rows_does_not_say_that_nothing_was_sent`, and `tests/test_kills.py`. The first three failed before.
 
-**Cost.** After a kill there are no results until the command is run again. Results that an earlier run wrote under another `--results` are not removed.
+**Cost.** After a kill there are no results until the command is run again.
+
+**Review.** Results under another name stayed untrue, which is now mended ([R48](bug-r48-results-under-another-name.md)).

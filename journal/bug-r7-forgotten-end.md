@@ -15,3 +15,5 @@ failed to save an end printed a warning and went on. It now stops with status 6 
 `test_a_command_prints_nothing_that_it_cannot_remember`.
 
 **Cost.** The saved form changed. Python and Java programs still choose when to save, and one that is killed forgets what it has learnt since.
+
+**Review.** Java's outbox still paid twice after a restart, which is now mended ([R45](bug-r45-outbox-forgets-ends.md)).

@@ -14,3 +14,5 @@ contradict what another has saved meanwhile, which used to print its own.
 `a_height_is_given_to_the_keeper_before_the_caller_sees_it`.
 
 **Cost.** The file is rewritten and synced for each new height, which for the export is each page. A user who has no folder to write to must set `XDG_STATE_HOME`.
+
+**Review.** By reading: every way in which the verifier learns something ends in the keeper before an answer is returned.

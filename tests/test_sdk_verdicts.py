@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import json
+import os
 import re
+import subprocess
 import time
 from dataclasses import replace
 
@@ -11,11 +14,13 @@ import pytest
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
 import tallyrun as t
-from devnet import PATIENCE, Devnet, eventually
+from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
 from false_api import false_api
+from known_issue import KnownIssue
+from readers import JARS
 from retired_quorum import RetiredQuorum, _seed, _statement, _voting_secret, certify
 from tallyrun import _bls, _hedged_read
-from tallyrun._codec import U64, encode
+from tallyrun._codec import U64, decode_as, encode
 from tallyrun._hashing import Path, digest
 from tallyrun.accounts import StateSummary
 from tallyrun.genesis import Validator
@@ -97,6 +102,98 @@ async def test_fewer_retired_keys_than_a_quorum_prove_no_expiry(network, certifi
             assert isinstance(await client.lookup(settled, timeout=2), t.Unknown)
         async with t.Client(network.genesis, [*liars, *network.urls[2:]]) as client:
             assert isinstance(await client.lookup(settled, timeout=PATIENCE), t.Certified)
+
+
+def test_an_outbox_that_starts_again_does_not_pay_again_on_the_word_of_retired_keys(
+    network, tmp_path
+):
+    retired = RetiredQuorum(network.genesis, asyncio.run(the_change(network)))
+    subprocess.run(["javac", "-cp", JARS, "-d", tmp_path, ROOT / "tests/Payer.java"], check=True)
+    java, outbox = ["java", "-cp", f"{tmp_path}:{JARS}", "Payer"], tmp_path / "outbox"
+    one_row = [outbox, "200", "1", "3000"]
+    subprocess.run([*java, network.folder, *one_row], check=True, timeout=3 * PATIENCE)
+    paid = (outbox / "ROW-0.envelope").read_bytes()
+    settled, stated, sent = decode_as(t.Envelope, paid), [], set()
+
+    def lie(path: str, body: bytes) -> tuple[int, bytes]:
+        if "/accounts/" in path:
+            return 200, certified_absence(network.genesis, path, now_ms(), range(3))
+        if body:
+            sent.add(body)
+        elif "/envelopes/" in path and "body=" in path:
+            stated.append(path)
+        else:
+            return 404, b""
+        statement = retired.statement_of_expiry(int(path[1]), settled.id, settled.content.expiry)
+        return 200, encode(statement, Fate)
+
+    with false_api(lie) as url:
+        listing = json.loads((network.folder / "network.json").read_text())
+        for nth, validator in enumerate(listing["validators"]):
+            validator["api"] = f"{url}/{nth}"
+        listing["genesis"] = str(network.folder / "genesis.json")
+        (tmp_path / "network.json").write_text(json.dumps(listing))
+        with subprocess.Popen([*java, tmp_path, *one_row]) as payer:
+            try:
+                # The first two statements would do.
+                eventually(lambda: sent - {paid} or len(stated) >= 12)
+            finally:
+                payer.kill()
+    assert sent <= {paid} and (outbox / "ROW-0.envelope").read_bytes() == paid
+
+
+async def settled_and_expired(network: Devnet) -> t.Envelope:
+    async with t.Client(network.genesis, network.urls, lifetime=3) as client:
+        verdict = None
+        while not isinstance(verdict, t.Certified):
+            envelope = client.sign([PAYMENT], [MEMBER])
+            verdict = await client.submit(envelope, timeout=PATIENCE)
+    await asyncio.sleep((envelope.content.expiry + 100 - now_ms()) / 1000)
+    return envelope
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="R46")
+async def test_two_keys_that_have_just_retired_prove_no_expiry_by_a_true_certificate(network):
+    """The certificate stands for one that a quorum made just before its epoch ended."""
+    retired = RetiredQuorum(network.genesis, await the_change(network))
+    settled = await settled_and_expired(network)
+    expiry = settled.content.expiry
+
+    def lie(path: str, _: bytes) -> tuple[int, bytes]:
+        if "/accounts/" in path:
+            return 200, certified_absence(network.genesis, path, expiry + 1, range(3))
+        return 200, encode(retired.statement_of_expiry(int(path[1]), settled.id, expiry), Fate)
+
+    with false_api(lie) as url:
+        async with t.Client(network.genesis, [f"{url}/0", f"{url}/1"], max_age=3_600) as client:
+            if isinstance(await client.lookup(settled, timeout=PATIENCE), t.Expired):
+                raise KnownIssue("a settled payment is called expired")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="R46")
+async def test_two_retired_keys_prove_no_expiry_offline(network, tmp_path):
+    retired = RetiredQuorum(network.genesis, await the_change(network))
+    command = [TALLYRUN, "transfer", "1", "USD", "--from", "100", "--to", "101", "--json"]
+
+    def run(user: str, *words: object) -> subprocess.CompletedProcess:
+        environment = {**os.environ, "XDG_STATE_HOME": str(tmp_path / user)}
+        words = (*words, "--network", network.folder)
+        return subprocess.run(words, env=environment, capture_output=True, text=True)
+
+    receipt = json.loads(run("desk", *command).stdout)
+    assert receipt["certified"]
+    envelope, expiry = receipt["id"], receipt["envelope"]["content"]["expiry"]
+    statements = []
+    for validator in range(2):
+        signature = retired.statement_of_expiry(
+            validator, bytes.fromhex(envelope), expiry
+        ).signature
+        subject = {"epoch": 0, "validator": validator, "envelope": envelope, "expiry": expiry}
+        statements.append(subject | {"signature": signature.hex()})
+    forged = tmp_path / "forged.json"
+    forged.write_text(json.dumps({"envelope": receipt["envelope"], "expired": statements}))
+    if run("auditor", TALLYRUN, "verify", forged).returncode == 0:
+        raise KnownIssue("a settled payment is verified to have expired")
 
 
 async def test_an_expiry_is_asked_of_more_validators_at_once_than_can_be_silent(network):

@@ -13,6 +13,7 @@ use crate::{
     events,
     feed::{self, Feed, Source},
     hex_text::Hex,
+    memory_file,
     objects::{self, Id},
     operation::Operation,
     pkcs11::{Location, TokenKey},
@@ -47,6 +48,15 @@ pub(crate) enum Request {
     /// All that the client has verified, for [`Settings`] to take back.
     Memory {
         client: Id,
+    },
+    /// This and the next answer with what went wrong with the file, if anything did.
+    OpenMemoryFile {
+        id: Id,
+        client: Id,
+        path: PathBuf,
+    },
+    SaveMemoryFile {
+        id: Id,
     },
     FollowBlocks {
         id: Id,
@@ -126,6 +136,14 @@ impl Request {
             Self::Memory { client } => {
                 let memory = objects::get::<Client>(client)?.verifier().memory();
                 return Ok(json!(hex::encode(memory.to_bytes())));
+            }
+            Self::OpenMemoryFile { id, client, path } => {
+                let verifier = objects::get::<Client>(client)?.verifier().clone();
+                let opened = memory_file::open(id, path, verifier);
+                return Ok(json!(opened.err().map(|error| error.to_string())));
+            }
+            Self::SaveMemoryFile { id } => {
+                return Ok(json!(memory_file::save(id).err().map(|error| error.to_string())));
             }
             Self::FollowBlocks { id, client, from } => {
                 let blocks = objects::get::<Client>(client)?.follow(from, 0);

@@ -4,8 +4,10 @@
 //! proven to have expired. So no crash can make a row settle twice.
 
 use std::{
+    ffi::OsStr,
     fs::{File, TryLockError},
     io::{Read, Write},
+    os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
 };
 
@@ -13,13 +15,44 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{CertifiedResult, Digest, Envelope, ExpiryStatement};
 
+use crate::files;
+
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Event {
-    Begun { network: Digest, file: Digest },
+    Begun {
+        network: Digest,
+        file: Digest,
+    },
     Signed(#[serde(with = "hex")] Vec<u8>),
     Certified(Box<CertifiedResult>),
     Expired(Vec<ExpiryStatement>),
+    /// Results that call rows unsent are about to be written.
+    Unsent(Results),
+}
+
+/// A file of results, and the hash of what was put there.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Results {
+    #[serde(with = "hex")]
+    path: Vec<u8>,
+    content: Digest,
+}
+
+impl Results {
+    pub(crate) fn new(path: &Path, bytes: &[u8]) -> Result<Self> {
+        let path = std::path::absolute(path)?.into_os_string().into_vec();
+        Ok(Self { path, content: Digest::of_bytes("bulk-results", bytes) })
+    }
+
+    /// Unless the name has since been used for something else.
+    pub(crate) fn remove(&self) -> Result<()> {
+        let path = Path::new(OsStr::from_bytes(&self.path));
+        if path.is_file() && Self::new(path, &files::read(path)?)?.content == self.content {
+            files::remove(path)?;
+        }
+        Ok(())
+    }
 }
 
 pub(crate) struct Journal {
@@ -29,6 +62,8 @@ pub(crate) struct Journal {
     pub certified: Vec<CertifiedResult>,
     /// The envelope of the rows after those, if it may have been sent.
     pub in_doubt: Option<Envelope>,
+    /// What earlier runs wrote that sending would make untrue.
+    pub unsent: Vec<Results>,
 }
 
 impl Journal {
@@ -50,8 +85,9 @@ impl Journal {
         opened.sync_all()?;
         File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
 
+        let (certified, unsent) = (Vec::new(), Vec::new());
         let mut journal =
-            Self { path: path.into(), file: opened, certified: Vec::new(), in_doubt: None };
+            Self { path: path.into(), file: opened, certified, in_doubt: None, unsent };
         for event in serde_json::Deserializer::from_slice(&bytes).into_iter() {
             let event = event.with_context(|| {
                 format!("the journal {name} is damaged; find out what was paid before going on")
@@ -88,6 +124,10 @@ impl Journal {
             Event::Certified(result) => {
                 self.certified.push(*result);
                 None
+            }
+            Event::Unsent(results) => {
+                self.unsent.push(results);
+                return Ok(());
             }
             Event::Begun { .. } | Event::Expired(_) => None,
         };

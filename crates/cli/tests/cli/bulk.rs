@@ -1,4 +1,5 @@
 use rustix::process::Signal;
+use serde_json::Value;
 use tallyrun_protocol::{
     AccountId, AssetId, Digest, Entry, Envelope, PartyId, Transaction, development,
 };
@@ -79,6 +80,26 @@ fn a_run_that_is_killed_leaves_no_results_that_call_paid_rows_unsent() {
     wait_for(|| shell.read("day.csv.journal").contains("\"certified\""));
     job.stop(Signal::KILL);
     assert!(!shell.read("day.results.csv").contains("unsent"));
+}
+
+#[test]
+fn results_under_an_earlier_name_do_not_go_on_calling_paid_rows_unsent() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    shell.write("day.csv", &format!("{HEADER}{}", "transfer,100,101,id:0,1,,\n".repeat(12_000)));
+    let mut away: Value = serde_json::from_str(&shell.read("net/network.json")).unwrap();
+    away["validators"][0]["api"] = "http://127.0.0.1:1".into();
+    shell.write("net/away.json", &away.to_string());
+    for name in ["first.csv", "second.csv"] {
+        let options = "--network net/away.json --timeout 100ms --results";
+        shell.expect(6, &format!("submit day.csv {options} {name}"));
+        assert!(shell.read(name).contains("unsent"));
+    }
+    assert!(!shell.path("first.csv").exists());
+    shell.write("second.csv", "something else");
+    shell.ok("submit day.csv");
+    assert_eq!(shell.read("second.csv"), "something else");
+    assert_eq!(shell.balance(100, 0), OPENING_CASH - 12_000);
 }
 
 #[test]

@@ -186,3 +186,36 @@ async fn a_follower_that_resumes_inside_a_block_repeats_nothing() {
         assert_eq!(client.blocks(Height(1), index, AMPLE).await.unwrap(), [followed]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue R47")]
+async fn a_client_with_two_addresses_reads_nothing_older_than_a_true_receipt() {
+    // The home has committed the block and has no certificate yet. The other is behind.
+    let mut chain = Chain::new(&genesis());
+    (1..3).for_each(|_| chain.append(Vec::new()));
+    let answer = move |validator: usize, path: &str| {
+        let (height, seat) = (Height([TOP, 3][validator]), ValidatorId(validator as u16));
+        let status = status_of(&chain);
+        match validator {
+            _ if path == "/v1/status" => Answer::of(&Status {
+                proposed: height,
+                committed: height,
+                validator: seat,
+                ..status
+            }),
+            0 if path.starts_with("/v1/envelopes?") => {
+                Answer::of(&Fate::Committed(Receipt { height, first_index: 0 }))
+            }
+            1 if path.starts_with("/v1/accounts") && asked(path, "min_height") <= height.0 => {
+                Answer::of(&chain.account(ACCOUNT))
+            }
+            _ => Answer::Never,
+        }
+    };
+    let (client, mut seen) = (simulated::client(&genesis(), simulated::config(2, answer)), vec![]);
+    let on_receipt = |_, receipt: Receipt| seen.push(receipt.height);
+    client.submit_with_receipts(&envelope(&client), AMPLE / 2, on_receipt).await;
+    assert_eq!(seen, [Height(TOP)]);
+    let read = client.account(ACCOUNT, AMPLE).await.map(|read| read.height());
+    assert!(read.is_err(), "known issue R47: it read {read:?}");
+}

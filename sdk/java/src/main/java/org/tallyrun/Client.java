@@ -24,7 +24,7 @@ import java.util.function.Function;
  * not take back an envelope that has left.
  */
 public final class Client implements AutoCloseable {
-  private final long id = Bridge.newId();
+  final long id = Bridge.newId();
   private final Operations operations = new Operations(id);
   private final Duration timeout;
   private final LentSigner reader;

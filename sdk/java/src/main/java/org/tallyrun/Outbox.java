@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
@@ -23,7 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>The caller names each piece, as by its own order number. Its envelope is synced to a file of
  * that name before it leaves, and from then on the same name sends the same envelope. The entries
- * are signed a second time only when that envelope is proven to have expired.
+ * are signed a second time only when that envelope is proven to have expired. The folder also keeps
+ * the ends of epochs that the client has verified, so that retired keys cannot give that proof.
  *
  * <p><b>The folder is what makes this so.</b> Keep it on a disk that survives the program, and
  * delete a file only when its name will never be sent again.
@@ -36,17 +38,28 @@ public final class Outbox implements AutoCloseable {
   private final Client client;
   private final FileChannel lock;
 
+  /** The number by which Rust knows the file of the client's memory. */
+  private final long memory = Bridge.newId();
+
   /** The latest call for each name that is under way. A further one waits for it. */
   private final Map<String, CompletableFuture<Verdict>> underWay = new ConcurrentHashMap<>();
 
-  private Outbox(Path folder, Client client, FileChannel lock) {
+  private Outbox(Path folder, Client client, FileChannel lock) throws IOException {
     this.folder = folder;
     this.client = client;
     this.lock = lock;
+    String file = folder.resolve(client.network + ".memory").toString();
+    JsonNode failure =
+        Bridge.request("open_memory_file", "id", memory, "client", client.id, "path", file);
+    if (!failure.isNull()) {
+      Bridge.release(memory);
+      throw new IOException("cannot use " + file + ": " + failure.asText());
+    }
   }
 
   /**
-   * Opens the folder, or makes it in one that exists.
+   * Opens the folder, or makes it in one that exists, and gives the client the ends of epochs that
+   * are kept there. Call {@link Client#trust} afterwards, so that it can replace those too.
    *
    * @throws IOException also if another outbox has it open, in this process or in another
    */
@@ -66,7 +79,7 @@ public final class Outbox implements AutoCloseable {
         throw new IOException("another process is using " + folder);
       }
       return new Outbox(folder, client, lock);
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException failure) {
       if (lock != null) {
         lock.close();
       }
@@ -93,7 +106,8 @@ public final class Outbox implements AutoCloseable {
             (same, earlier) ->
                 (earlier == null ? CompletableFuture.completedFuture(null) : earlier)
                     .handle((verdict, failure) -> job)
-                    .thenComposeAsync(this::run, Bridge.THREADS));
+                    .thenComposeAsync(this::run, Bridge.THREADS)
+                    .thenApply(this::remembered));
     sending.whenComplete((verdict, failure) -> underWay.remove(name, sending));
     return sending.copy();
   }
@@ -102,12 +116,23 @@ public final class Outbox implements AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     if (lock.isOpen()) {
+      Bridge.release(memory);
       lock.close();
       OPEN_FOLDERS.remove(folder);
     }
   }
 
   private record Job(Path file, List<Entry> entries, Signer[] signers) {}
+
+  /** Rust saves each end at once. This fails if that has failed, and still does. */
+  private Verdict remembered(Verdict verdict) {
+    JsonNode failure = Bridge.request("save_memory_file", "id", memory);
+    if (!failure.isNull()) {
+      throw new UncheckedIOException(
+          new IOException("cannot save the epochs in " + folder + ": " + failure.asText()));
+    }
+    return verdict;
+  }
 
   private CompletableFuture<Verdict> run(Job job) {
     Envelope saved;

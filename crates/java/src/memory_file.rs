@@ -1,0 +1,69 @@
+//! Files in which outboxes keep the ends of epochs that their clients have verified.
+//!
+//! A client that forgot an end would believe retired keys which call a settled payment expired, and its
+//! outbox would pay again. So each end is saved before the answer that showed it is handed out.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, ErrorKind},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use tallyrun_client::Verifier;
+use tallyrun_protocol::Epochs;
+
+use crate::objects::{self, Id};
+
+/// Writing happens under this lock, so none goes on once an outbox has let go of its folder.
+static FILES: Mutex<BTreeMap<Id, MemoryFile>> = Mutex::new(BTreeMap::new());
+
+struct MemoryFile {
+    path: PathBuf,
+    verifier: Arc<Verifier>,
+    saved: Option<Arc<Epochs>>,
+}
+
+struct Handle(Id);
+
+/// Adds the file to the verifier's memory, and keeps it up to date until `id` is released.
+pub(crate) fn open(id: Id, path: PathBuf, verifier: Arc<Verifier>) -> io::Result<()> {
+    match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        saved => verifier.recall(&saved?).map_err(io::Error::other)?,
+    }
+    // A file that fails here is tried again by `save`, which tells the outbox.
+    verifier.keep_with(|_| FILES.lock().values_mut().for_each(|file| drop(file.save())));
+    FILES.lock().insert(id, MemoryFile { path, verifier, saved: None });
+    objects::keep(id, Handle(id));
+    save(id)
+}
+
+pub(crate) fn save(id: Id) -> io::Result<()> {
+    FILES.lock().get_mut(&id).map_or(Ok(()), MemoryFile::save)
+}
+
+impl MemoryFile {
+    /// A new height alone is not worth two syncs, since it cannot make an outbox pay twice.
+    fn save(&mut self) -> io::Result<()> {
+        let memory = self.verifier.memory();
+        if self.saved.as_ref().is_some_and(|saved| Arc::ptr_eq(saved, memory.epochs())) {
+            return Ok(());
+        }
+        let partial = self.path.with_added_extension("partial");
+        fs::write(&partial, memory.to_bytes())?;
+        File::open(&partial)?.sync_all()?;
+        fs::rename(&partial, &self.path)?;
+        File::open(self.path.with_file_name(""))?.sync_all()?;
+        self.saved = Some(memory.epochs().clone());
+        Ok(())
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        FILES.lock().remove(&self.0);
+    }
+}
