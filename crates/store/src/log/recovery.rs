@@ -72,7 +72,8 @@ impl Log {
         let mut log = Self::new(dir, Tail::new(mark.beginning, &opening, start));
         for &place in &opening.alive {
             match log.payload(place) {
-                Err(Error::Damaged { .. }) if rigour == Rigour::Lenient => {}
+                // It reads as pruned if its file is lost, and the mark was written anew.
+                Err(Error::Damaged { .. } | Error::Pruned) if rigour == Rigour::Lenient => {}
                 read => _ = replay(place, &read?).ok_or_else(|| log.damaged(place.start))?,
             }
         }

@@ -100,7 +100,8 @@ fn a_stretch_that_has_lost_its_first_file_and_its_mark_claims_only_the_rest() {
 
 #[test]
 fn no_mixture_of_faults_makes_a_false_claim_or_stops_a_start() {
-    (0..70).for_each(suffer);
+    // The last two have failed.
+    (0..70).chain([496, 1786]).for_each(suffer);
 }
 
 fn suffer(seed: u64) {
@@ -155,11 +156,16 @@ fn logs(dir: &Path) -> impl Iterator<Item = PathBuf> {
 fn harm(dir: &Path, random: &mut ChaCha8Rng) {
     let sides = ["results", "recomputed", "backfill"].map(|it| dir.join(it));
     let mut all = Vec::from_iter(sides.iter().filter(|it| it.exists()).flat_map(|it| files(it)));
+    // Which runs there are depends on the clock, and a seed must always mean the same faults.
+    all.retain(|path| !path.parent().unwrap().ends_with("ids"));
     all.extend(segments(&dir.join("chain")).into_iter().rev().skip(8));
     if random.random_bool(0.25) {
         all.retain(|path| path.ends_with("MARK"));
     }
     let Some(path) = all.choose(random) else { return };
+    if random.random_bool(0.3) {
+        let _ = fs::remove_dir_all(path.with_file_name("ids"));
+    }
     let mut bytes = fs::read(path).unwrap();
     let offset = random.random_range(0..bytes.len().max(1));
     match random.random_range(0..6) {
