@@ -215,3 +215,19 @@ fn a_flipped_bit_never_makes_an_envelope_absent() {
     }
     assert!(unknowns > 0);
 }
+
+/// Two starts, each with a search for everything, are enough to find the damage and to mend it.
+#[test]
+#[should_panic(expected = "known issue O15")]
+fn a_damaged_run_of_the_index_is_rebuilt_without_an_operator() {
+    let dir = scratch();
+    build(dir.path(), 4);
+    let run = &runs(dir.path())[0];
+    flip(run, fs::metadata(run).unwrap().len() as usize / 2);
+    let failures = [(); 3].map(|()| {
+        let store = open(dir.path());
+        let all = (1..=20).flat_map(|height| (0..ENVELOPES).map(move |it| envelope(height, it)));
+        all.filter(|id| store.reader().find(id, checkpoint(1).time).is_err()).count()
+    });
+    assert_eq!(failures[2], 0, "known issue O15");
+}
