@@ -198,6 +198,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [The adversary](adversary.md) | Liveness is tested against a search that knows no attack, because scripts find only what their author thought of. |
 | [The lab](lab.md) | The load needs no state, and each machine checks its own members' answers against the chain. |
 | [Checks that can fail](checks-that-can-fail.md) | A small run must get its load through. The lab had lost the proofs that members "never got", and four tests are strict again. |
+| [The check from outside](outside-check.md) | Each run of the check of promises, with its seed and its verdict. |
+| [What the fixes cost](cost-of-the-fixes.md) | Nothing measurable where validators have cores to spare. |
 | [Crash points](crash-points.md) | Kill a validator before each system call, because random kills miss the bad moments. |
 | [The first version's figures](first-version.md) | Every run of the first version, the bad ones too. |
 | [The baseline](baseline.md) | Comparing with the first working commit showed that thread priorities had made things worse. |
