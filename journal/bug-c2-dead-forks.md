@@ -19,3 +19,5 @@ arrival.
 
 **What failed.** Skipping only the blocks that rule 2 rules out would leave those whose parent, an accomplice's block, never gets
 a QC.
+
+**Review.** Votes, endorsements and commits were read for a way ahead of the logging, and the new suspicion for a way to an honest leader. None was found. With real validators and the liar of the first report, a data folder grew by 452 KB in 20 s, and by 436 KB without its forks.

@@ -18,3 +18,5 @@ the fix. It was also run once with 800 blocks.
 
 **What failed.** We did not take the end of the last page that came as the place to go on from, since any liar can send an old
 page.
+
+**Review.** The halt remained if the peers had restarted, which is [C20](bug-c20-pages-without-qcs.md).

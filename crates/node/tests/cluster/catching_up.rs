@@ -49,39 +49,47 @@ fn near_liars_that_answer_no_request_cannot_delay_the_return_from_a_partition() 
     assert!(recovery_ms(100).is_some_and(|ms| ms <= RECOVERY_MS));
 }
 
+const AWAY: u16 = 2;
+const LIAR: u16 = 3;
+
+/// While one of four is away, a liar lets so many blocks get QCs and none commit.
+fn with_uncommitted(blocks: u64) -> Cluster {
+    let mut cluster = Cluster::of(4);
+    cluster.start(0..4);
+    cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
+    // The liar endorses nothing, and takes part in the votes of every other view.
+    cluster.passes = Box::new(|from, to, message| match message {
+        _ if from == AWAY || to == AWAY => false,
+        Message::Vote(vote) if from == LIAR || to == LIAR => vote.view.0 % 2 == 0,
+        Message::Endorsement(_) => from != LIAR && to != LIAR,
+        _ => true,
+    });
+    let chain = |cluster: &Cluster| {
+        let status = cluster.nodes[&0].core.status();
+        status.proposed.since(status.committed)
+    };
+    cluster.until(100_000_000, |cluster| chain(cluster) >= blocks).unwrap();
+    cluster
+}
+
+/// Whether so many blocks commit once the absent one is back, and the liar silent.
+fn commits_without_the_liar(cluster: &mut Cluster, blocks: u64) -> bool {
+    cluster.passes = Box::new(|from, to, _| from != LIAR && to != LIAR);
+    let before = cluster.height(0);
+    cluster.until(3_600_000, |cluster| cluster.height(0) > before + blocks).is_some()
+}
+
 #[test]
 fn a_validator_catches_up_however_many_blocks_have_not_committed() {
-    const AWAY: u16 = 2;
-    const LIAR: u16 = 3;
-    let recovery_ms = |uncommitted: u64| {
-        let mut cluster = Cluster::of(4);
-        cluster.start(0..4);
-        cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
-        // The liar endorses nothing, and takes part in the votes of every other view.
-        cluster.passes = Box::new(|from, to, message| match message {
-            _ if from == AWAY || to == AWAY => false,
-            Message::Vote(vote) if from == LIAR || to == LIAR => vote.view.0 % 2 == 0,
-            Message::Endorsement(_) => from != LIAR && to != LIAR,
-            _ => true,
-        });
-        let chain = |cluster: &Cluster| {
-            let status = cluster.nodes[&0].core.status();
-            status.proposed.since(status.committed)
-        };
-        let away_ms = cluster.until(100_000_000, |cluster| chain(cluster) >= uncommitted).unwrap();
-        cluster.passes = Box::new(|from, to, _| from != LIAR && to != LIAR);
-        let before = cluster.height(0);
-        let took_ms = cluster.until(3_600_000, |cluster| cluster.height(0) > before + uncommitted);
-        println!(
-            "{uncommitted} blocks after {} s away: a new block commits after {took_ms:?} ms; \
-             the validator that was away has {} of {} blocks",
-            away_ms / 1_000,
-            cluster.nodes[&AWAY].core.status().proposed,
-            cluster.nodes[&0].core.status().proposed,
-        );
-        took_ms
-    };
-    assert!(recovery_ms(400).is_some(), "the chain has halted");
+    assert!(commits_without_the_liar(&mut with_uncommitted(400), 400), "the chain has halted");
+}
+
+/// A restart keeps only the highest QC, so a page of blocks then ends in one that has none.
+#[test]
+fn a_validator_catches_up_from_peers_that_have_restarted_with_many_uncommitted_blocks() {
+    let mut cluster = with_uncommitted(400);
+    (0..2).for_each(|id| cluster.restart(id));
+    assert!(commits_without_the_liar(&mut cluster, 400), "the chain has halted");
 }
 
 #[test]

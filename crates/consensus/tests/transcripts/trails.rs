@@ -1,0 +1,68 @@
+//! Pages of blocks that come without a QC count only once one above them vouches for them.
+
+use tallyrun_consensus::Message;
+use tallyrun_protocol::{Block, Height};
+
+use crate::stage::{DELAY_MS, Stage, sibling};
+
+const PAGE: usize = 384;
+
+/// So many pages and a few blocks more from `first` on, none of which commits.
+fn chain(s: &Stage, first: Block, pages: usize) -> Vec<Block> {
+    let next = |parent: &Block| Some(s.block(parent, parent.view.0 + 2));
+    std::iter::successors(Some(first), next).take(pages * PAGE + 5).collect()
+}
+
+/// Returns the highest block that the subject then holds.
+fn send(s: &mut Stage, from: u16, blocks: &[Block], with_qc: bool) -> Height {
+    let qc = blocks.last().filter(|_| with_qc).map(|last| s.qc(last));
+    s.hear(from, Message::Blocks { blocks: blocks.to_vec(), qc });
+    s.status().proposed
+}
+
+#[test]
+fn a_page_without_a_qc_is_taken_only_after_a_qc_on_its_own_descendant() {
+    let mut s = Stage::new();
+    let first = s.block(&s.tip, 11);
+    let (forged, true_chain) = (chain(&s, sibling(&first), 1), chain(&s, first, 1));
+    let (held, (page, rest)) = (s.status().proposed, true_chain.split_at(PAGE));
+    s.show(1, s.certificates(&rest[4], None));
+
+    // A liar sends its own page, the true end of the chain, and its page again.
+    for (blocks, with_qc) in [(&forged[..PAGE], false), (rest, true), (&forged[..PAGE], false)] {
+        assert_eq!(send(&mut s, 3, blocks, with_qc), held);
+    }
+    // Nor can it put its page in the place of one that is proven.
+    assert_eq!(send(&mut s, 2, page, false), held);
+    assert_eq!(send(&mut s, 2, rest, true), held);
+    assert_eq!(send(&mut s, 2, &forged[..PAGE], false), held);
+
+    assert_eq!(send(&mut s, 2, page, false), page[PAGE - 1].height);
+    assert_eq!(send(&mut s, 2, rest, true), rest[4].height);
+}
+
+#[test]
+fn several_pages_without_qcs_are_fetched_although_every_other_answer_is_lost() {
+    let mut s = Stage::new();
+    let blocks = chain(&s, s.block(&s.tip, 11), 3);
+    let (first, top) = (blocks[0].height, blocks.last().unwrap());
+    s.show(1, s.certificates(top, None));
+    for round in 0..100 {
+        let asked = s.sent().filter_map(|(to, message)| match message {
+            Message::FetchBlocks { after, .. } if to.iter().any(|it| it.0 == 1) => Some(*after),
+            _ => None,
+        });
+        let asked = asked.last();
+        s.transcript();
+        if let Some(after) = asked.filter(|_| round % 2 == 0) {
+            let rest = &blocks[(after + 1).since(first) as usize..];
+            if send(&mut s, 1, &rest[..PAGE.min(rest.len())], rest.len() <= PAGE) == top.height {
+                return;
+            }
+        } else {
+            s.hear(1, Message::Certificates(s.certificates(top, None)));
+            s.wait(2 * DELAY_MS);
+        }
+    }
+    panic!("it has got to {} of {}", s.status().proposed, top.height);
+}
