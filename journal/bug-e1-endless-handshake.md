@@ -20,3 +20,5 @@ that name is now `a_dial_that_got_no_answer_does_not_hold_up_the_next`.
 timer for probes. By its code, a release build then sends one needless probe.
 
 **Cost.** None measured. The loop has not been reported to quinn.
+
+**Review.** The fuzzer's cases differed from run to run, which is [E11](bug-e11-fuzzer-by-chance.md).

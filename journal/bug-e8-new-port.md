@@ -16,3 +16,5 @@ ports changed with no outage to speak of.
 **Cost.** A peer that is silent is dialled twice a second from 1.25 s on, and not from 6 s.
 
 **What failed.** Switching as soon as the attempt succeeded. On a short path the handshake beat the next heartbeat, so a connection that worked was replaced after an outage, with the frames that it carried.
+
+**Review.** By reading, a deferred attempt sends nothing, there is one for each peer at most, it ends after 500 ms, and only the holder of the seat's key can bring one about. It was not fuzzed. The changed test demands more than before.

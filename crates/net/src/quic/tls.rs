@@ -45,6 +45,15 @@ impl Identity {
         }
     }
 
+    #[cfg(test)]
+    pub(crate) fn drawing_from(
+        mut self,
+        random: &'static dyn rustls::crypto::SecureRandom,
+    ) -> Self {
+        Arc::make_mut(&mut self.provider).secure_random = random;
+        self
+    }
+
     /// Dials only the holder of `peer`.
     pub(crate) fn connector(&self, peer: &PublicKey) -> QuicClientConfig {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())

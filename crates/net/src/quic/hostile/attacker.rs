@@ -9,6 +9,7 @@ use quinn_proto::coding::Codec;
 use quinn_proto::crypto::{ClientConfig, Keys, ServerConfig, Session};
 use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{ConnectionId, Side, VarInt};
+use rustls::crypto::{GetRandomFailed, SecureRandom};
 use tallyrun_protocol::Digest;
 
 use super::victim::{ATTACKER, VICTIM, Victim, Watchdog, key};
@@ -23,6 +24,21 @@ pub(super) const DATA: usize = 2;
 const GREETER: Greeter = Greeter { me: ATTACKER, validators: 2, network: Digest::ZERO };
 const VERSION: [u8; 4] = [0, 0, 0, 1];
 const TAG_BYTES: usize = 16;
+
+/// TLS would shuffle its extensions, and a case would then spoil another field in each run.
+#[derive(Debug)]
+struct NoChance;
+
+impl SecureRandom for NoChance {
+    fn fill(&self, bytes: &mut [u8]) -> Result<(), GetRandomFailed> {
+        bytes.fill(7);
+        Ok(())
+    }
+}
+
+fn identity() -> Identity {
+    Identity::new(&key(ATTACKER), GREETER.protocol_name()).drawing_from(&NoChance)
+}
 
 pub(super) fn varints(numbers: &[u64]) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -104,7 +120,7 @@ impl Attacker {
     /// It has yet to send its first packet.
     pub(super) fn dialling(opening: &Opening, watchdog: &Watchdog) -> Self {
         let (ours, greeting) = (vec![7; opening.id_bytes], GREETER.write());
-        let identity = Identity::new(&key(ATTACKER), GREETER.protocol_name());
+        let identity = identity();
         let tls = Arc::new(identity.connector(&key(VICTIM).public()))
             .start_session(1, "0.0.0.0", &opening.parameters(&[(0x0f, &ours)]))
             .unwrap();
@@ -124,7 +140,7 @@ impl Attacker {
         let [greeting, theirs] = [(); 2].map(|()| connection_id(&mut first).unwrap().to_vec());
         let mut ids = vec![(0x00, &greeting[..]), (0x0f, &ours[..])];
         ids.extend(token.map(|_| (0x10, &ours[..])));
-        let identity = Identity::new(&key(ATTACKER), GREETER.protocol_name());
+        let identity = identity();
         let acceptor = Arc::new(identity.acceptor(&key(VICTIM).public()));
         let tls = acceptor.clone().start_session(1, &opening.parameters(&ids));
         let greeting = ConnectionId::new(&greeting);

@@ -122,7 +122,9 @@ impl Dice {
             14 => {
                 let flight = &mut attacker.levels[level].flight;
                 if let Some(byte) = flight.get_mut(self.below(300)) {
-                    *byte = self.one_of(&[0, 1, 0x7f, 0xff]);
+                    // A byte of a key has that value by chance in some runs, and must be spoilt in all.
+                    let value = self.one_of(&[0, 1, 0x7f, 0xff]);
+                    *byte = if *byte == value { !value } else { value };
                 }
             }
             _ => {
