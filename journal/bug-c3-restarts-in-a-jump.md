@@ -24,3 +24,5 @@ moving time back.
 If all clocks jump ahead and a quorum of validators restarts meanwhile, or the jump lasts long enough to be believed, block time
 stays ahead and no payment settles until real time has caught up. Health fails, and envelopes are refused with `clock`. Do not
 restart validators while their clocks are fast. Test: `block_time_is_right_although_all_restarted_while_all_clocks_were_fast`.
+
+**Review.** The replaced transcript demanded the bug itself, and its successor plays the same messages. By reading, and not run: a block that a liar dates at the edge of the skew can make a validator whose clock is slower than the voters' believe a jump, since it would otherwise refuse the chain.

@@ -12,3 +12,5 @@ also holds a second request for an envelope that it has taken early, where it us
 **Test.** `an_envelope_is_not_refused_for_the_room_that_its_own_copy_has_taken`, which failed before.
 
 **Cost.** One more look into the index for each refusal.
+
+**Review.** By reading, and not run: a validator can still refuse an envelope that it took earlier, and then order it, if it has restarted or has lost and regained its vote since. [P5](../docs/promises.md#p5-too-much-work-is-refused-not-dropped) excepts a validator that was asked earlier.

@@ -12,3 +12,5 @@ Admission also goes by block time now: it refuses an envelope whose expiry a com
 **Tests.** `an_envelope_that_execution_drops_is_no_longer_pending_and_its_sender_is_told`, which failed before, and `what_blocks_that_are_dated_too_early_would_drop_is_not_taken`. No test has a snapshot skip a pending batch.
 
 **Cost.** Just after a long outage the last block is old, so an envelope with a long life may get `catching_up` until a new one commits.
+
+**Review.** The marks were read across forks of the own lane, epochs and snapshots, and none was found that lasts. The rule for dates is now one with [K5](bug-k5-slow-clocks.md)'s.

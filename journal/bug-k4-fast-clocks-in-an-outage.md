@@ -16,3 +16,5 @@ It replaces the test that demanded the opposite.
 
 **Cost.** A true correction of all clocks by more than ten minutes now waits its ten minutes during an outage too, unless a quorum
 is restarted.
+
+**Review.** The replaced transcript demanded the bug itself. Its successor waits 60 s where it waited 3.

@@ -107,32 +107,20 @@ impl Ingress {
 
     /// The checks that cost nothing. Returns the payer.
     pub(crate) fn inspect(&self, envelope: &Envelope) -> Result<Holder, Problem> {
-        let (Shared { genesis, registry, .. }, committee) =
+        let (Shared { genesis, registry, node_status, config, .. }, committee) =
             (&*self.shared, self.shared.committee());
-        let (content, wall, horizon_ms) =
-            (envelope.content(), clock::wall(), genesis.parameters.horizon_ms);
+        let content = envelope.content();
         if content.network != committee.network() {
             let message = format!("the envelope is not for this network, {}", committee.network());
             return Err(refuse(Code::WrongNetwork, message));
         }
-        // Execution goes by block time, whatever this validator's clock says.
-        let (now, trouble) = {
-            let node_status = self.shared.node_status.lock();
-            let max_skew_ms = committee.record().parameters.max_skew_ms;
-            (node_status.block_time(wall), node_status.clock_trouble(wall, max_skew_ms))
-        };
-        let is_live_at = |time| (time..=time + horizon_ms).contains(&content.expiry);
-        if let Some(trouble) = trouble.filter(|_| is_live_at(wall) && !is_live_at(now)) {
-            return Err(retry(Code::Clock, trouble, RETRY_MS));
-        }
-        if content.expiry < now {
-            let message = "the expiry has passed; ask for the envelope's fate before signing anew";
-            return Err(retry(Code::Expired, message, RETRY_MS));
-        }
-        if content.expiry > now + horizon_ms {
-            let message = format!("the expiry may be at most {horizon_ms} ms ahead");
-            return Err(retry(Code::ExpiryTooFar, message, RETRY_MS));
-        }
+        let bounds = (genesis.parameters.horizon_ms, committee.record().parameters.max_skew_ms);
+        let now = node_status.lock().check_date(
+            content.expiry,
+            clock::wall(),
+            bounds,
+            &config.admission,
+        )?;
         // A key that the ledger does not know authorises nothing, and is free to make. Yet every
         // validator would have to check its signature.
         let registry = registry.lock();
@@ -198,7 +186,6 @@ fn check_room(
     let (limits, work) = (&shared.config.admission, envelope.work());
     let check = || {
         node_status.accepting(limits)?;
-        node_status.check_date(envelope.content().expiry, shared.genesis.parameters.horizon_ms)?;
         shared.tickets.with_pending(|pending| {
             node_status.check_room(limits, (pending, on_its_way), load_of(envelope, asker))
         })?;

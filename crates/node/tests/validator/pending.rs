@@ -19,6 +19,7 @@ use tokio::{
 use crate::{
     gaps::start_by_snapshot,
     network::{Network, PATIENCE, PAYER, eventually},
+    refusals::start_with_a_brake,
     snapshots::{frequent, running, snapshot_above},
 };
 
@@ -26,8 +27,8 @@ async fn fate(network: &Network, validator: usize, envelope: &Envelope) -> Resul
     network.get(validator, &format!("/v1/envelopes/{}?wait=none", envelope.id())).await
 }
 
-#[tokio::test]
-async fn an_envelope_that_committed_in_a_gap_is_not_called_pending() {
+/// Validator 3 lacks the history in which the envelope settled.
+async fn settled_in_a_gap() -> (Network, Envelope) {
     let mut network = running(frequent()).await;
     network.stop(3);
     // The first blocks may reach it unasked.
@@ -42,12 +43,30 @@ async fn an_envelope_that_committed_in_a_gap_is_not_called_pending() {
     network.config(3).history.retention_mib = Some(0);
     start_by_snapshot(&mut network, 3, settled + 1).await;
     network.until(3, |status| status.health.healthy).await;
+    (network, envelope)
+}
 
+#[tokio::test]
+async fn an_envelope_that_committed_in_a_gap_is_not_called_pending() {
+    let (network, envelope) = settled_in_a_gap().await;
     for wait in ["certified&timeout_ms=3000", "none", "none&hold=true"] {
         let answer = eventually(async || network.submit(3, wait, envelope.bytes()).await.ok());
         assert_eq!(answer.await, Fate::Unknown, "with wait={wait}");
     }
     network.settle(3, &network.payment(1, 100_000)).await;
+}
+
+#[tokio::test]
+async fn an_envelope_that_committed_in_a_gap_is_not_called_pending_while_execution_is_slow() {
+    let (mut network, envelope) = settled_in_a_gap().await;
+    network.stop(3);
+    network.config(3).admission.max_lag_ms = 60_000;
+    let brake = start_with_a_brake(&mut network, 3);
+    network.start_the_rest().await;
+    let _held = brake.lock_arc();
+    let answer = async || network.submit(3, "none", envelope.bytes()).await;
+    let answer = eventually(async || Some(answer().await).filter(|it| *it != Ok(Fate::Unknown)));
+    assert_eq!(answer.await, Err(Code::CatchingUp));
 }
 
 /// Execution drops it here, as it does one that is beyond its payer's overdraft or too early for its block.

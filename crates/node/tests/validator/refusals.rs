@@ -56,7 +56,7 @@ async fn refusal(network: &Network, validator: usize, envelope: &Envelope) -> Pr
 }
 
 /// The validator executes nothing while the brake is locked.
-fn start_with_a_brake(network: &mut Network, validator: usize) -> Arc<Mutex<()>> {
+pub(crate) fn start_with_a_brake(network: &mut Network, validator: usize) -> Arc<Mutex<()>> {
     let brake = Arc::new(Mutex::new(()));
     let before_block = Box::new({
         let brake = brake.clone();

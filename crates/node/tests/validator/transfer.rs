@@ -19,7 +19,7 @@ use tallyrun_store::Reader;
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
-    network::{Network, OPENING_CASH, PATIENCE},
+    network::{Network, OPENING_CASH, PATIENCE, eventually},
     snapshots::{cash, frequent, pruned_past, running, snapshot_above, snapshots},
 };
 
@@ -119,7 +119,11 @@ async fn a_validator_that_lacks_the_history_of_an_envelope_does_not_refuse_it_fo
     holes.set(&[]);
     network.until(3, |status| status.certified > suspended && status.health.healthy).await;
     let request = format!("POST /v1/envelopes HTTP/1.0\r\ncontent-type: {BINARY}");
-    assert_eq!(network.submit(3, "none", envelope.bytes()).await, Ok(Fate::Unknown));
+    // It asks its state, which a busy machine can keep from answering in time.
+    let answer = async || network.submit(3, "none", envelope.bytes()).await;
+    let answer =
+        eventually(async || Some(answer().await).filter(|it| *it != Err(Code::CatchingUp)));
+    assert_eq!(answer.await, Ok(Fate::Unknown));
     // Of one that has expired, or is of another network, not even the state can tell.
     let content = Content { network: Digest::ZERO, ..envelope.content().clone() };
     let foreign = Envelope::new(content, vec![Signature([1; 64])]).unwrap();
