@@ -22,8 +22,8 @@ const LAGGARD: usize = 3;
 const STRAGGLERS: Duration = Duration::from_millis(500);
 /// For preparing and playing a story, which only a defect makes last this long.
 const MAX_PLAY: Duration = Duration::from_secs(120);
-/// Filling this in takes enough pages for their indexes to be merged.
-const LONG_HISTORY_BYTES: u64 = 14 << 20;
+/// Filling this in takes four writes of about 16 MiB, so that their runs of the index are merged.
+const LONG_HISTORY_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Story {
@@ -63,9 +63,10 @@ impl Story {
         network.start(&[0, 1, 2], None)?;
         let began = Instant::now();
         while long && self == Self::Fetching && network.chain_bytes(1)? < LONG_HISTORY_BYTES {
-            ensure!(began.elapsed() < MAX_PLAY, "the chain does not grow");
+            ensure!(began.elapsed() < 5 * MAX_PLAY, "the chain does not grow");
             network.load(25_000, 1)?;
         }
+        let began = Instant::now();
         // It has a few blocks from the network's first start, which the others must leave far behind.
         let left_at = loop {
             ensure!(began.elapsed() < MAX_PLAY, "the network does not start");
