@@ -19,7 +19,7 @@ old epoch's seats, and asked for later epochs only while nothing committed. Its 
 - One that is behind an ended epoch answers nothing ([O5](bug-o5-false-expiries.md)).
 
 **What is left** is on the protocol's page, with the reason why no rule can mend it: more than f of an old epoch lose disk, key's folder and config
-together, and hear from nobody who knows better. `a_founder_that_has_forked_unawares_finds_out_and_then_answers_and_signs_nothing` plays that case.
+together, and hear from nobody who knows better. `a_founder_that_has_forked_unawares_finds_out_and_then_answers_and_signs_nothing` plays that case, which is open as [C15](bug-c15-whole-machines.md).
 
 **Tests.** In `crates/node/tests/validator/founders.rs`: `the_only_founder_of_a_network_of_four_does_not_fork_it_with_an_empty_disk`,
 `three_founders_of_a_network_of_ten_do_not_fork_it_with_old_disks` and `newcomers_hand_their_proofs_to_a_founder_whose_key_is_as_old_as_its_disk`.
@@ -37,8 +37,11 @@ connection (`a_seat_is_offered_the_proofs_before_its_silent_link_counts_as_down`
 - The folder must be writable, so containers and Kubernetes need one more mount.
 - A validator that is two or more epochs behind goes through rule 6 again, and sits out two views.
 - A node opens one TCP connection a second, and up to 32 more while seats are silent.
-- Anybody who knows the network's id can now offer proofs to a node, and need not wait to be asked. They are checked before ordering sees them, at most 100 a second for strangers. Retired keys can use that against a node that has
-  neither its key's folder nor a trusted checkpoint.
+- Anybody who knows the network's id can now offer proofs to a node, and need not wait to be asked. They are checked before ordering sees them, at most 100 a second for strangers. A quorum of retired keys can use that against any node that has
+  not learnt their epoch's end, be it that it was down then, and has no trusted checkpoint. The false end then stays beside its key until the operator gives it one.
 
 **What we did not do.** To skip the wait when the disk's last block is recent would make safety rest on a clock. To stop a node that is shown two
 ends of one epoch would let retired keys stop every validator.
+
+**Review.** A review read the rule against the code, and found [C14](bug-c14-false-history-under-a-snapshot.md) and [C16](bug-c16-full-disk-beside-the-key.md), but no second chain beyond C15.
+The two tests of the attempt that failed do fail on the code of that attempt. The simulator's `--growth` had been given 10 s for a recovery, and has the usual 5 s again.

@@ -2,7 +2,7 @@
 
 State: open
 
-**How it showed.** Among five validators with mute leaders, 9 seeds of 3,000 of `sim --epochs` miss the 5 s.
+**How it showed.** Among five validators with mute leaders, 9 seeds of 3,000 of `sim --epochs` miss the 5 s. So do seeds 2175 and 2492 of `sim --epochs --growth`.
 
 **Cause.** Mostly, an honest validator sits out two views under rule 6, or four if it started while the epoch was closing, and the
 quorum needs it. The others then wait out their longest timers.

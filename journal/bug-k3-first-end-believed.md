@@ -16,3 +16,5 @@ neither is like a client that has only the genesis, and a quorum of retired keys
 **Cost.** With a checkpoint that it has not reached, a node opens no port until a peer in its config answers.
 
 **What we did not do.** To wait for more than f answers needs an f, and which epoch's that is, is the very question.
+
+**Review.** A review read the search for the trusted checkpoint, and found no way past it. It ran no new attack. A node that was down when an epoch ended needs a checkpoint as much as one that has lost its proofs.

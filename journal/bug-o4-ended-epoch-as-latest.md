@@ -13,3 +13,5 @@ timeout.
 **Test.** `a_validator_that_has_not_caught_up_calls_no_epoch_the_latest`.
 
 **Cost.** While no validator has a quorum since its start, clients get no proofs of epochs. Nodes still do, over the peer port.
+
+**Review.** That `tallyrun epoch` waits for more than f answers had no test. `no_epoch_is_shown_as_the_latest_on_the_word_of_one_validator_in_four` fails if one answer is enough.

@@ -17,3 +17,5 @@ if the last checkpoint that was searched is of the epoch that the statement name
 
 **Cost.** A validator that sees an epoch's last certificate before it has the closing block refuses until it has fetched that. No expiry is signed between an
 epoch's end and the next one's first certified block.
+
+**Review.** A snapshot could take such a founder into the present epoch with its false history: [C14](bug-c14-false-history-under-a-snapshot.md).

@@ -221,6 +221,11 @@ impl Certification {
         self.window.lock().divergence
     }
 
+    /// The state may be right, but the history below it is of another chain.
+    pub(crate) fn found_false_history(&self) {
+        self.progress.send_modify(|progress| progress.diverged = true);
+    }
+
     pub(crate) fn progress(&self) -> Progress {
         *self.progress.borrow()
     }

@@ -77,3 +77,21 @@ fn a_damaged_memory_of_epochs_stops_a_command_and_is_not_taken_for_an_empty_one(
     shell.ok(&format!("epoch --trust {}", epoch["checkpoint"].as_str().unwrap()));
     shell.ok("verify read.json");
 }
+
+/// The one may be a liar that keeps quiet about a later epoch.
+#[test]
+fn no_epoch_is_shown_as_the_latest_on_the_word_of_one_validator_in_four() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    let mut network: Value = serde_json::from_str(&shell.read("net/network.json")).unwrap();
+    let mut lose = |validator: usize| {
+        network["validators"][validator]["api"] = format!("http://127.0.0.1:{validator}").into();
+        shell.write("net/network.json", &network.to_string());
+    };
+    lose(3);
+    lose(2);
+    assert_eq!(shell.json("epoch")["epoch"], 0);
+    lose(1);
+    let error = shell.expect(1, "epoch --timeout 1s");
+    assert!(error.contains("validators showed their epochs, and it takes 2"), "{error}");
+}

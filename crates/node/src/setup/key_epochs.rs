@@ -19,6 +19,9 @@ use tallyrun_protocol::{Digest, Epoch, EpochChange, Epochs, codec};
 
 use crate::setup::config::Config;
 
+/// Some times what a proof takes with a hundred seats.
+const TRIAL_BYTES: usize = 64 << 10;
+
 pub(crate) struct KeyEpochs {
     folder: PathBuf,
     /// A key can outlive its network.
@@ -69,7 +72,10 @@ impl KeyEpochs {
                 fs::create_dir(&self.folder)?;
                 File::open(self.folder.join(".."))?.sync_all()?;
             }
-            File::create(&trial)?;
+            // An empty file would fit on a full disk.
+            let mut file = File::create(&trial)?;
+            file.write_all(&[0; TRIAL_BYTES])?;
+            file.sync_all()?;
             fs::remove_file(&trial)
         };
         try_out().map_err(|error| self.unwritable(&error))?;

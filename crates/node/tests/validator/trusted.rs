@@ -143,3 +143,13 @@ async fn a_node_does_not_start_if_the_proofs_with_its_key_are_damaged_or_cannot_
     config.key_epochs = Some(config.key_epochs().join("no such folder/epochs"));
     assert!(refusal(&config).contains("name another as `key_epochs`"));
 }
+
+#[tokio::test]
+async fn a_full_disk_beside_the_key_shows_at_the_start_and_not_at_the_end_of_an_epoch() {
+    let mut network = Network::lay_out(1);
+    let kept = network.config(0).key_epochs();
+    fs::create_dir_all(&kept).unwrap();
+    std::os::unix::fs::symlink("/dev/full", kept.join("new")).unwrap();
+    let refusal = Node::start(network.config(0).clone(), Hooks::default()).err().unwrap();
+    assert!(refusal.to_string().contains("No space left"), "{refusal}");
+}

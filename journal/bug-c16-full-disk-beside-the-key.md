@@ -1,0 +1,13 @@
+# C16: a full disk beside the key showed only when an epoch ended
+
+State: fixed
+
+**How it showed.** A review found that a validator starts although nothing more fits into the folder for its proofs. It would have stopped at the end of the epoch, at the same moment as all others in that state.
+
+**Cause.** The trial at the start made an empty file, which fits on a full disk.
+
+**Fix.** The trial writes and syncs 64 KiB. A disk that fills up later still stops its validator at the next end of an epoch, as it must by rule 11.
+
+**Tests.** `a_full_disk_beside_the_key_shows_at_the_start_and_not_at_the_end_of_an_epoch` failed without that.
+
+**Cost.** One sync at each start.
