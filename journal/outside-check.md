@@ -1,3 +1,107 @@
 # The check from outside
 
-The first run of [the check](../tests/outside/README.md) since 732dbe8 is under way, at 58a49c8 with the seed 910118693.
+[The check](../tests/outside/README.md) was first run at 732dbe8, where 23 of 58 runs broke a promise and one forked the chain. This is its next run, with the fresh seed 910118693.
+It is not one run of one commit: fixes landed meanwhile, so it went from 58a49c8 over 851e34c to dcc5a49, and later commits have not been checked. Each run had three or four cores
+of a shared machine, which was saturated at times.
+
+Going by each run's first verdict, **35 of the 60 were clean, 11 broke a rule, 2 were inconclusive, and 12 were not run.**
+One forked the chain, which is mended. In no other, the controls apart, did a receipt or result move, an envelope apply twice, or an outcome or read differ from the serial ledger.
+
+With the repeats and without the controls, there were 3,027,975 requests, 657,515 envelopes, 4,840,542 transactions replayed and 3,312 faults. Among those were
+1,197 power cuts, 613 kills, 256 pauses, 186 cuts of links, 102 empty and 111 old disks, 58 damaged files and 414 ends of epochs.
+
+## What it found
+
+| Bug | What | State |
+|---|---|---|
+| [O13](bug-o13-proofs-came-too-late.md) | Founders whose whole machines were rolled back forked the chain | fixed |
+| [O15](bug-o15-damaged-index.md) | A damaged index is not rebuilt, and submissions get `internal` | open |
+| [O14](bug-o14-only-signers-are-asked.md) | Old copies of all disks can stall for good | open |
+| [O12](bug-o12-refusal-beside-a-lost-lead.md) | `Unknown` named a refusal although a lost lead had taken the envelope | fixed before dcc5a49 |
+| [O16](bug-o16-refusals-of-other-envelopes.md) | `Unknown` names the refusals of other envelopes | open |
+
+## Every verdict
+
+A run was repeated only after a change to the product or the check, or if it was inconclusive.
+
+| Run | Seed | Verdict (commit) |
+|---|---|---|
+| `mixed -n 7 --churn` | 910118693 | **violation:** O12 (851e34c) |
+| `rot_index` | 910118694 | **violation:** O15 (dcc5a49) |
+| `absences` | 910118695 | clean (dcc5a49) |
+| `epochs --closed` | 910118696 | **violation:** O12 (58a49c8); then clean (dcc5a49) |
+| `epochs -n 7` | 910118697 | **violation:** O12 (851e34c) |
+| `epoch_disks` | 910118698 | **violation:** O12 (58a49c8) |
+| `epoch_witness --closed` | 910118699 | **violation:** O12 (851e34c) |
+| `epoch_absence` | 910118700 | clean (851e34c) |
+| `mixed` | 910118701 | **violation:** O12 (851e34c) |
+| `weather` | 910118702 | not run |
+| `weather -n 7` | 910118703 | not run |
+| `healing_epoch` | 910118704 | clean (dcc5a49) |
+| `healing_epoch -n 7` | 910118705 | not run |
+| `healing_epoch_bare` | 910118706 | clean (dcc5a49) |
+| `healing_epoch_bare -n 7` | 910118707 | not run |
+| `healing_bare -n 10` | 910118708 | not run |
+| `restarts --churn` | 910118709 | clean (dcc5a49) |
+| `restarts -n 10` | 910118710 | clean (dcc5a49) |
+| `crashpoints --churn` | 910118711 | **violation:** O12 (851e34c) |
+| `crashpoints -n 7` | 910118712 | clean (dcc5a49) |
+| `disks --churn --closed` | 910118713 | clean (58a49c8) |
+| `disks -n 7` | 910118714 | clean (58a49c8) |
+| `rot` | 910118715 | clean (58a49c8) |
+| `pauses` | 910118716 | **violation:** see below (dcc5a49) |
+| `partitions` | 910118717 | clean (dcc5a49) |
+| `partitions -n 7 --churn` | 910118718 | not run |
+| `clocks` | 910118719 | clean (851e34c) |
+| `full_disks` | 910118720 | clean (851e34c) |
+| `bare_quorum` | 910118721 | not run |
+| `abandoned` | 910118722 | clean (dcc5a49) |
+| `witness` | 910118723 | clean (dcc5a49) |
+| `witness -n 10` | 910118724 | clean (dcc5a49) |
+| `lost_qc --churn` | 910118725 | clean (dcc5a49) |
+| `bare_power -n 7` | 910118726 | not run |
+| `standbys --churn --closed` | 910118727 | **violation:** O16 (dcc5a49) |
+| `deaf` | 910118728 | not run |
+| `twins` | 910118729 | clean (dcc5a49) |
+| `twins -n 7 --churn` | 910118730 | not run |
+| `overload` | 910118731 | not run |
+| `backlog` | 910118732 | clean (dcc5a49) |
+| `reroute` | 910118733 | not run |
+| `brownout` | 910118734 | clean (851e34c) |
+| `resend` | 910118735 | clean (58a49c8) |
+| `calm -n 7` | 910118736 | clean (dcc5a49) |
+| `clock_step` | 910118737 | clean (58a49c8) |
+| `fresh_snapshot` | 910118738 | clean (dcc5a49) |
+| `lone_snapshot` | 910118739 | clean (dcc5a49) |
+| `new_key` | 910118740 | clean (851e34c) |
+| `clocks_put_right` | 910118741 | clean (851e34c) |
+| `sabotage` | 910118742 | **inconclusive:** O14 (851e34c); then caught (dcc5a49) |
+| `sabotage_sync` | 910118743 | caught (851e34c) |
+| `laggard` | 910118744 | **inconclusive:** 5.5 s without a result, as in [K6](bug-k6-laggard.md), on a saturated machine (dcc5a49) |
+| `narrow` | 910118745 | clean (dcc5a49) |
+| `dead_home` | 910118746 | clean (851e34c) |
+| `clock_step_in_outage` | 910118747 | clean (58a49c8) |
+| `new_signers` | 910118748 | clean (58a49c8) |
+| `founders` | 910118749 | clean (58a49c8) |
+| `slow_clocks` | 910118750 | clean (58a49c8) |
+| `founders_machines` | 910118751 | **violation:** a fork, O13 (58a49c8); then clean (58a49c8); then clean (851e34c) |
+| `founders_trusting` | 910118752 | clean (58a49c8) |
+
+**`pauses`.** Two reads that were sent as a validator resumed had no answer in 2 s. The cores were 91% busy and the checker 0.8 s late, so late that none of its samples of the load fell
+in those seconds, and the judge then takes the machine for idle. We think that it should have said "inconclusive". We have changed no rule for it and have not repeated the run.
+
+## The check's own faults
+
+- Its TCP relay closed both halves of a half-closed connection, and took every caller for process 1. Both were mended after the first `founders_machines`, which was then repeated on the same commit.
+  The runs that began before that are `founders`, `founders_trusting`, `resend`, `new_signers`, `epoch_disks`, `rot`, `disks --churn --closed` and the first `epochs --closed`.
+- `selftest` missed one of its 41 planted faults on the first record of `epochs --closed`: it had planted a denial below the validator's `oldest`, where that is allowed. On the second it crashed on a planted refusal that lacked a field.
+  With those two plants mended and the judge unchanged, it catches all 41 on both records.
+- The control `sabotage` counts only if the chain goes on from the old disks. The first time it stalled (O14). The judge objected to the results that were denied, but that is not what the control asks for.
+
+## The short runs
+
+`.ci/outside` ran once, at 851e34c, two runs at a time on five cores. It took 191 s and was clean, with 22,866 envelopes and 78 faults. It then had `sabotage` as a sixth run, which we took out because it can miss by chance.
+
+## Not tried
+
+100 validators, 25 million accounts and 40,000 a second. Liars other than twins, quotas, `send_by`, proven assets, remedies during a suspension, the export, bulk files and Java. A second seed.
