@@ -20,13 +20,20 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 |---|---|---|
 | [C1](bug-c1-second-chain.md) | Founders that came back with old or empty disks started a second chain in a network that had grown | fixed |
 | [O5](bug-o5-false-expiries.md) | Founders on a second chain went on answering, and signed false expiries for the present epoch | fixed |
+| [C15](bug-c15-whole-machines.md) | Founders whose whole machines go back to an earlier epoch start a second chain, if nobody tells them in time | **open** |
+| [C14](bug-c14-false-history-under-a-snapshot.md) | A snapshot took a validator off a false chain, and it went on to answer from both | fixed |
+| [O13](bug-o13-proofs-came-too-late.md) | Founders whose whole machines were rolled back forked the chain before the newcomers told them | fixed |
 | [K3](bug-k3-first-end-believed.md) | A validator with an empty disk believed whoever first showed it an end of an old epoch | fixed |
 | [D1](bug-d1-false-zero.md) | `tallyrun_missing_heights` was 0 just after a rebuild, so replacing disks by the runbook erased history | fixed |
 | [D2](bug-d2-snapshots-deleted.md) | A read that failed once at a start deleted sound snapshots | fixed |
 | [D3](bug-d3-stretch-deleted.md) | One flipped bit under `backfill/` made a start delete all that had been filled in | fixed |
+| [D18](bug-d18-floor-sinks.md) | After a lost `MARK`, a validator that had pruned called settled envelopes absent | fixed |
 | [D12](bug-d12-results-not-recomputed.md) | One damaged record gave up all results, and nothing computed them again | fixed |
+| [D21](bug-d21-results-given-up.md) | Lost results were not computed again if the first attempt ran out of space | fixed |
 | [D13](bug-d13-hole-stops-filling.md) | One height that no peer could supply stopped the filling of all below it | fixed |
 | [D16](bug-d16-damage-unreported.md) | A validator with damaged history said that it missed nothing, and never mended it | fixed |
+| [D19](bug-d19-history-below-a-gap.md) | One flipped bit took all history below an earlier gap out of service | fixed |
+| [D20](bug-d20-stretch-without-a-beginning.md) | A stretch that had lost its first file and its `MARK` claimed heights that it could not give | fixed |
 | [K7](bug-k7-proofs-across-a-gap.md) | What was held below a gap could not be proven once its epoch had ended | fixed |
 | [D15](bug-d15-mark.md) | A start relied on a `MARK` that was not synced, and a full disk counted as a failed sync | fixed |
 | [K9](bug-k9-lost-disks.md) | No page said what to back up or how to restore it, and a replaced disk was not seen to become whole | fixed |
@@ -35,7 +42,9 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R1](bug-r1-another-network.md) | An envelope that settled in one network was proven expired by another | fixed |
 | [K10](bug-k10-another-expiry.md) | Validators signed a statement of expiry for any expiry that the asker named | fixed |
 | [R7](bug-r7-forgotten-end.md) | A command that had verified the end of an epoch forgot it, and the next one paid a row twice | fixed |
+| [R45](bug-r45-outbox-forgets-ends.md) | Java's outbox forgot the ends of epochs at a restart, and paid again on the word of retired keys | fixed |
 | [R8](bug-r8-two-retired-keys.md) | F+1 retired keys could make a new client call a settled payment expired | fixed |
+| [R46](bug-r46-just-retired-keys.md) | F+1 retired keys can still have a settled payment called expired, just after their epoch or offline | **open** |
 | [R4](bug-r4-refused-but-settled.md) | An envelope that had settled was reported as refused | fixed |
 | [O1](bug-o1-refused-unasked.md) | A settled payment was reported as refused without having been sent to anybody | fixed |
 | [O2](bug-o2-standby-refuses-a-result.md) | A standby refused an envelope that it had executed | fixed |
@@ -46,10 +55,13 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R2](bug-r2-draft-called-unsigned.md) | The writer of a draft that had settled was told to ask for a new one | fixed |
 | [R3](bug-r3-false-assets.md) | Unsigned lists of assets decided how much the command line paid | fixed |
 | [R5](bug-r5-stale-results.md) | After a kill, a bulk file's results called paid rows unsent | fixed |
+| [R48](bug-r48-results-under-another-name.md) | Results under an earlier `--results` name went on calling paid rows unsent | fixed |
 | [R6](bug-r6-submit-raises.md) | Python's `submit` raised while the payment settled | fixed |
 | [R9](bug-r9-forgotten-height.md) | A command that was interrupted forgot the height that it had verified | fixed |
 | [K11](bug-k11-receipts-and-lists.md) | A read could be older than a receipt, and the lists stated no height | fixed |
+| [R47](bug-r47-receipts-and-few-addresses.md) | A client that lacks some validators' addresses can read from below a true receipt | **open** |
 | [K1](bug-k1-pending-in-a-gap.md) | A validator with a gap in its history called a settled envelope pending | fixed |
+| [E12](bug-e12-slow-state-in-a-gap.md) | A validator with a gap still called a settled envelope pending if its execution was slow | fixed |
 | [K2](bug-k2-pending-without-a-vote.md) | A validator that lost its vote dropped an envelope and still called it pending | fixed |
 | [K5 = O8](bug-k5-slow-clocks.md) | When slow clocks were put right, every envelope was taken and silently dropped | fixed |
 | [K12](bug-k12-dropped-and-pending.md) | An envelope that execution dropped stayed pending | fixed |
@@ -71,6 +83,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [L4](bug-l4-wide-skew.md) | A skew that the ledger called sound let one clock expire every envelope | fixed |
 | [C4](bug-c4-near-liars.md) | Near liars that answered no request kept a validator in an ended epoch for ever | fixed |
 | [C5](bug-c5-long-uncommitted-chain.md) | No validator could catch up past 384 uncommitted blocks | fixed |
+| [C20](bug-c20-pages-without-qcs.md) | No validator could catch up past 384 uncommitted blocks if its peers had restarted | fixed |
+| [O14](bug-o14-only-signers-are-asked.md) | Validators that come back from old copies can wait for ever for a block that one of them has | fixed |
 | [C13](bug-c13-vote-before-catching-up.md) | The governors can give a vote to an observer that has never caught up | **open** |
 | [C2](bug-c2-dead-forks.md) | One liar could fill every disk with the batches of blocks that never commit | fixed |
 | [L1](bug-l1-hollow-trees.md) | One member could fill every validator's memory with empty trees | fixed |
@@ -82,7 +96,9 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [D8](bug-d8-failed-sync.md) | After a failed sync under `results/` or `backfill/` the validator stayed healthy, and saved nothing more | fixed |
 | [D9](bug-d9-loans.md) | One liar could end the loan of a snapshot that a peer was fetching | fixed |
 | [D10](bug-d10-index-rebuild.md) | Rebuilding the index opened a file for each run, and never merged them | fixed |
+| [O15](bug-o15-damaged-index.md) | A damaged index of ids is not rebuilt until an operator deletes it | **open** |
 | [D11](bug-d11-failed-removal.md) | A stretch that retention failed to remove could abort the validator later | fixed |
+| [C16](bug-c16-full-disk-beside-the-key.md) | A full disk beside the key showed only when an epoch ended | fixed |
 | [D17](bug-d17-qcs-left-out.md) | A liar can leave the QCs out of the history that a validator fills in | **open** |
 | [R14](bug-r14-hidden-notices.md) | One liar hid every notice and ending from the Python SDK (also found as O3) | fixed |
 | [R15](bug-r15-short-calls.md) | A caller whose reads were short never got past a dead home | fixed |
@@ -111,12 +127,14 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [L9](bug-l9-order-of-refusals.md) | `replace_credentials` answered `too_soon` where the table says `key_in_use` | fixed |
 | [D14](bug-d14-batches-of-a-new-seat.md) | Filled-in history did not serve the batches of a seat that was added within it | fixed |
 | [R22](bug-r22-patience.md) | `patience` had no effect while any validator was down | fixed |
+| [O16](bug-o16-refusals-of-other-envelopes.md) | `Unknown` can give the refusals of other envelopes as its reason, for one that has settled | **open** |
 | [R23](bug-r23-draft-replaced.md) | `--draft` could replace a draft | fixed |
 | [R24](bug-r24-interrupted-follower.md) | After an interrupted wait, Java's `Follower.next` kept the earlier call's time limit | fixed |
 | [K18](bug-k18-java-heap.md) | A Java follower passes 512 MiB unless its JVM's heap is limited | **open** |
 | [K19](bug-k19-burdens-by-others.md) | One party can burden another | **open** |
 | [F1](bug-f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it | fixed |
 | [F2](bug-f2-what-failed.md) | A failed run of CI did not say what had failed | fixed |
+| [E11](bug-e11-fuzzer-by-chance.md) | The fuzzer of handshakes did not play the same cases in each run | fixed |
 | [F3](bug-f3-left-out-of-ci.md) | CI was green although fault tests failed or were skipped | **open, in part** |
 | [K20](bug-k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
 
