@@ -2,7 +2,7 @@
 
 State: open
 
-**How it showed.** Once, in `standbys --churn --closed` of [the check from outside](outside-check.md), with the seed 910118727. Two of four validators were paused, and Python sent
+**How it showed.** Once in `laggard`, and once in `standbys --churn --closed` of [the check from outside](outside-check.md), with the seed 910118727. There two of four validators were paused, and Python sent
 a settled envelope again with a deadline of a second. It got `Unknown` with the refusal `no_quorum`, although the other two had the result. The verdict is true, and its reason misleads.
 
 **Cause.** It is what [R4](bug-r4-refused-but-settled.md) left of O1. An envelope waits in line while validators refuse others, and `refusal` counts those refusals for it. It is looked up

@@ -4,11 +4,11 @@
 It is not one run of one commit: fixes landed meanwhile, so it went from 58a49c8 over 851e34c to dcc5a49, and later commits have not been checked. Each run had three or four cores
 of a shared machine, which was saturated at times.
 
-Going by each run's first verdict, **35 of the 60 were clean, 11 broke a rule, 2 were inconclusive, and 12 were not run.**
+Going by each run's first verdict, **44 of the 60 were clean, 14 broke a rule, 2 were inconclusive, and 0 were not run.**
 One forked the chain, which is mended. In no other, the controls apart, did a receipt or result move, an envelope apply twice, or an outcome or read differ from the serial ledger.
 
-With the repeats and without the controls, there were 3,027,975 requests, 657,515 envelopes, 4,840,542 transactions replayed and 3,312 faults. Among those were
-1,197 power cuts, 613 kills, 256 pauses, 186 cuts of links, 102 empty and 111 old disks, 58 damaged files and 414 ends of epochs.
+With the repeats and without the controls, there were 3,591,767 requests, 776,801 envelopes, 5,998,074 transactions replayed and 3,718 faults. Among those were
+1,371 power cuts, 646 kills, 280 pauses, 250 cuts of links, 106 empty and 111 old disks, 58 damaged files and 482 ends of epochs.
 
 ## What it found
 
@@ -16,6 +16,7 @@ With the repeats and without the controls, there were 3,027,975 requests, 657,51
 |---|---|---|
 | [O13](bug-o13-proofs-came-too-late.md) | Founders whose whole machines were rolled back forked the chain | fixed |
 | [O15](bug-o15-damaged-index.md) | A damaged index is not rebuilt, and submissions get `internal` | open |
+| [O17](bug-o17-taken-and-then-catching-up.md) | A validator refuses with `catching_up` what it has taken | open |
 | [O14](bug-o14-only-signers-are-asked.md) | Old copies of all disks can stall for good | open |
 | [O12](bug-o12-refusal-beside-a-lost-lead.md) | `Unknown` named a refusal although a lost lead had taken the envelope | fixed before dcc5a49 |
 | [O16](bug-o16-refusals-of-other-envelopes.md) | `Unknown` names the refusals of other envelopes | open |
@@ -35,13 +36,13 @@ A run was repeated only after a change to the product or the check, or if it was
 | `epoch_witness --closed` | 910118699 | **violation:** O12 (851e34c) |
 | `epoch_absence` | 910118700 | clean (851e34c) |
 | `mixed` | 910118701 | **violation:** O12 (851e34c) |
-| `weather` | 910118702 | not run |
-| `weather -n 7` | 910118703 | not run |
+| `weather` | 910118702 | clean (dcc5a49) |
+| `weather -n 7` | 910118703 | **violation:** see below (dcc5a49) |
 | `healing_epoch` | 910118704 | clean (dcc5a49) |
-| `healing_epoch -n 7` | 910118705 | not run |
+| `healing_epoch -n 7` | 910118705 | clean (dcc5a49) |
 | `healing_epoch_bare` | 910118706 | clean (dcc5a49) |
-| `healing_epoch_bare -n 7` | 910118707 | not run |
-| `healing_bare -n 10` | 910118708 | not run |
+| `healing_epoch_bare -n 7` | 910118707 | clean (dcc5a49) |
+| `healing_bare -n 10` | 910118708 | **violation:** 5.2 s to a result and 5.0 s to a receipt, with ten validators on three cores that were 87% busy, and the checker 1.0 s late. Cause not found (dcc5a49) |
 | `restarts --churn` | 910118709 | clean (dcc5a49) |
 | `restarts -n 10` | 910118710 | clean (dcc5a49) |
 | `crashpoints --churn` | 910118711 | **violation:** O12 (851e34c) |
@@ -51,22 +52,22 @@ A run was repeated only after a change to the product or the check, or if it was
 | `rot` | 910118715 | clean (58a49c8) |
 | `pauses` | 910118716 | **violation:** see below (dcc5a49) |
 | `partitions` | 910118717 | clean (dcc5a49) |
-| `partitions -n 7 --churn` | 910118718 | not run |
+| `partitions -n 7 --churn` | 910118718 | clean (dcc5a49) |
 | `clocks` | 910118719 | clean (851e34c) |
 | `full_disks` | 910118720 | clean (851e34c) |
-| `bare_quorum` | 910118721 | not run |
+| `bare_quorum` | 910118721 | clean (dcc5a49) |
 | `abandoned` | 910118722 | clean (dcc5a49) |
 | `witness` | 910118723 | clean (dcc5a49) |
 | `witness -n 10` | 910118724 | clean (dcc5a49) |
 | `lost_qc --churn` | 910118725 | clean (dcc5a49) |
-| `bare_power -n 7` | 910118726 | not run |
+| `bare_power -n 7` | 910118726 | clean (dcc5a49) |
 | `standbys --churn --closed` | 910118727 | **violation:** O16 (dcc5a49) |
-| `deaf` | 910118728 | not run |
+| `deaf` | 910118728 | clean (dcc5a49) |
 | `twins` | 910118729 | clean (dcc5a49) |
-| `twins -n 7 --churn` | 910118730 | not run |
-| `overload` | 910118731 | not run |
+| `twins -n 7 --churn` | 910118730 | **violation:** O17 (dcc5a49) |
+| `overload` | 910118731 | clean (dcc5a49) |
 | `backlog` | 910118732 | clean (dcc5a49) |
-| `reroute` | 910118733 | not run |
+| `reroute` | 910118733 | clean (dcc5a49) |
 | `brownout` | 910118734 | clean (851e34c) |
 | `resend` | 910118735 | clean (58a49c8) |
 | `calm -n 7` | 910118736 | clean (dcc5a49) |
@@ -77,7 +78,7 @@ A run was repeated only after a change to the product or the check, or if it was
 | `clocks_put_right` | 910118741 | clean (851e34c) |
 | `sabotage` | 910118742 | **inconclusive:** O14 (851e34c); then caught (dcc5a49) |
 | `sabotage_sync` | 910118743 | caught (851e34c) |
-| `laggard` | 910118744 | **inconclusive:** 5.5 s without a result, as in [K6](bug-k6-laggard.md), on a saturated machine (dcc5a49) |
+| `laggard` | 910118744 | **inconclusive:** 5.5 s without a result, as in [K6](bug-k6-laggard.md), on a saturated machine (dcc5a49); then **violation:** 5.6 s, which is K6, and O16 (dcc5a49) |
 | `narrow` | 910118745 | clean (dcc5a49) |
 | `dead_home` | 910118746 | clean (851e34c) |
 | `clock_step_in_outage` | 910118747 | clean (58a49c8) |
@@ -87,8 +88,9 @@ A run was repeated only after a change to the product or the check, or if it was
 | `founders_machines` | 910118751 | **violation:** a fork, O13 (58a49c8); then clean (58a49c8); then clean (851e34c) |
 | `founders_trusting` | 910118752 | clean (58a49c8) |
 
-**`pauses`.** Two reads that were sent as a validator resumed had no answer in 2 s. The cores were 91% busy and the checker 0.8 s late, so late that none of its samples of the load fell
-in those seconds, and the judge then takes the machine for idle. We think that it should have said "inconclusive". We have changed no rule for it and have not repeated the run.
+**`pauses` and `weather -n 7`** broke "P5 a healthy validator left a request without an answer". In the first, two reads that were sent as a validator resumed had no answer in 2 s. The cores were 91% busy and the checker 0.8 s late, so late that none of its samples of the load fell
+in those seconds, and the judge then takes the machine for idle. In the second it was one submission, with no sample for 7 s and the checker 1.01 s late.
+We think that it should have said "inconclusive" of both. We have changed no rule for it and have not repeated them, so they stand as violations.
 
 ## The check's own faults
 
