@@ -52,6 +52,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [O12](bug-o12-refusal-beside-a-lost-lead.md) | `Unknown` can give a refusal as its reason although the envelope was taken, and settles | fixed |
 | [E7](bug-e7-refused-for-good.md) | Validators refused an envelope for good, and took it a second later | fixed |
 | [E6](bug-e6-refused-and-ordered.md) | A validator refused an envelope that it had taken, and ordered it | fixed |
+| [O17](bug-o17-taken-and-then-catching-up.md) | A validator that falls behind an epoch's end refuses an envelope that it has taken | fixed |
 | [R2](bug-r2-draft-called-unsigned.md) | The writer of a draft that had settled was told to ask for a new one | fixed |
 | [R3](bug-r3-false-assets.md) | Unsigned lists of assets decided how much the command line paid | fixed |
 | [R5](bug-r5-stale-results.md) | After a kill, a bulk file's results called paid rows unsent | fixed |

@@ -14,3 +14,6 @@ also have stated expiries from that history, for the present epoch. We did not r
 
 **Cost.** One more read for each write of history. Until the filling has come down that far, also after each restart, the validator can still repeat what the false chain said, though it can neither prove it nor
 state an expiry from it. That is a part of C15.
+
+**Review.** A reading found that the checkpoints of a foothold are stored without this check. The gap then stays open, and the
+seam is found once a peer supplies that height. This is left under [C15](bug-c15-whole-machines.md).

@@ -11,3 +11,5 @@ State: fixed
 **Tests.** `a_full_disk_beside_the_key_shows_at_the_start_and_not_at_the_end_of_an_epoch` failed without that.
 
 **Cost.** One sync at each start.
+
+**Review.** A reading found one more cost. If the proofs share a full disk with the data, the validator no longer starts.

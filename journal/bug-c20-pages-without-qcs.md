@@ -16,3 +16,6 @@ transcripts of `crates/consensus/tests/transcripts/trails.rs` offer forged pages
 **Cost.** Such pages are fetched twice. No format has changed.
 
 **What we did not do.** The store could keep the old records of safety, which hold the QCs. But it copies records forward and believes the last, so an old one could undo a promise.
+
+**Review.** A reading found no unvouched block, no unbounded memory and no stall. A liar could prove one new block at a time, and
+so keep requests from widening. Only a long page now counts as an answer. That has no test of its own.

@@ -11,3 +11,5 @@ A merged run now covers only the heights whose entries it keeps. So such a start
 Test: `a_lost_mark_brings_back_no_heights_that_the_index_has_dropped`, which failed before the fix.
 
 Cost: that start reads all results that are held.
+
+**Review.** A reading of the fix found nothing.

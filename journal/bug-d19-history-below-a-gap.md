@@ -8,3 +8,5 @@ All earlier ranges then counted as missing. They were refused to clients, and no
 The search now passes over whatever it cannot read.
 
 Test: `damage_takes_no_heights_out_of_service_that_lie_below_a_gap_and_are_sound`, in which one bit cost 100 of 260 heights before the fix. Cost: none.
+
+**Review.** A reading of the fix found nothing.

@@ -12,3 +12,5 @@ The second failed for 15 of 1,500 seeds. With more kinds of fault it now passes 
 
 **Review.** A run of 2,500 seeds found two more starts that failed as *pruned*, where a last segment referred to a record in a lost file and the mark had been written anew.
 That record now counts as damaged too, and the test has both seeds.
+
+**Review.** A reading of the fix found nothing.

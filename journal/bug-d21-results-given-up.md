@@ -8,3 +8,5 @@ want of space, and the results then stayed missing until a restart. Such an atte
 Test: `lost_results_that_found_no_space_are_computed_again_once_there_is_some`, which failed before the fix.
 
 Cost: the next attempt begins at the snapshot or the genesis again. After any other failure, which is logged, it still takes a restart.
+
+**Review.** A reading of the fix found nothing.

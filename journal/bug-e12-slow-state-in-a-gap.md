@@ -12,3 +12,5 @@ State: fixed
 could have failed on a busy machine for the same reason, and now asks again after `catching_up`.
 
 **Cost.** A validator that lacks the last two minutes of history refuses new envelopes too while its execution stands still for 1.5 s. By default it does so after 2 s anyway.
+
+**Review.** A reading of the fix found nothing.

@@ -23,3 +23,7 @@ like right clocks that jump 130 s ahead. P4 wants the first followed within 5 s,
 is a way back from a false jump, which is the open part of [C3](bug-c3-restarts-in-a-jump.md).
 
 **Review.** Admission had two rules for dates, and the second said `catching_up` also when the validator's own clock was fast. They are now one, `NodeStatus::check_date`, which says `clock` once blocks have kept coming for 5 s. `if_blocks_keep_coming_with_such_dates_then_clocks_are_the_reason` tests that.
+
+**A test that changed.** The lab's `a_step_of_the_clock_reaches_a_validator_...` steps one clock by 60 s and demands a refusal
+within 3 s, for which the validator now keeps to its old time. The step lasts 6 s, so that the same demands hold for as long after
+it is followed.

@@ -15,3 +15,5 @@ copies were made. `ask_for_blocks` asks at most f+1 peers, or two, and always th
 `what_the_signers_of_its_qc_do_not_supply_is_in_the_end_asked_of_everybody`, among the consensus transcripts, which fails without the fix. The same four copies now commit again within 15 s.
 
 **Cost.** In a long search, half of the requests may go to peers that lack the answer.
+
+**Review.** A reading of the fix found nothing.

@@ -14,3 +14,6 @@ showed it, whichever call of that client it was (`crates/java/src/memory_file.rs
 
 **Cost.** Two syncs at the opening and at each end of an epoch. The height is saved only with those, so a program that wants reads never to go back across a restart still saves `memory()`.
 Python and Rust have no outbox: a program that keeps envelopes itself must keep the memory too.
+
+**Review.** A reading found that an outbox whose memory could not be saved still signed and sent, and only then failed. It now
+fails before it saves the envelope. That has no test of its own.

@@ -11,3 +11,6 @@ State: fixed
 **Test.** `results_under_an_earlier_name_do_not_go_on_calling_paid_rows_unsent`, which fails with the removal taken out.
 
 **Cost.** The journal has a new kind of line, and a run that stops early syncs once more.
+
+**Review.** A reading found that this fix could append to a line that a full disk had torn, after which the journal counted as
+damaged. It now takes no line after one has failed: `nothing_is_written_behind_a_line_that_may_be_torn`.

@@ -92,7 +92,7 @@ Each was compared with its earlier form in the history, by someone who had not c
 
 ## Checks that have become weaker since
 
-A reviewer who wrote none of them read the tests that changed with the rules on work, lanes and overload, and a second one those that changed with the rules on liars and full lines. These are weaker than they were, and
+One review read the tests that changed with the rules on work, lanes and overload, and a second those that changed with the rules on liars and full lines. These are weaker than they were, and
 have not been made strict again yet.
 
 | Check | What moved, and why |

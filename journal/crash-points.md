@@ -74,3 +74,6 @@ A kill leaves the system's cache intact, so a missing sync goes unnoticed. One w
 A validator killed between naming a snapshot and syncing that name would start from the snapshot and prune
 behind it, and a power cut could then still have taken the name. A start now syncs the folder. No test covers
 that. Nor is a second kill aimed at the recovery from the first.
+
+**Since then,** the history of the full run's set-up is 64 MiB and may take 600 s, where it was 14 MiB in 120 s. With the larger
+writes of 150b927 it had no longer reached a merge. What is judged has not changed.

@@ -58,6 +58,8 @@ impl Results {
 pub(crate) struct Journal {
     path: PathBuf,
     file: File,
+    /// A write has failed, and may have left part of a line, which only a new start cuts off.
+    is_torn: bool,
     /// The results of the rows from the first on, an envelope at a time.
     pub certified: Vec<CertifiedResult>,
     /// The envelope of the rows after those, if it may have been sent.
@@ -86,8 +88,14 @@ impl Journal {
         File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
 
         let (certified, unsent) = (Vec::new(), Vec::new());
-        let mut journal =
-            Self { path: path.into(), file: opened, certified, in_doubt: None, unsent };
+        let mut journal = Self {
+            path: path.into(),
+            file: opened,
+            is_torn: false,
+            certified,
+            in_doubt: None,
+            unsent,
+        };
         for event in serde_json::Deserializer::from_slice(&bytes).into_iter() {
             let event = event.with_context(|| {
                 format!("the journal {name} is damaged; find out what was paid before going on")
@@ -113,8 +121,11 @@ impl Journal {
 
     pub(crate) fn record(&mut self, event: Event) -> Result<()> {
         let line = serde_json::to_string(&event)? + "\n";
+        ensure!(!self.is_torn, "cannot write the journal {} again", self.path.display());
+        self.is_torn = true;
         (self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_data()))
             .with_context(|| format!("cannot write the journal {}", self.path.display()))?;
+        self.is_torn = false;
         self.apply(event)
     }
 
@@ -171,5 +182,17 @@ mod tests {
         assert!(open(Digest::ZERO).is_err());
         drop(first);
         assert!(open(Digest([1; 32])).is_err());
+    }
+
+    #[test]
+    fn nothing_is_written_behind_a_line_that_may_be_torn() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("journal");
+        let mut journal = Journal::open(&path, Digest::ZERO, Digest::ZERO).unwrap();
+        let event = || Event::Unsent(Results::new(&path, b"").unwrap());
+        let writable = std::mem::replace(&mut journal.file, File::open(&path).unwrap());
+        assert!(journal.record(event()).is_err());
+        journal.file = writable;
+        assert!(journal.record(event()).is_err());
     }
 }

@@ -9,7 +9,10 @@ use std::collections::VecDeque;
 use tallyrun_protocol::{Block, Digest, Height, Urgency, ValidatorId, View};
 
 use super::Consensus;
-use crate::{Message, Misbehaviour, query::BLOCKS_MAX};
+use crate::{
+    Message, Misbehaviour,
+    query::{BLOCKS_MAX, BLOCKS_WANTED},
+};
 
 /// A trail that has not moved for this many round trips is given up.
 const PATIENCE: u64 = 8;
@@ -82,7 +85,10 @@ impl Consensus {
         self.adopt(blocks.to_vec())?;
         self.chain.vouch_for(last.id());
         self.chain_grew();
-        self.catch_up.unanswered = 0;
+        // A liar would prove one new block at a time, to keep our requests from widening.
+        if blocks.len() >= BLOCKS_WANTED / 2 {
+            self.catch_up.unanswered = 0;
+        }
         self.ask_along_trail(from);
         Ok(true)
     }

@@ -1,6 +1,12 @@
 //! A validator calls an envelope pending only while it holds it, and refuses none that it holds.
 
-use std::fs;
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use futures::future::join_all;
 use tallyrun_consensus::{Message, Now};
@@ -17,9 +23,11 @@ use tokio::{
 };
 
 use crate::{
+    epochs::replace_keys,
     gaps::start_by_snapshot,
     network::{Network, PATIENCE, PAYER, eventually},
     refusals::start_with_a_brake,
+    sieve::sieve,
     snapshots::{frequent, running, snapshot_above},
 };
 
@@ -123,6 +131,26 @@ async fn a_validator_that_loses_its_vote_calls_nothing_pending() {
     eventually(async || (fate(&network, 4, &envelope).await == Ok(Fate::Unknown)).then_some(()))
         .await;
     assert_eq!(network.submit(4, "none", envelope.bytes()).await, Err(Code::NotAValidator));
+}
+
+#[tokio::test]
+async fn a_validator_that_misses_the_end_of_an_epoch_refuses_nothing_that_it_has_taken() {
+    let (mut network, is_cut) = (Network::lay_out(4), Arc::new(AtomicBool::new(false)));
+    for validator in 0..3 {
+        let is_cut = is_cut.clone();
+        network.start(validator, sieve(move |_, to| to.index() != 3 || !is_cut.load(Relaxed)));
+    }
+    network.start(3, Hooks { messages: Some(Box::new(NeverSeals)), ..Hooks::default() });
+    network.start_the_rest().await;
+    let envelope = network.payment(1, 110_000);
+    let taken = eventually(async || network.submit(3, "none", envelope.bytes()).await.ok());
+    assert_eq!(taken.await, Fate::Pending);
+
+    is_cut.store(true, Relaxed);
+    replace_keys(&mut network, 1).await;
+    let has_heard = async || fate(&network, 3, &envelope).await == Err(Code::CatchingUp);
+    eventually(async || has_heard().await.then_some(())).await;
+    assert_eq!(network.submit(3, "none", envelope.bytes()).await, Ok(Fate::Pending));
 }
 
 #[tokio::test]

@@ -125,13 +125,13 @@ public final class Outbox implements AutoCloseable {
   private record Job(Path file, List<Entry> entries, Signer[] signers) {}
 
   /** Rust saves each end at once. This fails if that has failed, and still does. */
-  private Verdict remembered(Verdict verdict) {
+  private <T> T remembered(T value) {
     JsonNode failure = Bridge.request("save_memory_file", "id", memory);
     if (!failure.isNull()) {
       throw new UncheckedIOException(
           new IOException("cannot save the epochs in " + folder + ": " + failure.asText()));
     }
-    return verdict;
+    return value;
   }
 
   private CompletableFuture<Verdict> run(Job job) {
@@ -166,7 +166,7 @@ public final class Outbox implements AutoCloseable {
         .sign(job.entries, job.signers)
         .thenCompose(
             envelope -> {
-              save(job.file, envelope);
+              save(job.file, remembered(envelope));
               return client.submit(envelope);
             });
   }
