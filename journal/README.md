@@ -131,6 +131,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [O16](bug-o16-refusals-of-other-envelopes.md) | `Unknown` can give the refusals of other envelopes as its reason, for one that has settled | **open** |
 | [R23](bug-r23-draft-replaced.md) | `--draft` could replace a draft | fixed |
 | [R24](bug-r24-interrupted-follower.md) | After an interrupted wait, Java's `Follower.next` kept the earlier call's time limit | fixed |
+| [R49](bug-r49-refusal-hidden.md) | With one validator down, a reader without a pass was told only that a connection had failed | fixed |
 | [K18](bug-k18-java-heap.md) | A Java follower passes 512 MiB unless its JVM's heap is limited | **open** |
 | [K19](bug-k19-burdens-by-others.md) | One party can burden another | **open** |
 | [F1](bug-f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it | fixed |

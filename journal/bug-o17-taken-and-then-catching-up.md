@@ -14,3 +14,6 @@ executed meanwhile gets `unknown`. Neither says anything of the chain.
 **Test.** `a_validator_that_misses_the_end_of_an_epoch_refuses_nothing_that_it_has_taken`, which failed before the fix.
 
 **Cost.** None.
+
+**Review.** A reading found that a first form of the fix missed an envelope whose block a snapshot had skipped. A ticket now
+remembers that its envelope was ever taken. Only the case of `pending` has a test.

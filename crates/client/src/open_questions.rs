@@ -5,6 +5,8 @@
 
 use std::{future::poll_fn, pin::Pin, sync::atomic::Ordering::Relaxed, task::Poll, time::Duration};
 
+use tallyrun_protocol::api::Problem;
+
 use crate::{Failure, ReadError, client::Shared, policy::Fault, read::patience};
 
 pub(crate) struct OpenQuestions<'a, F> {
@@ -14,6 +16,7 @@ pub(crate) struct OpenQuestions<'a, F> {
     most: usize,
     /// They have refused for good.
     refusers: Vec<usize>,
+    last_refusal: Option<Problem>,
     last_failure: Option<Failure>,
     is_settled: bool,
 }
@@ -40,6 +43,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
             open: Vec::new(),
             most,
             refusers: Vec::new(),
+            last_refusal: None,
             last_failure: None,
             is_settled: false,
         }
@@ -102,14 +106,21 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
                 None if self.refusers.len() + 1 == self.shared.links.len() => {
                     return Err(ReadError::Refused(problem.clone()));
                 }
-                None => self.refusers.push(asked.validator),
+                None => {
+                    self.refusers.push(asked.validator);
+                    self.last_refusal = Some(problem.clone());
+                }
             },
             _ => roster.blame(asked.validator, Fault::Failed, asked.at_ms, now),
         }
         Ok((asked, None))
     }
 
+    /// Those who have refused are not asked again, so the last failure is that of whoever is down. If over
+    /// a third have refused, theirs is the better reason.
     pub(crate) fn timed_out(mut self) -> ReadError {
-        ReadError::TimedOut(self.last_failure.take())
+        let are_many = 3 * self.refusers.len() > self.shared.links.len();
+        let refusal = self.last_refusal.take().filter(|_| are_many).map(Failure::Refused);
+        ReadError::TimedOut(refusal.or(self.last_failure.take()))
     }
 }
