@@ -87,6 +87,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C20](bug-c20-pages-without-qcs.md) | No validator could catch up past 384 uncommitted blocks if its peers had restarted | fixed |
 | [O14](bug-o14-only-signers-are-asked.md) | Validators that come back from old copies can wait for ever for a block that one of them has | fixed |
 | [C13](bug-c13-vote-before-catching-up.md) | The governors can give a vote to an observer that has never caught up | **open** |
+| [K14](bug-k14-flooding-liars.md) | Liars that flooded their links stopped commits for 20 s, and false certificates overwhelm one machine | **open, in part** |
 | [C2](bug-c2-dead-forks.md) | One liar could fill every disk with the batches of blocks that never commit | fixed |
 | [L1](bug-l1-hollow-trees.md) | One member could fill every validator's memory with empty trees | fixed |
 | [L5](bug-l5-shard-buffers.md) | Each shard kept the buffers of its largest block | fixed |
@@ -120,6 +121,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [E9](bug-e9-history-after-loss.md) | After a spell of heavy loss, a link did not deliver the history that was on its way | fixed |
 | [E10](bug-e10-line-that-grows-again.md) | When a busy validator's line has shrunk for some seconds and is whole again, its new batches wait for over 5 s | **open** |
 | [C12](bug-c12-slow-epoch-ends.md) | Commits can take more than 5 s to resume around the end of an epoch | **open** |
+| [K17](bug-k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |
 | [C8](bug-c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
 | [C9](bug-c9-empty-envelopes.md) | Batches of empty envelopes made honest leaders take most of a second to propose | fixed |
 | [C11](bug-c11-withheld-lane.md) | One withheld lane made an honest validator unhealthy for good | fixed |

@@ -19,3 +19,6 @@ short request.
 
 **Review.** We read the tests that expected `Refused` or the status 4. Each now asks for the same reason, or for the words of a refusal, with `Unknown`. The simulator's check no longer covers an envelope
 that some request may have delivered, as such a refusal is no verdict now.
+
+**A test that changed.** `test_changing_the_governors` expected the status 4, which is gone. It now expects 6, and the refusal's
+reason as well.

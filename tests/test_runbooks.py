@@ -260,7 +260,8 @@ def test_changing_the_governors(machines):
     desk = install(machines)
     newcomer(machines, "auditor")
     follow(machines, "governors")
-    desk.fails("tallyrun govern suspend 0 --key clerk.key", 4)
+    refused = desk.fails("tallyrun govern suspend 0 --key clerk.key", 6)
+    assert "validators refuse it" in refused and "not a party or a governor" in refused
     desk.run("tallyrun govern suspend 0 --key clerk-next.key")
     assert "add `--motion 3`" in desk.fails("tallyrun govern suspend 0 --key chair.key")
     assert desk.run("tallyrun motions").count("1 of 3") == 1
