@@ -15,3 +15,5 @@ Where validators have cores to spare, the fixes cost nothing that we can measure
 `quayline-local` misses its 2 s on both commits. It had seemed that 150b927 took it from 1.6-2.7 s to 6.7-14 s, but the lower figures are those of the first
 version, 14c52b3. The step lies before 732dbe8, and [is the price](processor-time.md#a-hundred-validators-on-one-machine) of the links and the standbys, with which 100 validators
 no longer fit 32 cores. It is no storm of timeouts: a run had one to three, and certified everything. The newer commit's median is 14% higher, which is within the older one's range.
+
+With 100 validators on one machine, three fault scenarios that passed at 732dbe8 now miss the 5 s, by 73 to 734 ms: [C21](bug-c21-hundred-recover-late.md).
