@@ -1,23 +1,22 @@
-# R46: f+1 retired keys can still have a settled payment called expired, just after their epoch or offline
+# R46: f+1 retired keys could still have a settled payment called expired, just after their epoch or offline
 
-State: open
+State: fixed
 
-**How it shows.** A review of [R8](bug-r8-two-retired-keys.md) confirmed two cases, each with two keys of four and a reader that has not heard of the epoch's end.
-Within `max_age` of that end, the keys state the expiry of an envelope that settled, and repeat a certificate of a block after its expiry. The client says `Expired`.
-And `tallyrun verify` accepts their statements at any time. Both take more misused keys than [assumption A6](../docs/promises.md) allows.
+**How it showed.** A review of [R8](bug-r8-two-retired-keys.md) confirmed two cases, each with two keys of four and a reader that has not heard of the epoch's end.
+Within `max_age` of that end, the keys stated the expiry of an envelope that had settled, and repeated a certificate of a block after its expiry. The client said `Expired`.
+And `tallyrun verify` accepted their statements at any time. Both take more misused keys than [assumption A6](../docs/promises.md) allows.
 
-**Cause.** Only f+1 keys sign anything about the envelope. A certificate shows that the epoch lasted until its block, and no longer.
+**Cause.** Only f+1 keys signed anything about the envelope. A certificate shows that the epoch lasted until its block, and no longer.
 
-**Why it is open.** No check of certificates can close it. They are public, so whatever f+1 honest validators could show just before the end, their keys can show afterwards,
-and a file has no age at all. A shorter `max_age` only shortens the first case.
+**Fix.** A proof of expiry takes a quorum's statements, in every client and offline. It is now as hard to forge as a certificate, so the certificate that R8 had added is gone.
 
-**What is left to try.** Take a quorum's statements in place of f+1. That closes both cases, but with f validators silent, one honest validator that lacks the envelope's window
-of history would then keep any expiry from being proven. It changes the proof for every client, and we have not tried it.
+**Tests.** `test_two_keys_that_have_just_retired_prove_no_expiry_by_a_true_certificate` and `test_two_retired_keys_prove_no_expiry_offline`, which were the expected failures;
+`an_expiry_takes_the_statements_of_a_quorum`, and the shared transcript `expiry.txt`.
 
-**Tests.** `test_two_keys_that_have_just_retired_prove_no_expiry_by_a_true_certificate` and `test_two_retired_keys_prove_no_expiry_offline`, which are expected to fail.
+**Cost.** An expiry is proven only while a quorum answers and holds the envelope's window. With f validators silent, that is every other one. One that has jumped to a snapshot
+signs once it has [filled its gap](backfill.md) from its peers, but one that has pruned the window never does: the time in which an expiry can be proven now ends when f+1 have pruned,
+and no longer when all but f have. A client with fewer addresses than a quorum proves none. With 100 validators a proof has 67 statements in place of 34, and saved proofs must be renewed.
+In return an expiry needs no round trip for a certificate, and does not depend on the client's clock or `max_age`.
 
-## Known issue
-
-Somebody who has the keys of over a third of an ended epoch's validators can have a settled payment called expired by a reader that has not heard of that end: by a client
-for `max_age` after the end, a minute by default, and by the offline `tallyrun verify` at any time. Guard retired keys for longer than that, and run `tallyrun epoch` before you verify
-an expiry. The tests are `test_two_keys_that_have_just_retired_prove_no_expiry_by_a_true_certificate` and `test_two_retired_keys_prove_no_expiry_offline`.
+**What lost.** A validator that lacks the window could sign on seeing f+1 statements of its own epoch. But one that lags in an ended epoch would then sign for the retired keys,
+which is this bug again. Its state cannot help either, since that forgets an id at its expiry.

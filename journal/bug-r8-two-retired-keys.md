@@ -20,3 +20,5 @@ expired before that end. That is outside assumption A6, and [the guide](../docs/
 question would close it, but a clock that is 30 s ahead would then never see an expiry. `tallyrun verify` is offline, and takes f+1 statements as before.
 
 **Review.** Both cases that are left were reproduced, and are [R46](bug-r46-just-retired-keys.md). Reading the rule in Rust and Python found no other way past it.
+
+**Since then.** R46's fix, a quorum of statements, has replaced the certificate. The first test above went with it, and `an_expiry_takes_the_statements_of_a_quorum` stands in its place.

@@ -250,7 +250,7 @@ class World:
         facts = self.eras[era]
         if read == "expiry":
             path = path_of_expiry(facts.unsent)
-            statements = [self.get(path, validator)["expired"] for validator in range(2)]
+            statements = [self.get(path, validator)["expired"] for validator in range(3)]
             return {"envelope": envelope_json(facts.unsent), "expired": statements}
         paths = {
             "result": f"/v1/envelopes/{facts.envelope.id.hex()}",
@@ -470,7 +470,7 @@ def test_verify_takes_what_is_proven_today_and_nothing_that_retired_keys_signed(
         if forgery is FALSE_EXPIRY:
             unsent = world.eras[era].unsent
             statements = (
-                forgery(world.retired, nth, unsent.id, unsent.content.expiry) for nth in (0, 1)
+                forgery(world.retired, nth, unsent.id, unsent.content.expiry) for nth in range(3)
             )
             saved["expired"] = [as_json(statement) for statement in statements]
         elif forgery:

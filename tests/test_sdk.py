@@ -63,7 +63,7 @@ async def test_a_refusal_is_a_reason_and_only_an_expiry_is_a_verdict(network):
         unsent = client.sign([PAYMENT], [MEMBER])
         assert isinstance(await client.lookup(unsent, timeout=0.5), t.Unknown)
         expired = await client.lookup(unsent, timeout=PATIENCE)
-        assert len({statement.validator for statement in expired.statements}) == 2
+        assert len({statement.validator for statement in expired.statements}) == 3
         assert isinstance(await client.lookup(unsent.id, timeout=0.5), t.Unknown)
         assert isinstance(await client.submit(unsent, timeout=PATIENCE), t.Expired)
 

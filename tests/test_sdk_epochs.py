@@ -38,7 +38,7 @@ async def test_results_and_expiries_are_proven_after_changes_of_validators(netwo
 
     async with t.Client(network.genesis, network.urls, lifetime=0.1) as late:
         unsent = late.sign([PAYMENT], [PAYER])
-        assert [it.epoch for it in (await late.lookup(unsent)).statements] == [2]
+        assert [it.epoch for it in (await late.lookup(unsent)).statements] == [2, 2, 2]
     async with t.Client(network.genesis, network.urls) as careful:
         with pytest.raises(t.ForgeryError):
             await careful.trust(bytes(32), timeout=5)

@@ -16,7 +16,6 @@ from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 import tallyrun as t
 from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
 from false_api import false_api
-from known_issue import KnownIssue
 from readers import JARS
 from retired_quorum import RetiredQuorum, _seed, _statement, _voting_secret, certify
 from tallyrun import _bls, _hedged_read
@@ -135,7 +134,7 @@ def test_an_outbox_that_starts_again_does_not_pay_again_on_the_word_of_retired_k
         (tmp_path / "network.json").write_text(json.dumps(listing))
         with subprocess.Popen([*java, tmp_path, *one_row]) as payer:
             try:
-                # The first two statements would do.
+                # The first three statements would do.
                 eventually(lambda: sent - {paid} or len(stated) >= 12)
             finally:
                 payer.kill()
@@ -152,25 +151,26 @@ async def settled_and_expired(network: Devnet) -> t.Envelope:
     return envelope
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="R46")
 async def test_two_keys_that_have_just_retired_prove_no_expiry_by_a_true_certificate(network):
     """The certificate stands for one that a quorum made just before its epoch ended."""
     retired = RetiredQuorum(network.genesis, await the_change(network))
     settled = await settled_and_expired(network)
-    expiry = settled.content.expiry
+    expiry, stated = settled.content.expiry, [0, 0]
 
     def lie(path: str, _: bytes) -> tuple[int, bytes]:
         if "/accounts/" in path:
             return 200, certified_absence(network.genesis, path, expiry + 1, range(3))
+        stated[int(path[1])] += 1
         return 200, encode(retired.statement_of_expiry(int(path[1]), settled.id, expiry), Fate)
 
     with false_api(lie) as url:
         async with t.Client(network.genesis, [f"{url}/0", f"{url}/1"], max_age=3_600) as client:
-            if isinstance(await client.lookup(settled, timeout=PATIENCE), t.Expired):
-                raise KnownIssue("a settled payment is called expired")
+            lookup = asyncio.create_task(client.lookup(settled, timeout=10 * PATIENCE))
+            # Each is asked again only after its statement has been weighed.
+            await asyncio.to_thread(eventually, lambda: lookup.done() or min(stated) >= 2)
+            assert lookup.cancel(), lookup.result()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="R46")
 async def test_two_retired_keys_prove_no_expiry_offline(network, tmp_path):
     retired = RetiredQuorum(network.genesis, await the_change(network))
     command = [TALLYRUN, "transfer", "1", "USD", "--from", "100", "--to", "101", "--json"]
@@ -192,8 +192,8 @@ async def test_two_retired_keys_prove_no_expiry_offline(network, tmp_path):
         statements.append(subject | {"signature": signature.hex()})
     forged = tmp_path / "forged.json"
     forged.write_text(json.dumps({"envelope": receipt["envelope"], "expired": statements}))
-    if run("auditor", TALLYRUN, "verify", forged).returncode == 0:
-        raise KnownIssue("a settled payment is verified to have expired")
+    verified = run("auditor", TALLYRUN, "verify", forged)
+    assert verified.returncode != 0 and "too few" in verified.stdout + verified.stderr
 
 
 async def test_an_expiry_is_asked_of_more_validators_at_once_than_can_be_silent(network):
@@ -220,8 +220,6 @@ async def test_an_expiry_is_asked_of_more_validators_at_once_than_can_be_silent(
             await (asyncio.Event() if seat % 3 == 1 else enough_wait).wait()
         finally:
             waiting.discard(seat)
-        if "/accounts/" in path:
-            return certified_absence(genesis, path, now_ms(), range(67))
         return encode(ExpiryStatement(0, seat, unsent.id, 1, keys[seat].sign(signed)), Fate)
 
     async with t.Client(genesis, [f"http://127.0.0.1:1/{seat}" for seat in range(100)]) as client:

@@ -1,4 +1,4 @@
-//! A validator's word that an envelope never committed and never will. It takes f+1 of them.
+//! A validator's word that an envelope never committed and never will. It takes a quorum's.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

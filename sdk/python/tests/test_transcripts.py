@@ -22,7 +22,7 @@ class Replay:
         self.roster = Roster(0, range(100, 100 + int(validators)))
         self.claims = Claims([0] * int(validators))
         self.named, self.unnamed, self.lots = {}, [], itertools.count(2)
-        self.inquest, self.latest = Inquest(60_000, 10_000), 0
+        self.inquest, self.latest = Inquest(), 0
         return ""
 
     def send(self, now, name, patience=None):
@@ -57,15 +57,9 @@ class Replay:
         self.inquest.stated(statement)
         return self.epoch(now, self.latest)
 
-    def certificate(self, now, epoch, time):
-        self.inquest.certified(int(epoch), int(time))
-        return self.epoch(now, self.latest)
-
-    def epoch(self, now, epoch):
+    def epoch(self, _now, epoch):
         self.latest = int(epoch)
-        if self.inquest.proof(self.latest, self.max_faulty, now):
-            return "expired"
-        return "ask for a certificate" * self.inquest.has_statements(self.latest, self.max_faulty)
+        return "expired" * bool(self.inquest.proof(self.latest, len(self.roster) - self.max_faulty))
 
     def certified(self, now, name, ordered):
         return self._settle([self.named.pop(name)[0]], int(ordered), now)

@@ -1,52 +1,24 @@
 //! When an envelope may be called expired, which is the one verdict that allows a second signature.
 //!
-//! Statements by f+1 validators include an honest one only while their epoch lasts, since keys can be
-//! stolen after it. So a quorum must also have certified, in that same epoch, a recent block that is
-//! later than the expiry. Times here are the chain's, and everything given must have been verified.
+//! It takes a quorum of one epoch, as a certificate does. f+1 would include an honest validator only
+//! while their epoch lasts: keys can be stolen after it, and the client may not have heard of its end.
+//! Every statement that is given must have been verified.
 
 use std::collections::BTreeMap;
 
-use tallyrun_protocol::{Epoch, ExpiryStatement, Timestamp, ValidatorId};
+use tallyrun_protocol::{Epoch, ExpiryStatement, ValidatorId};
 
-pub struct Inquest {
-    expiry: Timestamp,
-    max_age_ms: u64,
-    statements: BTreeMap<(Epoch, ValidatorId), ExpiryStatement>,
-    /// The epoch and time of the latest certified block.
-    certified: Option<(Epoch, Timestamp)>,
-}
+#[derive(Default)]
+pub struct Inquest(BTreeMap<(Epoch, ValidatorId), ExpiryStatement>);
 
 impl Inquest {
-    pub fn new(expiry: Timestamp, max_age_ms: u64) -> Self {
-        Self { expiry, max_age_ms, statements: BTreeMap::new(), certified: None }
-    }
-
     pub fn stated(&mut self, statement: ExpiryStatement) {
-        self.statements.insert((statement.epoch, statement.validator), statement);
+        self.0.insert((statement.epoch, statement.validator), statement);
     }
 
-    pub fn certified(&mut self, epoch: Epoch, time: Timestamp) {
-        self.certified = self.certified.max(Some((epoch, time)));
-    }
-
-    /// Whether all that can be missing is the certificate. `latest` is the latest epoch that is known.
-    pub fn has_statements(&self, latest: Epoch, max_faulty: usize) -> bool {
-        self.of(latest).count() > max_faulty
-    }
-
-    pub fn proof(
-        &self,
-        latest: Epoch,
-        max_faulty: usize,
-        now: Timestamp,
-    ) -> Option<Vec<ExpiryStatement>> {
-        let (epoch, time) = self.certified?;
-        let lasts = epoch == latest && time > self.expiry && now.since(time) <= self.max_age_ms;
-        (lasts && self.has_statements(latest, max_faulty))
-            .then(|| self.of(latest).take(max_faulty + 1).collect())
-    }
-
-    fn of(&self, epoch: Epoch) -> impl Iterator<Item = ExpiryStatement> {
-        self.statements.values().copied().filter(move |it| it.epoch == epoch)
+    /// `latest` is the latest epoch that is known.
+    pub fn proof(&self, latest: Epoch, quorum: usize) -> Option<Vec<ExpiryStatement>> {
+        let proof = Vec::from_iter(self.0.values().copied().filter(|it| it.epoch == latest));
+        (proof.len() >= quorum).then_some(proof)
     }
 }

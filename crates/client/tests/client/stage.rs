@@ -212,11 +212,7 @@ async fn fate(State((script, me)): Actor, Path(id): Path<Digest>, query: Params)
 }
 
 async fn account(State((script, me)): Actor, Path(id): Path<AccountId>) -> Response {
-    let Script { chain, acts, .. } = &mut *script.lock();
-    if id == AccountId(u64::MAX) {
-        // A client asks this for a block that is later than an expiry, and a real chain goes on.
-        chain.append(Vec::new());
-    }
+    let Script { chain, acts, .. } = &*script.lock();
     let mut account = chain.account(id);
     match acts[me] {
         Act::Refuse(Code::Expired, _) => {}

@@ -45,7 +45,7 @@ impl Replay {
             named: HashMap::new(),
             unnamed: Vec::new(),
             lots: 2..,
-            inquest: Inquest::new(Timestamp(60_000), 10_000),
+            inquest: Inquest::default(),
             epoch: Epoch(0),
         }
     }
@@ -89,15 +89,11 @@ impl Replay {
                     expiry: Timestamp(60_000),
                     signature: Signature([0; 64]),
                 });
-                self.finding(now)
-            }
-            ["certificate", epoch, time] => {
-                self.inquest.certified(Epoch(number(epoch)), Timestamp(number(time)));
-                self.finding(now)
+                self.finding()
             }
             ["epoch", epoch] => {
                 self.epoch = Epoch(number(epoch));
-                self.finding(now)
+                self.finding()
             }
             ["deadline", name] => self.verdict(name, now),
             ["certified", name, ordered] => {
@@ -182,13 +178,9 @@ impl Replay {
         Vec::from_iter(requests.iter().map(show)).join(", ")
     }
 
-    fn finding(&self, now: u64) -> String {
-        let Self { inquest, epoch, max_faulty, .. } = self;
-        match inquest.proof(*epoch, *max_faulty, Timestamp(now)) {
-            Some(_) => "expired".into(),
-            None if inquest.has_statements(*epoch, *max_faulty) => "ask for a certificate".into(),
-            None => String::new(),
-        }
+    fn finding(&self) -> String {
+        let proof = self.inquest.proof(self.epoch, self.validators - self.max_faulty);
+        proof.map_or("", |_| "expired").into()
     }
 
     fn verdict(&self, name: &str, now: u64) -> String {
@@ -267,6 +259,6 @@ fn a_silent_lead_is_replaced_and_a_slow_one_forgiven() {
 }
 
 #[test]
-fn an_expiry_takes_statements_and_a_certificate_of_the_latest_epoch() {
+fn an_expiry_takes_the_statements_of_a_quorum_of_the_latest_epoch() {
     replay(include_str!("../transcripts/expiry.txt"));
 }

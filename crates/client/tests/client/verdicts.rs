@@ -2,7 +2,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tallyrun_client::{Failure, ReadError, Verdict};
 use tallyrun_protocol::{
-    AccountId, Checkpoint, Digest, Envelope, Epoch, Height, PartyId, Timestamp,
+    AccountId, Digest, Envelope, Epoch, Height, PartyId, Timestamp,
     api::{Code, Fate, Problem},
     development::party_key,
 };
@@ -81,9 +81,9 @@ async fn a_backlog_is_waited_out() {
 }
 
 #[tokio::test]
-async fn an_expiry_takes_more_statements_than_there_are_liars() {
+async fn an_expiry_takes_the_statements_of_a_quorum() {
     let refuse = Act::Refuse(Code::Expired, None);
-    let mut stage = Stage::new([refuse, Act::Censor, Act::Censor, Act::Censor]).await;
+    let mut stage = Stage::new([refuse, refuse, Act::Censor, Act::Censor]).await;
     stage.config.lifetime = Duration::ZERO;
     let client = stage.client();
     let sent = envelope(&client);
@@ -92,7 +92,7 @@ async fn an_expiry_takes_more_statements_than_there_are_liars() {
     stage.script.lock().acts[3] = refuse;
     let Verdict::Expired(statements) = client.submit(&sent, AMPLE).await else { panic!() };
     let signers = BTreeSet::from_iter(statements.iter().map(|statement| statement.validator.0));
-    assert_eq!(signers, [0, 3].into());
+    assert_eq!(signers, [0, 1, 3].into());
 }
 
 #[tokio::test]
@@ -180,29 +180,6 @@ async fn an_overload_is_reported_before_the_deadline_while_one_validator_is_down
     let sent = envelope(&client);
     let verdict = tokio::time::timeout(AMPLE, client.submit(&sent, 2 * AMPLE)).await;
     assert!(matches!(verdict.unwrap(), Verdict::Unknown { .. }));
-}
-
-#[tokio::test]
-async fn statements_of_expiry_count_only_beside_a_recent_certificate_of_their_epoch() {
-    let mut stage = Stage::new([Act::Honest; 4]).await;
-    stage.config.lifetime = Duration::ZERO;
-    let client = stage.client();
-    let unsent = envelope(&client);
-    // All that two retired keys can show: their own signatures, or a quorum's of long ago.
-    let too_few = Act::ForgeAccount(|chain, read| {
-        read.proof = chain.certify(*read.proof.checkpoint(), 2);
-    });
-    let too_old = Act::ForgeAccount(|chain, read| {
-        let time = Timestamp(read.proof.checkpoint().time.0 - 3_600_000);
-        read.proof = chain.certify(Checkpoint { time, ..*read.proof.checkpoint() }, 3);
-    });
-    for lie in [too_few, too_old] {
-        stage.script.lock().acts = [lie, lie, Act::Censor, Act::Censor];
-        let verdict = client.lookup(&unsent, 2 * BRIEF).await;
-        assert!(matches!(verdict, Verdict::Unknown { .. }), "{verdict:?}");
-    }
-    stage.script.lock().acts[1] = Act::Honest;
-    assert!(matches!(client.lookup(&unsent, AMPLE).await, Verdict::Expired(_)));
 }
 
 #[tokio::test]

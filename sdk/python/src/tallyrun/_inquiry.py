@@ -7,7 +7,7 @@ from typing import Any
 
 from ._link import describe
 from .errors import RefusedError
-from .proofs import Certified, Checkpoint, ExpiryStatement, Fate
+from .proofs import Certified, ExpiryStatement, Fate
 from .verdicts import Expired, Unknown, Verdict
 from .verifier import Verifier
 
@@ -15,59 +15,36 @@ from .verifier import Verifier
 _PERIOD_S = 1.0
 # How long one validator may keep others from being asked.
 _TURN_S = 2.0
-_UNPROVEN = "validators state an expiry, but no recent certificate shows that their epoch lasts"
+_TOO_FEW = "some validators state that it has expired, but that takes a quorum"
 
 
 class Inquest:
-    """When an envelope may be called expired. Everything that it is given must have been verified.
+    """When an envelope may be called expired. Every statement must have been verified.
 
-    Statements by f+1 validators include an honest one only while their epoch lasts, since keys can
-    be stolen after it. So a quorum must also have certified, in that same epoch, a recent block
-    that is later than the expiry.
+    It takes a quorum of one epoch, as a certificate does. f+1 would include an honest validator
+    only while their epoch lasts: keys can be stolen after it, unknown to the client.
     """
 
-    def __init__(self, expiry: int, max_age_ms: float) -> None:
-        self._expiry = expiry
-        self._max_age_ms = max_age_ms
+    def __init__(self) -> None:
         self._statements: dict[tuple[int, int], ExpiryStatement] = {}
-        self._certified = (-1, 0)
 
     def stated(self, statement: ExpiryStatement) -> None:
         self._statements[statement.epoch, statement.validator] = statement
 
-    def certified(self, epoch: int, time: int) -> None:
-        self._certified = max(self._certified, (epoch, time))
-
-    def has_statements(self, latest: int, max_faulty: int) -> bool:
-        return len(self._of(latest)) > max_faulty
-
-    def proof(self, latest: int, max_faulty: int, now: int) -> tuple[ExpiryStatement, ...] | None:
-        epoch, time = self._certified
-        lasts = epoch == latest and time > self._expiry and now - time <= self._max_age_ms
-        if lasts and self.has_statements(latest, max_faulty):
-            return self._of(latest)[: max_faulty + 1]
-        return None
-
-    def _of(self, epoch: int) -> tuple[ExpiryStatement, ...]:
-        return tuple(it for it in self._statements.values() if it.epoch == epoch)
+    def proof(self, latest: int, quorum: int) -> tuple[ExpiryStatement, ...] | None:
+        proof = tuple(it for it in self._statements.values() if it.epoch == latest)
+        return proof if len(proof) >= quorum else None
 
 
 class Inquiry:
-    """Asks every validator in turn, f+1 at a time. The two questions verify their answers."""
+    """Asks every validator in turn, f+1 at a time. ``ask_fate`` verifies its answer."""
 
     def __init__(
-        self,
-        verifier: Verifier,
-        inquest: Inquest,
-        ask_fate: Callable[[int], Coroutine[Any, Any, Fate]],
-        ask_checkpoint: Callable[[int], Coroutine[Any, Any, Checkpoint]],
-        now_ms: Callable[[], int],
+        self, verifier: Verifier, ask_fate: Callable[[int], Coroutine[Any, Any, Fate]]
     ) -> None:
         self._verifier = verifier
-        self._inquest = inquest
+        self._inquest = Inquest()
         self._ask_fate = ask_fate
-        self._ask_checkpoint = ask_checkpoint
-        self._now_ms = now_ms
         self._turns = asyncio.Semaphore(verifier.max_faulty + 1)
         self._last_failure: str | None = None
 
@@ -108,17 +85,12 @@ class Inquiry:
             await asyncio.sleep(_PERIOD_S)
 
     async def _hear(self, validator: int) -> Verdict | None:
-        """If the validator's statement makes enough, it is asked for the certificate too."""
         fate, inquest, verifier = await self._ask_fate(validator), self._inquest, self._verifier
         if not isinstance(fate, ExpiryStatement):
             return fate if isinstance(fate, Certified) else None
         inquest.stated(fate)
-        if not inquest.has_statements(verifier.record.epoch, verifier.max_faulty):
-            return None
-        checkpoint = await self._ask_checkpoint(validator)
-        inquest.certified(checkpoint.epoch, checkpoint.time)
-        proof = inquest.proof(verifier.record.epoch, verifier.max_faulty, self._now_ms())
+        proof = inquest.proof(verifier.record.epoch, verifier.record.quorum)
         if proof and verifier.are_enough(proof):
             return Expired(proof)
-        self._last_failure = _UNPROVEN
+        self._last_failure = _TOO_FEW
         return None

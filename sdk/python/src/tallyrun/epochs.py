@@ -55,6 +55,10 @@ class EpochRecord:
         return {id_: it for id_, it in enumerate(self.seats) if it.status == SeatStatus.VOTING}
 
     @property
+    def quorum(self) -> int:
+        return len(self.validators) - self.max_faulty
+
+    @property
     def max_faulty(self) -> int:
         return (len(self.validators) - 1) // 3
 

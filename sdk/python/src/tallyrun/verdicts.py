@@ -8,7 +8,7 @@ from .proofs import Certified, ExpiryStatement
 
 @dataclass(frozen=True)
 class Expired:
-    """It never committed and never will, by the word of f+1 validators. Proven and final.
+    """It never committed and never will, by the word of a quorum. Proven and final.
 
     Only now is it safe to sign the same transactions again.
     """

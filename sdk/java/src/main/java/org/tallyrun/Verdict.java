@@ -35,8 +35,8 @@ public sealed interface Verdict {
   }
 
   /**
-   * It never committed and never will, by the signed word of more validators than can lie. Only now
-   * is it safe to sign the same transactions again.
+   * It never committed and never will, by the signed word of a quorum of validators. Only now is
+   * it safe to sign the same transactions again.
    *
    * @param proof JSON that a third party can check with {@code tallyrun verify}
    */
