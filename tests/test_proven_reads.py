@@ -491,10 +491,15 @@ def test_a_deceived_command_cannot_replace_the_epochs_that_another_has_learnt(wo
     def answer(path: str, _: bytes) -> tuple[int, bytes]:
         if "after=0" not in path:
             return 200, encode((), readers.Changes)
-        # While this command waits for the liar, another finds the truth.
-        user.run("epoch", "--trust", world.end.id.hex(), "--network", world.network.folder)
+        # While this command waits for the liar, another finds the truth. Only one does, or
+        # one that a later question began could still be writing when the folder is removed.
+        with turn:
+            if not others:
+                trust = ("--trust", world.end.id.hex(), "--network", world.network.folder)
+                others.append(user.run("epoch", *trust))
         return 200, encode(world.retired.false_changes(), readers.Changes)
 
+    turn, others = threading.Lock(), []
     with false_api(answer) as url:
         question = world.question("epochs", "new", urls=[url] * 4, memory=readers.save(()))
         with readers.shell(question) as user:
