@@ -5,6 +5,7 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
     },
 };
 
@@ -140,12 +141,20 @@ async fn a_validator_that_misses_the_end_of_an_epoch_refuses_nothing_that_it_has
         let is_cut = is_cut.clone();
         network.start(validator, sieve(move |_, to| to.index() != 3 || !is_cut.load(Relaxed)));
     }
-    network.start(3, Hooks { messages: Some(Box::new(NeverSeals)), ..Hooks::default() });
+    let (lend, black_holes) = mpsc::channel();
+    let hooks = Hooks {
+        messages: Some(Box::new(NeverSeals)),
+        black_holes: Some(Box::new(move |holes| lend.send(holes).unwrap())),
+        ..Hooks::default()
+    };
+    network.start(3, hooks);
     network.start_the_rest().await;
     let envelope = network.payment(1, 110_000);
     let taken = eventually(async || network.submit(3, "none", envelope.bytes()).await.ok());
     assert_eq!(taken.await, Fate::Pending);
 
+    // It hears of the end over TCP. It must stay behind, so it may not ask for a snapshot either.
+    black_holes.recv().unwrap().set(&[0, 1, 2].map(ValidatorId));
     is_cut.store(true, Relaxed);
     replace_keys(&mut network, 1).await;
     let has_heard = async || fate(&network, 3, &envelope).await == Err(Code::CatchingUp);
