@@ -1,19 +1,22 @@
-# O15: a damaged index of ids is not rebuilt until an operator deletes it
+# O15: a damaged index of ids was not rebuilt until an operator deleted it
 
-State: open
+State: fixed
 
-**How it showed.** In `rot_index` of [the check from outside](outside-check.md), with the seed 910118694, one validator's `results/ids/*.run` were cut short, zeroed or had a bit flipped.
-It called itself healthy, and answered 1,565 submissions and 183 reads with `internal`. Eleven of them were settled envelopes that were sent again, which broke "P1 denies a result that it holds".
-No answer was false. But the index can be recomputed, and a validator is to carry on without such data.
+**How it showed.** In `rot_index` of [the check from outside](outside-check.md), with the seed 910118694, one validator's
+`results/ids/*.run` were cut short, zeroed or had a bit flipped. It called itself healthy, and answered 1,565 submissions and 183
+reads with `internal`. Eleven of them were settled envelopes that were sent again. No answer was false.
 
-**Cause.** A start indexes again what no run covers, but keeps a run that is damaged inside. A search that touches the damage fails, and so does a submission, which begins with one.
-[The manual](../docs/storage.md) leaves the remedy to the operator.
+**Cause.** A start indexed again what no run covered, but kept a run that was damaged inside, and so did a running validator. It
+also gave up merging for good.
 
-**Why it is open.** No fix has been tried. One would drop a run that fails its checksum, count its heights as unknown, and index them again.
+**Fix.** A run remembers that a read has met damage, a bad sector included. The store's thread then indexes its heights again, in
+pieces that fit into memory, and joins them into a file that replaces it. That holds for the indexes of filled-in and of
+recomputed history too. The old run stays until then, so a search fails rather than misses. It waits up to 0.8 s for the new one,
+and then gets `catching_up`. Health fails meanwhile.
 
-**Test.** `a_damaged_run_of_the_index_is_rebuilt_without_an_operator`, which is expected to fail.
+**Tests.** `a_damaged_run_of_the_index_is_rebuilt_without_an_operator`, which now allows no restart,
+`a_run_that_is_rebuilt_around_damaged_results_claims_no_absence_there`, `a_damaged_index_of_filled_in_history_is_rebuilt` and
+`a_validator_whose_index_is_damaged_finds_its_results_again_and_blames_nothing_internal`. All four failed before the fix.
 
-## Known issue
-
-If a file in `results/ids/` is damaged, the validator still calls itself healthy, but answers `internal` to the submissions and searches that touch the damage, and clients must ask another.
-Its log names the file: stop it, delete that folder, and start it again. The test is `a_damaged_run_of_the_index_is_rebuilt_without_an_operator`.
+**Cost.** A rebuild reads all results of the run's heights, and needs twice the run's size on disk. The store's thread wakes ten
+times a second.

@@ -15,7 +15,6 @@ pub(crate) struct Damage(Mutex<Heights>);
 impl Damage {
     /// Passes on the outcome of reading `height`.
     pub(crate) fn watch<T>(&self, height: Height, read: Result<T>) -> Result<T> {
-        let is_bad_sector = |cause| Errno::from_io_error(cause) == Some(Errno::IO);
         match &read {
             Err(Error::Io { cause, .. }) if !is_bad_sector(cause) => {}
             Err(error @ (Error::Damaged { .. } | Error::Io { .. })) => {
@@ -41,4 +40,8 @@ impl Damage {
     pub(crate) fn spares(&self, held: impl IntoIterator<Item = Range>) -> Heights {
         Heights::from_iter(held).without(&self.0.lock())
     }
+}
+
+pub(crate) fn is_bad_sector(cause: &std::io::Error) -> bool {
+    Errno::from_io_error(cause) == Some(Errno::IO)
 }

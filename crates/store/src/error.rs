@@ -48,7 +48,7 @@ impl Error {
 
 fn remedy(file: &Path) -> &'static str {
     match file.parent().and_then(Path::file_name).and_then(|name| name.to_str()) {
-        Some(layout::IDS) => "stop the validator and delete that folder, which it will rebuild",
+        Some(layout::IDS) => "the validator needs no help with this index, which it will rebuild",
         Some(layout::CHAIN) => {
             "a running validator fetches those heights again; if it cannot start, move the data folder aside, keep it, and start with an empty one, to recover from the peers"
         }

@@ -261,6 +261,13 @@ impl Reader {
         Ok(heights)
     }
 
+    /// Whether a search has met damage in an index that is not rebuilt yet.
+    pub fn has_damaged_index(&self) -> bool {
+        let mut logs = [self.executed.clone()].into_iter().chain(self.recomputed.logs());
+        logs.any(|log| log.ids.iter().any(|ids| ids.is_damaged()))
+            || self.backfill.stretches().iter().flat_map(|it| &it.ids).any(|ids| ids.is_damaged())
+    }
+
     /// Proofs of equivocation: the first few against each culprit.
     pub fn evidence(&self) -> Vec<Evidence> {
         self.history.evidence.lock().clone()

@@ -79,7 +79,7 @@ impl Store {
         let recomputed = Recomputed::open(&dir.join(layout::RECOMPUTED), open_results)?;
         let backfill = Backfill::open(&dir.join(layout::BACKFILL), &config, &folder)?;
         let reader = Reader::new(dir, chain.history.clone(), executed, backfill, recomputed);
-        let _upkeep = Upkeep::start(reader.executed.clone(), folder.clone())?;
+        let _upkeep = Upkeep::start(reader.clone(), folder.clone())?;
         let disk = Disk { config, reader, pruning: Arc::default(), folder };
         Ok((Self { chain, _upkeep, disk }, recovered))
     }

@@ -1,6 +1,6 @@
 //! Finds for clients what the validator has executed, in memory if it can and else in the store.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyrun_protocol::{
@@ -9,13 +9,18 @@ use tallyrun_protocol::{
     api::{Code, Problem},
 };
 use tallyrun_store as store;
+use tokio::time::sleep;
 
 use crate::{
     api::{extract::Caller, shared::Shared},
     certification::{ExecutedBlock, Place},
-    clients::problem::{internal, refuse, retry},
+    clients::problem::{RETRY_MS, internal, refuse, retry},
     runtime::clock,
 };
+
+pub(crate) const REBUILDING: &str = "a damaged file of the index of envelopes is being rebuilt";
+const REBUILD_WAIT: Duration = Duration::from_millis(100);
+const REBUILD_WAITS: u32 = 8;
 
 pub(crate) enum Search {
     Found(Place),
@@ -33,10 +38,13 @@ pub(crate) async fn search(
 ) -> Result<Search, Problem> {
     let shared = &*caller.shared;
     let since = expiry.map_or(Timestamp(0), |expiry| window_start(shared, expiry));
-    let consult = move |shared: &Shared| shared.history.candidates(&id, since).map_err(internal);
+    let consult = move |shared: &Shared| shared.history.candidates(&id, since);
     // Every submission comes this way, and the index of the live windows is small and cached.
     let live = expiry.is_some_and(|expiry| expiry >= clock::wall());
-    let mut heights = if live { consult(shared)? } else { off_thread(caller, consult).await? };
+    let mut heights = match live.then(|| consult(shared)) {
+        Some(Ok(heights)) => heights,
+        _ => by_the_index(caller, consult).await?,
+    };
     heights.sort_unstable();
     for height in heights {
         if height > shared.certification.progress().executed {
@@ -59,9 +67,8 @@ pub(crate) async fn search_notices(
     id: Digest,
     look: impl Fn(&ExecutedBlock) -> Option<usize>,
 ) -> Result<Option<(Arc<ExecutedBlock>, usize)>, Problem> {
-    let consult =
-        move |shared: &Shared| shared.history.candidates(&id, Timestamp(0)).map_err(internal);
-    for height in off_thread(caller, consult).await? {
+    let consult = move |shared: &Shared| shared.history.candidates(&id, Timestamp(0));
+    for height in by_the_index(caller, consult).await? {
         caller.shared.certification.wait_for(|progress| progress.executed >= height).await;
         let block = match executed_block(caller, height).await {
             Err(Problem { code: Code::Pruned, .. }) => continue,
@@ -83,11 +90,25 @@ pub(crate) async fn absent_through(
     expiry: Timestamp,
 ) -> Result<Option<Checkpoint>, Problem> {
     let since = window_start(&caller.shared, expiry);
-    let find = move |shared: &Shared| shared.history.find(&id, since).map_err(internal);
-    match off_thread(caller, find).await? {
+    let find = move |shared: &Shared| shared.history.find(&id, since);
+    match by_the_index(caller, find).await? {
         store::Lookup::Absent { through } => Ok(Some(through)),
         store::Lookup::Found { .. } | store::Lookup::Unknown => Ok(None),
     }
+}
+
+/// Damage that a search meets in an index is rebuilt at once. That of a recent file takes only a moment.
+async fn by_the_index<T: Send + 'static>(
+    caller: &Caller,
+    search: impl Fn(&Shared) -> store::Result<T> + Copy + Send + 'static,
+) -> Result<T, Problem> {
+    for _ in 0..REBUILD_WAITS {
+        match off_thread(caller, move |shared| Ok(search(shared))).await? {
+            Err(store::Error::Damaged { .. }) => sleep(REBUILD_WAIT).await,
+            found => return found.map_err(internal),
+        }
+    }
+    Err(retry(Code::CatchingUp, REBUILDING, RETRY_MS))
 }
 
 /// Remembers the first height of the latest results that are held without a gap, and its time.

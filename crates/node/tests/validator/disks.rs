@@ -308,3 +308,36 @@ async fn a_failed_sync_of_the_results_stops_the_validator() {
     let error = failure(&mut network, 3, node).await;
     assert!(error.starts_with("syncing") && error.contains("results"), "{error}");
 }
+
+#[tokio::test]
+async fn a_validator_whose_index_is_damaged_finds_its_results_again_and_blames_nothing_internal() {
+    let mut network = with_an_archive(1, false).await;
+    let envelope = network.payment(25, 100_000);
+    let result = network.settle(0, &envelope).await;
+    let ids = network.config(0).data.join("results/ids");
+    let runs = || {
+        let paths = fs::read_dir(&ids).unwrap().map(|it| it.unwrap().path());
+        Vec::from_iter(paths.filter(|it| it.extension().is_some_and(|it| it == "run")))
+    };
+    while runs().is_empty() {
+        grow(&network, 0).await;
+    }
+    for run in runs() {
+        // A merge may have taken it.
+        if let Ok(file) = fs::File::options().write(true).open(run) {
+            file.set_len(4096).unwrap();
+        }
+    }
+    let certified = async |envelope: &Envelope| {
+        let answer = async || network.submit(0, "certified", envelope.bytes()).await;
+        eventually(async || match answer().await {
+            Ok(Fate::Certified(result)) => Some(result),
+            Ok(Fate::Pending | Fate::Committed(_))
+            | Err(Code::CatchingUp | Code::Backlog | Code::NoQuorum) => None,
+            other => panic!("{other:?}"),
+        })
+        .await
+    };
+    certified(&network.payment(26, 100_000)).await;
+    assert_eq!(certified(&envelope).await.height(), result.height());
+}

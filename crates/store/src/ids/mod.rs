@@ -18,7 +18,7 @@ use std::{
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use itertools::Itertools;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tallyrun_protocol::{BlockResults, Digest, Height, Timestamp};
 
 use self::run::{Draft, Entry, Run, Span};
@@ -27,16 +27,20 @@ use crate::{Error, Result, error::At, folder};
 const FAN_IN: usize = 4;
 /// A height counts as this many ids, so that even an idle chain has few to re-read at a start.
 const HEIGHT_WEIGHT: u64 = 16;
+/// How many ids are sorted in memory at a time, when a run is rebuilt.
+const IDS_PER_PIECE: u64 = 1 << 17;
 
 /// Stands for the ids of a height whose results were damaged when it was indexed.
 const UNREAD: u64 = 0;
 
-/// Any thread may search it, one may add to it, and one may do its upkeep.
+/// Any thread may search it, merge it or mend it. One may add to it, and one may flush and prune it.
 #[derive(Debug)]
 pub(crate) struct Ids {
     dir: PathBuf,
     ids_per_run: u64,
     parts: RwLock<Parts>,
+    /// Held while runs are merged or rebuilt.
+    rewriting: Mutex<()>,
 }
 
 #[derive(Debug)]
@@ -110,10 +114,14 @@ impl Ids {
         }
         // A run for heights that the results have lost must not come back.
         folder::sync(dir)?;
+        Ok((Self::new(dir, ids_per_run, runs, next), next, all_unread))
+    }
+
+    fn new(dir: &Path, ids_per_run: u64, runs: Vec<Arc<Run>>, next: Height) -> Self {
         let recent_span = Span { first: next, last: Height(0), last_time: Timestamp(0), level: 0 };
         let parts =
             Parts { runs, frozen: None, recent: Table::default(), recent_span, recent_weight: 0 };
-        Ok((Self { dir: dir.into(), ids_per_run, parts: parts.into() }, next, all_unread))
+        Self { dir: dir.into(), ids_per_run, parts: parts.into(), rewriting: Mutex::default() }
     }
 
     pub(crate) fn add(&self, height: Height, time: Timestamp, results: &BlockResults) {
@@ -159,7 +167,11 @@ impl Ids {
     /// A run vouches for its whole span, so `sync_results` must first make those heights durable.
     /// Otherwise a crash could undo a jump over some, and leave the run claiming them as empty.
     pub(crate) fn flush(&self, sync_results: impl FnOnce() -> Result<()>) -> Result<()> {
-        let Some(frozen) = self.freeze() else { return Ok(()) };
+        self.flush_from(self.ids_per_run, sync_results)
+    }
+
+    fn flush_from(&self, weight: u64, sync_results: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Some(frozen) = self.freeze(weight) else { return Ok(()) };
         sync_results()?;
         let (span, table) = &*frozen;
         let mut entries = Vec::from_iter(table.entries.iter().copied());
@@ -183,15 +195,15 @@ impl Ids {
             Ok(())
         };
         match tidy() {
-            // The entries stay where they are. A search that meets the damage reports it.
+            // The entries stay where they are, and a damaged run is left to `mend`.
             Err(Error::Full(_) | Error::Damaged { .. }) => Ok(()),
             tidied => tidied,
         }
     }
 
-    fn freeze(&self) -> Option<Arc<(Span, Table)>> {
+    fn freeze(&self, weight: u64) -> Option<Arc<(Span, Table)>> {
         let parts = &mut *self.parts.write();
-        if parts.frozen.is_none() && parts.recent_weight >= self.ids_per_run {
+        if parts.frozen.is_none() && parts.recent_weight >= weight {
             parts.frozen = Some(Arc::new((parts.recent_span, mem::take(&mut parts.recent))));
             parts.recent_span.first = parts.recent_span.last + 1;
             parts.recent_span.last_time = Timestamp(0);
@@ -211,6 +223,7 @@ impl Ids {
         has_room: impl Fn(u64) -> bool,
         mut pause: impl FnMut() -> bool,
     ) -> Result<bool> {
+        let Some(_alone) = self.rewriting.try_lock() else { return Ok(false) };
         let runs = self.parts.read().runs.clone();
         let level =
             runs.chunk_by(|a, b| a.span.level == b.span.level).rfind(|it| it.len() >= FAN_IN);
@@ -227,16 +240,8 @@ impl Ids {
             last: latest.last,
             last_time: inputs.iter().map(|run| run.span.last_time).fold(Timestamp(0), Ord::max),
         };
-        let mut draft = Draft::new(&self.dir, span)?;
-        // An error counts as the least, so it ends the merge at once.
-        let sources = inputs.iter().map(|run| run.entries());
-        for entry in sources.kmerge_by(|a, b| a.as_ref().ok() < b.as_ref().ok()) {
-            let entry = entry?;
-            if entry.1 >= floor && draft.push(entry)? && !(pause() && has_room(0)) {
-                return Ok(false);
-            }
-        }
-        let merged = Arc::new(draft.finish()?);
+        let goes_on = || pause() && has_room(0);
+        let Some(merged) = self.join(span, inputs, floor, goes_on)? else { return Ok(false) };
         {
             let runs = &mut self.parts.write().runs;
             let at = runs.partition_point(|run| run.span.first < oldest.first);
@@ -244,6 +249,82 @@ impl Ids {
         }
         inputs.iter().try_for_each(|run| folder::remove(&run.path).map(drop))?;
         Ok(true)
+    }
+
+    /// Writes the inputs' entries from `floor` up as one run, unless `pause` returns false.
+    fn join(
+        &self,
+        span: Span,
+        inputs: &[Arc<Run>],
+        floor: Height,
+        mut pause: impl FnMut() -> bool,
+    ) -> Result<Option<Arc<Run>>> {
+        let mut draft = Draft::new(&self.dir, span)?;
+        // An error counts as the least, so it ends the merge at once.
+        let sources = inputs.iter().map(|run| run.entries());
+        for entry in sources.kmerge_by(|a, b| a.as_ref().ok() < b.as_ref().ok()) {
+            let entry = entry?;
+            if entry.1 >= floor && draft.push(entry)? && !pause() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(Arc::new(draft.finish()?)))
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.parts.read().runs.iter().any(|run| run.is_damaged())
+    }
+
+    /// Writes each run anew in which a read has met damage, the latest first. `index` must add a height to
+    /// the index that it is given, as at a start, and return the next. The rest is as for [`merge`](Self::merge).
+    ///
+    /// The damaged run stays until the new one is whole, so no search misses an entry without an error.
+    pub(crate) fn mend(
+        &self,
+        index: impl Fn(Height, &Self) -> Result<Height>,
+        has_room: impl Fn(u64) -> bool,
+        mut pause: impl FnMut() -> bool,
+    ) -> Result<()> {
+        let Some(_alone) = self.rewriting.try_lock() else { return Ok(()) };
+        let runs = self.parts.read().runs.clone();
+        for old in runs.iter().rev().filter(|run| run.is_damaged() && has_room(2 * run.bytes())) {
+            let pieces = Self::new(&self.dir, IDS_PER_PIECE, Vec::new(), old.span.first);
+            let rebuilt = pieces.rebuild(old.span, &index, || pause() && has_room(0));
+            // What cannot be removed now is removed at the next start, which prefers the longer run.
+            let pieces = pieces.parts.into_inner().runs;
+            pieces
+                .iter()
+                .filter(|it| it.path != old.path)
+                .for_each(|it| drop(folder::remove(&it.path)));
+            let Some(new) = rebuilt? else { return Ok(()) };
+            tracing::info!("{} has been rebuilt", new.path.display());
+            let runs = &mut self.parts.write().runs;
+            runs.iter_mut().filter(|run| Arc::ptr_eq(run, old)).for_each(|run| *run = new.clone());
+        }
+        Ok(())
+    }
+
+    /// Fills an empty index with a span that may not fit into memory, and joins its runs into one.
+    fn rebuild(
+        &self,
+        span: Span,
+        index: impl Fn(Height, &Self) -> Result<Height>,
+        mut pause: impl FnMut() -> bool,
+    ) -> Result<Option<Arc<Run>>> {
+        let mut next = span.first;
+        while next <= span.last {
+            next = index(next, self)?;
+            if self.parts.read().recent_weight >= self.ids_per_run {
+                self.flush(|| Ok(()))?;
+                while self.merge(span.first, |_| true, &mut pause)? {}
+                if !pause() {
+                    return Ok(None);
+                }
+            }
+        }
+        self.flush_from(1, || Ok(()))?;
+        let pieces = self.parts.read().runs.clone();
+        self.join(span, &pieces, span.first, pause)
     }
 
     /// Drops the runs that lie wholly below `floor`.

@@ -6,13 +6,14 @@ use std::{
     mem,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Height, Timestamp, codec};
 
-use crate::{Error, Result, error::At, folder};
+use crate::{Error, Result, damage::is_bad_sector, error::At, folder};
 
 /// The first eight bytes of an envelope's id, and a height that holds an envelope with them.
 pub(crate) type Entry = (u64, Height);
@@ -45,6 +46,7 @@ pub(crate) struct Run {
     pub span: Span,
     entries: u64,
     file: File,
+    is_damaged: AtomicBool,
 }
 
 impl Run {
@@ -54,7 +56,12 @@ impl Run {
         let file = File::open(path).at(path)?;
         let (span, entries) = postcard::from_bytes(&read_page(&file, path, 0, 0)?)
             .map_err(|_| Error::damaged(path, 0u64))?;
-        Ok(Self { path: path.into(), span, entries, file })
+        Ok(Self { path: path.into(), span, entries, file, is_damaged: false.into() })
+    }
+
+    /// Whether a read has met damage.
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -102,7 +109,13 @@ impl Run {
     }
 
     fn page(&self, number: u64) -> Result<Vec<Entry>> {
-        let body = read_page(&self.file, &self.path, salt(self.span), 1 + number)?;
+        let body = read_page(&self.file, &self.path, salt(self.span), 1 + number).inspect_err(
+            |error| {
+                if matches!(error, Error::Damaged { .. }) && !self.is_damaged.swap(true, Relaxed) {
+                    tracing::error!("{error}");
+                }
+            },
+        )?;
         let count = (self.entries - number * PAGE_ENTRIES).min(PAGE_ENTRIES) as usize;
         let entries = body.as_chunks::<ENTRY_BYTES>().0[..count].iter();
         let entries = entries.map(|bytes| u128::from_be_bytes(*bytes));
@@ -187,7 +200,10 @@ fn seal(mut body: Vec<u8>, salt: u32, number: u64) -> Vec<u8> {
 
 fn read_page(file: &File, path: &Path, salt: u32, number: u64) -> Result<Vec<u8>> {
     let (mut page, offset) = (vec![0; PAGE_BYTES], number * PAGE_BYTES as u64);
-    file.read_exact_at(&mut page, offset).expected_at(path, offset)?;
+    match file.read_exact_at(&mut page, offset) {
+        Err(cause) if is_bad_sector(&cause) => return Err(Error::damaged(path, offset)),
+        read => read.expected_at(path, offset)?,
+    }
     if page[BODY_BYTES..] != checksum(&page[..BODY_BYTES], salt, number) {
         return Err(Error::damaged(path, offset));
     }

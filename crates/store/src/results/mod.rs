@@ -61,7 +61,7 @@ struct Heading {
 pub(crate) struct Executed {
     pub log: Log,
     /// Absent in a folder that is only being inspected.
-    ids: Option<Ids>,
+    pub ids: Option<Ids>,
     /// The last record. It is held while appending.
     last: Mutex<Option<(Heading, Place)>>,
     damage: Damage,
@@ -88,7 +88,7 @@ impl Executed {
     }
 
     /// Adds `height` to the index unless it was skipped, and returns the next that may be held.
-    fn index(&self, height: Height, ids: &Ids) -> Result<Height> {
+    pub(crate) fn index(&self, height: Height, ids: &Ids) -> Result<Height> {
         match self.results(height) {
             Ok(Some((checkpoint, results))) => ids.add(height, checkpoint.time, &results),
             Err(Error::Damaged { .. }) => ids.add_unread(height),

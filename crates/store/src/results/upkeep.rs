@@ -1,4 +1,4 @@
-//! The thread that takes results to the disk and keeps their index in shape.
+//! The thread that takes results to the disk and keeps their index in shape, and mends every index.
 
 use std::{
     sync::{
@@ -10,10 +10,12 @@ use std::{
 };
 
 use super::Executed;
-use crate::{Error, Result, error::At, folder::Folder, ids::Ids};
+use crate::{Error, Reader, Result, error::At, folder::Folder, ids::Ids};
 
 /// Left to itself the system writes half a minute's worth at once, ahead of the chain's syncs.
 const PERIOD: Duration = Duration::from_secs(1);
+/// It looks for a damaged index so many times in each period.
+const STEPS: u32 = 10;
 /// After each megabyte of a merge, for the same reason.
 const MERGE_PAUSE: Duration = Duration::from_millis(20);
 
@@ -25,12 +27,14 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
-    pub(crate) fn start(executed: Arc<Executed>, folder: Arc<Folder>) -> Result<Self> {
+    pub(crate) fn start(history: Reader, folder: Arc<Folder>) -> Result<Self> {
         let (stop, stopped) = mpsc::channel();
+        let executed = history.executed.clone();
         let dir = executed.log.dir().to_owned();
         let thread = thread::Builder::new().name("results".into()).spawn(move || {
             let ids = executed.ids.as_ref().expect("a store that is written has an index");
             Worker {
+                history: &history,
                 executed: &executed,
                 ids,
                 folder: &folder,
@@ -53,6 +57,7 @@ impl Drop for Upkeep {
 }
 
 struct Worker<'a> {
+    history: &'a Reader,
     executed: &'a Executed,
     ids: &'a Ids,
     folder: &'a Folder,
@@ -63,17 +68,22 @@ struct Worker<'a> {
 
 impl Worker<'_> {
     fn run(mut self) {
-        let (mut running, mut merging) = (true, true);
+        let (mut running, mut is_stuck) = (true, false);
         while running {
-            running = self.wait(PERIOD);
+            // Searches wait for a damaged index, so the first attempt to mend it does not wait for the period.
+            let history = self.history;
+            let steps = (0..STEPS).take_while(|_| is_stuck || !history.has_damaged_index());
+            running =
+                steps.map(|_| self.wait(PERIOD / STEPS)).all(|it| it) && self.wait(Duration::ZERO);
             self.save();
-            if merging
-                && !self.failing
-                && let Err(error) = self.merge()
-            {
-                tracing::warn!("cannot merge the index of envelopes: {error}");
-                merging = !matches!(error, Error::Damaged { .. });
+            if !self.failing {
+                match self.mend().and_then(|()| self.merge()) {
+                    // The next round mends what a merge has found.
+                    Ok(()) | Err(Error::Damaged { .. }) => {}
+                    Err(error) => tracing::warn!("cannot rewrite the index of envelopes: {error}"),
+                }
             }
+            is_stuck = history.has_damaged_index();
         }
     }
 
@@ -96,12 +106,29 @@ impl Worker<'_> {
         let (ids, folder, floor) = (self.ids, self.folder, self.executed.log.floor());
         let has_room = |bytes| folder.check_room(bytes).is_ok();
         ids.prune(floor)?;
-        while ids.merge(floor, has_room, || {
-            if self.saved_at.elapsed() >= PERIOD {
-                self.save();
-            }
-            self.wait(MERGE_PAUSE)
-        })? {}
+        while ids.merge(floor, has_room, || self.pause())? {}
         Ok(())
+    }
+
+    fn mend(&mut self) -> Result<()> {
+        let (history, folder) = (self.history, self.folder);
+        let has_room = |bytes| folder.check_room(bytes).is_ok();
+        for log in [history.executed.clone()].into_iter().chain(history.recomputed.logs()) {
+            let index = |height, ids: &Ids| log.index(height, ids);
+            log.ids.iter().try_for_each(|ids| ids.mend(index, has_room, || self.pause()))?;
+        }
+        for stretch in history.backfill.stretches() {
+            let index = |depth, ids: &Ids| stretch.add_to(depth, ids);
+            stretch.ids.iter().try_for_each(|ids| ids.mend(index, has_room, || self.pause()))?;
+        }
+        Ok(())
+    }
+
+    /// Between two writes of a long job. Returns false if it is time to stop.
+    fn pause(&mut self) -> bool {
+        if self.saved_at.elapsed() >= PERIOD {
+            self.save();
+        }
+        self.wait(MERGE_PAUSE)
     }
 }

@@ -216,18 +216,42 @@ fn a_flipped_bit_never_makes_an_envelope_absent() {
     assert!(unknowns > 0);
 }
 
-/// Two starts, each with a search for everything, are enough to find the damage and to mend it.
 #[test]
-#[should_panic(expected = "known issue O15")]
 fn a_damaged_run_of_the_index_is_rebuilt_without_an_operator() {
     let dir = scratch();
-    build(dir.path(), 4);
-    let run = &runs(dir.path())[0];
-    flip(run, fs::metadata(run).unwrap().len() as usize / 2);
-    let failures = [(); 3].map(|()| {
-        let store = open(dir.path());
-        let all = (1..=20).flat_map(|height| (0..ENVELOPES).map(move |it| envelope(height, it)));
-        all.filter(|id| store.reader().find(id, checkpoint(1).time).is_err()).count()
+    build(dir.path(), 7);
+    let (store, before) = (open(dir.path()), runs(dir.path()));
+    for run in &before {
+        flip(run, fs::metadata(run).unwrap().len() as usize - 1);
+    }
+    let all = || (1..=35).flat_map(|height| (0..ENVELOPES).map(move |it| (height, it)));
+    let look_up = |(height, it)| store.reader().find(&envelope(height, it), checkpoint(1).time);
+    // Meanwhile a search may fail, but may not miss.
+    until(|| {
+        all().all(|it| {
+            look_up(it).is_ok_and(|lookup| {
+                assert_eq!(lookup, found(it.0, it.1));
+                true
+            })
+        })
     });
-    assert_eq!(failures[2], 0, "known issue O15");
+    drop(store);
+    assert!(runs(dir.path()).iter().all(|it| it.extension().unwrap() == "run"));
+    check_found(&open(dir.path()).reader(), 1..=35);
+}
+
+#[test]
+fn a_run_that_is_rebuilt_around_damaged_results_claims_no_absence_there() {
+    let dir = scratch();
+    build(dir.path(), 7);
+    let (store, segments) = (open(dir.path()), segments(&dir.path().join("results")));
+    let (bytes, wanted) = (fs::read(&segments[0]).unwrap(), envelope(2, 0).0);
+    flip(&segments[0], bytes.windows(32).position(|it| it == wanted).unwrap());
+    let run = &runs(dir.path())[0];
+    fs::write(run, &fs::read(run).unwrap()[..4096]).unwrap();
+    let look_up = |reader: Reader| reader.find(&envelope(2, 1), checkpoint(2).time);
+    until(|| look_up(store.reader()).is_ok());
+    assert_eq!(look_up(store.reader()).unwrap(), Lookup::Unknown);
+    drop(store);
+    assert_eq!(look_up(open(dir.path()).reader()).unwrap(), Lookup::Unknown);
 }

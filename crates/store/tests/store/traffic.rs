@@ -276,3 +276,12 @@ pub(crate) fn check_history(reader: &Reader, records: &[Record]) {
     }
     assert_eq!(reader.committed(*held.end() + 1).unwrap(), None);
 }
+
+/// Waits for the store's own thread. Only a failing test waits long.
+pub(crate) fn until(mut holds: impl FnMut() -> bool) {
+    let began = std::time::Instant::now();
+    while !holds() {
+        assert!(began.elapsed().as_secs() < 60, "the condition never held");
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+}
