@@ -13,6 +13,10 @@ executed meanwhile gets `unknown`. Neither says anything of the chain.
 
 **Test.** `a_validator_that_misses_the_end_of_an_epoch_refuses_nothing_that_it_has_taken`, which failed before the fix.
 
+That test failed now and then. The validator that it cut off could still fetch the snapshot of the epoch's end, so it said
+`catching_up` only for a moment. With a delay planted before the first question, the test failed at once. The validator's links
+are now cut whole, so the state lasts.
+
 **Cost.** None.
 
 **Review.** A reading found that a first form of the fix missed an envelope whose block a snapshot had skipped. A ticket now

@@ -28,6 +28,21 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
+    /// Our offset, if the chain has roughly the same. One that it has not is not worth keeping.
+    pub(crate) fn kept(&self) -> Option<i64> {
+        self.chain
+            .filter(|chain| chain.abs_diff(self.offset) < DISBELIEF_MS / 2)
+            .and(Some(self.offset))
+    }
+
+    /// Makes a restart no better evidence for a large jump than a pause is. A smaller one would be
+    /// believed in a moment anyway.
+    pub(crate) fn resume(&mut self, offset: i64, now: Now) {
+        if (now.wall.0.wrapping_sub(now.ms) as i64).abs_diff(offset) > DISBELIEF_MS {
+            *self = Self { offset, chain: Some(offset), jump: None };
+        }
+    }
+
     pub(crate) fn saw_qc(&mut self, time: Timestamp, now_ms: u64) {
         self.chain = Some(time.0.wrapping_sub(now_ms) as i64);
     }

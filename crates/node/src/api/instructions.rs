@@ -39,7 +39,7 @@ pub(crate) async fn pending(
         (list, bytes)
     };
     let params = accounts::Params { min_height, timeout_ms };
-    lists::read(&caller, params, list, |list| caller.format.reply(&list)).await
+    lists::read(&caller, params, list, |list, _| caller.format.reply(&list)).await
 }
 
 /// There is none if the instruction does not end in time.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
 use tallyrun_protocol::{
-    Height,
+    Height, Timestamp,
     api::{Code, HEIGHT_HEADER, Problem},
 };
 use tallyrun_state::State;
@@ -15,21 +15,22 @@ use super::{
     extract::{Caller, Query},
     reply::Reply,
 };
-use crate::{clients::problem::retry, runtime::clock};
+use crate::clients::problem::retry;
 
 pub(crate) async fn parties(caller: Caller, Query(params): Query<Params>) -> Reply {
-    read(&caller, params, registry, |it| {
-        caller.format.reply(&Vec::from_iter(it.parties(clock::wall())))
+    read(&caller, params, registry, |it, time| {
+        caller.format.reply(&Vec::from_iter(it.parties(time)))
     })
     .await
 }
 
 pub(crate) async fn governors(caller: Caller, Query(params): Query<Params>) -> Reply {
-    read(&caller, params, registry, |it| caller.format.reply(it.governors())).await
+    read(&caller, params, registry, |it, _| caller.format.reply(it.governors())).await
 }
 
 pub(crate) async fn motions(caller: Caller, Query(params): Query<Params>) -> Reply {
-    read(&caller, params, registry, |it| caller.format.reply(&Vec::from_iter(it.motions()))).await
+    read(&caller, params, registry, |it, _| caller.format.reply(&Vec::from_iter(it.motions())))
+        .await
 }
 
 pub(crate) async fn latest(caller: Caller, Query(params): Query<Params>) -> Reply {
@@ -43,12 +44,12 @@ pub(crate) async fn latest(caller: Caller, Query(params): Query<Params>) -> Repl
     Ok(stating(executed.max(latest.height()), format.reply(&*latest)))
 }
 
-/// `look` also returns how many bytes it has taken.
+/// `look` also returns how many bytes it has taken. `reply` gets the time of the state's block.
 pub(super) async fn read<T: Send + 'static>(
     Caller { shared, address, .. }: &Caller,
     Params { min_height, timeout_ms }: Params,
     look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
-    reply: impl FnOnce(T) -> Response,
+    reply: impl FnOnce(T, Timestamp) -> Response,
 ) -> Reply {
     shared.answering()?;
     let read = async {
@@ -58,7 +59,7 @@ pub(super) async fn read<T: Send + 'static>(
     let (found, _held, block) =
         timeout_at(timeout_ms.deadline(), read).await.map_err(|_| late())??;
     shared.answering()?;
-    Ok(stating(block.checkpoint.height, reply(found)))
+    Ok(stating(block.checkpoint.height, reply(found, block.checkpoint.time)))
 }
 
 /// Execution only shares its registry, so a long list does not hold up the next block.

@@ -68,22 +68,24 @@ struct Worker<'a> {
 
 impl Worker<'_> {
     fn run(mut self) {
-        let (mut running, mut is_stuck) = (true, false);
+        let (mut running, mut rewritten) = (true, Ok(()));
         while running {
-            // Searches wait for a damaged index, so the first attempt to mend it does not wait for the period.
-            let history = self.history;
-            let steps = (0..STEPS).take_while(|_| is_stuck || !history.has_damaged_index());
-            running =
-                steps.map(|_| self.wait(PERIOD / STEPS)).all(|it| it) && self.wait(Duration::ZERO);
+            // Searches wait for a damaged index, so that does not wait for the period.
+            for _ in 0..STEPS {
+                running = self.wait(PERIOD / STEPS);
+                if !running || rewritten.is_ok() && self.history.has_damaged_index() {
+                    break;
+                }
+            }
             self.save();
             if !self.failing {
-                match self.mend().and_then(|()| self.merge()) {
+                rewritten = self.mend().and_then(|()| self.merge());
+                match &rewritten {
                     // The next round mends what a merge has found.
                     Ok(()) | Err(Error::Damaged { .. }) => {}
                     Err(error) => tracing::warn!("cannot rewrite the index of envelopes: {error}"),
                 }
             }
-            is_stuck = history.has_damaged_index();
         }
     }
 
