@@ -5,21 +5,23 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{self, Sender},
     },
 };
 
+use bytes::Bytes;
 use futures::future::join_all;
 use tallyrun_client::now;
 use tallyrun_consensus::Message;
 use tallyrun_protocol::{
     AccountId, AssetId, CertifiedBlock, Entry, Envelope, Height, Instruction, Outcome, Parameters,
-    PartyId, Side, Timestamp, Transaction, codec, development,
+    PartyId, Side, Timestamp, Transaction, api::Fate, codec, development,
 };
 
 use crate::{
     gaps::start_by_snapshot,
     network::{Network, PATIENCE, eventually},
-    sieve::sieve,
+    sieve::sieve_and_smuggler,
     snapshots::{frequent, snapshot_above},
 };
 
@@ -67,6 +69,7 @@ fn instructions(
 async fn make_largest_block(
     network: &Network,
     paused: &AtomicBool,
+    lanes: &[Sender<Bytes>],
     allowed_ms: u64,
 ) -> Option<CertifiedBlock> {
     let (deadline, first) = (now() + allowed_ms, allowed_ms as usize * 1_000);
@@ -83,12 +86,18 @@ async fn make_largest_block(
     }
     eventually(async || (now() + 500 >= deadline).then_some(())).await;
     paused.store(true, Relaxed);
+    // If execution has lately lagged, admission takes only a part of them until something is executed.
     for (nth, envelope) in short.iter().enumerate() {
-        eventually(async || network.submit(nth % 3, "none", envelope.bytes()).await.ok()).await;
+        lanes[nth % 3].send(envelope.bytes().clone()).unwrap();
     }
     eventually(async || (now() > deadline).then_some(())).await;
     paused.store(false, Relaxed);
-    let height = network.settle(0, &short[0]).await.height();
+    let path = format!("/v1/envelopes/{}?wait=none", short[0].id());
+    let height = eventually(async || match network.get(0, &path).await {
+        Ok(Fate::Certified(result)) => Some(result.height()),
+        _ => None,
+    })
+    .await;
     Some(read(network, 0, height).await).filter(|block| codec::encoded_len(block) > QUEUE_BYTES)
 }
 
@@ -100,14 +109,16 @@ async fn read(network: &Network, validator: usize, height: Height) -> CertifiedB
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_fills_in_history_across_the_largest_block() {
     let (mut network, paused) = (Network::lay_out(4), Arc::new(AtomicBool::new(false)));
+    let mut lanes = Vec::new();
     for validator in 0..4 {
         let config = network.config(validator);
         config.history = frequent();
         config.admission.max_commit_gap_ms = 60_000;
         // Less than the block takes as JSON.
         config.api.limits.memory_mib = 128.try_into().unwrap();
-        let paused = paused.clone();
-        let hooks = sieve(move |message, _| {
+        let (paused, (lane, envelopes)) = (paused.clone(), mpsc::channel());
+        lanes.push(lane);
+        let hooks = sieve_and_smuggler(envelopes, move |message, _| {
             matches!(message, Message::Batch(_) | Message::LaneAcks(_)) || !paused.load(Relaxed)
         });
         network.start(validator, hooks);
@@ -118,7 +129,7 @@ async fn a_validator_fills_in_history_across_the_largest_block() {
     let mut largest = None;
     for allowed_ms in [8_000, 20_000, 50_000] {
         if largest.is_none() {
-            largest = make_largest_block(&network, &paused, allowed_ms).await;
+            largest = make_largest_block(&network, &paused, &lanes, allowed_ms).await;
         }
     }
     let block = largest.expect("no block was larger than a link's queue");
