@@ -7,12 +7,13 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tallyrun_client::{Client, Config, Verdict};
 use tallyrun_node::KeyFile;
 use tallyrun_protocol::{
-    Committee, Credentials, Decision, Entry, Outcome, Reconfiguration, SecretKey, Transaction,
-    ValidatorId, development,
+    Committee, Credentials, Decision, Digest, Entry, Outcome, Reconfiguration, SecretKey,
+    Transaction, ValidatorId, development,
 };
 use tokio::time::{sleep, timeout};
 
@@ -33,6 +34,7 @@ pub(crate) struct Changes {
     run: Arc<Run>,
     fleet: Arc<Fleet>,
     client: Client,
+    sent: Mutex<Vec<Digest>>,
     /// The founders that are validators, and have the keys which the genesis gave them.
     with_first_keys: VecDeque<ValidatorId>,
     seats: u16,
@@ -42,12 +44,16 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    /// Returns the step that did not come about, with the reason.
-    pub(crate) async fn make_all(run: Arc<Run>, fleet: Arc<Fleet>) -> Result<Option<String>> {
+    /// Returns the envelopes that it sent, and the step that did not come about, with the reason.
+    pub(crate) async fn make_all(
+        run: Arc<Run>,
+        fleet: Arc<Fleet>,
+    ) -> Result<(Vec<Digest>, Option<String>)> {
         let home = run.plan.validators().filter(|&id| run.plan.is_honest(id)).last();
         let config = Config { home: home.map_or(0, ValidatorId::index), ..Config::new(&run.urls) };
         let mut changes = Self {
             client: Client::new(run.verifier.clone(), config)?,
+            sent: Mutex::default(),
             run: run.clone(),
             fleet,
             with_first_keys: run.plan.validators().collect(),
@@ -59,7 +65,8 @@ impl Changes {
             run.clock.reach((at * 1e6) as u64).await;
             let made = timeout(PATIENCE, changes.make(*step)).await;
             if let Err(error) = made.context("it took too long").flatten() {
-                return Ok(Some(format!("the change {step:?} at {at} s failed: {error:#}")));
+                let failure = format!("the change {step:?} at {at} s failed: {error:#}");
+                return Ok((changes.sent.into_inner(), Some(failure)));
             }
             let committee = run.verifier.committee();
             eprintln!(
@@ -70,7 +77,7 @@ impl Changes {
                 changes.with_first_keys.len(),
             );
         }
-        Ok(None)
+        Ok((changes.sent.into_inner(), None))
     }
 
     async fn make(&mut self, step: Step) -> Result<()> {
@@ -178,6 +185,7 @@ impl Changes {
         for (transaction, key) in transactions {
             envelopes.push(self.client.sign(vec![Entry::new(transaction)], &[&key])?);
         }
+        self.sent.lock().extend(envelopes.iter().map(|envelope| envelope.id()));
         let epochs = try_join_all(envelopes.iter().map(async |envelope| {
             let Verdict::Certified(certified) = self.client.submit(envelope, PATIENCE).await else {
                 bail!("its envelope was not certified");

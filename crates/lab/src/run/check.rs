@@ -57,15 +57,12 @@ pub(crate) struct Brief<'a> {
     pub start: Timestamp,
     /// Those for which it will get the whole record.
     pub members: Vec<PartyId>,
-    /// Whether the scenario changes the validators.
-    pub has_changes: bool,
 }
 
 pub(crate) struct Checker {
     depth: Depth,
     start: Timestamp,
     members: Vec<PartyId>,
-    has_changes: bool,
     rulebook: Rulebook,
     parties: HashMap<PublicKey, PartyId>,
     /// Envelopes that their members are done with, and that have not been met in the chain.
@@ -97,16 +94,16 @@ struct Found {
     leaf: Digest,
     /// Whether it does nothing that needs a member's consent.
     is_harmless: bool,
+    is_about_validators: bool,
 }
 
 impl Checker {
-    pub(crate) fn new(Brief { genesis, depth, start, members, has_changes }: Brief<'_>) -> Self {
+    pub(crate) fn new(Brief { genesis, depth, start, members }: Brief<'_>) -> Self {
         let parties = genesis.parties.iter().zip(0..).map(|(party, id)| (party.key, PartyId(id)));
         Self {
             depth,
             start,
             members,
-            has_changes,
             rulebook: Rulebook::new(genesis),
             parties: parties.collect(),
             awaited: HashMap::default(),
@@ -278,14 +275,14 @@ impl Checker {
         // A validator declares its protocol version by itself after an upgrade.
         let is_declaration =
             matches!(content.entries[0].transaction, Transaction::DeclareProtocol { .. });
-        let is_expected = self.is_about_validators(envelope)
-            && (self.has_changes || is_declaration && content.entries.len() == 1);
+        let is_about_validators = self.is_about_validators(envelope);
+        let is_expected = is_about_validators && is_declaration && content.entries.len() == 1;
         // The liar `costly` has a member and the issuer sign instructions, which stay pending.
         let is_costly = member.is_some() && signers().any(|&signer| signer == ISSUER);
         let does_nothing =
             |outcome: &Outcome| outcome.is_failure() || is_costly && *outcome == Outcome::Pending;
         let is_harmless = is_expected || result.outcomes.iter().all(does_nothing);
-        let found = Found { place, leaf: result.leaf(), is_harmless };
+        let found = Found { place, leaf: result.leaf(), is_harmless, is_about_validators };
         match self.awaited.remove(&envelope.id()) {
             Some(sent) => self.compare(&sent, &found),
             None => drop(self.unclaimed.insert(envelope.id(), found)),
@@ -363,7 +360,12 @@ impl Checker {
                 self.violations.add(P5, what);
             }
         }
-        for (id, Found { place, .. }) in self.unclaimed.iter().filter(|(_, it)| !it.is_harmless) {
+        let is_sent_change = |id, found: &Found| {
+            found.is_about_validators && (closing.others_change || closing.changes.contains(id))
+        };
+        let forged =
+            self.unclaimed.iter().filter(|(id, it)| !it.is_harmless && !is_sent_change(id, it));
+        for (id, Found { place, .. }) in forged {
             let what = format_args!("envelope {id} at height {} moved assets", place.height);
             self.violations.add(P7, format_args!("{what}, but no member sent it"));
         }

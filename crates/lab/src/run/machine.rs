@@ -128,7 +128,6 @@ async fn conduct(
         depth: if follows { Depth::Replay } else { part.depth },
         start: run.clock.start(),
         members: members.iter().map(|member| member.id).collect(),
-        has_changes: !run.plan.scenario.changes.is_empty(),
     });
     let readback = Readback::new(run.clone(), checker, part.committed.as_deref())?;
     let (stop_following, stopped) = oneshot::channel();
@@ -142,7 +141,7 @@ async fn conduct(
     let watching = tokio::spawn(Watch::keep(run.clone(), fleet.clone()));
     let (history, Supervised { validators_cpu_us, lab_cpu_us, packets, rss_kib, crashes }) =
         tokio::try_join!(faults.clone().inflict_all(), async { Ok(supervise(&run, fleet).await) })?;
-    let failed_change = changing.await??;
+    let (changes, failed_change) = changing.await??;
     let mut watched = watching.await?;
     reading.await?;
     join_all(sending).await.into_iter().collect::<Result<(), _>>()?;
@@ -156,6 +155,8 @@ async fn conduct(
     let stragglers = honest.into_iter().zip(last_words);
     let mut closing = Closing {
         unended: 0,
+        changes,
+        others_change: !run.plan.scenario.changes.is_empty() && fleet.sites.len() < run.urls.len(),
         outages_us: history.outages_us,
         healings_us: history.healings_us,
         backlogs_us: watched.backlogs_us,

@@ -31,6 +31,10 @@ pub(crate) struct Closing {
     pub backlogs_us: Vec<Range<u64>>,
     /// The honest validators that did not show an account at the end, each with the reason.
     pub stragglers: Vec<(ValidatorId, String)>,
+    /// The envelopes that this machine sent to change the validators.
+    pub changes: Vec<Digest>,
+    /// Whether other machines sent such envelopes too, whose ids this one cannot know.
+    pub others_change: bool,
 }
 
 /// One envelope.

@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use tallyrun_protocol::{
-    Aggregate, AssetId, Checkpoint, CheckpointProof, End as InstructionEnd, Ending, Entry,
-    Instruction, Side, StateCertificate, Timestamp, ValidatorId, bls,
+    Aggregate, AssetId, Checkpoint, CheckpointProof, Decision, End as InstructionEnd, Ending,
+    Entry, Instruction, Reconfiguration, Side, StateCertificate, Timestamp, ValidatorId, bls,
     development::{self, opening_account},
 };
 
@@ -102,7 +102,7 @@ impl History {
 
     fn checker(&self, depth: Depth) -> Checker {
         let (members, start) = (self.members.clone(), Timestamp(0));
-        Checker::new(Brief { genesis: &GENESIS, depth, start, members, has_changes: false })
+        Checker::new(Brief { genesis: &GENESIS, depth, start, members })
     }
 
     /// It makes no difference whether envelopes and notices are recorded before their blocks or after.
@@ -260,6 +260,22 @@ fn p7_a_forged_payment_result_read_and_expiry() {
         let read = &mut history.record.reads[0];
         (read.source, read.answer) = (Source::Client, None);
     });
+}
+
+#[test]
+fn p7_a_change_of_validators_that_the_lab_did_not_send() {
+    let change = Reconfiguration::Expel { validator: VALIDATOR };
+    let entries = vec![Entry::new(Transaction::Propose {
+        decision: Decision::Reconfigure { change }.into(),
+    })];
+    let key = development::governor_key();
+    let envelope = Envelope::sign(GENESIS.network(), Timestamp(0), 0, entries, &[&key]).unwrap();
+    let mut history = History::honest();
+    history.closing.changes.push(Digest::ZERO);
+    history.commit(envelope.clone(), Outcome::Settled);
+    assert_eq!(history.broken(Depth::Replay), [P7]);
+    history.closing.changes.push(envelope.id());
+    assert_eq!(history.broken(Depth::Replay), []);
 }
 
 /// Members of another machine hold, settle or do not, and this one reads the seller's account.
