@@ -20,4 +20,4 @@ are now cut whole, so the state lasts.
 **Cost.** None.
 
 **Review.** A reading found that a first form of the fix missed an envelope whose block a snapshot had skipped. A ticket now
-remembers that its envelope was ever taken. Only the case of `pending` has a test.
+remembers that its envelope was ever taken. [O19](bug-o19-unknown-of-what-it-executed.md) came of this fix.

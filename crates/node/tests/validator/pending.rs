@@ -10,6 +10,7 @@ use std::{
 };
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tallyrun_consensus::{Message, Now};
 use tallyrun_node::{Hooks, Interceptor, Outgoing};
 use tallyrun_protocol::{
@@ -26,7 +27,7 @@ use tokio::{
 use crate::{
     epochs::replace_keys,
     gaps::start_by_snapshot,
-    network::{Network, PATIENCE, PAYER, eventually},
+    network::{Network, PATIENCE, PAYER, eventually, parse},
     refusals::start_with_a_brake,
     sieve::sieve,
     snapshots::{frequent, running, snapshot_above},
@@ -160,6 +161,62 @@ async fn a_validator_that_misses_the_end_of_an_epoch_refuses_nothing_that_it_has
     let has_heard = async || fate(&network, 3, &envelope).await == Err(Code::CatchingUp);
     eventually(async || has_heard().await.then_some(())).await;
     assert_eq!(network.submit(3, "none", envelope.bytes()).await, Ok(Fate::Pending));
+}
+
+#[tokio::test]
+async fn what_a_validator_took_and_executed_as_it_fell_behind_gets_its_result_once_it_has_caught_up()
+ {
+    let (mut network, brake) = (Network::lay_out(4), Arc::new(Mutex::new(())));
+    let ((lend, lent), held) = (mpsc::channel(), brake.clone());
+    let hooks = Hooks {
+        before_block: Some(Box::new(move |_, envelopes| {
+            drop((!envelopes.is_empty()).then(|| held.lock()))
+        })),
+        black_holes: Some(Box::new(move |holes| lend.send(holes).unwrap())),
+        ..Hooks::default()
+    };
+    let is_cut = Arc::new(AtomicBool::new(false));
+    for validator in 0..3 {
+        let is_cut = is_cut.clone();
+        network.start(validator, sieve(move |_, to| to.index() != 3 || !is_cut.load(Relaxed)));
+    }
+    network.start(3, hooks);
+    network.start_the_rest().await;
+    let (holes, held, envelope) =
+        (lent.recv().unwrap(), brake.lock_arc(), network.payment(1, 110_000));
+    let taken = eventually(async || network.submit(3, "none", envelope.bytes()).await.ok());
+    assert_eq!(taken.await, Fate::Pending);
+    let head = format!(
+        "POST /v1/envelopes?wait=certified&timeout_ms=60000 HTTP/1.0\r\ncontent-type: {BINARY}"
+    );
+    let mut waiting = network.send(3, &head, envelope.bytes()).await;
+    let height = eventually(async || match fate(&network, 0, &envelope).await {
+        Ok(Fate::Certified(result)) => Some(result.height()),
+        _ => None,
+    })
+    .await;
+    network.until(3, |status| status.committed >= height).await;
+
+    holes.set(&[0, 1, 2].map(ValidatorId));
+    is_cut.store(true, Relaxed);
+    replace_keys(&mut network, 1).await;
+    let has_heard = async || fate(&network, 3, &envelope).await == Err(Code::CatchingUp);
+    eventually(async || has_heard().await.then_some(())).await;
+    drop(held);
+    network.until(3, |status| status.executed >= height).await;
+    let mut again = network.send(3, &head.replace("certified", "none"), envelope.bytes()).await;
+    network.until(3, |_| true).await;
+    is_cut.store(false, Relaxed);
+    holes.set(&[]);
+    for socket in [&mut waiting, &mut again] {
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).await.unwrap();
+        match parse((true, answer.split_once("\r\n\r\n").unwrap().1.into())).unwrap() {
+            Fate::Certified(result) => assert_eq!(result.height(), height),
+            Fate::Committed(receipt) => assert_eq!(receipt.height, height),
+            other => panic!("{other:?}"),
+        }
+    }
 }
 
 #[tokio::test]
