@@ -1,21 +1,22 @@
 //! The largest block that the rules allow passes everybody who has to read it.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{self, Sender},
     },
 };
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tallyrun_client::now;
 use tallyrun_consensus::Message;
 use tallyrun_protocol::{
     AccountId, AssetId, CertifiedBlock, Entry, Envelope, Height, Instruction, Outcome, Parameters,
-    PartyId, Side, Timestamp, Transaction, api::Fate, codec, development,
+    PartyId, Side, Timestamp, Transaction, ValidatorId, api::Fate, codec, development,
 };
 
 use crate::{
@@ -64,11 +65,48 @@ fn instructions(
     (0..).zip(numbers.step_by(PER_ENVELOPE)).map(envelope).collect()
 }
 
+/// What the three validators have tried to send since ordering was stopped.
+#[derive(Default)]
+struct Pause {
+    timed_out: BTreeSet<ValidatorId>,
+    /// How many envelopes each batch has, by its lane and its place there.
+    batches: BTreeMap<(ValidatorId, u64), usize>,
+    /// Who has acknowledged which of them.
+    held: BTreeSet<(ValidatorId, ValidatorId, u64)>,
+}
+
+impl Pause {
+    fn lets_pass(&mut self, from: ValidatorId, message: &Message) -> bool {
+        match message {
+            Message::Timeout(_) => _ = self.timed_out.insert(from),
+            Message::Batch(batch) => {
+                self.batches.insert((from, batch.tip().sequence), batch.envelopes.len());
+            }
+            Message::LaneAcks(acks) => {
+                let tips = acks.tips.iter().chain(&acks.vouched);
+                self.held.extend(tips.map(|(lane, tip)| (from, *lane, tip.sequence)));
+            }
+            _ => {}
+        }
+        matches!(message, Message::Batch(_) | Message::LaneAcks(_))
+    }
+
+    /// Whether the next leader can order so many envelopes.
+    fn all_hold(&self, envelopes: usize) -> bool {
+        let last = BTreeMap::from_iter(self.batches.keys().copied());
+        let holds_all = |&holder: &ValidatorId| {
+            let mut others = last.iter().filter(|(lane, _)| **lane != holder);
+            others.all(|(&lane, &sequence)| self.held.contains(&(holder, lane, sequence)))
+        };
+        self.batches.values().sum::<usize>() >= envelopes && self.timed_out.iter().all(holds_all)
+    }
+}
+
 /// Long instructions all become overdue while nothing is ordered. Then comes a block full of short ones,
 /// each of which lets two of those expire. Nothing, if the first did not arrive within `allowed_ms`.
 async fn make_largest_block(
     network: &Network,
-    paused: &AtomicBool,
+    pause: &Mutex<Option<Pause>>,
     lanes: &[Sender<Bytes>],
     allowed_ms: u64,
 ) -> Option<CertifiedBlock> {
@@ -84,14 +122,16 @@ async fn make_largest_block(
             return None;
         }
     }
-    eventually(async || (now() + 500 >= deadline).then_some(())).await;
-    paused.store(true, Relaxed);
+    *pause.lock() = Some(Pause::default());
+    // A leader that has not given up its view could still propose a part of them.
+    eventually(async || (pause.lock().as_ref()?.timed_out.len() == 3).then_some(())).await;
     // If execution has lately lagged, admission takes only a part of them until something is executed.
     for (nth, envelope) in short.iter().enumerate() {
         lanes[nth % 3].send(envelope.bytes().clone()).unwrap();
     }
+    eventually(async || pause.lock().as_ref()?.all_hold(short.len()).then_some(())).await;
     eventually(async || (now() > deadline).then_some(())).await;
-    paused.store(false, Relaxed);
+    *pause.lock() = None;
     let path = format!("/v1/envelopes/{}?wait=none", short[0].id());
     let height = eventually(async || match network.get(0, &path).await {
         Ok(Fate::Certified(result)) => Some(result.height()),
@@ -108,7 +148,7 @@ async fn read(network: &Network, validator: usize, height: Height) -> CertifiedB
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_fills_in_history_across_the_largest_block() {
-    let (mut network, paused) = (Network::lay_out(4), Arc::new(AtomicBool::new(false)));
+    let (mut network, pause) = (Network::lay_out(4), Arc::new(Mutex::new(None::<Pause>)));
     let mut lanes = Vec::new();
     for validator in 0..4 {
         let config = network.config(validator);
@@ -116,10 +156,11 @@ async fn a_validator_fills_in_history_across_the_largest_block() {
         config.admission.max_commit_gap_ms = 60_000;
         // Less than the block takes as JSON.
         config.api.limits.memory_mib = 128.try_into().unwrap();
-        let (paused, (lane, envelopes)) = (paused.clone(), mpsc::channel());
+        let (pause, (lane, envelopes)) = (pause.clone(), mpsc::channel());
         lanes.push(lane);
         let hooks = sieve_and_smuggler(envelopes, move |message, _| {
-            matches!(message, Message::Batch(_) | Message::LaneAcks(_)) || !paused.load(Relaxed)
+            let from = ValidatorId(validator as u16);
+            pause.lock().as_mut().is_none_or(|pause| pause.lets_pass(from, message))
         });
         network.start(validator, hooks);
     }
@@ -129,7 +170,7 @@ async fn a_validator_fills_in_history_across_the_largest_block() {
     let mut largest = None;
     for allowed_ms in [8_000, 20_000, 50_000] {
         if largest.is_none() {
-            largest = make_largest_block(&network, &paused, &lanes, allowed_ms).await;
+            largest = make_largest_block(&network, &pause, &lanes, allowed_ms).await;
         }
     }
     let block = largest.expect("no block was larger than a link's queue");
