@@ -1,17 +1,14 @@
-# K13: a thief can fill a member's quota of instructions for good
+# K13: a thief could fill a member's quota of instructions for good
 
-State: open
+State: fixed
 
-**How it showed.** Instructions that are valid for ever still fill the quota ten years after they have settled or been cancelled.
+**How it showed.** Instructions that were valid for ever still filled the quota ten years after they had settled or been cancelled.
 
-**Cause.** Neither `valid_until` nor `send_by` has an upper bound, and an ended instruction counts until the earlier of them.
+**Cause.** The time for which the ledger remembers an ended instruction had no upper bound.
 
-**Fix.** None has been tried yet. The plan is to refuse an instruction whose last arrival is more than a month ahead, with an
-outcome of its own.
+**Fix.** That time is the date in the trade's id, or else the validity. If it is more than 31 days ahead, the outcome is `too_far_ahead`. An instruction with a
+dated id may still wait for longer, since its member can cancel it. To forget an instruction sooner than it can be repeated would have brought back [L10](bug-l10-settled-twice.md).
 
-**Tests.** `a_thief_cannot_fill_a_quota_of_instructions_for_good` is expected to fail.
+**Tests.** `a_thief_cannot_fill_a_quota_of_instructions_for_good`, which was an expected failure. It is rewritten, because its first step is now refused.
 
-## Known issue
-
-The thief of a member's key can fill its quota with instructions that are valid for ever, and cancelling them gives no room back.
-The governors must then raise the quota. Test: `a_thief_cannot_fill_a_quota_of_instructions_for_good`.
+**Cost.** A new outcome. A thief can still take a quota's room for up to 31 days, and the governors can raise it meanwhile.

@@ -1,17 +1,14 @@
-# L6: instructions take more disk than the manual allows a party
+# L6: instructions took more disk than the manual allows a party
 
-State: open
+State: fixed
 
 **How it showed.** A million instructions that expired were charged 43 MB of work, and took 102 MB of history.
 
-**Cause.** Each ending repeats its whole instruction, and no work is charged for that.
+**Cause.** Each ending repeats its whole instruction, with its end and an entry in the index, and no work was charged for that.
 
-**Fix.** None has been tried yet. To charge all of an instruction's 64 work would cover short ones only, so the charge must follow
-its bytes.
+**Fix.** Each instruction adds 16 to its envelope's length when work is counted. Twice the length pays for the instruction and its repeat, and twice 16 for the rest.
 
-**Tests.** `instructions_and_their_endings_take_at_most_twice_their_work` is expected to fail.
+**Tests.** `instructions_and_their_endings_take_at_most_twice_their_work` was an expected failure. It now tries five lengths, with the longest kind of end.
 
-## Known issue
-
-A party that sends only instructions can take about 2.4 times its `work_per_day` in disk, where the manual says twice. Allow for
-that. Test: `instructions_and_their_endings_take_at_most_twice_their_work`.
+**Cost.** An ordinary instruction takes about a third more of `work_per_day`, and an envelope holds up to a fifth fewer long ones. So
+the test of the largest block puts 1,800 in each, where it put 1,900, and the test that held an instruction's charge to its bytes allows the 16.

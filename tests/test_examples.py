@@ -50,7 +50,8 @@ def test_the_readmes_trades_settle_and_reach_the_console_and_postgresql(clone, p
             output = subprocess.run(second_terminal, check=True, **pipes).stdout
             print(output)
             assert "1000 S101, of which 10 S101 held" in output
-            assert 'settled: trade "T-1": member 1 receives 10 S101 into account 101' in output
+            settled = r'settled: trade "T-1@\d{13}": member 1 receives 10 S101 into account 101'
+            assert re.search(settled, output)
             ended = r"\[pending\]\)\nCertified\(.*\[settled\]\)\nSettled\(.*=101\)\n15$"
             assert re.search(ended, output, re.MULTILINE)
             assert output.count("Settled(") == 2

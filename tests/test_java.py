@@ -83,7 +83,9 @@ def test_a_wrong_pin_or_label_is_a_clear_exception(tmp_path, hsm):
 def buy(sale: int, cash: str) -> list:
     """The other broker's side, signed with its key alone."""
     terms = f"10 S108 --cash {cash} --account 108 --counterparty 7 --trade XNYS-{sale}"
-    return [TALLYRUN, "instruct", "receive", *terms.split(), "--validator", "2"]
+    tomorrow = (datetime.now(UTC) + timedelta(days=1)).strftime("%FT%TZ")
+    terms += f" --valid-until {tomorrow} --validator 2"
+    return [TALLYRUN, "instruct", "receive", *terms.split()]
 
 
 def test_a_broker_has_a_bad_day_and_pays_every_fee_once(tmp_path, hsm, books):

@@ -116,7 +116,7 @@ class LargestBlocks:
         trade = placeholder.ljust(44, "-")
         short = entry(t.Instruction(0, t.Side.DELIVER, 0, 1, 1, 1, 1, trade, 2**42))
         terms = (2**31, 2**31 + 1, 2**18, most, most, placeholder.ljust(52, "-"), most)
-        ended = t.Instruction(2**31, t.Side.DELIVER, *terms, send_by=most)
+        ended = t.Instruction(2**31, t.Side.DELIVER, *terms)
         long = encode(t.Ending(ended, "r" * 35, t.Cancelled(2**17)))
         ids = (b"%08d%08d" % (height, nth) for nth in itertools.count())
         pending = [short.replace(b"#" * 16, next(ids)) for _ in range(MAX_TRANSACTIONS // 4)]

@@ -134,7 +134,8 @@ def pay(network: Devnet, reference: str = "") -> t.Certified:
 
 
 def test_a_command_has_remembered_a_height_before_it_prints_it(user):
-    terms = "deliver 1 S101 --cash 5 --account 100 --counterparty 1 --trade KILLED --wait"
+    trade = f"KILLED@{int(time.time()) + 3_600}000"
+    terms = f"deliver 1 S101 --cash 5 --account 100 --counterparty 1 --trade {trade} --wait"
     with user.start("instruct", *terms.split()) as command:
         line = next(line for line in command.stdout if "certified by" in line)
         command.kill()

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::TypedValueParser;
 use serde::Serialize;
 use serde_json::json;
@@ -38,19 +38,27 @@ pub(crate) struct Terms {
     /// The other member's party id
     #[arg(long, value_name = "MEMBER")]
     counterparty: PartyId,
-    /// What both of you call the trade, in up to 52 characters. You can use it once with that member
+    /// What both of you call the trade, in up to 52 characters. If it ends in `@` and a date, as 13 digits
+    /// of milliseconds since 1970, the first side must arrive by then, and the id never settles twice
     #[arg(long, value_name = "ID")]
     trade: TradeId,
-    /// When it expires if it has not matched, such as 2027-03-01T16:00:00Z or, from now, 90m
-    #[arg(long, value_name = "TIME", default_value = "1d", value_parser = time_or_duration)]
-    valid_until: Timestamp,
-    /// The time after which it can no longer be sent, by default the end of its validity. Once it has
-    /// ended, it counts against your quota only until then. A repeat is safe only with the same time
-    #[arg(long, value_name = "TIME", value_parser = time)]
-    send_by: Option<Timestamp>,
+    /// When it expires if it has not matched, such as 2027-03-01T16:00:00Z. If the trade's id has a date,
+    /// this can be a time from now, such as 90m, and is a day by default
+    #[arg(long, value_name = "TIME", value_parser = validity)]
+    valid_until: Option<Validity>,
     /// Set your own leg aside while the instruction is pending, so that nothing else can spend it
     #[arg(long)]
     hold: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Validity {
+    until: Timestamp,
+    is_from_now: bool,
+}
+
+fn validity(text: &str) -> Result<Validity> {
+    Ok(Validity { until: time_or_duration(text)?, is_from_now: time(text).is_err() })
 }
 
 fn side() -> impl TypedValueParser<Value = Side> {
@@ -64,7 +72,15 @@ impl Terms {
         session: &Session,
         assets: &Assets,
     ) -> Result<Instruction> {
-        let Self { side, ref amount, account, counterparty, trade, valid_until, hold, .. } = *self;
+        let Self { side, ref amount, account, counterparty, trade, hold, .. } = *self;
+        let a_day = Validity { until: now() + Timestamp::DAY_MS, is_from_now: true };
+        let Validity { until: valid_until, is_from_now } = self.valid_until.unwrap_or(a_day);
+        ensure!(
+            !is_from_now || trade.date().is_some(),
+            "give --valid-until as a time such as {}, or agree on a trade id with a date, such as \
+             T-1@{valid_until}. Otherwise the trade would settle again if both sides ran this again later",
+            show_time(valid_until),
+        );
         let (asset, quantity) = amount.resolve(assets)?;
         let cash = self.cash.as_deref().unwrap_or("0");
         let cash = assets.cash_for(assets.unit(&amount.asset)?).amount(cash)?;
@@ -81,7 +97,6 @@ impl Terms {
             trade,
             valid_until,
             hold,
-            send_by: self.send_by,
         })
     }
 }
@@ -127,7 +142,6 @@ pub(crate) fn describe(instruction: &Instruction, assets: &Assets) -> String {
         trade,
         valid_until,
         hold,
-        send_by,
     } = *instruction;
     let amount = assets.show(asset, quantity);
     let movement = match side {
@@ -139,10 +153,8 @@ pub(crate) fn describe(instruction: &Instruction, assets: &Assets) -> String {
         _ => format!("against {}", assets.show(AssetId::CASH, cash)),
     };
     let (hold, until) = (if hold { ", with a hold," } else { "," }, show_time(valid_until));
-    let send_by =
-        send_by.map_or(String::new(), |time| format!(", to be sent by {}", show_time(time)));
     format!(
-        "trade {trade:?}: member {member} {movement} member {counterparty} {payment}{hold} valid until {until}{send_by}"
+        "trade {trade:?}: member {member} {movement} member {counterparty} {payment}{hold} valid until {until}"
     )
 }
 

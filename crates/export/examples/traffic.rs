@@ -71,7 +71,6 @@ async fn round(client: Client, accounts: u64, number: u64) {
                 cash,
                 trade: format!("XNYS-{:016X}", random::<u64>()).parse().expect("it is short"),
                 valid_until: now() + 20_000,
-                send_by: None,
                 hold: random(),
             };
             let (member, counterparty) = (maker, member);

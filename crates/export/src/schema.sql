@@ -115,7 +115,6 @@ CREATE TABLE written_transactions (
     trade        text COLLATE "C",
     member       bigint,
     counterparty bigint,
-    send_by      timestamptz,
     valid_until  timestamptz,
     side         text,
     hold         boolean,
@@ -133,12 +132,11 @@ CREATE INDEX ON written_transactions (member) WHERE kind = 'instruct' AND outcom
 CREATE INDEX ON written_transactions (height, index) WHERE kind IN ('propose', 'approve', 'withdraw');
 
 -- Instructions that are pending, and those that were cancelled or expired. A pair of members can
--- use a trade id again only after its `send_by`, so the first four columns name one instruction.
+-- use a trade id again only after its validity, so the first four columns name one instruction.
 CREATE TABLE open_instructions (
     trade        text COLLATE "C" NOT NULL,
     member       bigint      NOT NULL,
     counterparty bigint      NOT NULL,
-    send_by      timestamptz NOT NULL,
     valid_until  timestamptz NOT NULL,
     side         text        NOT NULL,
     hold         boolean     NOT NULL,
@@ -149,7 +147,7 @@ CREATE TABLE open_instructions (
     reference    text COLLATE "C",
     height       bigint      NOT NULL,
     index        integer     NOT NULL,
-    PRIMARY KEY (trade, member, counterparty, send_by)
+    PRIMARY KEY (trade, member, counterparty, valid_until)
 );
 
 -- Here the height and the time are those of the end. An expiry has no index.

@@ -24,7 +24,7 @@ pub struct Matched {
     pub abandoned: f64,
     /// From the end of the story.
     pub validity: f64,
-    /// From when an instruction is meant to be sent to its `send_by`, if it is to have one.
+    /// From when a trade's first side is meant to be sent to the date in its id, if that is to have one.
     pub send_within: Option<f64>,
     /// Instructions that are given before this time and abandoned are all valid until it instead.
     pub all_expire_at: Option<f64>,
@@ -63,7 +63,7 @@ pub struct Message {
     /// When the story's last message is sent.
     last_us: u64,
     valid_until_ms: u32,
-    send_within_ms: Option<u32>,
+    date_ms: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -189,7 +189,7 @@ impl Story {
             terms,
             last_us,
             valid_until_ms,
-            send_within_ms: send_within.map(|seconds| (seconds * 1e3) as u32),
+            date_ms: send_within.map(|seconds| (first_us / 1_000) as u32 + (seconds * 1e3) as u32),
         };
         [message(first_us, first)].into_iter().chain(second.map(|second| message(last_us, second)))
     }
@@ -202,6 +202,11 @@ impl Message {
         let (from, to) = (AccountId(from.into()), AccountId(to.into()));
         let (asset, quantity, cash) = (u64::from(asset), u64::from(quantity), u64::from(cash));
         let instruction = |side, wrong: Option<Term>| {
+            let name = format!("{number}-{}", self.last_us);
+            let trade = match self.date_ms {
+                Some(ms) => TradeId::dated(name, start + ms.into()).expect("a valid id"),
+                None => name.parse().expect("a valid id"),
+            };
             let error = |term| u64::from(wrong == Some(term));
             let (account, other, opposite) = match side {
                 Side::Deliver => (from, to, Side::Receive),
@@ -219,10 +224,9 @@ impl Message {
                 }),
                 quantity: quantity + error(Term::Quantity),
                 cash: cash + error(Term::Cash),
-                trade: format!("{number}-{}", self.last_us).parse().expect("a valid id"),
+                trade,
                 valid_until: start + self.valid_until_ms.into(),
                 hold,
-                send_by: self.send_within_ms.map(|ms| start + self.at_us / 1_000 + ms.into()),
             }
         };
         match self.act {
@@ -235,5 +239,20 @@ impl Message {
 
 /// When the later instruction of this trade was meant to be sent. The trade's id says so.
 pub fn later_us(trade: &TradeId) -> Option<u64> {
-    trade.as_str().split_once('-')?.1.parse().ok()
+    trade.as_str().split(['-', '@']).nth(1)?.parse().ok()
+}
+
+/// Makes the times of a transaction that counts them from 0 count from `start`.
+pub fn postpone(transaction: &mut Transaction, start: Timestamp) {
+    let trade = match transaction {
+        Transaction::Instruct(instruction) => {
+            instruction.valid_until = start + instruction.valid_until.0;
+            &mut instruction.trade
+        }
+        Transaction::Cancel(cancellation) => &mut cancellation.trade,
+        _ => return,
+    };
+    if let (Some((name, _)), Some(date)) = (trade.as_str().split_once('@'), trade.date()) {
+        *trade = TradeId::dated(name, start + date.0).expect("a valid id");
+    }
 }

@@ -241,19 +241,19 @@ impl<'a> Matching<'a> {
         self.trades[trade as usize].pending.as_ref().expect("its stage says so")
     }
 
-    /// A repeat is called a duplicate for as long as that is known. So `sent_too_late` proves that the
-    /// instruction is not pending, and never will be.
+    /// After its id's date a trade can be completed but not begun. That is why the ledger may then forget
+    /// one that has ended.
     pub(crate) fn decide<'s>(&self, stage: Stage, step: &Step<'s>) -> Result<Move<'s>, Outcome> {
-        let in_time =
-            |own: &Instruction| require(self.now <= own.last_arrival(), Outcome::SentTooLate);
         match (step.request, stage) {
-            (Request::Instruct(own), Stage::Unused) => in_time(own).map(|()| Move::Wait(own)),
+            (Request::Instruct(own), Stage::Unused) => {
+                require(self.now <= own.remembered_until(), Outcome::SentTooLate)?;
+                Ok(Move::Wait(own))
+            }
             (Request::Instruct(own), Stage::Pending(source)) => {
                 let first = self.instruction(source);
                 // One that is past its validity is still kept only if many expired at once.
                 let can_match = first.member != own.member && self.now <= first.valid_until;
                 require(can_match, Outcome::DuplicateInstruction)?;
-                in_time(own)?;
                 compare(first, own).map(|()| Move::Match(source, own))
             }
             (Request::Instruct(_), Stage::Used) => Err(Outcome::DuplicateInstruction),

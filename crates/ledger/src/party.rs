@@ -8,6 +8,7 @@ use tallyrun_protocol::{
     api::{MandateStatus, PartyStatus},
 };
 
+use crate::kept::Counts;
 use crate::meter::Meter;
 
 /// Whose a key is. No key has two holders.
@@ -48,7 +49,7 @@ pub(crate) struct PartyRecord {
     pub holdings: u64,
     pub assets: u64,
     /// Those that are kept. Like `holdings`, it does not change while transactions run.
-    pub instructions: u64,
+    pub instructions: Counts,
     /// How many it has been given.
     pub notices: u64,
     pub meter: Meter,
@@ -68,7 +69,7 @@ impl PartyRecord {
             accounts: 0,
             holdings: 0,
             assets: 0,
-            instructions: 0,
+            instructions: Counts::default(),
             notices: 0,
             meter: Meter::default(),
             recovery_meter: Meter::default(),
@@ -84,8 +85,13 @@ impl PartyRecord {
         let Self { role, key, suspended, recovery_key, quotas, accounts, holdings, assets, .. } =
             *self;
         let work_per_day = self.meter.used(now, quotas.work_per_day);
-        let used =
-            Quotas { accounts, holdings, assets, instructions: self.instructions, work_per_day };
+        let used = Quotas {
+            accounts,
+            holdings,
+            assets,
+            instructions: self.instructions.used(),
+            work_per_day,
+        };
         PartyStatus {
             name: self.name,
             role,

@@ -1,5 +1,7 @@
 //! One member's side of a trade, which the ledger matches with the other's.
 
+use std::fmt::Display;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -23,15 +25,14 @@ pub struct Instruction {
     /// What the receiver pays. It is zero in a delivery free of payment.
     #[serde(with = "Decimal")]
     pub cash: u64,
-    /// The two members use it once.
+    /// The two members use it once. If it ends in `@` and 13 digits, those are its date: the last block
+    /// time at which the first side can arrive. Such an id never settles twice. Any other is free again
+    /// when the validity of both sides has ended.
     pub trade: TradeId,
     /// The last block time at which it can match.
     pub valid_until: Timestamp,
     /// Whether the member's own leg is set aside while the instruction is pending.
     pub hold: bool,
-    /// The last block time at which it can arrive, if that is before its validity ends. The ledger
-    /// remembers an instruction that has ended for only as long as a repeat of it could arrive.
-    pub send_by: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, strum::Display)]
@@ -51,9 +52,10 @@ impl Instruction {
         Digest::of("instruction", self)
     }
 
-    /// The last block time at which the ledger takes it.
-    pub fn last_arrival(&self) -> Timestamp {
-        self.send_by.unwrap_or(self.valid_until).min(self.valid_until)
+    /// The last block time at which it can be the first side of its trade, and so the time until which
+    /// the ledger must remember it once it has ended.
+    pub fn remembered_until(&self) -> Timestamp {
+        self.trade.date().unwrap_or(self.valid_until)
     }
 
     /// What the member gives, and how much of it.
@@ -69,6 +71,22 @@ impl Instruction {
     }
 }
 
+impl TradeId {
+    /// The milliseconds since 1970 of an id that ends in `@` and 13 digits.
+    ///
+    /// The date is part of the id so that nobody can change it and still name the same trade.
+    pub fn date(&self) -> Option<Timestamp> {
+        let [b'@', digits @ ..] = self.as_str().as_bytes().last_chunk::<14>()? else { return None };
+        let append = |ms: u64, &digit| Some(10 * ms + u64::from(char::from(digit).to_digit(10)?));
+        digits.iter().try_fold(0, append).map(Timestamp)
+    }
+
+    /// The id with this name and date. The name can have 38 characters.
+    pub fn dated(name: impl Display, date: Timestamp) -> Option<Self> {
+        format!("{name}@{:013}", date.0).parse().ok().filter(|id: &Self| id.date().is_some())
+    }
+}
+
 /// Ends a member's pending instruction, and releases what it holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -76,4 +94,23 @@ pub struct Cancellation {
     pub member: PartyId,
     pub counterparty: PartyId,
     pub trade: TradeId,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_id_that_ends_in_the_sign_and_thirteen_digits_has_a_date() {
+        let date = |id: &str| id.parse::<TradeId>().unwrap().date();
+        assert_eq!(date("a@b@1803916800000"), Some(Timestamp(1_803_916_800_000)));
+        assert_eq!(date("@0000000000007"), Some(Timestamp(7)));
+        for other in ["T", "T@180391680000", "T@18039168000000", "T@+803916800000", "1803916800000"]
+        {
+            assert_eq!(date(other), None, "{other}");
+        }
+        assert_eq!(TradeId::dated("T", Timestamp(7)), "T@0000000000007".parse().ok());
+        assert_eq!(TradeId::dated("T", Timestamp(10_000_000_000_000)), None);
+        assert_eq!(TradeId::dated("T".repeat(39), Timestamp(7)), None);
+    }
 }

@@ -43,6 +43,9 @@ impl Instruction {
     /// A block begins by removing this many instructions that are overdue. The rest wait,
     /// so that a block stays in proportion to its work however many expire at once.
     pub const REMOVALS_PER_BLOCK: usize = 16_384;
+    /// The longest that the ledger can be asked to remember an instruction that has ended, which nobody
+    /// can take back.
+    pub const MAX_REMEMBERED_MS: u64 = 31 * Timestamp::DAY_MS;
 }
 
 impl Genesis {
@@ -54,7 +57,7 @@ impl Notice {
     pub const MAX_ENDINGS: usize = 128;
     /// The canonical bytes of a notice with one ending, in which every id and number is the largest that
     /// a ledger can hold.
-    pub const MAX_BYTES_PER_ENDING: u64 = 175;
+    pub const MAX_BYTES_PER_ENDING: u64 = 164;
 }
 
 impl Motion {

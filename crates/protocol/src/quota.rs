@@ -21,7 +21,7 @@ pub struct Quotas {
     /// The assets of an issuer.
     #[serde(with = "Count")]
     pub assets: u64,
-    /// A member's instructions that are pending, or have ended and could still be sent again.
+    /// A member's instructions that are pending, and two fifths of those that have ended and are remembered.
     #[serde(with = "Count")]
     pub instructions: u64,
     /// The work of the envelopes whose first signer the party is, in one day of block time (UTC).

@@ -73,9 +73,11 @@ pub enum Outcome {
     TooSoon,
     /// A key to be removed is no governor's, or the governors would be too few for their threshold.
     UnsoundGovernors,
-    /// The block's time is past the instruction's `send_by`. It is not pending, but if it was sent
-    /// before, it may have ended.
+    /// The date in the trade's id has passed, and no side of it is pending. It may have settled before,
+    /// but never will from now on.
     SentTooLate,
+    /// The date in the trade's id, or if it has none the validity, is more than 31 days ahead.
+    TooFarAhead,
 }
 
 impl Outcome {

@@ -10,8 +10,8 @@
 //! measurements. Every number here is a rule of the protocol, like those of `limits.rs`.
 
 use crate::{
-    BatchBody, CertifiedBlock, Content, Decision, Entry, Instruction, Notice, Parameters,
-    Transaction,
+    BatchBody, CertifiedBlock, Content, Decision, Entry, Envelope, Instruction, Notice, Parameters,
+    Transaction, codec,
 };
 
 /// A signature, or a proof of possession of an Ed25519 key.
@@ -23,6 +23,9 @@ const INSTRUCTION: u64 = 64;
 /// So much of an instruction's work is not time, but bounds the endings of a block. Its payer is spared it,
 /// since an honest instruction can be shorter than its work.
 const ROOM_FOR_ENDINGS: u64 = 24;
+/// An instruction's ending repeats it in the history. This is half of what that takes beyond the repeat,
+/// so that both together stay within twice the work.
+const ENDING_BYTES: u64 = 16;
 /// A cancellation, which brings about one ending.
 const CANCELLATION: u64 = 48;
 /// What runs alone, and changes one account or one entry of the registry.
@@ -44,8 +47,25 @@ impl Content {
 
     /// The part of that which no quota counts.
     pub(crate) fn uncharged_time(&self) -> u64 {
+        ROOM_FOR_ENDINGS * self.instructions()
+    }
+
+    /// What counts as bytes of an envelope of this, beside those that it has.
+    pub(crate) fn extra_bytes(&self) -> u64 {
+        ENDING_BYTES * self.instructions()
+    }
+
+    fn instructions(&self) -> u64 {
         let is_instruction = |entry: &&Entry| matches!(entry.transaction, Transaction::Instruct(_));
-        ROOM_FOR_ENDINGS * self.entries.iter().filter(is_instruction).count() as u64
+        self.entries.iter().filter(is_instruction).count() as u64
+    }
+}
+
+impl Entry {
+    /// The most that it can add to an envelope's work.
+    pub fn most_work(&self) -> u64 {
+        let extra = ENDING_BYTES * u64::from(matches!(self.transaction, Transaction::Instruct(_)));
+        (codec::encoded_len(self) as u64 + extra).max(self.transaction.work(Envelope::MAX_SIGNERS))
     }
 }
 

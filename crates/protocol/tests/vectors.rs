@@ -200,7 +200,6 @@ fn instruction() -> Instruction {
         trade: "TRD-2027-0001".parse().unwrap(),
         valid_until: TIME + Timestamp::DAY_MS,
         hold: true,
-        send_by: Some(TIME + 120_000),
     }
 }
 
@@ -208,7 +207,7 @@ fn instruction() -> Instruction {
 fn notices() -> Vec<Notice> {
     let other = |trade: &str, valid_until, end| {
         let (side, trade) = (Side::Receive, trade.parse().unwrap());
-        let instruction = Instruction { side, trade, valid_until, send_by: None, ..instruction() };
+        let instruction = Instruction { side, trade, valid_until, ..instruction() };
         Ending { instruction, reference: Default::default(), end }
     };
     let end = End::Settled { index: 300, other_account: AccountId(201) };

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, de::IgnoredAny};
 use tallyrun_protocol::{
     AccountId, AssetId, Cancellation, Entry, Envelope, Instruction, Malformed, PartyId, Reference,
-    Side, TradeId, Transaction, codec,
+    Side, TradeId, Transaction,
 };
 
 use crate::{assets::Assets, files, instructions};
@@ -30,7 +30,6 @@ struct Row {
     counterparty: Option<PartyId>,
     trade: Option<TradeId>,
     valid_until: Option<String>,
-    send_by: Option<String>,
     hold: Option<bool>,
     reference: Option<Reference>,
     to_reference: Option<Reference>,
@@ -61,7 +60,7 @@ pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<En
             linked: row.linked.unwrap_or(false),
             transaction: row.transaction(assets)?,
         };
-        (group_rows, group_work) = (group_rows + 1, group_work + room(&entry));
+        (group_rows, group_work) = (group_rows + 1, group_work + entry.most_work() as usize);
         ensure!(
             group_rows <= ENVELOPE_ROWS && group_work <= ENVELOPE_WORK,
             "a linked group may have at most {ENVELOPE_ROWS} rows and {ENVELOPE_WORK} work"
@@ -80,17 +79,12 @@ pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<En
 pub(crate) fn next_envelope(entries: &[Entry], start: usize) -> Range<usize> {
     let mut work = 0;
     let fitting = entries[start..].iter().take(ENVELOPE_ROWS).take_while(|entry| {
-        work += room(entry);
+        work += entry.most_work() as usize;
         work <= ENVELOPE_WORK
     });
     let most = &entries[start..][..fitting.count()];
     let last = most.iter().rposition(|entry| !entry.linked).expect("parse bounds the groups");
     start..start + last + 1
-}
-
-/// The most that it can add to an envelope's work, which is never less than its bytes.
-fn room(entry: &Entry) -> usize {
-    codec::encoded_len(entry).max(entry.transaction.work(Envelope::MAX_SIGNERS) as usize)
 }
 
 fn given<T>(value: Option<T>, column: &str) -> Result<T> {
@@ -116,7 +110,6 @@ impl Row {
             ("counterparty", self.counterparty.is_some()),
             ("trade", self.trade.is_some()),
             ("valid_until", self.valid_until.is_some()),
-            ("send_by", self.send_by.is_some()),
             ("hold", self.hold == Some(true)),
             // A cancellation is of the whole instruction, whatever its terms.
             ("asset", is_cancel && self.asset.is_some()),
@@ -160,7 +153,6 @@ impl Row {
             trade,
             valid_until: instructions::time(&given(self.valid_until.take(), "valid_until")?)?,
             hold: self.hold.take().unwrap_or(false),
-            send_by: self.send_by.take().as_deref().map(instructions::time).transpose()?,
         })
     }
 

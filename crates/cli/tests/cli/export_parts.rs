@@ -5,37 +5,35 @@ use std::{fs, process::Command};
 use rustix::process::Signal;
 use tallyrun_state::SnapshotFile;
 
-use std::time::{Duration, SystemTime};
-
 use crate::{
     export::{export_all, ledger, random_rows},
     postgres::Postgres,
-    shell::{Shell, wait_for},
+    shell::{DAY, Shell, time_in, wait_for},
 };
 
 const BALANCES: &str = "SELECT account, asset, amount FROM balances WHERE amount > 0 ORDER BY 1, 2";
 
-/// Member 1 sells 10 S102 to member 2. The side is `deliver` or `receive`.
+/// Member 1 sells 10 S102 to member 2. The side is `deliver` or `receive`. It is valid for a day
+/// unless `more` says otherwise.
 fn side(side: &str, trade: &str, more: &str) -> String {
     let (account, counterparty) = if side == "deliver" { (101, 2) } else { (102, 1) };
+    let a_day = format!("--valid-until {}", time_in(DAY));
+    let validity = if more.contains("--valid-until") { "" } else { &a_day };
     format!(
         "instruct {side} 10 S102 --account {account} --counterparty {counterparty} \
-         --trade {trade} {more}"
+         --trade {trade} {validity} {more}"
     )
 }
 
 #[test]
-fn a_trade_id_is_free_again_once_its_instruction_has_ended_and_can_no_longer_be_sent() {
+fn a_trade_id_without_a_date_is_free_again_once_its_validity_has_ended() {
     let (shell, postgres) = (Shell::new(), Postgres::new());
     let _devnet = shell.devnet("");
-    let sale =
-        |more: &str| side("deliver", "T", &format!("--valid-until 2999-01-01T00:00:00Z {more}"));
-    let soon = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(8));
-    let first = sale(&format!("--send-by {soon} --reference FIRST"));
+    let first = side("deliver", "T", &format!("--valid-until {} --reference FIRST", time_in(8)));
     shell.ok(&first);
     shell.ok("cancel T --member 1 --counterparty 2");
-    wait_for(|| shell.expect(3, &first).starts_with("sent_too_late"));
-    shell.ok(&sale("--reference SECOND"));
+    wait_for(|| shell.expect(3, &first).starts_with("validity_ended"));
+    shell.ok(&side("deliver", "T", "--reference SECOND"));
     shell.ok("cancel T --member 1 --counterparty 2");
     export_all(&shell, &postgres, "");
     let cancelled = "SELECT reference FROM instructions WHERE status = 'cancelled' ORDER BY height";
@@ -47,11 +45,14 @@ fn each_instruction_shows_what_became_of_it_and_each_side_its_own_reference() {
     let (shell, postgres) = (Shell::new(), Postgres::new());
     let _devnet = shell.devnet("");
     let query = |sql| postgres.query(sql).unwrap();
-    let for_ever = "--valid-until 9000000y";
-    shell.ok(&side("deliver", r"A\1", &format!(r"--cash 5 --reference OURS\N --hold {for_ever}")));
+    // Only an id with a date can be valid for so long.
+    let (for_ever, date) =
+        ("--valid-until 9000000y", format!("@{}", tallyrun_client::now() + 3_600_000));
+    let query = |sql| query(sql).replace(&date, "");
+    shell.ok(&side("deliver", r"A\1", r"--cash 5 --reference OURS\N --hold"));
     shell.ok(&side("receive", "B", "--reference B-FIRST"));
     shell.ok(&side("deliver", "C", "--reference C-CANCELLED"));
-    shell.ok(&side("deliver", "D", &format!("--reference D-WAITS {for_ever}")));
+    shell.ok(&side("deliver", &format!("D{date}"), &format!("--reference D-WAITS {for_ever}")));
     export_all(&shell, &postgres, "");
     assert_eq!(query("SELECT count(*) FROM pending_instructions"), "4");
 
@@ -59,8 +60,8 @@ fn each_instruction_shows_what_became_of_it_and_each_side_its_own_reference() {
     shell.ok(&side("receive", r"A\1", "--cash 5 --reference THEIRS"));
     shell.ok(&side("deliver", "B", "--reference B-SECOND"));
     shell.ok("cancel C --member 1 --counterparty 2");
-    shell.ok(&side("deliver", "E", "--reference E-EXPIRES --valid-until 5s"));
-    let strange = format!("--account 101 --counterparty {} --trade F {for_ever}", u64::MAX);
+    shell.ok(&side("deliver", "E", &format!("--reference E-EXPIRES --valid-until {}", time_in(5))));
+    let strange = format!("--account 101 --counterparty {} --trade F{date} {for_ever}", u64::MAX);
     shell.expect(3, &format!("instruct deliver 1 S102 {strange}"));
     wait_for(|| {
         export_all(&shell, &postgres, "");
@@ -104,7 +105,8 @@ fn the_guides_query_tells_the_first_side_why_its_trades_wait() {
     let (shell, postgres) = (Shell::new(), Postgres::new());
     let _devnet = shell.devnet("");
     for (trade, quantity, answer) in [("CENT", 1, "5.01"), ("SHORT", 9_999, "5"), ("NONE", 1, "")] {
-        let terms = format!("{quantity} S101 --trade {trade} --cash");
+        let terms =
+            format!("{quantity} S101 --trade {trade} --valid-until {} --cash", time_in(DAY));
         shell.ok(&format!("instruct deliver {terms} 5 --account 100 --counterparty 1"));
         if !answer.is_empty() {
             let theirs =
@@ -155,7 +157,10 @@ fn nobodys_failures_fill_another_members_part() {
         "transfer 1 USD --from 101 --to 103",
         "transfer 999999999 USD --from 103 --to 101",
         "trade 999999 S103 --from 103 --to 101 --cash 1",
-        "instruct deliver 999999 S103 --account 103 --counterparty 1 --trade UNASKED --hold",
+        &format!(
+            "instruct deliver 999999 S103 --account 103 --counterparty 1 --trade UNASKED --hold --valid-until {}",
+            time_in(DAY)
+        ),
         "cancel UNASKED --member 3 --counterparty 1",
     ] {
         shell.expect(3, &format!("{command} --key stranger.key"));
@@ -268,7 +273,8 @@ fn a_members_part_from_a_snapshot_agrees_with_the_whole_from_the_genesis() {
     pay("before.csv");
     shell.ok(&side("receive", "EARLY", "--cash 5"));
     shell.ok(&side("deliver", "WAITS", "--cash 5"));
-    shell.ok("instruct deliver 1 S104 --account 103 --counterparty 4 --trade OF-OTHERS");
+    let terms = format!("--trade OF-OTHERS --valid-until {}", time_in(DAY));
+    shell.ok(&format!("instruct deliver 1 S104 --account 103 --counterparty 4 {terms}"));
     shell.ok("upkeep freeze 201");
     copy_a_fresh_snapshot(&shell);
 

@@ -1,4 +1,4 @@
-use crate::shell::{OPENING_CASH, Shell};
+use crate::shell::{DAY, OPENING_CASH, Shell, time_in};
 
 const SELL: &str = "instruct deliver 10 S101 --cash 523 --account 100 --counterparty 1 --hold";
 const BUY: &str = "instruct receive 10 S101 --account 101 --counterparty 0";
@@ -10,7 +10,8 @@ fn two_brokers_settle_with_their_own_keys_and_the_first_can_prove_the_end() {
     shell.ok("keys new alder.key --development 0");
     shell.ok("keys new birch.key --development 1");
 
-    let first = shell.json(&format!("{SELL} --trade T-1 --reference ALD/7 --key alder.key"));
+    let trade = format!("--trade T-1 --valid-until {}", time_in(DAY));
+    let first = shell.json(&format!("{SELL} {trade} --reference ALD/7 --key alder.key"));
     assert_eq!(first["outcomes"][0], "pending");
     let id = first["instructions"][0].as_str().unwrap();
     assert!(shell.ok("account 100").contains("1000 S101, of which 10 S101 held"));
@@ -19,7 +20,7 @@ fn two_brokers_settle_with_their_own_keys_and_the_first_can_prove_the_end() {
     shell.expect(6, &format!("ending {id} --timeout 300ms"));
     let mut waiting = shell.spawn(&format!("ending {id} --validator 2"));
 
-    let buy = |cash, key| format!("{BUY} --trade T-1 --cash {cash} --key {key}");
+    let buy = |cash, key| format!("{BUY} {trade} --cash {cash} --key {key}");
     assert!(shell.expect(3, &buy("523", "alder.key")).starts_with("unauthorized"));
     assert!(shell.expect(3, &buy("532", "birch.key")).starts_with("mismatch_cash"));
     assert!(shell.ok(&(buy("523", "birch.key") + " --wait")).contains("with account 100"));
@@ -40,15 +41,16 @@ fn two_brokers_settle_with_their_own_keys_and_the_first_can_prove_the_end() {
 fn an_instruction_that_is_cancelled_or_expires_leaves_nothing_held() {
     let shell = Shell::new();
     let _devnet = shell.devnet("");
-    let expired = shell.expect(3, &format!("{SELL} --trade T-1 --valid-until 5s --wait"));
+    let trade = format!("T-1@{}", tallyrun_client::now() + 3_600_000);
+    let expired = shell.expect(3, &format!("{SELL} --trade {trade} --valid-until 5s --wait"));
     assert!(expired.starts_with("pending") && expired.contains("\nexpired: "), "{expired}");
 
     shell.write(
         "day.csv",
-        "kind,member,account,counterparty,trade,asset,quantity,cash,valid_until,hold,reference\n\
-         deliver,0,100,1,T-2,S101,10,523.00,2999-01-01T00:00:00Z,true,007\n\
-         receive,0,100,1,T-3,S102,10,523.00,2999-01-01T00:00:00Z,true,\n\
-         cancel,0,,1,T-3,,,,,,\n",
+        &format!("kind,member,account,counterparty,trade,asset,quantity,cash,valid_until,hold,reference\n\
+         deliver,0,100,1,T-2,S101,10,523.00,{tomorrow},true,007\n\
+         receive,0,100,1,T-3,S102,10,523.00,{tomorrow},true,\n\
+         cancel,0,,1,T-3,,,,,,\n", tomorrow = time_in(DAY)),
     );
     assert!(shell.ok("submit day.csv").contains("2 pending, 1 settled"));
     let results = shell.read("day.results.csv");
@@ -62,6 +64,25 @@ fn an_instruction_that_is_cancelled_or_expires_leaves_nothing_held() {
             .starts_with("unknown_instruction")
     );
     assert!(!shell.ok("account 100").contains("held"));
+}
+
+#[test]
+fn commands_that_both_brokers_run_again_cannot_settle_a_trade_twice() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    // Run again tomorrow, these would be new instructions for an id that is free by then.
+    for validity in ["", "--valid-until 1h"] {
+        shell.fails(&format!("{SELL} --trade T-1 {validity}"), "would settle again");
+    }
+    let trade = format!("--trade T-1@{}", tallyrun_client::now() + 3_600_000);
+    let sides = [format!("{SELL} {trade}"), format!("{BUY} --cash 523 {trade} --valid-until 1h")];
+    sides.iter().for_each(|side| _ = shell.ok(side));
+    assert!(sides.iter().all(|side| shell.expect(3, side).starts_with("duplicate_instruction")));
+    let yesterday = tallyrun_client::now().0 - 1_000 * DAY;
+    assert!(
+        shell.expect(3, &format!("{SELL} --trade T-1@{yesterday}")).starts_with("sent_too_late")
+    );
+    assert_eq!(shell.balance(101, 101), 10);
 }
 
 #[test]

@@ -148,3 +148,12 @@ pub(crate) fn wait_for(mut condition: impl FnMut() -> bool) {
         sleep(Duration::from_millis(10));
     }
 }
+
+/// In seconds.
+pub(crate) const DAY: u64 = 86_400;
+
+/// The time so many seconds from now, as the commands take it.
+pub(crate) fn time_in(seconds: u64) -> String {
+    let time = std::time::SystemTime::now() + Duration::from_secs(seconds);
+    humantime::format_rfc3339_millis(time).to_string()
+}

@@ -19,7 +19,7 @@ use crate::{
     database::{bigint, copy, copy_text},
 };
 
-/// The trade, the member, the counterparty and the last time for sending it: the tables' primary key.
+/// The trade, the member, the counterparty and the end of its validity: the tables' primary key.
 type Key = (TradeId, PartyId, PartyId, Timestamp);
 
 #[derive(Default)]
@@ -68,7 +68,7 @@ impl<'a> Instructions<'a> {
             let counterparties = Vec::from_iter(closed().map(|key| bigint(key.2.0)));
             let last_times = Vec::from_iter(closed().map(|key| Time(key.3).to_string()));
             let delete = "DELETE FROM open_instructions
-                WHERE (trade, member, counterparty, send_by) IN (SELECT * FROM unnest(
+                WHERE (trade, member, counterparty, valid_until) IN (SELECT * FROM unnest(
                     $1::text[], $2::bigint[], $3::bigint[], $4::text[]::timestamptz[]))";
             sql.execute(delete, &[&trades, &members, &counterparties, &last_times]).await?;
         }
@@ -89,7 +89,7 @@ pub(crate) async fn insert_open(
 }
 
 fn key(instruction: &Instruction) -> Key {
-    (instruction.trade, instruction.member, instruction.counterparty, instruction.last_arrival())
+    (instruction.trade, instruction.member, instruction.counterparty, instruction.valid_until)
 }
 
 /// The first columns of both tables. The ledger has kept the instruction, so all its ids exist.
@@ -99,11 +99,10 @@ impl Display for Terms<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Instruction { member, account, counterparty, asset, quantity, cash, hold, .. } = self.0;
         let (trade, valid_until) = (Text(self.0.trade.as_str()), Time(self.0.valid_until));
-        let (send_by, reference) = (Time(self.0.last_arrival()), Text(self.1.as_str()));
-        let side = self.0.side;
+        let (side, reference) = (self.0.side, Text(self.1.as_str()));
         write!(
             f,
-            "{trade}\t{member}\t{counterparty}\t{send_by}\t{valid_until}\t{side}\t{hold}\t\
+            "{trade}\t{member}\t{counterparty}\t{valid_until}\t{side}\t{hold}\t\
              {account}\t{asset}\t{quantity}\t{cash}\t{reference}"
         )
     }

@@ -169,7 +169,6 @@ impl Row<'_> {
         let to_reference = Nullable(entry.to_reference.as_ref().map(|it| Text(it.as_str())));
         let trade = Nullable(pair.as_ref().map(|it| Text(it.trade.as_str())));
         let valid_until = Nullable(terms.map(|it| Time(it.valid_until)));
-        let send_by = Nullable(terms.map(|terms| Time(terms.last_arrival())));
         let (side, hold) = (terms.map(|it| it.side), terms.map(|it| it.hold));
         let (side, hold, detail) =
             (Nullable(side), Nullable(hold), Nullable(detail.as_ref().map(Json)));
@@ -178,7 +177,7 @@ impl Row<'_> {
             out,
             "{height}\t{time}\t{index}\t{first_index}\t{from}\t{to}\t{asset}\t{quantity}\t{cash}\t\
              {reference}\t{to_reference}\t{linked}\t{kind}\t{outcome}\t{trade}\t{member}\t\
-             {counterparty}\t{send_by}\t{valid_until}\t{side}\t{hold}\t{created}\t{detail}"
+             {counterparty}\t{valid_until}\t{side}\t{hold}\t{created}\t{detail}"
         )
     }
 }

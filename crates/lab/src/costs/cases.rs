@@ -599,7 +599,6 @@ fn sale(number: u64, any: u64) -> Instruction {
         trade: number.to_string().parse().expect("a valid id"),
         valid_until: VALID_UNTIL,
         hold: true,
-        send_by: None,
     }
 }
 

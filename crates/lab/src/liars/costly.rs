@@ -115,7 +115,6 @@ impl Costly {
             trade: format!("{:028}", self.trades).parse().expect("a valid id"),
             valid_until: rogue.now.wall + VALIDITY_MS,
             hold: false,
-            send_by: None,
         }
     }
 }

@@ -29,8 +29,15 @@ struct Kept {
 impl Kept {
     /// After this it expires, or is forgotten.
     fn due(&self) -> Timestamp {
-        let Instruction { valid_until, send_by, .. } = self.instruction;
-        send_by.filter(|&send_by| !self.pending && send_by < valid_until).unwrap_or(valid_until)
+        if self.pending {
+            self.instruction.valid_until
+        } else {
+            remembered_until(&self.instruction)
+        }
+    }
+
+    fn fifths(&self) -> u64 {
+        if self.pending { 5 } else { 2 }
     }
 
     fn hold(&self) -> Option<(Place, u64)> {
@@ -41,10 +48,12 @@ impl Kept {
 #[derive(Default)]
 pub(super) struct Instructions {
     kept: HashMap<Key, Arc<Kept>>,
-    /// These three follow from what is kept.
+    /// These four follow from what is kept.
     queue: BTreeMap<(bool, Timestamp, (Height, u32)), Arc<Kept>>,
     held: HashMap<Place, u64>,
     pending: u64,
+    /// What each member's take of its quota, in fifths.
+    fifths: HashMap<PartyId, u64>,
     /// What this block has overwritten, and what it has ended.
     log: Vec<(Key, Option<Arc<Kept>>)>,
     endings: Vec<Ending>,
@@ -95,16 +104,25 @@ impl Instructions {
         if let Some(old) = &old {
             self.queue.remove(&(!old.pending, old.due(), old.arrival));
             self.pending -= u64::from(old.pending);
+            *self.fifths.entry(key.0).or_default() -= old.fifths();
             old.hold().inspect(|&(place, amount)| self.add_held(place, amount.wrapping_neg()));
         }
         if let Some(new) = new {
             self.queue.insert((!new.pending, new.due(), new.arrival), new.clone());
             self.pending += u64::from(new.pending);
+            *self.fifths.entry(key.0).or_default() += new.fifths();
             new.hold().inspect(|&(place, amount)| self.add_held(place, amount));
             self.kept.insert(key, new);
         }
         old
     }
+}
+
+/// The date in its trade's id, or else the end of its validity.
+fn remembered_until(it: &Instruction) -> Timestamp {
+    let digits = it.trade.as_str().rsplit_once('@').map(|(_, digits)| digits);
+    let date = digits.filter(|it| it.len() == 13 && it.bytes().all(|it| it.is_ascii_digit()));
+    date.and_then(|it| it.parse().ok()).map_or(it.valid_until, Timestamp)
 }
 
 fn key_of(it: &Instruction) -> Key {
@@ -141,8 +159,12 @@ impl Rulebook {
                 self.end(kept, End::Expired);
             }
             self.instructions.replace(key_of(&kept.instruction), None);
-            self.party_mut(kept.instruction.member).used.instructions -= 1;
+            self.recount(kept.instruction.member);
         }
+    }
+
+    fn recount(&mut self, member: PartyId) {
+        self.party_mut(member).used.instructions = self.instructions.fifths[&member].div_ceil(5);
     }
 
     pub(super) fn instruct(
@@ -158,11 +180,12 @@ impl Rulebook {
         need(!self.party(own.counterparty).suspended, Suspended)?;
         let (time, height, index) = self.now;
         need(time <= own.valid_until, ValidityEnded)?;
+        need(remembered_until(&own) <= time + 31 * Timestamp::DAY_MS, TooFarAhead)?;
         need(!self.instructions.kept.contains_key(&key_of(&own)), DuplicateInstruction)?;
         let other = self.instructions.get(&(own.counterparty, own.member, own.trade));
         let can_match = |other: Kept| other.pending && time <= other.instruction.valid_until;
         need(other.is_none_or(can_match), DuplicateInstruction)?;
-        need(own.send_by.is_none_or(|send_by| time <= send_by), SentTooLate)?;
+        need(other.is_some() || time <= remembered_until(&own), SentTooLate)?;
         if let Some(other) = other {
             self.settle(other, own, reference)?;
         } else {
@@ -233,8 +256,8 @@ impl Rulebook {
 
     /// Ends a block.
     pub(super) fn close_instructions(&mut self, left_pending: usize) -> Vec<Notice> {
-        for ((member, ..), before) in std::mem::take(&mut self.instructions.log) {
-            self.party_mut(member).used.instructions += u64::from(before.is_none());
+        for ((member, ..), _) in std::mem::take(&mut self.instructions.log) {
+            self.recount(member);
         }
         self.expire(2 * left_pending);
         let (mut endings, mut notices) =

@@ -23,5 +23,7 @@ pub(super) fn charged_for(envelope: &Envelope) -> u64 {
     };
     let entries = envelope.content().entries.iter();
     let time = 96 * signers + entries.map(|entry| time(&entry.transaction)).sum::<u64>();
-    32 + time.max(envelope.bytes().len() as u64)
+    let entries = envelope.content().entries.iter();
+    let instructions = entries.filter(|entry| matches!(entry.transaction, Instruct(_))).count();
+    32 + time.max((envelope.bytes().len() + 16 * instructions) as u64)
 }

@@ -109,7 +109,6 @@ mod tests {
             trade: "7-2000".parse().unwrap(),
             valid_until: Timestamp(0),
             hold: false,
-            send_by: None,
         };
         let heard = Heard { intended_us: 100, outcome: Outcome::Pending, at_us: 900 };
         let (end, mut endings) =

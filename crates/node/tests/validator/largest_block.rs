@@ -28,7 +28,7 @@ use crate::{
 
 /// Enough for the largest block, and for a few empty ones that may come before it.
 const OVERDUE: usize = CertifiedBlock::MAX_ENDINGS + 5 * Instruction::REMOVALS_PER_BLOCK;
-const PER_ENVELOPE: usize = 1_900;
+const PER_ENVELOPE: usize = 1_800;
 /// What a link's queue holds.
 const QUEUE_BYTES: usize = 32 << 20;
 
@@ -53,7 +53,6 @@ fn instructions(
                 trade: format!("{number:0digits$}").parse().unwrap(),
                 valid_until,
                 hold: false,
-                send_by: None,
             }))
         };
         let entry =

@@ -71,7 +71,6 @@ fn no_ending_takes_more_bytes_than_readers_allow_for_it() {
         trade: "x".repeat(52).parse().unwrap(),
         valid_until: Timestamp(u64::MAX),
         hold: true,
-        send_by: Some(Timestamp(u64::MAX)),
     };
     let end =
         End::Settled { index: CertifiedBlock::MAX_TRANSACTIONS as u32, other_account: account };

@@ -30,6 +30,8 @@ fn transaction(rng: &mut ChaCha8Rng, now: Timestamp) -> Transaction {
     // Most terms follow from the id, so that sides often match.
     let id = now.0 / 2_000 + rng.random_range(0..12);
     let (asset, quantity) = (mostly(rng, &[21 + id % 3]), mostly(rng, &[1 + id % 4 * 150]));
+    // A third of the ids have a date, which some of their instructions miss.
+    let dated = TradeId::dated("", Timestamp(2_000 * (id - 1))).filter(|_| id.is_multiple_of(3));
     let instruction = Instruction {
         member,
         side: *[Side::Deliver, Side::Receive].choose(rng).unwrap(),
@@ -38,10 +40,9 @@ fn transaction(rng: &mut ChaCha8Rng, now: Timestamp) -> Transaction {
         asset: AssetId(asset),
         quantity,
         cash: mostly(rng, &[id % 3 * 20_000_000]),
-        trade: id.to_string().parse().unwrap(),
+        trade: dated.or(id.to_string().parse().ok()).unwrap(),
         valid_until: Timestamp(mostly(rng, &[now.0, now.0 + 1_000, now.0 + 2_500, now.0 + 4_000])),
         hold: rng.random_ratio(3, 4),
-        send_by: *[None, Some(now + 1_000), Some(now + 2_000)].choose(rng).unwrap(),
     };
     let (party, asset_id) = (member, AssetId(asset));
     let limits = MandateLimits { until: None, cash_per_day: None, units_per_day: Some(quantity) };

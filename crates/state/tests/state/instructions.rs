@@ -25,7 +25,6 @@ fn sell(trade: impl ToString) -> Instruction {
         trade: trade.to_string().parse().unwrap(),
         valid_until: VALID_UNTIL,
         hold: false,
-        send_by: None,
     }
 }
 
@@ -126,6 +125,8 @@ fn an_instruction_gets_the_first_outcome_that_applies() {
         (&[governor()], &[suspend(23)], &[Settled]),
         (seller, &[give(Instruction { counterparty: PartyId(23), ..late })], &[Suspended]),
         (seller, &[give(late)], &[ValidityEnded]),
+        (seller, &[give(Instruction { valid_until: Timestamp(u64::MAX), ..late })], &[TooFarAhead]),
+        (seller, &[give(holding(sell("T@0000000000000")))], &[SentTooLate]),
         (seller, &[freeze], &[Settled]),
         (seller, &[give(Instruction { account: AccountId(120), ..sell("T") })], &[Frozen]),
         (
@@ -261,10 +262,12 @@ fn an_instruction_expires_in_the_first_block_past_its_validity_and_is_then_forgo
     assert_eq!(chain.state.summary().instructions, Chain::new(200, 1).state.summary().instructions);
 }
 
-/// It can wait for a day, but must be sent within the chain's first 20 s.
+const DATE: Timestamp = Timestamp(START.0 + 20_000);
+
+/// It can wait for a day, but its trade must begin within the chain's first 20 s.
 fn for_a_day(instruction: Instruction) -> Instruction {
-    let valid_until = START + Timestamp::DAY_MS;
-    Instruction { valid_until, send_by: Some(START + 20_000), quantity: 1, ..instruction }
+    let trade = TradeId::dated(instruction.trade, DATE).unwrap();
+    Instruction { trade, valid_until: START + Timestamp::DAY_MS, quantity: 1, ..instruction }
 }
 
 fn used_quota(chain: &Chain, member: usize) -> u64 {
@@ -277,22 +280,45 @@ fn an_instruction_that_has_ended_is_forgotten_when_it_can_no_longer_be_sent() {
     let (mut chain, both) = (Chain::new(200, 1), [key(20), key(21)]);
     let given = [sell("T"), buy("T"), sell("U")].map(for_a_day).map(give);
     assert_eq!(chain.run(&both, &given).outcomes, [Pending, Settled, Pending]);
-    assert_eq!(chain.run(&both, &[cancel(sell("U"))]).outcomes, [Settled]);
+    assert_eq!(chain.run(&both, &[cancel(for_a_day(sell("U")))]).outcomes, [Settled]);
     chain.wait(17_000);
     assert_eq!(chain.run(&both, &given).outcomes, [DuplicateInstruction; 3]);
-    assert_eq!((chain.state.checkpoint().time, used_quota(&chain, 20)), (START + 20_000, 2));
+    assert_eq!((chain.state.checkpoint().time, used_quota(&chain, 20)), (DATE, 1));
 
     assert_eq!(chain.run(&both, &given).outcomes, [SentTooLate; 3]);
     assert_eq!([used_quota(&chain, 20), used_quota(&chain, 21), chain.balance(21, 21)], [0, 0, 1]);
     assert_eq!(chain.state.summary().instructions, Chain::new(200, 1).state.summary().instructions);
+}
 
-    // A member that gives its side a new time is not matched by the other's repeat.
-    let redated = give(Instruction { send_by: None, ..for_a_day(sell("T")) });
-    assert_eq!(chain.run(&both, &[redated, given[1].clone()]).outcomes, [Pending, SentTooLate]);
+/// Both back offices restart, and each time take the validity from their clocks.
+#[test]
+fn a_settled_trade_does_not_settle_again_when_both_members_send_it_with_new_times() {
+    let plain = [sell("T"), buy("T")].map(|it| Instruction { quantity: 1, ..it });
+    let day = Timestamp::DAY_MS;
+    // An id without a date is safe for as long as its first validity, and one with a date for ever.
+    for (sides, validity_ms, pauses) in [
+        (plain, day, [0, 20_000, 3_600_000, day - 3_624_000]),
+        (plain.map(for_a_day), day, [0, 20_000, day, 4_000 * day]),
+        (plain.map(for_a_day), 1_000, [0, 5_000, 10_000, day]),
+    ] {
+        let mut chain = Chain::new(200, 1);
+        let send = |chain: &mut Chain| {
+            let valid_until = chain.state.checkpoint().time + 1_000 + validity_ms;
+            let sides = sides.map(|it| give(Instruction { valid_until, ..it }));
+            chain.run(&[key(20), key(21)], &sides).outcomes
+        };
+        assert_eq!(send(&mut chain), [Pending, Settled]);
+        for pause in pauses {
+            chain.wait(pause);
+            let outcomes = send(&mut chain);
+            assert!(outcomes == [DuplicateInstruction; 2] || outcomes == [SentTooLate; 2]);
+        }
+        assert_eq!(chain.balance(21, 21), 1);
+    }
 }
 
 #[test]
-fn an_instruction_waits_past_the_time_for_sending_it_and_ends_with_its_reference() {
+fn an_instruction_waits_past_the_date_of_its_trade_and_ends_with_its_reference() {
     let (mut chain, sale) = (Chain::new(200, 1), for_a_day(holding(sell("T"))));
     let mut content = chain.content(&[key(20)], &[give(sale)], false);
     content.entries[0].reference = 7.into();
@@ -301,13 +327,12 @@ fn an_instruction_waits_past_the_time_for_sending_it_and_ends_with_its_reference
     assert_eq!(chain.run(&[key(20)], &[give(sale)]).outcomes, [DuplicateInstruction]);
     assert_eq!(chain.state.pending_instructions()[0].reference, 7.into());
 
-    let send_by = Some(chain.state.checkpoint().time + 1_000);
-    let purchase = give(Instruction { send_by, ..for_a_day(buy("T")) });
-    let mut content = chain.content(&[key(21)], &[purchase], false);
+    let purchase = give(for_a_day(buy("T")));
+    let mut content = chain.content(&[key(21)], std::slice::from_ref(&purchase), false);
     content.entries[0].reference = 8.into();
     let notices = chain.execute(&[seal(content)]).notices;
     assert!(notices.iter().map(|notice| notice.endings[0].reference).eq([7.into(), 8.into()]));
-    assert_eq!(chain.run(&[key(20)], &[give(sale)]).outcomes, [SentTooLate]);
+    assert_eq!(chain.run(&[key(20), key(21)], &[give(sale), purchase]).outcomes, [SentTooLate; 2]);
     assert_eq!([used_quota(&chain, 20), used_quota(&chain, 21), chain.balance(21, 21)], [0, 0, 1]);
 }
 
@@ -378,7 +403,7 @@ fn no_expiry_waits_for_ended_instructions_to_be_forgotten() {
     envelopes
         .extend(cancellations.chunks(2_000).map(|some| chain.envelope(&[key(0)], some, false)));
     chain.execute(&envelopes);
-    assert_eq!((ends(&chain.wait(100_000)).len(), used_quota(&chain, 0)), (1, 10));
+    assert_eq!((ends(&chain.wait(100_000)).len(), used_quota(&chain, 0)), (1, 4), "ten are left");
     assert_eq!((ends(&chain.wait(1)).len(), used_quota(&chain, 0)), (0, 0));
 }
 
@@ -442,46 +467,94 @@ fn a_state_from_a_snapshot_or_from_undoing_goes_on_as_one_that_never_stopped() {
     assert_eq!(rebuilt.wait(100_000).checkpoint, chain.wait(100_000).checkpoint);
 }
 
-/// Member 20 may have two instructions, and has used both. Returns the outcome of a third, so much later.
-fn third_after(ms: u64, valid_until: Timestamp) -> Outcome {
-    let mut chain = Chain::new(200, 1);
-    let quotas = Quotas { instructions: 2, ..Quotas::STANDARD };
-    chain.run(&[governor()], &[propose(Decision::SetQuotas { party: PartyId(20), quotas })]);
-    let side = |it| give(Instruction { quantity: 1, valid_until, ..it });
-    let trades = [sell(1), buy(1), sell(2), buy(2)].map(side);
-    assert_eq!(
-        chain.run(&[key(20), key(21)], &trades).outcomes,
-        [Pending, Settled, Pending, Settled]
-    );
-    chain.wait(ms);
-    chain.run(&[key(20)], &[side(sell(3))]).outcomes[0]
-}
-
 #[test]
-#[should_panic(expected = "known issue L7")]
 fn instructions_that_have_settled_give_their_room_back() {
-    assert_eq!(third_after(3_600_000, START + Timestamp::DAY_MS), Pending, "known issue L7");
+    let mut chain = Chain::new(200, 1);
+    let quotas = Quotas { instructions: 10, ..Quotas::STANDARD };
+    chain.run(&[governor()], &[propose(Decision::SetQuotas { party: PartyId(20), quotas })]);
+    let plain = |it| Instruction { quantity: 1, ..it };
+    let send = |chain: &mut Chain, member, side: &dyn Fn(u64) -> Instruction| {
+        let sides = Vec::from_iter((0..10).map(side).map(give));
+        assert!(chain.run(&[key(member)], &sides).outcomes.iter().all(|it| !it.is_failure()));
+        used_quota(chain, 20)
+    };
+    assert_eq!(send(&mut chain, 20, &|nth| plain(sell(nth))), 10);
+    assert_eq!(send(&mut chain, 21, &|nth| plain(buy(nth))), 4);
+    assert_eq!(send(&mut chain, 20, &|nth| for_a_day(sell(nth))), 14);
+    assert_eq!(send(&mut chain, 21, &|nth| for_a_day(buy(nth))), 8);
+    // The rest comes back at the id's date, or else at the end of the validity.
+    for (time, used) in [(DATE, 8), (DATE + 1, 4), (VALID_UNTIL, 4), (VALID_UNTIL + 1, 0)] {
+        chain.wait(time.since(chain.state.checkpoint().time));
+        assert_eq!(used_quota(&chain, 20), used);
+    }
+}
+
+/// Of 40,000 trades a second, three in ten are the busiest member's. Here its rate and its quota are both
+/// a ten thousandth of that. Each trade is valid for a day, and its id's date is two minutes ahead.
+#[test]
+fn the_default_quota_of_instructions_lasts_the_busiest_member_a_day() {
+    const STEP_MS: u64 = 20_000;
+    const TRADES: u64 = 12_000 * (STEP_MS / 1_000) / 10_000;
+    let mut genesis = genesis(200);
+    genesis.quotas.instructions = Quotas::STANDARD.instructions / 10_000;
+    let (mut chain, mut answers) = (Chain::begin(genesis, 1), Vec::new());
+    for _ in 0..Timestamp::DAY_MS / STEP_MS {
+        let now = chain.state.checkpoint().time + STEP_MS;
+        let trade = |nth| {
+            let (trade, valid_until) =
+                (TradeId::dated(nth, now + 120_000).unwrap(), now + Timestamp::DAY_MS);
+            let terms = |it| Instruction { trade, valid_until, quantity: 1, cash: 1, ..it };
+            let sale = Instruction { member: PartyId(0), account: AccountId(0), ..sell(0) };
+            let purchase = Instruction { counterparty: PartyId(0), ..buy(0) };
+            (give(terms(holding(sale))), give(terms(purchase)))
+        };
+        let (mut sent, later): (Vec<_>, Vec<_>) = (0..TRADES).map(trade).unzip();
+        sent.extend(std::mem::replace(&mut answers, later));
+        let envelope =
+            seal(Content { expiry: now, ..chain.content(&[key(0), key(21)], &sent, false) });
+        let block = chain.block_after(STEP_MS);
+        let executed = chain.state.execute(&block, &[], &[envelope], &chain.executor);
+        assert!(executed.results[0].outcomes.iter().all(|it| !it.is_failure()));
+    }
+    assert_eq!(chain.balance(21, 21), (Timestamp::DAY_MS / STEP_MS - 1) * TRADES);
 }
 
 #[test]
-#[should_panic(expected = "known issue K13")]
 fn a_thief_cannot_fill_a_quota_of_instructions_for_good() {
-    let years = 10 * 365 * Timestamp::DAY_MS;
-    assert_eq!(third_after(years, Timestamp(u64::MAX)), Pending, "known issue K13");
+    let mut chain = Chain::new(200, 1);
+    let (limit, never) = (START + 1_000 + 31 * Timestamp::DAY_MS, Timestamp(u64::MAX));
+    let until = |valid_until, trade| Instruction { valid_until, ..sell(trade) };
+    let dated = |date| Instruction { trade: TradeId::dated("T", date).unwrap(), ..until(never, 0) };
+    let tries =
+        [until(never, 1), until(limit + 1, 2), dated(limit + 1), until(limit, 3), dated(limit)];
+    assert_eq!(
+        chain.run(&[key(20)], &tries.map(give)).outcomes,
+        [TooFarAhead, TooFarAhead, TooFarAhead, Pending, Pending]
+    );
+    assert_eq!(chain.run(&[key(20)], &[tries[3], tries[4]].map(cancel)).outcomes, [Settled; 2]);
+    chain.wait(31 * Timestamp::DAY_MS);
+    assert_eq!(used_quota(&chain, 20), 0);
 }
 
 /// The manual allows a party's history twice its work. This counts the envelope, its result, the notices,
-/// and the least that the index can take for each ending.
+/// and what the index takes for each ending.
 #[test]
-#[should_panic(expected = "known issue L6")]
 fn instructions_and_their_endings_take_at_most_twice_their_work() {
-    let mut chain = Chain::new(200, 1);
-    let instructions = Vec::from_iter((0..1_000).map(|nth| give(sell(format!("{nth:025}")))));
-    let envelope = chain.envelope(&[key(20)], &instructions, false);
-    let results = chain.execute(std::slice::from_ref(&envelope)).results;
-    let expired = chain.wait(200_000);
-    assert_eq!(ends(&expired).len(), 1_000);
-    let bytes =
-        envelope.bytes().len() + codec::encoded_len(&(results, expired.notices)) + 8 * 1_000;
-    assert!(bytes as u64 <= 2 * envelope.charge(), "known issue L6: {bytes}");
+    for (digits, reference) in [(3, 0), (10, 0), (25, 0), (52, 0), (52, 35)] {
+        let mut chain = Chain::new(200, 1);
+        let sales = Vec::from_iter((0..1_000).map(|nth| give(sell(format!("{nth:0digits$}")))));
+        let mut content = chain.content(&[key(20)], &sales, false);
+        let reference = "r".repeat(reference).parse().unwrap();
+        content.entries.iter_mut().for_each(|entry| entry.reference = reference);
+        let envelope = seal(content);
+        let results = chain.execute(std::slice::from_ref(&envelope)).results;
+        let mut notices = chain.wait(200_000).notices;
+        let endings = notices.iter_mut().flat_map(|notice| &mut notice.endings);
+        let index = CertifiedBlock::MAX_TRANSACTIONS as u32;
+        let longest = End::Settled { index, other_account: AccountId(u32::MAX.into()) };
+        assert_eq!(endings.map(|ending| ending.end = longest).count(), 1_000);
+        let bytes = envelope.bytes().len() + codec::encoded_len(&(results, notices)) + 16 * 1_000;
+        assert!(bytes as u64 <= 2 * envelope.charge(), "{bytes} with {digits} digits");
+        assert!(envelope.charge() <= envelope.work());
+    }
 }

@@ -213,7 +213,7 @@ fn a_share_that_another_adds_raises_no_count_and_a_sweep_frees_the_room_that_it_
 }
 
 #[test]
-fn ordinary_instructions_take_no_more_quota_than_their_bytes() {
+fn ordinary_instructions_take_no_more_quota_than_their_bytes_and_16_for_each_ending() {
     let mut chain = Chain::new(200, 1);
     let valid_until = chain.state.checkpoint().time + 60_000;
     let instruct = |number: u64| {
@@ -228,11 +228,10 @@ fn ordinary_instructions_take_no_more_quota_than_their_bytes() {
             trade: format!("{number:028}").parse().unwrap(),
             valid_until,
             hold: false,
-            send_by: None,
         }))
     };
     let envelope = chain.envelope(&[key(20)], &Vec::from_iter((0..500).map(instruct)), false);
-    let size = BatchBody::least_work(envelope.bytes());
+    let size = BatchBody::least_work(envelope.bytes()) + 16 * 500;
     assert!(envelope.work() > size);
     chain.execute(&[envelope]);
     assert_eq!(used(&chain, 20).work_per_day, size);

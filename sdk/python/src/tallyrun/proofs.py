@@ -67,6 +67,7 @@ class Outcome(enum.StrEnum):
     TOO_SOON = enum.auto()
     UNSOUND_GOVERNORS = enum.auto()
     SENT_TOO_LATE = enum.auto()
+    TOO_FAR_AHEAD = enum.auto()
 
 
 @dataclass(frozen=True)

@@ -73,14 +73,13 @@ class Instruction:
     cash: U64
     """What the receiver pays. It is 0 in a delivery free of payment."""
     trade: str
-    """What both sides call the trade, in up to 52 characters. The two members use it once."""
+    """What both sides call the trade, in up to 52 characters. If it ends in ``@`` and a date, as
+    13 digits of milliseconds since 1970, the first side must arrive by then, and the id never
+    settles twice. Otherwise a repeat is safe only with the same ``valid_until``."""
     valid_until: U64
     """The last block time at which it can match, in milliseconds since 1970."""
     hold: bool = False
     """Whether the member's own leg is set aside while the instruction is pending."""
-    send_by: U64 | None = None
-    """The last block time at which it can arrive. Once it has ended, it counts against the member's
-    quota only until then. A repeat is safe only with the same time, so store it with the trade."""
 
     @property
     def id(self) -> bytes:

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use rand::{RngExt, seq::IndexedRandom};
 use tallyrun_protocol::{
     AccountId, AssetId, Decision, Entry, Instruction, MandateLimits, MotionId, PartyId, ProvenKey,
-    PublicKey, Quotas, Role, SecretKey, Side, Signature, Timestamp, Transaction,
+    PublicKey, Quotas, Role, SecretKey, Side, Signature, Timestamp, TradeId, Transaction,
     development::{self, ISSUER, MEMBERS, VENUE},
 };
 
@@ -59,10 +59,9 @@ impl Workload {
             asset: self.mixed_asset(),
             quantity: 1 << self.rng.random_range(0..10),
             cash: 1 << self.rng.random_range(0..27) >> 1,
-            trade: self.rng.random_range(0..3_000).to_string().parse().expect("a valid id"),
+            trade: self.mixed_trade(),
             valid_until: self.mixed_time(),
             hold: self.rng.random(),
-            send_by: self.rng.random::<bool>().then(|| self.mixed_time()),
         };
         let recent = self.instructions.iter().rev().take(RECENT_INSTRUCTIONS);
         let (earlier, waiting) = (
@@ -85,6 +84,14 @@ impl Workload {
             _ => self.instructions.push(own),
         }
         Transaction::Instruct(own.into())
+    }
+
+    /// Half of them have a date, and a few of those are at the limit of what is allowed.
+    fn mixed_trade(&mut self) -> TradeId {
+        let number = self.rng.random_range(0..3_000);
+        let far = if number % 50 == 0 { Instruction::MAX_REMEMBERED_MS } else { 0 };
+        let dated = TradeId::dated(number % 10, self.mixed_time() + far);
+        dated.filter(|_| number % 2 == 0).or(number.to_string().parse().ok()).expect("a valid id")
     }
 
     /// From just past to a few dozen blocks ahead, and often the very time of a block.

@@ -291,7 +291,6 @@ fn matched_history(second: Outcome, ends: [Option<InstructionEnd>; 2], held: u64
         trade: "T".parse().unwrap(),
         valid_until: Timestamp(0),
         hold: true,
-        send_by: None,
     };
     let (member, account, counterparty) = (PartyId(31), AccountId(31), PartyId(30));
     let purchase = Instruction { member, side: Side::Receive, account, counterparty, ..sale };

@@ -10,10 +10,11 @@ import java.time.Instant;
  * @param account the member's own
  * @param counterparty the other member
  * @param cash what the receiver of the security pays, or zero for a delivery free of payment
- * @param trade an id that both members know, of up to 52 characters. A pair uses it once.
+ * @param trade an id that both members know, of up to 52 characters. If it ends in an at sign
+ *     and a date, as 13 digits of milliseconds since 1970, the first side must arrive by then, and
+ *     the id never settles twice. Otherwise a repeat is safe only with the same validity.
  * @param validUntil the last block time at which it can match, to the millisecond
  * @param hold whether to set this side's own leg aside while it is pending
- * @param sendBy the last block time at which it can arrive, or null for the end of its validity
  */
 public record Instruction(
     PartyId member,
@@ -25,14 +26,12 @@ public record Instruction(
     Amount cash,
     String trade,
     Instant validUntil,
-    boolean hold,
-    Instant sendBy)
+    boolean hold)
     implements Transaction {
 
   /** Drops what is finer than a millisecond, so that it equals its copy on the ledger. */
   public Instruction {
     validUntil = validUntil.minusNanos(validUntil.getNano() % 1_000_000);
-    sendBy = sendBy == null ? null : sendBy.minusNanos(sendBy.getNano() % 1_000_000);
   }
 
   /** Which way the security moves for the member that instructs. */
@@ -56,7 +55,7 @@ public record Instruction(
     return new Transaction.Cancel(member, counterparty, trade);
   }
 
-  /** Collects an instruction's terms by name. {@link #hold} and {@link #sendBy} are optional. */
+  /** Collects an instruction's terms by name. Only {@link #hold} is optional. */
   public static final class Builder {
     private final PartyId member;
     private final Side side;
@@ -68,7 +67,6 @@ public record Instruction(
     private Amount cash;
     private Instant validUntil;
     private boolean hold;
-    private Instant sendBy;
 
     private Builder(PartyId member, Side side, AccountId account) {
       this.member = member;
@@ -108,32 +106,13 @@ public record Instruction(
       return this;
     }
 
-    /**
-     * The last block time at which it can arrive. Once it has ended, it counts against the member's
-     * quota only until then. A repeat is safe only with the same time, so store it with the trade.
-     */
-    public Builder sendBy(Instant time) {
-      this.sendBy = time;
-      return this;
-    }
-
     /** Throws {@link IllegalStateException} if a term is missing. */
     public Instruction build() {
       if (trade == null || asset == null || cash == null || validUntil == null) {
         throw new IllegalStateException("give the trade, the security, the cash and the validity");
       }
       return new Instruction(
-          member,
-          side,
-          account,
-          counterparty,
-          asset,
-          quantity,
-          cash,
-          trade,
-          validUntil,
-          hold,
-          sendBy);
+          member, side, account, counterparty, asset, quantity, cash, trade, validUntil, hold);
     }
   }
 }

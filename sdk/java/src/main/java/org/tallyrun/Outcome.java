@@ -57,8 +57,10 @@ public enum Outcome {
   UNSUPPORTED_PROTOCOL,
   TOO_SOON,
   UNSOUND_GOVERNORS,
-  /** The instruction's time for sending has passed. It is not pending, but may have ended. */
-  SENT_TOO_LATE;
+  /** The date in the trade's id has passed, and no side is pending. It may have settled before. */
+  SENT_TOO_LATE,
+  /** The date in the trade's id, or if it has none the validity, is more than 31 days ahead. */
+  TOO_FAR_AHEAD;
 
   /** A transaction that failed has changed nothing. */
   public boolean isFailure() {

@@ -109,7 +109,7 @@ class ClientTest {
     for (var side : List.of(selling, buying)) {
       side.security(security, Amount.of(10)).cash(Amount.of(523)).validUntil(tomorrow);
     }
-    Instruction sale = selling.sendBy(Instant.now().plusSeconds(600)).build();
+    Instruction sale = selling.build();
 
     assertEquals(Outcome.PENDING, instruct(sale));
     assertEquals(Amount.of(990), client.account(sale.account()).join().get().available(security));
@@ -128,7 +128,9 @@ class ClientTest {
     assertEquals("OURS/T-1", ending.reference());
     assertEquals(Outcome.DUPLICATE_INSTRUCTION, instruct(sale));
     assertEquals(
-        Outcome.SENT_TOO_LATE, instruct(buying.trade(seller, "T-0").sendBy(Instant.EPOCH).build()));
+        Outcome.SENT_TOO_LATE, instruct(buying.trade(seller, "T-0@0000000000000").build()));
+    assertEquals(
+        Outcome.TOO_FAR_AHEAD, instruct(buying.trade(seller, "T-0@9999999999999").build()));
     assertEquals(523, paidOutOf(client, 122));
 
     Instruction unwanted = selling.trade(buyer, "T-2").build();
