@@ -158,7 +158,7 @@ def test_on_kubernetes_as_far_as_that_goes_without_a_cluster(machines):
 
 
 def test_upgrading_going_back_and_raising_the_protocol(machines):
-    """Dogwood is not running, so alder's declaration decides."""
+    """Dogwood is not running, so the version rises only once it has lost its vote."""
     desk, alder = install(machines, FOUNDERS[:3]), machines["alder"]
     [upgrade] = commands("upgrading", "Each operator upgrades")
     [go_back] = commands("upgrading", "Going back")
@@ -177,6 +177,10 @@ def test_upgrading_going_back_and_raising_the_protocol(machines):
     assert "unsupported_protocol" in desk.fails(propose.strip(), 3)
     alder.run(upgrade)
     status_says("protocol 1; not ready for 2: dogwood")
+    assert "unsupported_protocol" in desk.fails(propose.strip(), 3)
+    remove = "tallyrun govern change-validators --remove 3"
+    motion = re.search(r"new id (\d+)", desk.run(f"{remove} --key chair.key")).group(1)
+    desk.run(f"{remove} --motion {motion} --key clerk.key")
     motion = re.search(r"new id (\d+)", desk.run(propose)).group(1)
     desk.run(f"MOTION={motion}\n{approve}")
     status_says("protocol 2")

@@ -102,7 +102,7 @@ enum Action {
         #[arg(long, value_name = "WORK")]
         max_uncertified_work: u64,
     },
-    /// Go on to the next protocol version, once a quorum of validators supports it
+    /// Go on to the next protocol version, once every validator supports it
     RaiseProtocol {
         /// The version
         protocol: u32,

@@ -95,10 +95,10 @@ impl Succession {
         require(size > 0 && self.current.may_precede(&next), Outcome::TooManyChanges)?;
         self.occupants.resize(next.seats.len(), Occupant::new(self.current.protocol));
         let supports = |id: ValidatorId| self.occupants[id.index()].protocol >= next.protocol;
-        let has_quorum = next.protocol == self.current.protocol
-            || next.validators().filter(|&(id, _)| supports(id)).count()
-                >= size - next.max_faulty();
-        require(has_quorum, Outcome::UnsupportedProtocol)?;
+        // One that lacks the version would halt, on top of the f that may have lied about it.
+        let all_go_on =
+            next.protocol == self.current.protocol || next.validators().all(|(id, _)| supports(id));
+        require(all_go_on, Outcome::UnsupportedProtocol)?;
         let due = self.draft.map_or(now + NOTICE_MS, |(_, due)| due);
         Ok(Self { draft: Some((Hashed::new(next), due)), ..self })
     }

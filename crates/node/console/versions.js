@@ -18,8 +18,8 @@ function readiness({ next_protocol: next, release }, validators) {
   }
   const due = next.has_quorum && next.protocol > release.newest_protocol;
   const outlook = next.has_quorum
-    ? "A quorum is ready, so the governors can raise the version. Whoever is not ready then halts."
-    : "The version cannot be raised until a quorum is.";
+    ? "A quorum is ready. The governors can raise the version once the rest are, or have lost their votes."
+    : "The version cannot be raised until all are.";
   const text = `Not ready for protocol ${next.protocol}: ${names(notReady)}. ${outlook}`;
   return html("p", { "data-level": due ? "bad" : "warning" }, text);
 }

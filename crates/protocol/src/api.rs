@@ -230,7 +230,7 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NextProtocol {
     pub protocol: u32,
-    /// Whether enough have declared their support for the governors to raise the version.
+    /// Whether a quorum has declared it. The governors could then take the others' votes, and raise it.
     pub has_quorum: bool,
     /// The validators that have not. They would halt when it is raised.
     pub not_ready: Vec<ValidatorId>,

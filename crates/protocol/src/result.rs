@@ -67,7 +67,7 @@ pub enum Outcome {
     TooManyChanges,
     /// The network could not run with these parameters, or they change the horizon.
     UnsoundParameters,
-    /// It is not the next protocol version, or no quorum has declared its support for it.
+    /// It is not the next protocol version, or some validator has not declared its support for it.
     UnsupportedProtocol,
     /// The validator has replaced its credentials within the last hour, or too often of late.
     TooSoon,

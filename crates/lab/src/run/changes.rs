@@ -12,7 +12,7 @@ use rand::seq::IteratorRandom;
 use tallyrun_client::{Client, Config, Verdict};
 use tallyrun_node::KeyFile;
 use tallyrun_protocol::{
-    Committee, Credentials, Decision, Digest, Entry, Outcome, Reconfiguration, SecretKey,
+    Committee, Credentials, Decision, Digest, Entry, Envelope, Outcome, Reconfiguration, SecretKey,
     Transaction, ValidatorId, development,
 };
 use tokio::time::{sleep, timeout};
@@ -98,7 +98,7 @@ impl Changes {
             },
             Step::RaiseProtocol => {
                 let halting = upgrades.expect_halts().await?;
-                self.decide(raise).await?;
+                self.raise_over(halting.iter().map(|&(id, _)| id), raise).await?;
                 upgrades.see_halts(halting).await
             }
             Step::Admit => {
@@ -179,12 +179,34 @@ impl Changes {
         self.settle(vec![(Transaction::Propose { decision }, development::governor_key())]).await
     }
 
+    /// The ledger wants every validator's declaration. Those that are `behind` give a false one, in the
+    /// decision's own envelope, since their software would soon take it back.
+    async fn raise_over(
+        &self,
+        behind: impl Iterator<Item = ValidatorId>,
+        change: Reconfiguration,
+    ) -> Result<()> {
+        let (mut entries, mut keys) = (Vec::new(), vec![development::governor_key()]);
+        for validator in behind {
+            let declaration = Transaction::DeclareProtocol { validator, protocol: NEXT_PROTOCOL };
+            entries.push(Entry { linked: true, ..Entry::new(declaration) });
+            keys.push(development::validator_keys(validator).identity);
+        }
+        let decision = Box::new(Decision::Reconfigure { change });
+        entries.push(Entry::new(Transaction::Propose { decision }));
+        self.see_settled(vec![self.client.sign(entries, &Vec::from_iter(&keys))?]).await
+    }
+
     /// Sends each in an envelope of its own, and returns once all have taken effect.
     async fn settle(&self, transactions: Vec<(Transaction, SecretKey)>) -> Result<()> {
         let mut envelopes = Vec::new();
         for (transaction, key) in transactions {
             envelopes.push(self.client.sign(vec![Entry::new(transaction)], &[&key])?);
         }
+        self.see_settled(envelopes).await
+    }
+
+    async fn see_settled(&self, envelopes: Vec<Envelope>) -> Result<()> {
         self.sent.lock().extend(envelopes.iter().map(|envelope| envelope.id()));
         let epochs = try_join_all(envelopes.iter().map(async |envelope| {
             let Verdict::Certified(certified) = self.client.submit(envelope, PATIENCE).await else {

@@ -22,7 +22,7 @@ pub(crate) fn of(registry: &Registry) -> Option<NextProtocol> {
     })
 }
 
-/// Whether the governors could now raise the protocol to a version that would halt this validator.
+/// Whether the governors could now take this validator's vote, and go on to a version that halts it.
 pub(crate) fn is_upgrade_due(next: &NextProtocol) -> bool {
     next.has_quorum && next.protocol > NEWEST_PROTOCOL
 }
