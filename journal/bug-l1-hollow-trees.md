@@ -15,3 +15,6 @@ holdings.
 
 **Cost.** No root changes. An account that crosses between 16 and 21 holdings several times in one block rebuilds its fork each
 time, and no longer once a block.
+
+**Review.** A reading of `portfolio.rs` found no way to keep a fork with 16 holdings or fewer, also below the top. `shapes.rs`, which grows and shrinks deep portfolios across
+undone blocks and snapshots, is now among the tests and found no difference.

@@ -19,3 +19,6 @@ the mandates.
 **What failed.** Nothing failed. We considered letting a rotation by the recovery key void all that the old key had left. That
 would also void the honest instructions of a member that has merely lost its key, and it still needs their holds released one by
 one.
+
+**Review.** `model.rs` has the three remedies from the page on the ledger, and found no difference. The runbook did not say that a thief can lift the limits of a mandate
+which the member wants to keep, and now does. A member that has named no recovery key still has no remedy while it is suspended.

@@ -13,3 +13,5 @@ more is refused.
 **Tests.** `the_skew_cannot_be_more_than_a_twelfth_of_the_horizon`, which failed before the fix.
 
 **Cost.** A rule of the ledger has changed.
+
+**Review.** The bound followed the horizon, and a genesis can set that to an hour. That was [L11](bug-l11-skew-with-a-far-horizon.md).

@@ -11,3 +11,6 @@ State: fixed
 **Tests.** `a_full_block_leaves_no_memory_behind_in_its_shard`, which measured 46 MB before the fix and allows 1.
 
 **Cost.** A block with more than 8,192 changes in one shard allocates again.
+
+**Review.** By reading, the one buffer that is not shrunk is the list of what a block overwrote, which is as large as the last block's and so lasts one block. The slots and
+tables of instructions keep their largest size, which [the quota bounds](bug-l7-settled-instructions.md).

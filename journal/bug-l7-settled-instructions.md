@@ -19,4 +19,5 @@ So its `work_per_day` cannot have a default that lasts, and the governors must r
 `the_default_quota_of_instructions_lasts_the_busiest_member_a_day` runs a day of block time, with a ten thousandth of both the rate and the quota.
 `instructions_take_no_more_memory_than_their_part_of_the_quota` holds the two fifths to what is allocated.
 
-**Cost.** A rule of the ledger and the state's format have changed.
+**Cost.** A rule of the ledger and the state's format have changed. We measured 431 bytes for a pending instruction and 171 for an ended one. A member that fills its quota with
+ended ones and then with pending ones can keep 1.5 million slots empty, which by arithmetic makes 580 MB. The manual's 1.6 GB for a member allows for that.

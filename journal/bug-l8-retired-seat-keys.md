@@ -15,3 +15,6 @@ even the one that gave it up.
 
 **Cost.** The state root and the snapshot's format have changed. Each replacement adds 64 bytes for good, and a seat can make
 about twelve a year.
+
+**Review.** `model.rs` keeps its own list of retired keys, through failed groups, undone blocks and snapshots, and found no difference. By reading, the size that a
+snapshot's manifest allows counts that list. A retired key can still become a party's or a governor's, which nothing promises otherwise.

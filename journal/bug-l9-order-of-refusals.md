@@ -12,3 +12,5 @@ epochs also said that a seat cannot have a party's name, which it can.
 **Tests.** `a_key_in_use_comes_before_too_soon`, which failed before the fix.
 
 **Cost.** An outcome has changed, for a transaction that failed already.
+
+**Review.** `model.rs` has the new order, and found no difference. It takes the order of the other refusals of a change of epoch from the code, since the table has them in one row.

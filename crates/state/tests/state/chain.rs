@@ -207,3 +207,10 @@ pub(crate) fn seal(content: Content) -> Envelope {
     let signatures = vec![Signature([0; 64]); content.signers.len()];
     Envelope::new(content, signatures).unwrap()
 }
+
+/// Those of a random test: from 0 to `count`, unless `SEEDS=100..200` asks for others.
+pub(crate) fn seeds(count: u64) -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var("SEEDS") else { return 0..count };
+    let (first, end) = seeds.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
