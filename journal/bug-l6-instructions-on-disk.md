@@ -11,4 +11,4 @@ State: fixed
 **Tests.** `instructions_and_their_endings_take_at_most_twice_their_work` was an expected failure. It now tries five lengths, with the longest kind of end.
 
 **Cost.** An ordinary instruction takes about a third more of `work_per_day`, and an envelope holds up to a fifth fewer long ones. So
-the test of the largest block puts 1,800 in each, where it put 1,900, and the test that held an instruction's charge to its bytes allows the 16.
+the test of the largest block puts 1,800 in each, where it put 1,900. Python's test of large blocks and the lab's members put in fewer too, and the test that held an instruction's charge to its bytes allows the 16.

@@ -54,13 +54,14 @@ def test_a_trade_appears_and_can_be_looked_up(network, page):
 
 def test_a_members_instructions_holds_and_mandates_can_be_looked_up(network, page):
     page.goto(network.urls[1])
-    sale = t.Instruction(0, t.Side.DELIVER, 100, 1, 101, 10, 523_00, "<b>T-1", 2**64 - 1, hold=True)
+    trade = f"<b>T-1@{int(time.time()) + 3_600}000"
+    sale = t.Instruction(0, t.Side.DELIVER, 100, 1, 101, 10, 523_00, trade, 2**64 - 1, hold=True)
     grant = t.GrantMandate(0, 100, t.MandateLimits(cash_per_day=5_000_00))
     with t.BlockingClient(t.Client(network.genesis, network.urls)) as client:
         key = [t.SecretKey.development(0)]
         client.submit(client.sign([t.Entry("ALD/7", False, sale), grant], key))
 
-        listed = re.compile(r"deliver 10 S101 for 523\.00 USD.*<b>T-1, hold")
+        listed = re.compile(r"deliver 10 S101 for 523\.00 USD.*<b>T-1@\d+, hold")
         expect(page.locator("#latest")).to_contain_text(listed)
         expect(look_up(page, "account", 100)).to_contain_text(re.compile(r"1,000 S101\s*10 S101"))
         expect(look_up(page, "member", 1)).to_contain_text(re.compile(r"for it.*deliver.*ALD/7"))

@@ -132,7 +132,8 @@ class LargestBlocks:
         return self._block(pending, t.Outcome.PENDING, notices)
 
     def _block(self, entries: list[bytes], outcome: t.Outcome, notices: tuple) -> t.CertifiedBlock:
-        results, envelopes, each = [], [], 240_000 // len(entries[0])
+        work = len(entries[0]) + (16 if outcome == t.Outcome.PENDING else 0)
+        results, envelopes, each = [], [], 240_000 // work
         for first in range(0, len(entries), each):
             some = entries[first : first + each]
             envelopes.append(self.envelope(some))
