@@ -12,6 +12,10 @@ are more than its f. The ledger is as it was.
 
 **What a fix takes.** A transaction by which an observer signs a recent checkpoint, and a way for it to send that through a validator. It would show that the node ran once, and not that it still does.
 
+**Rules that we worked through, and did not build.** No rule about numbers will do. The ledger must allow for f faulty validators and for each of k newcomers being unready, but
+k more seats raise f by only about k/3. So it would have to refuse every addition. An observer can already sign `declare_protocol`, so the ledger could ask for that. But its node
+has no lane and knows nobody's API, so a person would have to send it, which shows no more than the governors' own look at `tallyrun status`.
+
 ## Known issue
 
 The ledger lets the governors add an observer that has never run or is far behind. It then counts among the f that may fail, and if that makes more than f, nothing commits until it has

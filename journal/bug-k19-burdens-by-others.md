@@ -8,7 +8,10 @@ pass refused at some validators.
 
 **Cause.** Anybody may send a security or an instruction to anybody, and nothing shows who has sent a copy.
 
-**Fix.** None has been tried yet.
+**Fix.** None has been built. [Two rules](governance.md#a-holding-that-another-keeps-alive) for holdings fail by argument, and so does a third, to give the room back once a member has sold as much as it bought:
+the holding is still in memory, and somebody's count must bear it. The sender who added to it may have had no room, and finding it takes a record for each share.
+A cap on the instructions that one member can leave for another would also refuse the busiest honest pairs. Their sender's quota bounds them, and
+[the export](../docs/export.md) can select them by member.
 
 **Tests.** `a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds` is expected to fail. The other two
 ways have no such test yet.

@@ -33,5 +33,8 @@ validity that comes after the first has ended is the same bytes as a new trade.
 **Tests.** `a_settled_trade_does_not_settle_again_when_both_members_send_it_with_new_times`, and for the command line
 `commands_that_both_brokers_run_again_cannot_settle_a_trade_twice`. They cannot be compiled against the old format, so the failure above was shown with the old binary.
 
+**Review.** `model.rs`, a model of the rules that was written apart from the ledger, now draws dated ids and repeats with new times, and checks that no id settles twice
+within its protection. It found no difference, and nor did ten million transactions of `tallyrun-lab soak`. The same hand adapted both, so nobody else has attacked this fix.
+
 **Cost.** The formats of an instruction, of the state and of the export have changed. A date takes 14 of an id's 52 characters, so a unique transaction identifier of
 full length can have none. If both members miss the date they must agree on a new id, where each could choose a new `send_by` alone.

@@ -278,7 +278,8 @@ class World:
             return refusal.code, refusal.read()
 
     def _live_through_an_era(self, client: t.BlockingClient, notice: int) -> Era:
-        sale = t.Instruction(0, t.Side.DELIVER, ACCOUNT, 1, 101, 1, 0, f"T-{notice}", 2 * now_ms())
+        tomorrow = now_ms() + 86_400_000
+        sale = t.Instruction(0, t.Side.DELIVER, ACCOUNT, 1, 101, 1, 0, f"T-{notice}", tomorrow)
         # The envelopes expire within their epoch, of which its validators could then say anything.
         while True:
             envelope = self._sign([sale, sale.cancellation], now_ms() + 1_500)
