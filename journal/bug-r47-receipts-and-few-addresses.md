@@ -1,21 +1,24 @@
-# R47: A client that lacks some validators' addresses can read from below a true receipt
+# R47: A client that lacked some validators' addresses could read from below a true receipt
 
-State: open
+State: fixed
 
-**How it shows.** A review of [K11](bug-k11-receipts-and-lists.md) gave a client two addresses of four. One validator gave a true receipt at height 9, and had no certificate yet. The other
-was at height 3. The client dropped the receipt, and read the account at height 3.
+**How it showed.** A review of [K11](bug-k11-receipts-and-lists.md) gave a client two addresses of four. One validator gave a true receipt at height 9, and had no certificate yet. The other
+was at height 3. The client dropped the receipt, and read the account at height 3. So did one whose list had a lagging host at several addresses.
 
-**Cause.** A receipt is refuted by all but f of the addresses that the client has, which is a quorum only if it has them all. By our reading, an address that is listed twice, or
-whose host has lost its seat and claims another, also counts when it should not, since a status is not signed.
+**Cause.** A receipt was refuted by the status of all but f of the client's addresses. A status is not signed, so that is a quorum only if the list has each validator exactly once.
 
-**Why it is open.** By heights alone, such a client cannot tell this case from a false receipt beside an honest validator that is up to date. If it always waited for a quorum, one liar could
-block its reads for good.
+**Fix.** Only a proof refutes a receipt: its envelope's certified result at another height, or a certified block below its height that is later than the envelope's expiry.
+Block times only grow, so the envelope cannot be above such a block. One honest address is enough to get either, and no clock of the client's has a part. A read that a receipt holds up asks
+one validator after another for both. A validator that is caught is not listened to again by that client, and nobody is asked for a status any more. The rule is `policy/claims.rs`,
+which Java uses too, and `_claims.py`.
 
-**What is left to try.** Keep each receipt's envelope, and drop the receipt only at that envelope's verdict. A liar could then hold up reads for an envelope's life. We have not tried it.
+**Tests.** `a_client_with_two_addresses_reads_nothing_older_than_a_true_receipt`, which was the expected failure, `a_host_with_many_addresses_refutes_no_true_receipt`,
+`a_false_receipt_holds_up_reads_only_until_its_envelope_settles_or_expires`, and the shared transcript `heights.txt`.
 
-**Test.** `a_client_with_two_addresses_reads_nothing_older_than_a_true_receipt`, which is expected to fail.
+**Cost.** A false receipt holds up reads until its envelope has settled, which standbys see to within a second or two. If the caller has given up and no honest validator has the envelope,
+that is until its expiry, a minute by default, where it used to be 1.2 s. So `a_false_receipt_blocks_no_read` no longer holds, and the third test has replaced it.
+A liar that names a height which the chain reaches before the envelope settles or expires is not caught, and can delay reads by that much again.
+A receipt that answers a lookup by id alone no longer counts, since nothing bounds it; no caller is shown one.
 
-## Known issue
-
-A client that is given only some of the validators can be talked out of a true receipt's height by those that lag or lie, and then reads a state without that payment.
-Give it each validator's address once, or wait for the certified result before you read. The test is `a_client_with_two_addresses_reads_nothing_older_than_a_true_receipt`.
+**What lost.** Counting a true quorum of different seats still believes a host that names a seat which is not its own. A signed status would be sound and quick, but is a new kind of signed statement,
+and of no use to a client with fewer addresses than a quorum.

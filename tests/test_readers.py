@@ -183,8 +183,10 @@ def test_a_python_read_is_not_older_than_a_receipt_unless_that_is_false(network,
         height = pay(network).height
         honest = network.urls[2:] if is_true else network.urls[1:]
         urls = [home, giver, *honest] if is_true else [giver, *honest]
-        with t.BlockingClient(t.Client(network.genesis, urls)) as client:
-            unsent = client.sign([t.Freeze(ACCOUNT)], [MEMBER]).id
+        # The false one is refuted when the envelope has expired. The other stands for a true one.
+        client = t.Client(network.genesis, urls, lifetime=60 if is_true else 5)
+        with t.BlockingClient(client) as client:
+            unsent = client.sign([t.Freeze(ACCOUNT)], [MEMBER])
             eventually(lambda: client.lookup(unsent, timeout=3) and len(was_asked) > 1)
             assert client.account(ACCOUNT, timeout=PATIENCE).height >= (height if is_true else 1)
 

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyrun_protocol::{AccountId, Height};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
-    Client, Failure, ReadError,
+    Client, Failure, Question, ReadError,
+    policy::Claim,
     read::{PATIENCE, patience},
 };
 
@@ -56,35 +57,26 @@ impl Client {
         within: Duration,
         ask: impl Fn(usize, Height) -> F,
     ) -> Result<T, ReadError> {
-        let (started, mut claims) = (Instant::now(), self.0.claims.lock().clone());
-        let tip_of = async |validator| {
-            // A true claim is usually certified by then, and nobody need be asked.
-            sleep_until(started + patience(within)).await;
-            loop {
-                match self.ask_status(validator).await {
-                    // One that has just started may have forgotten a block that it saw.
-                    Ok(status)
-                        if status.health.healthy
-                            && self.committee().is_validator(status.validator) =>
-                    {
-                        return status.proposed.max(status.committed);
-                    }
-                    _ => sleep(PATIENCE).await,
-                }
-            }
-        };
+        let (started, mut claims) = (Instant::now(), self.0.claims.lock().open());
         let verified = min_height.max(self.min_height());
-        let asked = if claims.highest() > verified { self.0.links.len() } else { 0 };
-        let (mut answers, mut tips) = (FuturesUnordered::from_iter((0..asked).map(tip_of)), vec![]);
+        claims.sort_by_key(|claim| claim.height);
         loop {
-            let floor = verified.max(claims.highest());
+            claims.retain(|it| it.height > verified && !self.is_liar(it.validator));
+            let floor = claims.last().map_or(verified, |claim| claim.height);
             let refutation = async {
-                while verified.max(claims.highest()) == floor {
-                    tips.push(answers.next().await?);
-                    let committee = self.committee();
-                    for liar in claims.refuted(&tips, committee.quorum(), committee.max_faulty()) {
-                        claims.dismiss(liar);
-                        self.0.claims.lock().dismiss(liar);
+                let suspect = claims.last()?.validator;
+                let its = Vec::from_iter(claims.iter().filter(|it| it.validator == suspect));
+                let validators = self.0.links.len();
+                // A true claim is usually certified by then, and nobody need be asked.
+                let mut next_question = started + patience(within);
+                for witness in (0..validators).cycle().skip(rand::random_range(0..validators)) {
+                    sleep_until(next_question).await;
+                    next_question = Instant::now() + patience(within);
+                    if !self.is_liar(suspect) {
+                        let _ = timeout(PATIENCE, Box::pin(self.ask_about(&its, witness))).await;
+                    }
+                    if self.is_liar(suspect) {
+                        break;
                     }
                 }
                 Some(())
@@ -95,5 +87,19 @@ impl Client {
                 Some(()) = refutation => {}
             }
         }
+    }
+
+    /// Asks for what could refute the claims: the latest block, and their envelopes' results.
+    async fn ask_about(&self, claims: &[&Claim], witness: usize) {
+        let result = |&&Claim { envelope, expiry, .. }| async move {
+            let path = format!("/v1/envelopes/{envelope}?wait=none&expiry={expiry}");
+            self.ask_fate(witness, Some(Question::Get(&path)), envelope, None).await
+        };
+        let latest = self.ask_account(witness, AccountId(0), Height(0));
+        let _ = tokio::join!(latest, join_all(claims.iter().map(result)));
+    }
+
+    pub(crate) fn is_liar(&self, validator: usize) -> bool {
+        self.0.claims.lock().is_liar(validator)
     }
 }

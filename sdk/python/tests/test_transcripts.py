@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tallyrun import ExpiryStatement, Problem
-from tallyrun._claims import Claims
+from tallyrun._claims import Claim, Claims
 from tallyrun._delivery import Attempt, Delivery, Terms
 from tallyrun._inquiry import Inquest
 from tallyrun._roster import Roster
@@ -20,7 +20,7 @@ class Replay:
     def network(self, _now, validators, max_faulty=None):
         self.max_faulty = int(max_faulty or (int(validators) - 1) // 3)
         self.roster = Roster(0, range(100, 100 + int(validators)))
-        self.claims = Claims([0] * int(validators))
+        self.claims, self.verified = Claims(), 0
         self.named, self.unnamed, self.lots = {}, [], itertools.count(2)
         self.inquest, self.latest = Inquest(), 0
         return ""
@@ -103,17 +103,15 @@ class Replay:
         return str(next(ms for ms in waits if not self.roster.is_avoided(int(validator), now + ms)))
 
     def floor(self, _now):
-        return str(self.claims.highest)
+        return str(max([self.verified, *(claim.height for claim in self.claims.open())]))
 
-    def receipt(self, now, validator, height):
-        self.claims.hear(int(validator), int(height))
+    def receipt(self, now, validator, height, envelope, expiry="60000"):
+        self.claims.hear(Claim(int(validator), envelope, int(expiry), int(height)))
         return self.floor(now)
 
-    def tips(self, now, *tips):
-        for liar in self.claims.refuted(
-            [*map(int, tips)], 2 * self.max_faulty + 1, self.max_faulty
-        ):
-            self.claims.dismiss(liar)
+    def block(self, now, height, time, envelope=None):
+        self.verified = int(height)
+        self.claims.certified(self.verified, int(time), envelope)
         return self.floor(now)
 
     def rounds(self, now):

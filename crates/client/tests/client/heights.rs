@@ -1,4 +1,4 @@
-//! A reader never goes back, and no liar can use that to hold it up.
+//! A reader never goes back, and no liar can use that to hold it up for good.
 
 use std::{sync::Arc, time::Duration};
 
@@ -79,7 +79,7 @@ async fn no_read_is_older_than_a_true_receipt() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_rather_fails_than_goes_back_behind_a_receipt_that_no_quorum_refutes() {
+async fn a_read_rather_fails_than_goes_back_behind_a_receipt_that_nothing_refutes() {
     // Two have seen the block, and nobody has its certificate yet.
     let client = client_of([3, 8, 8, 1], |validator, path| {
         let receipt = Fate::Committed(Receipt { height: Height(8), first_index: 0 });
@@ -94,13 +94,64 @@ async fn a_read_rather_fails_than_goes_back_behind_a_receipt_that_no_quorum_refu
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_false_receipt_blocks_no_read() {
-    let client = after_a_receipt([TOP; 4], 0, u64::MAX).await;
-    let within = Duration::from_secs(1);
-    assert_eq!(client.account(ACCOUNT, within).await.unwrap().height(), Height(TOP));
-    let again = tokio::time::Instant::now();
-    client.account(ACCOUNT, AMPLE).await.unwrap();
-    assert_eq!(again.elapsed(), Duration::ZERO);
+async fn a_false_receipt_holds_up_reads_only_until_its_envelope_settles_or_expires() {
+    for (addresses, settles) in [(4, true), (4, false), (2, true), (2, false)] {
+        let chain = Arc::new(Mutex::new(Chain::new(&genesis())));
+        let truth = chain.clone();
+        let answer = move |validator, path: &str| {
+            let chain = truth.lock();
+            let id = path.strip_prefix("/v1/envelopes/").map(|rest| rest[..64].parse().unwrap());
+            let is_reached = asked(path, "min_height") <= chain.blocks.len() as u64;
+            match (validator, id.and_then(|id| chain.result(id))) {
+                (0, _) if path.starts_with("/v1/envelopes?") => {
+                    let receipt = Receipt { height: Height(u64::MAX), first_index: 0 };
+                    Answer::of(&Fate::Committed(receipt))
+                }
+                (0, _) => Answer::Never,
+                (_, Some(result)) => Answer::of(&Fate::Certified(result.into())),
+                _ if path.starts_with("/v1/accounts") && is_reached => {
+                    let id =
+                        if path.starts_with("/v1/accounts/0") { AccountId(0) } else { ACCOUNT };
+                    Answer::of(&chain.account(id))
+                }
+                _ => Answer::Never,
+            }
+        };
+        let client = simulated::client(&genesis(), simulated::config(addresses, answer));
+        let sent = envelope(&client);
+        client.submit(&sent, Duration::from_millis(100)).await;
+        client.account(ACCOUNT, AMPLE).await.unwrap_err();
+
+        if settles {
+            chain.lock().commit(&sent);
+        } else {
+            let mut chain = chain.lock();
+            chain.append(Vec::new());
+            let time = Timestamp(sent.content().expiry.0 + 1);
+            let late = Checkpoint { time, ..*chain.blocks[1].proof.checkpoint() };
+            chain.blocks[1].proof = chain.certify(late, 3);
+        }
+        assert_eq!(client.account(ACCOUNT, AMPLE).await.unwrap().height(), Height(2));
+
+        // It can do that only once.
+        let on_receipt = |_, receipt| panic!("{receipt:?} is a liar's");
+        client.submit_with_receipts(&envelope(&client), AMPLE / 2, on_receipt).await;
+        client.account(ACCOUNT, AMPLE).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_with_many_addresses_refutes_no_true_receipt() {
+    // The last three are one host, which is behind, and names another seat at each address.
+    let client = client_of([TOP, 3, 3, 3], |validator, path| match validator {
+        0 if path.starts_with("/v1/envelopes?") => {
+            Some(Answer::of(&Fate::Committed(Receipt { height: Height(TOP), first_index: 0 })))
+        }
+        0 => Some(Answer::Never),
+        _ => None,
+    });
+    client.submit(&envelope(&client), AMPLE / 2).await;
+    client.account(ACCOUNT, AMPLE).await.unwrap_err();
 }
 
 #[tokio::test(start_paused = true)]
@@ -188,7 +239,6 @@ async fn a_follower_that_resumes_inside_a_block_repeats_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue R47")]
 async fn a_client_with_two_addresses_reads_nothing_older_than_a_true_receipt() {
     // The home has committed the block and has no certificate yet. The other is behind.
     let mut chain = Chain::new(&genesis());
@@ -217,5 +267,5 @@ async fn a_client_with_two_addresses_reads_nothing_older_than_a_true_receipt() {
     client.submit_with_receipts(&envelope(&client), AMPLE / 2, on_receipt).await;
     assert_eq!(seen, [Height(TOP)]);
     let read = client.account(ACCOUNT, AMPLE).await.map(|read| read.height());
-    assert!(read.is_err(), "known issue R47: it read {read:?}");
+    assert!(read.is_err(), "it read {read:?}");
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use tallyrun_client::policy::{
-    Attempt, Claims, Delivery, Fault, Inquest, Reply, Role, Roster, Terms,
+    Attempt, Claim, Claims, Delivery, Fault, Inquest, Reply, Role, Roster, Terms,
 };
 use tallyrun_protocol::{
     Digest, Epoch, ExpiryStatement, Height, Signature, Timestamp, ValidatorId, api::Problem,
@@ -17,6 +17,7 @@ struct Replay {
     max_faulty: usize,
     roster: Roster,
     claims: Claims,
+    verified: Height,
     named: HashMap<String, (Delivery, Vec<Attempt>)>,
     unnamed: Vec<Delivery>,
     lots: RangeFrom<u64>,
@@ -26,6 +27,10 @@ struct Replay {
 
 fn number(word: &str) -> u64 {
     word.parse().unwrap()
+}
+
+fn id(word: &str) -> Digest {
+    Digest([number(word) as u8; 32])
 }
 
 fn name_of(attempt: &Attempt) -> String {
@@ -42,6 +47,7 @@ impl Replay {
             max_faulty,
             roster,
             claims: Claims::new(validators),
+            verified: Height(0),
             named: HashMap::new(),
             unnamed: Vec::new(),
             lots: 2..,
@@ -141,16 +147,23 @@ impl Replay {
                 let mut waits = (0..).step_by(1_000);
                 waits.find(|ms| !self.roster.is_avoided(validator, now + ms)).unwrap().to_string()
             }
-            ["floor"] => self.claims.highest().to_string(),
-            ["receipt", validator, height] => {
-                self.claims.hear(number(validator) as usize, Height(number(height)));
+            ["floor"] => {
+                let claimed = self.claims.open().into_iter().map(|claim| claim.height);
+                claimed.fold(self.verified, Height::max).to_string()
+            }
+            ["receipt", validator, height, envelope, ref expiry @ ..] => {
+                self.claims.hear(Claim {
+                    validator: number(validator) as usize,
+                    envelope: id(envelope),
+                    expiry: Timestamp(expiry.first().map_or(60_000, |it| number(it))),
+                    height: Height(number(height)),
+                });
                 self.run(now, &["floor"])
             }
-            ["tips", ref tips @ ..] => {
-                let tips = Vec::from_iter(tips.iter().map(|tip| Height(number(tip))));
-                for liar in self.claims.refuted(&tips, 2 * self.max_faulty + 1, self.max_faulty) {
-                    self.claims.dismiss(liar);
-                }
+            ["block", height, time, ref envelope @ ..] => {
+                self.verified = Height(number(height));
+                let holding = envelope.first().map(|it| id(it));
+                self.claims.certified(self.verified, Timestamp(number(time)), holding);
                 self.run(now, &["floor"])
             }
             ["rounds"] => {

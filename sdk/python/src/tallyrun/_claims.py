@@ -1,38 +1,47 @@
 """The heights that receipts have shown a client, below which it reads nothing.
 
-A receipt is one validator's word, so a liar could name a height that never comes and block every
-read. But a block commits only after a quorum has seen it, and any two quorums share an honest
-validator. So a claim is false if afterwards a quorum says that it has seen no block so high.
+A receipt is one validator's word, so a liar could name a height that never comes. Only a proof
+refutes it: its envelope's result at another height, or a lower block that is already too late for
+the envelope. One of those exists once the envelope has expired. The liar's receipts then count for
+nothing. What others say of their heights is no proof, since one host may have several addresses.
 """
 
-from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+
+class Claim(NamedTuple):
+    validator: int
+    envelope: bytes
+    expiry: int
+    height: int
 
 
 class Claims:
-    """The highest that each validator has claimed."""
+    def __init__(self) -> None:
+        # Of each validator, two that no certified block has reached: the highest, and the oldest,
+        # which can be refuted first. If those are true they cover the rest.
+        self._open: dict[int, list[Claim]] = {}
+        self.liars: set[int] = set()
 
-    def __init__(self, heights: Iterable[int]) -> None:
-        self.heights = list(heights)
+    def hear(self, claim: Claim) -> None:
+        its = self._open.get(claim.validator, [])
+        if claim.validator not in self.liars and (not its or its[-1].height < claim.height):
+            self._open[claim.validator] = [*its[:1], claim]
 
-    def hear(self, validator: int, height: int) -> None:
-        self.heights[validator] = max(self.heights[validator], height)
+    def certified(self, height: int, time: int, holding: bytes | None = None) -> None:
+        """A certified block has been verified, perhaps with the result of an envelope."""
 
-    def dismiss(self, validator: int) -> None:
-        """The validator has given a false receipt, so its others count for nothing either."""
-        self.heights[validator] = 0
+        def is_false(claim: Claim) -> bool:
+            if claim.envelope == holding:
+                return claim.height != height
+            return claim.height > height and claim.expiry < time
 
-    @property
-    def highest(self) -> int:
-        return max(self.heights)
+        self.liars.update(it.validator for it in self.open() if is_false(it))
+        claims, self._open = self.open(), {}
+        for claim in claims:
+            if claim.height > height:
+                self.hear(claim)
 
-    def refuted(self, tips: Sequence[int], quorum: int, max_faulty: int) -> list[int]:
-        """Whose claims are false, given the highest blocks that validators have seen since.
-
-        A client that was given only some validators makes do with all but ``max_faulty`` of those.
-        """
-        witnesses = max(1, min(quorum, len(self.heights) - max_faulty))
-        return [
-            validator
-            for validator, height in enumerate(self.heights)
-            if sum(tip < height for tip in tips) >= witnesses
-        ]
+    def open(self) -> list[Claim]:
+        """What a read that begins now must respect, but for those who turn out to be liars."""
+        return [claim for its in self._open.values() for claim in its]
