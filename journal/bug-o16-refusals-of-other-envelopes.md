@@ -1,18 +1,20 @@
-# O16: `Unknown` can give the refusals of other envelopes as its reason, for one that has settled
+# O16: `Unknown` could give the refusals of other envelopes as its reason, for one that had settled
 
-State: open
+State: fixed
 
 **How it showed.** Once in `laggard`, and once in `standbys --churn --closed` of [the check from outside](outside-check.md), with the seed 910118727. There two of four validators were paused, and Python sent
-a settled envelope again with a deadline of a second. It got `Unknown` with the refusal `no_quorum`, although the other two had the result. The verdict is true, and its reason misleads.
+a settled envelope again with a deadline of a second. It got `Unknown` with the refusal `no_quorum`, although the other two had the result. The verdict was true, and its reason misled.
 
-**Cause.** It is what [R4](bug-r4-refused-but-settled.md) left of O1. An envelope waits in line while validators refuse others, and `refusal` counts those refusals for it. It is looked up
-after 200 ms, but at one validator at a time and for up to 2 s each. We suppose that this one went to a paused validator; the record does not show a client's own requests.
+**Cause.** It is what [R4](bug-r4-refused-but-settled.md) left of O1. An envelope waits in line while validators refuse others, and `refusal` counted those refusals for it, whether or not
+anybody had answered its lookup. We suppose that this one went to a paused validator; the record does not show a client's own requests.
 
-**Why it is open.** No fix has been tried. To count only this envelope's refusals would leave most callers in an overload without a reason, and `refusals.txt` pins the present behaviour.
+**Fix.** The refusals of others count only once a validator has said that this envelope is new: by answering its lookup with `unknown`, or by refusing it after a search of its chain.
+A caller without patience no longer skips that lookup, and waits up to a second for it.
 
-**Test.** `test_no_refusal_is_reported_of_an_envelope_that_nobody_was_asked_about`, which is expected to fail.
+**Tests.** `test_no_refusal_is_reported_of_an_envelope_that_nobody_was_asked_about`, which was the expected failure, and three cases of the shared transcript `refusals.txt`.
+Two cases of `window.txt` now have the lookup before their verdict.
 
-## Known issue
+**Cost.** In an overload, an envelope whose caller has less than 200 ms of patience now costs a lookup too. A call that ends before the lookup is answered has no `refusal`.
+That an envelope is new is one validator's word, so one that lags or lies can still make the reason mislead. It never makes a verdict.
 
-While validators refuse new work, an envelope that has already settled and is sent again with a short deadline can get "not known yet" with their refusal as its reason. Send the same envelope again, or look it up,
-and never sign a new one. The test is `test_no_refusal_is_reported_of_an_envelope_that_nobody_was_asked_about`.
+**What lost.** Counting only an envelope's own refusals would leave most callers in an overload without a reason. Asking f+1 validators would take 34 requests for each envelope in line, just when they have no room.

@@ -19,7 +19,7 @@ With the repeats and without the controls, there were 3,591,767 requests, 776,80
 | [O17](bug-o17-taken-and-then-catching-up.md) | A validator refuses with `catching_up` what it has taken | fixed since; that run was not repeated |
 | [O14](bug-o14-only-signers-are-asked.md) | Old copies of all disks can stall for good | fixed after dcc5a49 |
 | [O12](bug-o12-refusal-beside-a-lost-lead.md) | `Unknown` named a refusal although a lost lead had taken the envelope | fixed before dcc5a49 |
-| [O16](bug-o16-refusals-of-other-envelopes.md) | `Unknown` names the refusals of other envelopes | open |
+| [O16](bug-o16-refusals-of-other-envelopes.md) | `Unknown` names the refusals of other envelopes | fixed |
 
 ## Every verdict
 

@@ -1,8 +1,5 @@
 """The reason that comes with `Unknown` does not point away from what has happened."""
 
-import pytest
-
-from known_issue import KnownIssue
 from tallyrun import Problem
 from tallyrun._delivery import Delivery, Terms
 from tallyrun._roster import Roster
@@ -19,7 +16,6 @@ def test_no_refusal_is_reported_of_an_envelope_that_a_lost_lead_may_have_taken()
     assert delivery.refusal(20) is None
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="O16")
 def test_no_refusal_is_reported_of_an_envelope_that_nobody_was_asked_about():
     roster, stalled = Roster(0, range(100, 102)), Problem("no_quorum", "", 1000)
     new = Delivery(roster, Terms(100, 0, 2, 60_000), 0)
@@ -28,5 +24,4 @@ def test_no_refusal_is_reported_of_an_envelope_that_nobody_was_asked_about():
         new.replied(lead, stalled, now + 10)
     settled = Delivery(roster, Terms(100, 0, 3, 60_000), 30)
     assert not settled.poll(30)
-    if settled.refusal(500):
-        raise KnownIssue
+    assert settled.refusal(500) is None

@@ -52,6 +52,10 @@ class Replay:
     def lookup(self, now, name):
         return "look up" * self.named[name][0].looks_up(now)
 
+    def found(self, now, name, what):
+        self.named[name][0].looked_up(what == "nothing")
+        return self.tick(now, name)
+
     def stated(self, now, epoch, validator):
         statement = ExpiryStatement(int(epoch), int(validator), bytes(32), 60_000, bytes(64))
         self.inquest.stated(statement)

@@ -87,6 +87,10 @@ impl Replay {
                 let is_due = self.named.get_mut(name).unwrap().0.looks_up(now);
                 if is_due { "look up" } else { "" }.into()
             }
+            ["found", name, what] => {
+                self.named.get_mut(name).unwrap().0.looked_up(what == "nothing");
+                self.poll(name, None, now)
+            }
             ["stated", epoch, validator] => {
                 self.inquest.stated(ExpiryStatement {
                     epoch: Epoch(number(epoch)),
