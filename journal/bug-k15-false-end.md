@@ -14,3 +14,5 @@ prefers the later one hands every honest reader to the thief.
 `test_trusting_a_checkpoint_replaces_all_that_retired_keys_made_a_reader_remember`.
 
 **Cost.** It takes a checkpoint from somebody that the user trusts, and a restart no longer helps.
+
+**Review.** By reading: an answer that is being verified while `trust` replaces the memory cannot bring the false end or its height back, since a merge checks every end and takes no height from an earlier epoch.

@@ -21,6 +21,8 @@ of the third, and would leave one place to get past liars.
 
 **Review.** The expected failure does not depend on the machine's memory or cores, since it names the memory that the JVM assumes, and a collector with one thread. It took 902 MiB on five busy cores, against the limit of 512.
 
+**A second review.** No change to the library can close this. A program that only makes 2.4 GB of short-lived arrays, keeps one, and has none of our code, takes 587 MiB with the test's options for the JVM.
+
 ## Known issue
 
 A Java program that follows the chain can take far more than 512 MiB on a large machine, because its JVM lets garbage pile up, and with the default

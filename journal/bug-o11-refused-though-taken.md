@@ -11,3 +11,5 @@ State: fixed
 **Tests.** The case "The home has taken it and died" in the shared transcript `refusals.txt`.
 
 **Cost.** That of R4.
+
+**Review.** By reading both SDKs and the command line: the reason is given only with `Unknown`, and nothing signs anew on it.

@@ -17,3 +17,5 @@ outside was not run again for this fix.
 
 **Cost.** A connection that was never made counts as a lost request. So an envelope that met a dead validator in an overload has only `last_failure`, and no `refusal`.
 A refusal of the envelope itself by f+1 validators, as for a wrong key, is still given as the reason whoever else may have it ([O11](bug-o11-refused-though-taken.md)).
+
+**Review.** By reading: Rust and Python have the same rule. What was left of it, for an envelope that is never sent, was [O16](bug-o16-refusals-of-other-envelopes.md).

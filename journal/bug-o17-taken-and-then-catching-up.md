@@ -21,3 +21,5 @@ are now cut whole, so the state lasts.
 
 **Review.** A reading found that a first form of the fix missed an envelope whose block a snapshot had skipped. A ticket now
 remembers that its envelope was ever taken. [O19](bug-o19-unknown-of-what-it-executed.md) came of this fix.
+
+**A second review.** That a ticket remembers this now has a test of the tickets alone, `an_envelope_is_known_to_have_been_taken_after_a_snapshot_has_skipped_its_block`.

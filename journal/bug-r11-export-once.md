@@ -13,3 +13,5 @@ among any other quorum has. A signal that ends `--once` or `--until` gives statu
 `test_an_export_that_is_stopped_short_of_its_height_has_not_succeeded`.
 
 **Cost.** `--once` fails unless it reaches a quorum, or all of its list if that is shorter.
+
+**Review.** A host that was listed twice counted twice ([R50](bug-r50-host-counted-twice.md)). By reading, a validator that has endorsed a block answers no read from below it, as the fix supposes.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `a_follower_that_resumes_inside_a_block_repeats_nothing`.
 
 **Cost.** None.
+
+**Review.** By reading: `blocks` and `follow` both drop those envelopes, and pages that are asked for ahead begin at index 0.

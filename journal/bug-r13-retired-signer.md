@@ -11,3 +11,5 @@ State: fixed
 **Test.** `test_an_export_names_no_party_for_a_key_that_it_has_given_up`.
 
 **Cost.** The format is 9, since views are made only at the opening.
+
+**Review.** By reading: a key is given up only by a later one for the same purpose, and the export writes a row for each of those.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `test_no_home_hides_an_ending_from_python`, with a home that says nothing is there, fails, or stalls.
 
 **Cost.** None beside honest validators, which keep the question open.
+
+**Review.** By reading: `ending` and `notices` both wait in the way that draws another by the clock.

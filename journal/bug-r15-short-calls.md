@@ -15,3 +15,5 @@ home, also for envelopes, and a cancelled call never reaches its deadline.
 `test_short_reads_in_python_get_past_a_silent_home`.
 
 **Cost.** A call of under 5 s, or 10 s in Python, that has nothing to report makes about five requests.
+
+**Review.** By reading both SDKs: a read that is refuted and begins again still divides its time. Nothing was found.

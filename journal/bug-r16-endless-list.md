@@ -12,3 +12,5 @@ for another, and cannot spoil that one's list. Three are asked at once at most.
 **Tests.** `a_list_of_instructions_that_never_ends_is_left_for_an_honest_one` and `test_python_leaves_a_list_of_instructions_that_never_ends`.
 
 **Cost.** A true list of over 100,000 is an error too, which names the export. The API still gives it in pages.
+
+**Review.** By reading both SDKs: a page with the greatest index, or one that repeats, neither overflows nor gets past the limit on the whole list.

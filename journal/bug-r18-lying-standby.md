@@ -13,3 +13,5 @@ Rust, and so Java, ended them at once already, and now have the same limit.
 The second has a twin in Rust.
 
 **Cost.** A slow honest standby costs a new connection. A liar can still take 1 MiB for each envelope that is on its way, on up to 256 connections.
+
+**Review.** By reading: every question about an envelope has the limit of 1 MiB, and standbys' requests are ended after any verdict.

@@ -11,3 +11,5 @@ State: fixed
 **Tests.** `test_an_expiry_is_asked_of_more_validators_at_once_than_can_be_silent`, which failed before.
 
 **Cost.** A lookup of a settled envelope makes f+1 requests, where it made one.
+
+**Review.** Its test still passes now that a proof takes 67 statements of the 67 that answer ([R46](bug-r46-just-retired-keys.md)).

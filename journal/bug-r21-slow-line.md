@@ -17,3 +17,5 @@ We did not stop asking others while an answer flows. One liar could then hold up
 
 **Cost.** On a slow line a page is still fetched up to three times over. A liar that was asked first keeps one of the three places for two minutes. In a long
 outage the export says less and less often that it waits. A program's own time limit must allow for its line.
+
+**Review.** By reading: the export's wait does not shrink again after a page has come, which only delays its word that it waits.

@@ -13,3 +13,5 @@ waiting.
 
 **Cost.** An impatient caller hears `Unknown` sooner, and must submit again. The simulator's check that a refused envelope is neither held nor admitted used to follow
 the verdict. It now applies whenever every answer about that envelope was a refusal.
+
+**Review.** By reading: a liar's `pending` still keeps an impatient caller until its deadline, which is no wrong answer.

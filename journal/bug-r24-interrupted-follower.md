@@ -11,3 +11,5 @@ State: fixed
 **Test.** `aWaitAfterAnInterruptedOneHasItsOwnTimeLimit`.
 
 **Cost.** None.
+
+**Review.** The test's steps were run against the earlier `Follower`: after an interrupted wait of 8 s, `next(100 ms)` took 8,003 ms, and it now takes 100 ms.

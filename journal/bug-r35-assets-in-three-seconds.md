@@ -11,3 +11,5 @@ State: fixed
 **Test.** `test_a_payment_in_a_new_asset_waits_for_the_list_as_long_as_for_any_answer`.
 
 **Cost.** While the network is away, a mistyped symbol is reported only after that time.
+
+**Review.** By reading: a symbol of the genesis cannot be taken by a later asset, so the short wait never picks another asset than the long one would.

@@ -14,3 +14,5 @@ State: fixed
 
 **Also.** All the questions of one call build one chain of epochs, so what one validator has proven is not checked again for the next.
 `test_trust_waits_for_a_slow_validator_however_many_liars_stall` failed before the fix too.
+
+**Review.** By reading: only ends on the way to the checkpoint reach the shared chain, so a liar cannot spoil it for an honest validator.

@@ -16,4 +16,4 @@ showed it, whichever call of that client it was (`crates/java/src/memory_file.rs
 Python and Rust have no outbox: a program that keeps envelopes itself must keep the memory too.
 
 **Review.** A reading found that an outbox whose memory could not be saved still signed and sent, and only then failed. It now
-fails before it saves the envelope. That has no test of its own.
+fails before it saves the envelope. Its test is `test_an_outbox_that_cannot_save_the_end_of_an_epoch_sends_nothing`, whose program saves an envelope if that check is taken out.

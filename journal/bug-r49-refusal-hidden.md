@@ -13,3 +13,5 @@ who refuse for good are not asked again, so the last failure was always that of 
 **Tests.** `test_with_the_debian_package`, in `tests/test_runbooks.py`, which failed.
 
 **Cost.** While a validator is down, such a command still waits out its `--timeout`.
+
+**Review.** Python still had this bug, and in Rust a liar could choose the reason ([R51](bug-r51-reason-of-a-refused-read.md)).

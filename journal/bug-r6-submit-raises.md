@@ -12,3 +12,5 @@ is left alone for a second. Whatever happens after `save`, a `Batcher` gives the
 **Tests.** `test_a_payment_gets_its_verdict_although_the_signer_of_passes_fails` and `test_nothing_is_raised_once_an_envelope_may_have_left`. Both failed before.
 
 **Cost.** None.
+
+**Review.** By reading `submit`, the courier, the inquiry and the `Batcher`: every request's exception ends in a verdict, and only a cancellation gets out.

@@ -1,8 +1,14 @@
-"""The reason that comes with `Unknown` does not point away from what has happened."""
+"""The reason for `Unknown`, or for a read that fails, does not point away from what happened."""
 
-from tallyrun import Problem
+import asyncio
+
+import pytest
+
+from tallyrun import Problem, RefusedError
 from tallyrun._delivery import Delivery, Terms
+from tallyrun._hedged_read import HedgedRead
 from tallyrun._roster import Roster
+from tallyrun.errors import UnreachableError
 
 
 def test_no_refusal_is_reported_of_an_envelope_that_a_lost_lead_may_have_taken():
@@ -25,3 +31,22 @@ def test_no_refusal_is_reported_of_an_envelope_that_nobody_was_asked_about():
     settled = Delivery(roster, Terms(100, 0, 3, 60_000), 30)
     assert not settled.poll(30)
     assert settled.refusal(500) is None
+
+
+@pytest.mark.anyio
+async def test_a_read_that_most_refuse_gives_their_reason_although_one_validator_is_down():
+    refused, failed_after_them = set(), asyncio.Event()
+
+    async def ask(validator: int) -> None:
+        if validator == 3:
+            if len(refused) == 3:
+                failed_after_them.set()
+            raise UnreachableError("connection refused")
+        refused.add(validator)
+        raise RefusedError(Problem("forbidden", "only parties may read", None))
+
+    read = HedgedRead(Roster(0, range(100, 104)), ask, anywhere=False)
+    reading = asyncio.create_task(read.run())
+    await failed_after_them.wait()
+    reading.cancel()
+    assert "only parties may read" in read.last_failure

@@ -141,6 +141,13 @@ def test_an_outbox_that_starts_again_does_not_pay_again_on_the_word_of_retired_k
     assert sent <= {paid} and (outbox / "ROW-0.envelope").read_bytes() == paid
 
 
+def test_an_outbox_that_cannot_save_the_end_of_an_epoch_sends_nothing(network, tmp_path):
+    program, outbox = ROOT / "tests/ForgetfulPayer.java", tmp_path / "outbox"
+    command = ["java", "-cp", JARS, program, network.folder, outbox]
+    printed = subprocess.check_output(command, text=True, timeout=3 * PATIENCE)
+    assert "cannot save the epochs" in printed and not list(outbox.glob("*.envelope"))
+
+
 async def settled_and_expired(network: Devnet) -> t.Envelope:
     async with t.Client(network.genesis, network.urls, lifetime=3) as client:
         verdict = None

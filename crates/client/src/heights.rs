@@ -1,6 +1,6 @@
 //! How recent a read must be, and how far the chain has got.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use crate::{
 
 impl Client {
     /// A certified height that is no lower than any which was certified before the call. A validator
-    /// may be cut off or lie, so this takes a quorum, or all that the client has if those are fewer.
+    /// may be cut off or lie, so this takes a quorum and all but f of the client's addresses, or else all of them.
     pub async fn present_height(&self, within: Duration) -> Result<Height, ReadError> {
         let last_failure = Mutex::new(None);
         let ask = async |validator| {
@@ -31,12 +31,13 @@ impl Client {
         };
         let hear_a_quorum = async {
             let mut answers = FuturesUnordered::from_iter((0..self.0.links.len()).map(persist));
-            let mut heard = Vec::new();
+            let mut seats = BTreeSet::new();
             while let Some(seat) = answers.next().await {
-                heard.push(seat);
+                seats.insert(seat);
                 let committee = self.committee();
-                let voting = heard.iter().filter(|&&seat| committee.is_validator(seat));
-                if voting.count() >= committee.quorum() {
+                let voting = seats.iter().filter(|&&seat| committee.is_validator(seat));
+                // A status is not signed, so a host that is listed twice, or an observer, can name any seat.
+                if voting.count() >= committee.quorum() && answers.len() <= committee.max_faulty() {
                     break;
                 }
             }

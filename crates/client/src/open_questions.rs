@@ -3,11 +3,19 @@
 //! A read asks further validators while the first are slow, and a liar can fill its answer up to the
 //! limit and then stall. So only so many questions are open at once, which bounds the read's memory.
 
-use std::{future::poll_fn, pin::Pin, sync::atomic::Ordering::Relaxed, task::Poll, time::Duration};
+use std::{
+    collections::BTreeMap, future::poll_fn, pin::Pin, sync::atomic::Ordering::Relaxed, task::Poll,
+    time::Duration,
+};
 
 use tallyrun_protocol::api::Problem;
 
-use crate::{Failure, ReadError, client::Shared, policy::Fault, read::patience};
+use crate::{
+    Failure, ReadError,
+    client::Shared,
+    policy::{Fault, commonest},
+    read::patience,
+};
 
 pub(crate) struct OpenQuestions<'a, F> {
     shared: &'a Shared,
@@ -15,8 +23,7 @@ pub(crate) struct OpenQuestions<'a, F> {
     open: Vec<(Asked, Pin<Box<F>>)>,
     most: usize,
     /// They have refused for good.
-    refusers: Vec<usize>,
-    last_refusal: Option<Problem>,
+    refusals: BTreeMap<usize, Problem>,
     last_failure: Option<Failure>,
     is_settled: bool,
 }
@@ -42,8 +49,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
             shared,
             open: Vec::new(),
             most,
-            refusers: Vec::new(),
-            last_refusal: None,
+            refusals: BTreeMap::new(),
             last_failure: None,
             is_settled: false,
         }
@@ -62,7 +68,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
     }
 
     pub(crate) fn has_refused(&self, validator: usize) -> bool {
-        self.refusers.contains(&validator)
+        self.refusals.contains_key(&validator)
     }
 
     pub(crate) fn may_ask(&self, validator: usize) -> bool {
@@ -103,12 +109,12 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
         match failure {
             Failure::Refused(problem) => match problem.retry_after_ms {
                 Some(pause_ms) => roster.rest(asked.validator, pause_ms, now),
-                None if self.refusers.len() + 1 == self.shared.links.len() => {
-                    return Err(ReadError::Refused(problem.clone()));
-                }
                 None => {
-                    self.refusers.push(asked.validator);
-                    self.last_refusal = Some(problem.clone());
+                    self.refusals.insert(asked.validator, problem.clone());
+                    if self.refusals.len() == self.shared.links.len() {
+                        let reason = commonest(self.refusals.values()).expect("one has refused");
+                        return Err(ReadError::Refused(reason));
+                    }
                 }
             },
             _ => roster.blame(asked.validator, Fault::Failed, asked.at_ms, now),
@@ -119,8 +125,8 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
     /// Those who have refused are not asked again, so the last failure is that of whoever is down. If over
     /// a third have refused, theirs is the better reason.
     pub(crate) fn timed_out(mut self) -> ReadError {
-        let are_many = 3 * self.refusers.len() > self.shared.links.len();
-        let refusal = self.last_refusal.take().filter(|_| are_many).map(Failure::Refused);
+        let are_many = 3 * self.refusals.len() > self.shared.links.len();
+        let refusal = commonest(self.refusals.values()).filter(|_| are_many).map(Failure::Refused);
         ReadError::TimedOut(refusal.or(self.last_failure.take()))
     }
 }

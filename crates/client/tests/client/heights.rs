@@ -183,6 +183,24 @@ async fn the_present_height_is_not_that_of_a_home_which_is_cut_off() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_present_height_counts_no_host_twice() {
+    // The first is cut off, and so is the host at the next two addresses, which names its own seat at
+    // both, or another's. The rest are silent.
+    for (seats, addresses) in [([0, 1, 1], 4), ([0, 1, 2], 5)] {
+        let chain = Chain::new(&genesis());
+        let answer = move |address: usize, path: &str| match seats.get(address) {
+            Some(&seat) if path == "/v1/status" => {
+                Answer::of(&Status { validator: ValidatorId(seat), ..status_of(&chain) })
+            }
+            Some(_) => Answer::of(&chain.account(AccountId(0))),
+            None => Answer::Never,
+        };
+        let client = simulated::client(&genesis(), simulated::config(addresses, answer));
+        client.present_height(AMPLE).await.unwrap_err();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_height_is_given_to_the_keeper_before_the_caller_sees_it() {
     let (client, kept) = (client_of([TOP; 4], |_, _| None), Arc::new(Mutex::new(Height(0))));
     let keeper = kept.clone();

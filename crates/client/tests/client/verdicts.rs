@@ -140,6 +140,19 @@ async fn a_read_is_refused_only_if_every_validator_refuses() {
 }
 
 #[tokio::test]
+async fn one_liar_does_not_choose_the_reason_why_a_read_is_refused() {
+    for liar in 0..4 {
+        let mut acts = [Act::Refuse(Code::Forbidden, None); 4];
+        acts[liar] = Act::Refuse(Code::Pruned, None);
+        let read = Stage::new(acts).await.client().account(AccountId(1), AMPLE).await;
+        assert!(
+            matches!(&read, Err(ReadError::Refused(it)) if it.code == Code::Forbidden),
+            "{read:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn an_envelope_of_another_network_is_never_called_expired() {
     // These validators state the expiry of whatever they do not have.
     let client = Stage::new([Act::Refuse(Code::WrongNetwork, None); 4]).await.client();
