@@ -1,20 +1,27 @@
 # K6 = O10: commits resume late if the quorum needs a validator that is far behind
 
-State: open
+State: open, in part
 
 **How it showed.** One of four was cut off for two minutes, and another was killed before the healing. Nothing committed for 12 s.
-After five minutes away it takes 22 s on the simulated clock.
+After five minutes away it took 22 s on the simulated clock.
 
-**Cause.** A validator votes only once it has the whole chain. It fetches 128 blocks at a time, and the batches of 32, so round
-trips set its pace.
+**Cause.** A vote needs the chain's blocks, and the batches of the last one alone. But blocks were fetched no further than a page ahead of their batches, which come 32 blocks at a time,
+and the tip's batches were not sought until the older ones were nearly all there.
 
-**Fix.** None has been tried yet. To let it vote on the tip before it has the history changes what a vote rests on, and needs a
-proof and the model checker first. More pages in flight would only move the length of absence at which the 5 s are missed.
+**Fix.** After a failed view a validator [fetches the blocks first, and votes on the tip](../docs/protocol.md#catching-up). The rules of safety are as they were: it holds every block, and syncs the batches
+that it votes for. On the simulated clock the next commit now comes within 3.9 s after up to two minutes away, and after 10.7 s for 400 s away.
+With real validators, the case above committed again 4.0 s after the healing, and its first new envelope after 5.3 s, on cores that were also compiling.
 
-**Tests.** `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind` is expected to fail.
+**What is left.** Pages of blocks still take a round trip each, so a long enough absence misses the 5 s. After a restart, rule 6 demands the old batches before any vote, so that case is as slow as it was.
+And a result is certified only once a quorum has executed it. To vote without the older blocks would need another proof, which we have not attempted.
+
+**Tests.** `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind`.
+`commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind` is still expected to fail, now after 400 s away where it had 300.
+
+**Cost.** A validator that is behind may hold 2,048 more blocks, which is about 10 MB among 100, and the batches of `max_uncertified_work` and one block more.
 
 ## Known issue
 
-If the quorum needs a validator that is behind, commits resume only when it has caught up, which takes about 5 s for each minute
+If the quorum needs a validator that was cut off for more than about two minutes, or that has restarted far behind, commits resume only as it catches up. That takes 1 to 5 s for each minute
 that it was away. Let a validator catch up before another is stopped. Test:
 `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind`.

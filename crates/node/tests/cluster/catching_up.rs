@@ -92,19 +92,34 @@ fn a_validator_catches_up_from_peers_that_have_restarted_with_many_uncommitted_b
     assert!(commits_without_the_liar(&mut cluster, 400), "the chain has halted");
 }
 
-#[test]
-#[should_panic(expected = "known issue K6")]
-fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind() {
+/// One of four is cut off for so long, and another as it returns. Returns the time to the next commit.
+fn with_a_laggard_ms(absence_s: u16) -> u64 {
     let mut cluster = Cluster::of(4);
     cluster.start(0..4);
     cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
     cluster.passes = Box::new(|from, to, _| from != 2 && to != 2);
-    for tick in 0..3_000 {
+    for tick in 0..10 * absence_s {
         cluster.give(tick % 2, Event::Submit(tick.to_string().into()));
         cluster.run(100);
     }
     cluster.passes = Box::new(|from, to, _| from != 3 && to != 3);
     let stalled_at = cluster.nodes[&0].core.status().proposed.0;
     let took_ms = cluster.until(600_000, |cluster| cluster.height(0) > stalled_at).unwrap();
+    let caught_up = |cluster: &Cluster| cluster.height(2) + 2 >= cluster.height(0);
+    assert!(cluster.until(600_000, caught_up).is_some(), "it never catches up");
+    took_ms
+}
+
+#[test]
+fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind() {
+    let times = [10, 30, 60, 90, 120].map(with_a_laggard_ms);
+    println!("ms to a commit: {times:?}");
+    assert!(times.iter().all(|&ms| ms <= RECOVERY_MS), "{times:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue K6")]
+fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind() {
+    let took_ms = with_a_laggard_ms(400);
     assert!(took_ms <= RECOVERY_MS, "known issue K6: {took_ms} ms");
 }
