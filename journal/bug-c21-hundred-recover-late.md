@@ -1,21 +1,41 @@
 # C21: a hundred validators on one machine take just over 5 s to recover from a restart of all, or from a partition
 
-State: open
+State: open, in part
 
 **How it showed.** Seven scenarios ran once each at 6ca32d2, with `--validators 100` on 32 idle cores. All seven had passed at
 732dbe8. `crash-third`, `silent-third`, `old-disk` and `pause-leaders` still do. `restart-all` (seed 1143500127) recovered in
 5,073 ms, `empty-disk` (75113213) in 5,308 ms after its restart of all, and `partition` (1751316920) in 5,734 ms after its even
 split, which the lab reports as a violation of P4. Nothing was lost and no answer was wrong.
 
-**Cause.** Not established. The two restarts miss by less than the second for which a validator now [listens for later
-epochs](bug-c1-second-chain.md), so that is their likely cause. For the partition we do not know. The [wider requests for
-blocks](bug-c4-near-liars.md) and the [links' quicker recovery](bug-e3-slow-after-loss.md) are the first to look at.
+**Cause.** The machine has no time to spare for the burst of work that follows an outage. We ran 34 validators at 2,000 transactions a second on five cores, which they fill.
+These are single runs, in ms:
 
-**Fix.** None has been tried yet. The limits stay as they are.
+| | 732dbe8 | 5292157 |
+|---|---|---|
+| A partition of 12 s | 5,164 | 7,207 |
+| A restart of all | 3,478; 4,070 | 4,620; 5,345 |
+| `forecast --processors --cases partition`, in which each of 100 has its own core | 1,505 | 1,552 |
+| The same for `restart-all`, which leaves out the second of listening | 1,179 | 1,220 |
 
-**Tests.** None is expected to fail yet. These runs need the whole machine, and could pass by chance.
+So the protocol takes no more steps than it did, and 732dbe8 misses too once the cores are full. We did not find which change costs the newer commit its extra second.
+The [listening for later epochs](bug-c1-second-chain.md) already overlaps with loading and dialling, and the links take about as long: in the first pair of restarts, both commits voted 1.7 to 1.8 s after their start.
+
+The logs of both commits show views that are lost for nothing, and the simulated clock showed a third way.
+
+1. After a partition the links come back one by one. As soon as a quorum was heard, a leader whose link was 100 ms later counted as silent, lost its turn, and was benched.
+2. A validator that starts later than the others sits out later views too. If it leads one, it times out in it at once, but the others still waited half a second for its block.
+3. With f down, one timeout leaves too few voters, but the others waited for their longest timer, of up to 1.8 s.
+
+**Fix.** Nobody counts as silent until a quorum has been heard for 3Δ, and a view is left at once in the other two cases. [The argument](../docs/protocol.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail)
+that no honest turn fails by this is on the protocol's page. A timeout is always safe, so no rule of safety has changed. It has not been run with 100 real validators.
+
+**Tests.** The transcripts `a_leader_is_not_taken_for_silent_just_after_the_quorum_has_come_back`, `a_leader_that_has_timed_out_in_its_own_view_is_not_waited_for` and `a_view_is_left_at_once_when_too_few_can_still_vote_in_it`.
+Three older transcripts let everybody fall silent in order to silence one leader, and now keep the others heard. Two that count timeouts took one of them from the leader, and now take it from another.
+`commits_resume_in_time_after_a_partition_on_full_cores` is expected to fail. It slows sixteen simulated validators until a healthy network only just keeps up.
+
+**Cost.** For 720 ms after an outage, a leader that really is dead costs half a second, where it cost nothing.
 
 ## Known issue
 
-With 100 validators on one machine, commits can take 5 to 6 s to resume after all have restarted or a partition has healed. They
-do so by themselves. `restart-all`, `empty-disk` and `partition` show it with `--validators 100`; no test in CI does yet.
+If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after all have restarted or a partition has healed. Give each
+validator [its cores](../docs/operating.md). Test: `commits_resume_in_time_after_a_partition_on_full_cores`.

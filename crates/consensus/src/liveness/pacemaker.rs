@@ -64,7 +64,7 @@ struct Turn {
 pub(crate) struct Outlook<'a> {
     /// Rule 6 keeps us out of it.
     pub is_forgotten: bool,
-    /// More than f have timed out in it.
+    /// More than f have timed out in it, or would with those who are silent.
     pub is_given_up: bool,
     /// It is unknown while we lack the block that the leader must build on.
     pub leader: Option<Leader>,
@@ -78,6 +78,8 @@ pub(crate) enum Leader {
     Silent,
     Awaited,
     HasProposed,
+    /// It has timed out without a proposal, as rule 6 makes it after a start.
+    HasGivenUp,
     Suspect,
 }
 
@@ -168,6 +170,7 @@ impl Pacemaker {
             }
             Some(Payload::Invalid) => (0, TimeoutReason::InvalidBatches),
             _ if leader == Leader::Silent => (0, TimeoutReason::LeaderSilent),
+            _ if leader == Leader::HasGivenUp => (0, TimeoutReason::NoProposal),
             _ => (started_ms + self.round_trip_ms() + PAUSE_MS, TimeoutReason::NoProposal),
         })
     }

@@ -15,12 +15,62 @@ fn was_sent(s: &Stage, to: ValidatorId, message: &Message) -> bool {
     s.sent().any(|(receivers, sent)| receivers.contains(&to) && sent == message)
 }
 
+/// Long enough for `silent` to count as that, while all others give signs of life.
+fn wait_without(s: &mut Stage, silent: u16) {
+    for _ in 0..3 {
+        s.wait(300);
+        for from in OTHERS.into_iter().filter(|&from| from != silent) {
+            s.show(from, Certificates::default());
+        }
+    }
+}
+
+/// After an outage the links come back one by one, and the leader's need not be among the first quorum.
+#[test]
+fn a_leader_is_not_taken_for_silent_just_after_the_quorum_has_come_back() {
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    s.propose(&b10);
+    s.wait(900);
+    for from in OTHERS.into_iter().filter(|&from| from != b10.schedule.next[0].0) {
+        s.hear(from, s.vote(from, &b10));
+    }
+    s.wait(DELAY_MS);
+    s.propose(&s.block(&b10, 11));
+    assert_eq!(s.transcript(), ["vote 10", "commit 9", "vote 11"]);
+}
+
+/// One that started later than the others is kept out of later views too.
+#[test]
+fn a_leader_that_has_timed_out_in_its_own_view_is_not_waited_for() {
+    let mut s = Stage::new();
+    let leader = s.block(&s.tip, 10).author.0;
+    s.hear(leader, s.timeout(leader, 10, &s.tip));
+    assert_eq!(s.timeout_reasons(), [TimeoutReason::NoProposal]);
+}
+
+/// With f down, every other vote is needed, and the view would run to its longest timer.
+#[test]
+fn a_view_is_left_at_once_when_too_few_can_still_vote_in_it() {
+    for (has_voted, expected) in [(false, &[TimeoutReason::Joined][..]), (true, &[])] {
+        let mut s = Stage::new();
+        let b10 = s.block(&s.tip, 10);
+        s.propose(&b10);
+        wait_without(&mut s, 3);
+        if has_voted {
+            s.hear(2, s.vote(2, &b10));
+        }
+        s.hear(2, s.timeout(2, 10, &s.tip));
+        assert_eq!(s.timeout_reasons(), expected);
+    }
+}
+
 #[test]
 fn a_silent_leader_is_skipped_at_once_while_a_quorum_is_active() {
     let mut s = Stage::new();
     let b10 = s.block(&s.tip, 10);
     s.propose(&b10);
-    s.wait(900);
+    wait_without(&mut s, b10.schedule.next[0].0);
     assert_eq!(s.transcript(), ["vote 10"]);
     for from in OTHERS.into_iter().filter(|&from| from != b10.schedule.next[0].0) {
         s.hear(from, s.vote(from, &b10));
@@ -36,7 +86,7 @@ fn a_leader_that_has_long_been_over_its_budget_counts_as_silent_but_its_vote_cou
     let flooder = b10.schedule.next[0];
     s.handle(Event::OverBudget([flooder].into_iter().collect()));
     s.propose(&b10);
-    s.wait(900);
+    wait_without(&mut s, flooder.0);
     let other = OTHERS.into_iter().find(|&id| id != flooder.0 && id != b10.author.0).unwrap();
     s.hear(b10.author.0, s.vote(b10.author.0, &s.tip));
     [other, flooder.0].into_iter().for_each(|from| s.hear(from, s.vote(from, &b10)));
@@ -47,8 +97,8 @@ fn a_leader_that_has_long_been_over_its_budget_counts_as_silent_but_its_vote_cou
 fn a_leader_that_is_starting_with_us_is_not_taken_for_silent() {
     for (probes, expected) in [(false, &["timeout 10 qc 7"][..]), (true, &NOTHING)] {
         let mut s = Stage::starting();
-        s.wait(900);
         let leader = s.block(&s.tip, 10).author.0;
+        wait_without(&mut s, leader);
         for from in OTHERS.into_iter().filter(|&from| from != leader) {
             s.hear(
                 from,

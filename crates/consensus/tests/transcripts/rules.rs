@@ -127,9 +127,10 @@ fn rule_3_a_timeout_names_the_highest_qc_and_ends_voting_in_its_view() {
 #[test]
 fn rule_3_f_timeouts_are_ignored_and_one_more_is_joined() {
     let mut s = Stage::new();
-    s.hear(1, s.timeout(1, 10, &s.tip));
+    s.hear(3, s.timeout(3, 10, &s.tip));
     assert_eq!(s.transcript(), NOTHING);
     s.hear(2, s.timeout(2, 10, &s.tip));
+    assert_eq!(s.timeout_reasons(), [tallyrun_consensus::TimeoutReason::Joined]);
     assert_eq!((s.transcript(), s.view()), (vec!["timeout 10 qc 9".into()], 11));
 }
 

@@ -308,6 +308,6 @@ fn a_message_that_names_no_validator_is_dropped() {
     let mut s = Stage::new();
     s.hear(4, s.timeout(1, 10, &s.tip));
     s.hear(0, s.timeout(0, 10, &s.tip));
-    s.hear(1, s.timeout(1, 10, &s.tip));
+    s.hear(2, s.timeout(2, 10, &s.tip));
     assert_eq!(s.transcript(), NOTHING);
 }
