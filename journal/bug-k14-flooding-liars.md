@@ -12,11 +12,12 @@ links.
 was 2,736 ms where 732dbe8 had 7,200, which still misses its 2,500 and belongs to [K20](bug-k20-slow-results.md). That is one run,
 and not on a busy machine. False certificates among 100 were not run again.
 
-**Tests.** CI's small `link-abuser` must certify everything. No test is expected to fail: the simulator has no packets, and a run
-on real clocks could pass by chance.
+**Tests.** CI's small `link-abuser` must certify everything. `false_certificates_do_not_stop_commits_on_full_cores` and
+`floods_do_not_stop_commits_on_full_cores` are expected to fail. They slow sixteen simulated validators until a healthy network only just keeps up, which a third test checks.
+With threads 40 times slower than real ones neither kind of liar paused commits for more than 2.4 s, and at 80 times both did for over 8 s. The simulator has no packets, so its flood is one of messages.
 
 ## Known issue
 
 If validators have no cores to spare, as when 100 share one machine, 33 that send false certificates or flood their links can
-leave members without results for 20 s or more. Give each validator [its cores](../docs/operating.md). No test in CI shows this
-yet.
+leave members without results for 20 s or more. Give each validator [its cores](../docs/operating.md). Tests: `false_certificates_do_not_stop_commits_on_full_cores` and
+`floods_do_not_stop_commits_on_full_cores`.

@@ -13,13 +13,20 @@ known.
 everything, but its p99 in a calm was 5,344 ms against a limit of 2,000. `narrow-uplink` had a gap of 3,828 ms against 3,000, and
 a p99 of 2,448 ms afterwards against 2,000. **It let 11,743 of 2.6 million transactions expire, which is worse than before.** The
 lab's members now go on sending an envelope unless everybody that they reached has refused it, so some that counted as refused may
-now count as expired. We have not confirmed that. The three seeds pass, but a seed plays differently once the code has changed.
+now count as expired. The three seeds pass, but a seed plays differently once the code has changed.
 Seeds 0 to 7,999 of `sim` pass too.
 
-**Tests.** The seeds are in `.ci/seeds`. Of the rest, only E10 has a test that is expected to fail.
+**Where the expiries come from.** We traced them in a smaller `narrow-uplink`, with 10,000 transactions a second on lines of 2 Mbit/s. That proved harsher, and nothing committed while it lasted.
+Of 9,342 envelopes that expired, 4,441 had never been called pending. Their connections had broken on the full line, so their fate was unknown, and the member submitted them again and again. At 732dbe8 it
+would have given them up as refused. Each call begins at the back of the client's line, and its patience can end before it reaches the front. This was not traced at the full size.
+A line in the order of expiries would mend it, but would put envelopes with long lives behind all others, so it is not in.
+
+Eight seconds of loss, up to 60%, or of jitter, up to 1.5 s, did not bring about `bad-day`'s slow results among sixteen validators on the simulated clock. Ten seconds later the worst member's p99 was at most 1,204 ms.
+
+**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` is expected to fail, and so is E10's test. The slow results after bad weather and the time to load a large state have none.
 
 ## Known issue
 
 When every line is too small for the load, commits can pause for 4 s and envelopes that were taken can expire. After bad weather,
 results can take 5 s although the network is sound again. A restart of all with 25 million accounts takes about 7 s. Sign an
-expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size; in CI only E10's test shows a part.
+expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size; in CI, `an_envelope_that_is_submitted_again_keeps_its_place_in_line` and E10's test show parts.

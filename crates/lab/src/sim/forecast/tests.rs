@@ -1,0 +1,56 @@
+//! Troubles that the lab meets only on a whole machine, played by sixteen validators on the simulated clock.
+
+use clap::Parser;
+
+use super::*;
+
+/// P4.
+const RECOVERY_MS: u64 = 5_000;
+/// With threads this many times slower than real ones, a healthy network of sixteen only just keeps up.
+const SLOWNESS: u32 = 80;
+
+#[derive(Parser)]
+struct Line {
+    #[command(flatten)]
+    args: Args,
+}
+
+/// Whether something that is sent after the fault commits in time, although no honest validator has time to spare.
+fn commits_on_full_cores(case: Case) -> bool {
+    let mut world = build(case, &Line::parse_from(["", "--validators", "16", "--processors"]).args);
+    let Prices { pairing, signing, message, byte } = Prices::REAL;
+    let [pairing, signing, message, byte] =
+        [pairing, signing, message, byte].map(|price| price * SLOWNESS);
+    for machine in world.machines.iter_mut().filter(|it| it.is_honest()) {
+        machine.prices = Prices { pairing, signing, message, byte };
+    }
+    world.run_for(WARM_UP_MS).unwrap();
+    strike(case, &mut world).unwrap();
+    let from = world.now;
+    world.run_for(RECOVERY_MS).unwrap();
+    world.chain.submissions.iter().any(|it| it.at >= from && it.height.is_some())
+}
+
+/// The control for those below.
+#[test]
+fn a_healthy_network_commits_on_full_cores() {
+    assert!(commits_on_full_cores(Case::Healthy));
+}
+
+#[test]
+#[should_panic(expected = "known issue C21")]
+fn commits_resume_in_time_after_a_partition_on_full_cores() {
+    assert!(commits_on_full_cores(Case::Partition), "known issue C21");
+}
+
+#[test]
+#[should_panic(expected = "known issue K14")]
+fn false_certificates_do_not_stop_commits_on_full_cores() {
+    assert!(commits_on_full_cores(Case::Liars(Kind::FalseCertifier)), "known issue K14");
+}
+
+#[test]
+#[should_panic(expected = "known issue K14")]
+fn floods_do_not_stop_commits_on_full_cores() {
+    assert!(commits_on_full_cores(Case::Liars(Kind::Flooder)), "known issue K14");
+}
