@@ -10,6 +10,8 @@ use std::{
     time::Duration,
 };
 
+use tallyrun_protocol::Digest;
+
 const NAME: &str = "CLOCK";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The file is written again when the offset has moved by more than this.
@@ -31,11 +33,14 @@ impl TimeFile {
 
     pub(crate) fn read(&self) -> Option<i64> {
         let text = fs::read_to_string(&self.path).ok()?;
-        text.strip_prefix(self.boot.as_ref()?)?
-            .trim()
-            .parse::<i64>()
-            .ok()?
-            .checked_add(self.started_ms)
+        let offset: i64 = text.split_whitespace().next()?.parse().ok()?;
+        offset.checked_add(self.started_ms).filter(|_| Some(text) == self.line(offset))
+    }
+
+    /// The digest fails if the file is damaged, or of another boot.
+    fn line(&self, offset: i64) -> Option<String> {
+        let digest = Digest::of("clock", &(self.boot.as_ref()?, offset));
+        Some(format!("{offset:20} {digest}\n"))
     }
 
     pub(crate) fn keep(&mut self, time: i64) {
@@ -49,9 +54,33 @@ impl TimeFile {
 
     /// In place and at one length, so that a kill leaves it whole, and a full disk does not matter.
     fn write(&self, time: i64) -> io::Result<()> {
-        let Some(boot) = &self.boot else { return Ok(()) };
-        let offset = time.saturating_sub(self.started_ms);
+        let Some(line) = self.line(time.saturating_sub(self.started_ms)) else { return Ok(()) };
         let file = fs::File::options().write(true).create(true).truncate(false).open(&self.path)?;
-        file.write_all_at(format!("{boot} {offset:20}\n").as_bytes(), 0)
+        file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64))
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_file_of_the_time_is_not_believed() {
+        let data = tempfile::tempdir().unwrap();
+        let started_at = |ms| TimeFile::new(data.path(), Duration::from_millis(ms));
+        started_at(1_000).keep(1_798_882_359_487);
+        let (path, time) = (data.path().join(NAME), Some(1_798_882_361_487));
+        assert_eq!(started_at(3_000).read(), time);
+        let sound = fs::read(&path).unwrap();
+        for at in 0..sound.len() {
+            let mut flipped = sound.clone();
+            flipped[at] ^= 1;
+            for damaged in [&sound[..at], &flipped, &[&sound[..], b"1"].concat()] {
+                fs::write(&path, damaged).unwrap();
+                assert_eq!(started_at(3_000).read(), None, "{}", damaged.escape_ascii());
+            }
+        }
+        started_at(1_000).keep(1_798_882_359_487);
+        assert_eq!(started_at(3_000).read(), time);
     }
 }
