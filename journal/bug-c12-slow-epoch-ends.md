@@ -7,7 +7,7 @@ State: open, in part
 **Cause.** Mostly, an honest validator sits out two views under rule 6, or four if it started while the epoch was closing, and the
 quorum needs it. The others then wait out their longest timers.
 
-**Fix.** A view that can no longer succeed [is now left at once](bug-c21-hundred-recover-late.md), which takes those 9 seeds of 3,000 to 3: 460, 923 and 1335.
+**Fix.** A view that can no longer succeed [is now left at once](bug-c21-hundred-recover-late.md), which takes those 9 seeds of 3,000 to 3.
 It cannot help while a liar is heard but withholds its vote.
 
 Two trials on 732dbe8 took 24 failures of 6,000 to 5: shorter timers after a vote, and a wider exception in rule 10. Neither is in. The first needs a new

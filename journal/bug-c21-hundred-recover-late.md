@@ -27,10 +27,11 @@ The logs of both commits show views that are lost for nothing, and the simulated
 3. With f down, one timeout leaves too few voters, but the others waited for their longest timer, of up to 1.8 s.
 
 **Fix.** Nobody counts as silent until a quorum has been heard for 3Δ, and a view is left at once in the other two cases. [The argument](../docs/protocol.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail)
-that no honest turn fails by this is on the protocol's page. A timeout is always safe, so no rule of safety has changed. It has not been run with 100 real validators.
+that no honest turn fails by this is on the protocol's page. A timeout is always safe, so no rule of safety has changed.
+The 34 validators then recovered from the partition in 3,318 ms, and from the restarts in 4,259 and 4,920, again in single runs. It has not been run with 100 real validators.
 
 **Tests.** The transcripts `a_leader_is_not_taken_for_silent_just_after_the_quorum_has_come_back`, `a_leader_that_has_timed_out_in_its_own_view_is_not_waited_for` and `a_view_is_left_at_once_when_too_few_can_still_vote_in_it`.
-Three older transcripts let everybody fall silent in order to silence one leader, and now keep the others heard. Two that count timeouts took one of them from the leader, and now take it from another.
+All three failed before the fix. Three older transcripts let everybody fall silent in order to silence one leader, and now keep the others heard. Two that count timeouts took one of them from the leader, and now take it from another.
 `commits_resume_in_time_after_a_partition_on_full_cores` is expected to fail. It slows sixteen simulated validators until a healthy network only just keeps up.
 
 **Cost.** For 720 ms after an outage, a leader that really is dead costs half a second, where it cost nothing.

@@ -10,12 +10,12 @@ and the tip's batches were not sought until the older ones were nearly all there
 
 **Fix.** After a failed view a validator [fetches the blocks first, and votes on the tip](../docs/protocol.md#catching-up). The rules of safety are as they were: it holds every block, and syncs the batches
 that it votes for. On the simulated clock the next commit now comes within 3.9 s after up to two minutes away, and after 10.7 s for 400 s away.
-With real validators, the case above committed again 4.0 s after the healing, and its first new envelope after 5.3 s, on cores that were also compiling.
+With real validators, the first new envelope of the case above committed after 5.3 s in one run and 4.9 s in another, both on cores that were also compiling. So two minutes are the edge.
 
 **What is left.** Pages of blocks still take a round trip each, so a long enough absence misses the 5 s. After a restart, rule 6 demands the old batches before any vote, so that case is as slow as it was.
 And a result is certified only once a quorum has executed it. To vote without the older blocks would need another proof, which we have not attempted.
 
-**Tests.** `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind`.
+**Tests.** `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind`, whose cases took up to 10 s before the fix.
 `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind` is still expected to fail, now after 400 s away where it had 300.
 
 **Cost.** A validator that is behind may hold 2,048 more blocks, which is about 10 MB among 100, and the batches of `max_uncertified_work` and one block more.
