@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** The trial at the start made an empty file, which fits on a full disk.
 
-**Fix.** The trial writes and syncs 64 KiB. A disk that fills up later still stops its validator at the next end of an epoch, as it must by rule 11.
+**Fix.** The trial writes and syncs 64 KiB. That brought [O21](bug-o21-no-start-on-a-full-disk.md), and the file now stays.
 
 **Tests.** `a_full_disk_beside_the_key_shows_at_the_start_and_not_at_the_end_of_an_epoch` failed without that.
 

@@ -20,7 +20,8 @@ use tallyrun_protocol::{Digest, Epoch, EpochChange, Epochs, codec};
 use crate::setup::config::Config;
 
 /// Some times what a proof takes with a hundred seats.
-const TRIAL_BYTES: usize = 64 << 10;
+const ROOM_BYTES: usize = 64 << 10;
+const ROOM: &str = "new";
 
 pub(crate) struct KeyEpochs {
     folder: PathBuf,
@@ -66,35 +67,57 @@ impl KeyEpochs {
     /// Fails unless the next proof could be kept, so that an operator finds out at a start, and not
     /// when all validators stop at the end of an epoch.
     pub(crate) fn open(&self, known: &Epochs) -> Result<()> {
-        let trial = self.folder.join("new");
-        let try_out = || {
+        let prepare = || {
             if !self.folder.exists() {
                 fs::create_dir(&self.folder)?;
                 File::open(self.folder.join(".."))?.sync_all()?;
             }
-            // An empty file would fit on a full disk.
-            let mut file = File::create(&trial)?;
-            file.write_all(&[0; TRIAL_BYTES])?;
-            file.sync_all()?;
-            fs::remove_file(&trial)
+            rustix::fs::access(&self.folder, rustix::fs::Access::WRITE_OK)?;
+            self.set_room_aside()
         };
-        try_out().map_err(|error| self.unwritable(&error))?;
+        prepare().map_err(|error| self.unwritable(&error))?;
         known.changes().iter().try_for_each(|change| self.keep(change))
     }
 
     /// Returns once it would outlast a power cut.
     pub(crate) fn keep(&self, change: &EpochChange) -> Result<()> {
-        let (new, path) = (self.folder.join("new"), self.path(change.next.epoch));
+        let (bytes, path) = (codec::encode(change), self.path(change.next.epoch));
         let write = || {
             if !path.exists() {
-                let mut file = File::create(&new)?;
-                file.write_all(&codec::encode(change))?;
+                let mut file = self.room()?;
+                file.write_all(&bytes)?;
+                file.set_len(bytes.len() as u64)?;
                 file.sync_all()?;
-                fs::rename(&new, &path)?;
+                fs::rename(self.folder.join(ROOM), &path)?;
             }
             File::open(&self.folder)?.sync_all()
         };
-        write().map_err(|error| self.unwritable(&error))
+        write().map_err(|error| self.unwritable(&error))?;
+        if let Err(error) = self.set_room_aside() {
+            tracing::warn!("{}", self.unwritable(&error));
+        }
+        Ok(())
+    }
+
+    /// The next proof is written over this file. So a disk that fills up keeps the validator neither from
+    /// starting, which may be how room is to be made, nor from entering the next epoch.
+    fn set_room_aside(&self) -> io::Result<()> {
+        let mut file = self.room()?;
+        if file.metadata()?.len() < ROOM_BYTES as u64 {
+            file.write_all(&[0; ROOM_BYTES])?;
+        }
+        Ok(())
+    }
+
+    fn room(&self) -> io::Result<File> {
+        let path = self.folder.join(ROOM);
+        match File::options().write(true).create(true).truncate(false).open(&path) {
+            // Another user has restored it from a backup.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                fs::remove_file(&path).map_err(|_| error).and_then(|()| File::create(&path))
+            }
+            opened => opened,
+        }
     }
 
     fn path(&self, epoch: Epoch) -> PathBuf {

@@ -153,3 +153,29 @@ async fn a_full_disk_beside_the_key_shows_at_the_start_and_not_at_the_end_of_an_
     let refusal = Node::start(network.config(0).clone(), Hooks::default()).err().unwrap();
     assert!(refusal.to_string().contains("No space left"), "{refusal}");
 }
+
+/// Neither may need a new block of the disk.
+#[tokio::test]
+async fn a_restart_and_the_next_proof_use_room_that_was_set_aside_beside_the_key() {
+    use std::os::unix::fs::MetadataExt;
+
+    let mut network = Network::running(1).await;
+    let kept = network.config(0).key_epochs();
+    let room = || {
+        let room = fs::metadata(kept.join("new")).expect("no room is set aside");
+        assert!(room.len() >= 64 << 10);
+        (room.ino(), room.modified().unwrap())
+    };
+    let before = room();
+    network.stop(0);
+    network.start_the_rest().await;
+    assert_eq!(room(), before);
+
+    crate::epochs::replace_keys(&mut network, 0).await;
+    let proof = kept.join(format!("{}.1", network.layout.genesis.network()));
+    assert_eq!(fs::metadata(proof).unwrap().ino(), before.0);
+    network.stop(0);
+    let before = room();
+    network.start_the_rest().await;
+    assert_eq!(room(), before);
+}
