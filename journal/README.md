@@ -43,8 +43,9 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [K10](bug-k10-another-expiry.md) | Validators signed a statement of expiry for any expiry that the asker named | fixed |
 | [R7](bug-r7-forgotten-end.md) | A command that had verified the end of an epoch forgot it, and the next one paid a row twice | fixed |
 | [R45](bug-r45-outbox-forgets-ends.md) | Java's outbox forgot the ends of epochs at a restart, and paid again on the word of retired keys | fixed |
+| [L10](bug-l10-settled-twice.md) | A trade settled twice if both members sent it again with a later `send_by` | fixed |
 | [R8](bug-r8-two-retired-keys.md) | F+1 retired keys could make a new client call a settled payment expired | fixed |
-| [R46](bug-r46-just-retired-keys.md) | F+1 retired keys can still have a settled payment called expired, just after their epoch or offline | **open** |
+| [R46](bug-r46-just-retired-keys.md) | F+1 retired keys could still have a settled payment called expired, just after their epoch or offline | fixed |
 | [R4](bug-r4-refused-but-settled.md) | An envelope that had settled was reported as refused | fixed |
 | [O1](bug-o1-refused-unasked.md) | A settled payment was reported as refused without having been sent to anybody | fixed |
 | [O2](bug-o2-standby-refuses-a-result.md) | A standby refused an envelope that it had executed | fixed |
@@ -53,6 +54,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [E7](bug-e7-refused-for-good.md) | Validators refused an envelope for good, and took it a second later | fixed |
 | [E6](bug-e6-refused-and-ordered.md) | A validator refused an envelope that it had taken, and ordered it | fixed |
 | [O17](bug-o17-taken-and-then-catching-up.md) | A validator that falls behind an epoch's end refuses an envelope that it has taken | fixed |
+| [O19](bug-o19-unknown-of-what-it-executed.md) | A validator that had just fallen behind said unknown of an envelope that it had taken and executed | fixed |
 | [R2](bug-r2-draft-called-unsigned.md) | The writer of a draft that had settled was told to ask for a new one | fixed |
 | [R3](bug-r3-false-assets.md) | Unsigned lists of assets decided how much the command line paid | fixed |
 | [R5](bug-r5-stale-results.md) | After a kill, a bulk file's results called paid rows unsent | fixed |
@@ -60,7 +62,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R6](bug-r6-submit-raises.md) | Python's `submit` raised while the payment settled | fixed |
 | [R9](bug-r9-forgotten-height.md) | A command that was interrupted forgot the height that it had verified | fixed |
 | [K11](bug-k11-receipts-and-lists.md) | A read could be older than a receipt, and the lists stated no height | fixed |
-| [R47](bug-r47-receipts-and-few-addresses.md) | A client that lacks some validators' addresses can read from below a true receipt | **open** |
+| [R47](bug-r47-receipts-and-few-addresses.md) | A client that lacked some validators' addresses could read from below a true receipt | fixed |
 | [K1](bug-k1-pending-in-a-gap.md) | A validator with a gap in its history called a settled envelope pending | fixed |
 | [E12](bug-e12-slow-state-in-a-gap.md) | A validator with a gap still called a settled envelope pending if its execution was slow | fixed |
 | [K2](bug-k2-pending-without-a-vote.md) | A validator that lost its vote dropped an envelope and still called it pending | fixed |
@@ -70,18 +72,22 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R10](bug-r10-forged-rows.md) | Rows of a forged block could stay in the export for good, under a true checkpoint | fixed |
 | [R11](bug-r11-export-once.md) | `tallyrun export --once` exited with 0 although it had not caught up | fixed |
 | [R12](bug-r12-repeated-envelopes.md) | A liar could make a Rust follower that resumed inside a block repeat transactions | fixed |
+| [O18](bug-o18-parties-by-the-wrong-clock.md) | The list of parties stated a height, but went by the validator's own clock | fixed |
 | [R13](bug-r13-retired-signer.md) | The export named a party as the signer of a key that it had given up | fixed |
+| [R50](bug-r50-host-counted-twice.md) | `tallyrun export --once` counted a host twice, and could succeed without having caught up | fixed |
 | [D4](bug-d4-audit-false-damage.md) | `tallyrun audit` called the chain of a sound, pruning validator damaged | fixed |
 | [L3](bug-l3-robbed-again.md) | A member that followed the runbook after a theft was robbed again | fixed |
 | [E4](bug-e4-stream-outlives-pass.md) | A stream of blocks went on after its pass had expired or its key had been replaced | fixed |
 | [E5](bug-e5-submit-tells-strangers.md) | A stranger could read parts of a closed ledger's registry by submitting unsigned envelopes | fixed |
-| [L7](bug-l7-settled-instructions.md) | Instructions that have settled use up their member's quota until their validity ends | **open, in part** |
-| [K13](bug-k13-quota-filled-for-good.md) | A thief can fill a member's quota of instructions for good | **open** |
+| [L7](bug-l7-settled-instructions.md) | Instructions that had settled used up their member's quota until their validity ended | fixed |
+| [K13](bug-k13-quota-filled-for-good.md) | A thief could fill a member's quota of instructions for good | fixed |
 | [L8](bug-l8-retired-seat-keys.md) | A stolen validator's key could have a seat again | fixed |
 | [L2 = C6](bug-l2-lowered-lane.md) | Lowering `max_lane_work` under load stopped lanes for good | fixed |
 | [C3](bug-c3-restarts-in-a-jump.md) | Restarts during a jump of all clocks stop payments for as long as the jump was | **open, in part** |
+| [O20](bug-o20-damaged-clock-file.md) | A damaged file of the time was believed | fixed |
 | [K4 = O7](bug-k4-fast-clocks-in-an-outage.md) | Fast clocks during an outage of four seconds stopped all payments for an hour | fixed |
 | [L4](bug-l4-wide-skew.md) | A skew that the ledger called sound let one clock expire every envelope | fixed |
+| [L11](bug-l11-skew-with-a-far-horizon.md) | With a far horizon, a skew that the ledger called sound could still expire every envelope | fixed |
 | [C4](bug-c4-near-liars.md) | Near liars that answered no request kept a validator in an ended epoch for ever | fixed |
 | [C5](bug-c5-long-uncommitted-chain.md) | No validator could catch up past 384 uncommitted blocks | fixed |
 | [C20](bug-c20-pages-without-qcs.md) | No validator could catch up past 384 uncommitted blocks if its peers had restarted | fixed |
@@ -98,9 +104,10 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [D8](bug-d8-failed-sync.md) | After a failed sync under `results/` or `backfill/` the validator stayed healthy, and saved nothing more | fixed |
 | [D9](bug-d9-loans.md) | One liar could end the loan of a snapshot that a peer was fetching | fixed |
 | [D10](bug-d10-index-rebuild.md) | Rebuilding the index opened a file for each run, and never merged them | fixed |
-| [O15](bug-o15-damaged-index.md) | A damaged index of ids is not rebuilt until an operator deletes it | **open** |
+| [O15](bug-o15-damaged-index.md) | A damaged index of ids was not rebuilt until an operator deleted it | fixed |
 | [D11](bug-d11-failed-removal.md) | A stretch that retention failed to remove could abort the validator later | fixed |
 | [C16](bug-c16-full-disk-beside-the-key.md) | A full disk beside the key showed only when an epoch ended | fixed |
+| [O21](bug-o21-no-start-on-a-full-disk.md) | A validator did not start on a full disk, although a restart is the manual's remedy for one | fixed |
 | [D17](bug-d17-qcs-left-out.md) | A liar can leave the QCs out of the history that a validator fills in | **open** |
 | [R14](bug-r14-hidden-notices.md) | One liar hid every notice and ending from the Python SDK (also found as O3) | fixed |
 | [R15](bug-r15-short-calls.md) | A caller whose reads were short never got past a dead home | fixed |
@@ -113,28 +120,29 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R35](bug-r35-assets-in-three-seconds.md) | A command waited only 3 s for the list of assets, whatever `--timeout` said | fixed |
 | [R36](bug-r36-python-trust.md) | Python's `trust` could fail however long it was given | fixed |
 | [K15](bug-k15-false-end.md) | A client that was shown a false end first made no progress until it was restarted | fixed |
-| [K16](bug-k16-early-protocol.md) | A flood could keep a validator from an epoch's proof, and a protocol that is raised early lets liars stop the chain | **open, in part** |
+| [K16](bug-k16-early-protocol.md) | A flood could keep a validator from an epoch's proof, and a protocol that was raised early let liars stop the chain | fixed |
 | [C10](bug-c10-long-timers.md) | After a validator that could not vote returned, the next commit could take a minute | fixed |
-| [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open** |
-| [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take just over 5 s to recover from a restart of all, or from a partition | **open** |
+| [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
+| [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take just over 5 s to recover from a restart of all, or from a partition | **open, in part** |
 | [E3](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
 | [E8](bug-e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
 | [E9](bug-e9-history-after-loss.md) | After a spell of heavy loss, a link did not deliver the history that was on its way | fixed |
 | [E10](bug-e10-line-that-grows-again.md) | When a busy validator's line has shrunk for some seconds and is whole again, its new batches wait for over 5 s | **open** |
-| [C12](bug-c12-slow-epoch-ends.md) | Commits can take more than 5 s to resume around the end of an epoch | **open** |
+| [C12](bug-c12-slow-epoch-ends.md) | Commits can take more than 5 s to resume around the end of an epoch | **open, in part** |
 | [K17](bug-k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |
 | [C8](bug-c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
 | [C9](bug-c9-empty-envelopes.md) | Batches of empty envelopes made honest leaders take most of a second to propose | fixed |
 | [C11](bug-c11-withheld-lane.md) | One withheld lane made an honest validator unhealthy for good | fixed |
 | [K8](bug-k8-steps-that-failed.md) | Three steps of the documents failed as they were written | fixed |
-| [L6](bug-l6-instructions-on-disk.md) | Instructions take more disk than the manual allows a party | **open** |
+| [L6](bug-l6-instructions-on-disk.md) | Instructions took more disk than the manual allows a party | fixed |
 | [L9](bug-l9-order-of-refusals.md) | `replace_credentials` answered `too_soon` where the table says `key_in_use` | fixed |
 | [D14](bug-d14-batches-of-a-new-seat.md) | Filled-in history did not serve the batches of a seat that was added within it | fixed |
 | [R22](bug-r22-patience.md) | `patience` had no effect while any validator was down | fixed |
-| [O16](bug-o16-refusals-of-other-envelopes.md) | `Unknown` can give the refusals of other envelopes as its reason, for one that has settled | **open** |
+| [O16](bug-o16-refusals-of-other-envelopes.md) | `Unknown` could give the refusals of other envelopes as its reason, for one that had settled | fixed |
 | [R23](bug-r23-draft-replaced.md) | `--draft` could replace a draft | fixed |
 | [R24](bug-r24-interrupted-follower.md) | After an interrupted wait, Java's `Follower.next` kept the earlier call's time limit | fixed |
 | [R49](bug-r49-refusal-hidden.md) | With one validator down, a reader without a pass was told only that a connection had failed | fixed |
+| [R51](bug-r51-reason-of-a-refused-read.md) | Python hid why a read was refused, and in Rust one liar could choose the reason | fixed |
 | [K18](bug-k18-java-heap.md) | A Java follower passes 512 MiB unless its JVM's heap is limited | **open** |
 | [K19](bug-k19-burdens-by-others.md) | One party can burden another | **open** |
 | [F1](bug-f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it | fixed |
@@ -220,6 +228,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [The simulator](simulator.md) | Audit every honest signature, because waiting for a fork finds little. |
 | [The adversary](adversary.md) | Liveness is tested against a search that knows no attack, because scripts find only what their author thought of. |
 | [The lab](lab.md) | The load needs no state, and each machine checks its own members' answers against the chain. |
+| [The promises that had given way](weakened-promises.md) | What has become of the 28 places in which the documents had been weakened. |
 | [Checks that can fail](checks-that-can-fail.md) | A small run must get its load through. The lab had lost the proofs that members "never got", and four tests are strict again. |
 | [The check from outside](outside-check.md) | Each run of the check of promises, with its seed and its verdict. |
 | [What the fixes cost](cost-of-the-fixes.md) | Nothing measurable where validators have cores to spare. |
