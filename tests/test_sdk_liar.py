@@ -112,13 +112,13 @@ async def test_with_only_the_liar_to_ask_no_false_block_is_believed(network, cau
     print(caught())
 
 
-async def test_with_the_liar_as_its_own_validator_a_member_settles_once(network, caught):
+async def settle_and_follow(network: Devnet, paid: int) -> None:
     async with t.Client(network.genesis, network.urls) as client:
         envelopes = payments(client)
         verdicts = await asyncio.gather(*(client.submit(it, timeout=PATIENCE) for it in envelopes))
         truths = [true_result(network, envelope.id) for envelope in envelopes]
         assert [(it.height, it.first_index, it.outcomes) for it in verdicts] == truths
-        assert (await client.account(PAYER)).balance(t.CASH) == OPENING_CASH - ENVELOPES
+        assert (await client.account(PAYER)).balance(t.CASH) == OPENING_CASH - paid - ENVELOPES
 
     expected = sorted(
         (height, first + position, outcome)
@@ -131,6 +131,14 @@ async def test_with_the_liar_as_its_own_validator_a_member_settles_once(network,
     ):
         followed = [await anext(chain) for _ in expected]
     assert [(it.height, it.index, it.outcome) for it in followed] == expected
+
+
+async def test_with_the_liar_as_its_own_validator_a_member_settles_once(network, caught):
+    # The liar may only refuse or stall, or honest validators may answer before it has lied.
+    for paid in range(0, 10 * ENVELOPES, ENVELOPES):
+        await settle_and_follow(network, paid)
+        if caught():
+            break
     assert caught()
 
 
