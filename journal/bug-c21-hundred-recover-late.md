@@ -36,6 +36,9 @@ All three failed before the fix. Three older transcripts let everybody fall sile
 
 **Cost.** For 720 ms after an outage, a leader that really is dead costs half a second, where it cost nothing.
 
+**Review.** The argument holds: f liars alone are never more than f. But while an honest validator is away as well, a liar that times out at once now makes views fail as fast as messages travel, and Δ then reaches its
+limit within 20 s. The return shortens the timers again: after such outages of 1 to 60 s, also repeated ones, four simulated validators committed within 1.6 s. The changed transcripts assert what they did before.
+
 ## Known issue
 
 If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after all have restarted or a partition has healed. Give each

@@ -20,6 +20,9 @@ And a result is certified only once a quorum has executed it. To vote without th
 
 **Cost.** A validator that is behind may hold 2,048 more blocks, which is about 10 MB among 100, and the batches of `max_uncertified_work` and one block more.
 
+**Review.** A vote from behind passes through the same checks as any other. It vouches for its own block's batches alone, and each ancestor has a QC, whose honest voters synced that ancestor's.
+On the simulated clock the laggard, another validator, or all three were restarted at six moments of a catch-up, and the epoch was ended at eighteen. The chain always went on.
+
 ## Known issue
 
 If the quorum needs a validator that was cut off for more than about two minutes, or that has restarted far behind, commits resume only as it catches up. That takes 1 to 5 s for each minute

@@ -20,3 +20,6 @@ and then gets `catching_up`. Health fails meanwhile.
 
 **Cost.** A rebuild reads all results of the run's heights, and needs twice the run's size on disk. The store's thread wakes ten
 times a second.
+
+**Review.** A run that was partly pruned was never rebuilt, which is [D22](bug-d22-pruned-run-not-rebuilt.md). By reading, no search can miss without an error, and no crash can leave a run that
+vouches for too much: each piece is whole before it gets its name, and a search counts only the heights that were held both before and after it.

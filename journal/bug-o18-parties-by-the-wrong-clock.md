@@ -12,3 +12,5 @@ with and without a mandate. One whose clock is fast hid mandates that were in fo
 **Tests.** `a_validator_whose_clock_is_fast_hides_no_mandate_that_is_in_force`, which failed before the fix.
 
 **Cost.** None.
+
+**Review.** A reading of the fix found nothing.

@@ -17,3 +17,5 @@ which proves nothing.
 fix.
 
 **Cost.** Such a request can take its whole `timeout_ms`.
+
+**Review.** A reading of the fix found nothing. The test of O17, whose validator is now cut off whole, still fails if the answer `pending` is taken out.

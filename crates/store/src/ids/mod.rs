@@ -281,21 +281,24 @@ impl Ids {
     /// The damaged run stays until the new one is whole, so no search misses an entry without an error.
     pub(crate) fn mend(
         &self,
+        floor: Height,
         index: impl Fn(Height, &Self) -> Result<Height>,
         has_room: impl Fn(u64) -> bool,
         mut pause: impl FnMut() -> bool,
     ) -> Result<()> {
         let Some(_alone) = self.rewriting.try_lock() else { return Ok(()) };
+        self.prune(floor)?;
         let runs = self.parts.read().runs.clone();
         for old in runs.iter().rev().filter(|run| run.is_damaged() && has_room(2 * run.bytes())) {
-            let pieces = Self::new(&self.dir, IDS_PER_PIECE, Vec::new(), old.span.first);
-            let rebuilt = pieces.rebuild(old.span, &index, || pause() && has_room(0));
+            // As in a merge, it must not vouch for pruned heights. If more are pruned meanwhile, `index` fails.
+            let span = Span { first: old.span.first.max(floor), ..old.span };
+            let pieces = Self::new(&self.dir, IDS_PER_PIECE, Vec::new(), span.first);
+            let rebuilt = pieces.rebuild(span, &index, || pause() && has_room(0));
+            let kept = rebuilt.iter().flatten().next().unwrap_or(old);
             // What cannot be removed now is removed at the next start, which prefers the longer run.
             let pieces = pieces.parts.into_inner().runs;
-            pieces
-                .iter()
-                .filter(|it| it.path != old.path)
-                .for_each(|it| drop(folder::remove(&it.path)));
+            let needless = pieces.iter().chain([old]).filter(|it| it.path != kept.path);
+            needless.for_each(|it| drop(folder::remove(&it.path)));
             let Some(new) = rebuilt? else { return Ok(()) };
             tracing::info!("{} has been rebuilt", new.path.display());
             let runs = &mut self.parts.write().runs;

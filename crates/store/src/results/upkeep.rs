@@ -9,6 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tallyrun_protocol::Height;
+
 use super::Executed;
 use crate::{Error, Reader, Result, error::At, folder::Folder, ids::Ids};
 
@@ -79,7 +81,8 @@ impl Worker<'_> {
             }
             self.save();
             if !self.failing {
-                rewritten = self.mend().and_then(|()| self.merge());
+                // A run that cannot be rebuilt must not keep the others from being merged and pruned.
+                rewritten = self.mend().and(self.merge());
                 match &rewritten {
                     // The next round mends what a merge has found.
                     Ok(()) | Err(Error::Damaged { .. }) => {}
@@ -117,11 +120,15 @@ impl Worker<'_> {
         let has_room = |bytes| folder.check_room(bytes).is_ok();
         for log in [history.executed.clone()].into_iter().chain(history.recomputed.logs()) {
             let index = |height, ids: &Ids| log.index(height, ids);
-            log.ids.iter().try_for_each(|ids| ids.mend(index, has_room, || self.pause()))?;
+            for ids in log.ids.iter() {
+                ids.mend(log.log.floor(), index, has_room, || self.pause())?;
+            }
         }
         for stretch in history.backfill.stretches() {
             let index = |depth, ids: &Ids| stretch.add_to(depth, ids);
-            stretch.ids.iter().try_for_each(|ids| ids.mend(index, has_room, || self.pause()))?;
+            for ids in stretch.ids.iter() {
+                ids.mend(Height(1), index, has_room, || self.pause())?;
+            }
         }
         Ok(())
     }

@@ -177,3 +177,34 @@ fn harm(dir: &Path, random: &mut ChaCha8Rng) {
     }
     fs::write(path, bytes).unwrap();
 }
+
+/// Retention leaves the oldest run with heights whose results are gone.
+#[test]
+fn a_damaged_run_that_is_partly_pruned_is_rebuilt_and_claims_only_the_rest() {
+    for keep in [30, 100, 170] {
+        let dir = scratch();
+        let chain = with_gaps(&mut open(dir.path()), &[]);
+        let store = open(dir.path());
+        store.disk().prune(0, Height(keep)).unwrap();
+        drop(store);
+        let (store, ids) = (open(dir.path()), dir.path().join("results/ids"));
+        let (reader, runs) = (store.reader(), files(&ids));
+        assert!(*reader.executed_heights().start() > Height(1));
+        for run in &runs {
+            fs::File::options().write(true).open(run).unwrap().set_len(4096).unwrap();
+        }
+        let is_found = |it: &WholeHeight| {
+            let lookup = reader.find(&it.results.envelopes[1].envelope, it.checkpoint.time);
+            lookup.is_ok_and(|lookup| matches!(lookup, Lookup::Found { .. }))
+        };
+        let held = &chain[reader.executed_heights().start().0 as usize - 1..];
+        until(|| held.iter().all(is_found));
+        assert!(!reader.has_damaged_index());
+        drop((store, reader));
+        assert_eq!(files(&ids).len(), runs.len());
+        check_claims(&open(dir.path()).reader(), &chain);
+        // That brings back the heights of the oldest segment that is left.
+        flip(&dir.path().join("results/MARK"), 9);
+        check_claims(&open(dir.path()).reader(), &chain);
+    }
+}
