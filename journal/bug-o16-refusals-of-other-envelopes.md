@@ -18,3 +18,6 @@ Two cases of `window.txt` now have the lookup before their verdict.
 That an envelope is new is one validator's word, so one that lags or lies can still make the reason mislead. It never makes a verdict.
 
 **What lost.** Counting only an envelope's own refusals would leave most callers in an overload without a reason. Asking f+1 validators would take 34 requests for each envelope in line, just when they have no room.
+
+**Review.** Reading Rust and Python side by side found no difference, and no call that the lookup keeps for much more than its second. `refusals.txt` has only gained lines. The cases of `window.txt` end in the same
+verdicts at the same times, and the lookup before them is what the fix requires.

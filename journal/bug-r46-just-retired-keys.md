@@ -20,3 +20,10 @@ In return an expiry needs no round trip for a certificate, and does not depend o
 
 **What lost.** A validator that lacks the window could sign on seeing f+1 statements of its own epoch. But one that lags in an ended epoch would then sign for the retired keys,
 which is this bug again. Its state cannot help either, since that forgets an id at its expiry.
+
+**Review.** With one of five validators paused, Python proved expiries within 1.1 s: before a vote that removed another, straight after it, and in the new epoch, also of an envelope that had expired in the old one.
+No path takes f+1 any more. Rust's `verify_expired` decides for the client, and so for Java, the bulk payer and the lab, and for `tallyrun verify`; `are_enough` decides for Python. The export proves no expiries.
+A list of addresses that has fallen behind the changes of validators runs short of a quorum sooner than it did of f+1, and the fate then stays unknown.
+The changed tests are as strict or stricter. `expiry.txt` has lost only its cases of the certificate. The deleted Rust test had two signers of four, and `an_expiry_takes_the_statements_of_a_quorum` now refuses
+two whatever comes with them; its two forged certificates are still in Python's `test_fewer_retired_keys_than_a_quorum_prove_no_expiry`. The tests in which retired keys speak to a reader that knows of
+their end forge three or four statements, or check that a single one is rejected, so none passes merely for want of a quorum.

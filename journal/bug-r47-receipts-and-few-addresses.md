@@ -22,3 +22,7 @@ A receipt that answers a lookup by id alone no longer counts, since nothing boun
 
 **What lost.** Counting a true quorum of different seats still believes a host that names a seat which is not its own. A signed status would be sound and quick, but is a new kind of signed statement,
 and of no use to a client with fewer addresses than a quorum.
+
+**Review.** Reading the rule in Rust and Python found no way to have a true receipt dropped, or an honest validator taken for a liar. The cost above is a bug of its own, [R52](bug-r52-false-receipt-holds-up-reads.md).
+The third test is not as strict as the one that it replaced, so `a_false_receipt_blocks_no_read` is back, as R52's expected failure. The fix requires the other changes of tests. `heights.txt` has lost its
+cases of statuses with that rule, and has the new one's on both sides of an expiry. Python's test looks up the envelope in place of its id, and gives the false receipt's envelope 5 s to live; its assertion and deadline are as before.

@@ -13,3 +13,5 @@ certified block, whatever else is listed.
 **Test.** `the_present_height_counts_no_host_twice`, which failed before.
 
 **Cost.** `--once` fails if more than f of its addresses are dead, also if those are observers or have been removed. A list that lacks validators can still say only how far those in it have got.
+
+**Review.** By reading, no list that has every validator gets past the rule, whatever else is in it. No existing test was changed.

@@ -12,3 +12,6 @@ And in Rust, so also in Java and the command line, a read that three refused as 
 **Tests.** `test_a_read_that_most_refuse_gives_their_reason_although_one_validator_is_down` and `one_liar_does_not_choose_the_reason_why_a_read_is_refused`. Both failed before.
 
 **Cost.** None.
+
+**Review.** By reading, a liar cannot choose the code against more honest refusals than there are liars. It can still win a tie, as when only it and one other of four have refused by the deadline, and the
+message may be a liar's that gave the commonest code. Neither is a verdict. No existing test was changed.

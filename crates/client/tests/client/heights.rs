@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyrun_client::{Client, Verdict};
+use tallyrun_client::{Client, ReadError, Verdict};
 use tallyrun_protocol::{
     AccountId, CertifiedAccount, CertifiedBlock, Checkpoint, EnvelopeResult, Genesis, Height,
     Outcome, PartyId, Timestamp, ValidatorId,
@@ -91,6 +91,18 @@ async fn a_read_rather_fails_than_goes_back_behind_a_receipt_that_nothing_refute
     });
     client.submit(&envelope(&client), AMPLE / 2).await;
     client.account(ACCOUNT, AMPLE).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue R52")]
+async fn a_false_receipt_blocks_no_read() {
+    let client = after_a_receipt([TOP; 4], 0, u64::MAX).await;
+    let read = client.account(ACCOUNT, Duration::from_secs(1)).await;
+    assert!(!matches!(read, Err(ReadError::TimedOut(_))), "known issue R52: {read:?}");
+    assert_eq!(read.unwrap().height(), Height(TOP));
+    let again = tokio::time::Instant::now();
+    client.account(ACCOUNT, AMPLE).await.unwrap();
+    assert_eq!(again.elapsed(), Duration::ZERO);
 }
 
 #[tokio::test(start_paused = true)]
