@@ -46,7 +46,7 @@ def test_the_readmes_trades_settle_and_reach_the_console_and_postgresql(clone, p
     with subprocess.Popen(start, shell=True, process_group=0, **pipes) as devnet:
         try:
             ready = next(line for line in devnet.stdout if "console is at" in line)
-            second_terminal = ["pg_virtualenv", "bash", "-euc", script]
+            second_terminal = ["pg_virtualenv", "-t", "bash", "-euc", script]
             output = subprocess.run(second_terminal, check=True, **pipes).stdout
             print(output)
             assert "1000 S101, of which 10 S101 held" in output

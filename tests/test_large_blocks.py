@@ -61,7 +61,7 @@ def test_an_export_writes_a_row_once_however_often_a_block_changes_it(lone, full
         --postgres "postgresql://$PGUSER:$PGPASSWORD@$PGHOST:$PGPORT/$PGDATABASE"
         psql -XAtc "SELECT 'commands ' || cmin FROM accounts WHERE id = 17"
     """
-    output = subprocess.check_output(["pg_virtualenv", "bash", "-euc", script], text=True)
+    output = subprocess.check_output(["pg_virtualenv", "-t", "bash", "-euc", script], text=True)
     assert int(output.partition("commands ")[2].split()[0]) < 10
 
 
