@@ -38,6 +38,7 @@ All three failed before the fix. Three older transcripts let everybody fall sile
 
 **Review.** The argument holds: f liars alone are never more than f. But while an honest validator is away as well, a liar that times out at once now makes views fail as fast as messages travel, and Δ then reaches its
 limit within 20 s. The return shortens the timers again: after such outages of 1 to 60 s, also repeated ones, four simulated validators committed within 1.6 s. The changed transcripts assert what they did before.
+But the one for rule 3 now passed even without that rule, so `rule_3_the_timeout_of_one_who_has_voted_counts_towards_joining` was added, which does not.
 
 ## Known issue
 

@@ -16,7 +16,7 @@ With real validators, the first new envelope of the case above committed after 5
 And a result is certified only once a quorum has executed it. To vote without the older blocks would need another proof, which we have not attempted.
 
 **Tests.** `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind`, whose cases took up to 10 s before the fix.
-`commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind` is still expected to fail, now after 400 s away where it had 300.
+`commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind` is still expected to fail, after 300 s away.
 
 **Cost.** A validator that is behind may hold 2,048 more blocks, which is about 10 MB among 100, and the batches of `max_uncertified_work` and one block more.
 

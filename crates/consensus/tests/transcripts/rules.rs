@@ -134,6 +134,19 @@ fn rule_3_f_timeouts_are_ignored_and_one_more_is_joined() {
     assert_eq!((s.transcript(), s.view()), (vec!["timeout 10 qc 9".into()], 11));
 }
 
+/// The view could then still get a QC, so nothing but rule 3 makes us leave it.
+#[test]
+fn rule_3_the_timeout_of_one_who_has_voted_counts_towards_joining() {
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    s.propose(&b10);
+    s.hear(3, s.vote(3, &b10));
+    s.hear(3, s.timeout(3, 10, &s.tip));
+    assert_eq!(s.transcript(), ["vote 10"]);
+    s.hear(2, s.timeout(2, 10, &s.tip));
+    assert_eq!((s.transcript(), s.view()), (vec!["timeout 10 qc 9".into()], 11));
+}
+
 #[test]
 fn rule_4_a_vote_neither_leaves_nor_counts_before_the_sync() {
     let mut s = Stage::new();

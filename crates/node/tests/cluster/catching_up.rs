@@ -120,6 +120,6 @@ fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_
 #[test]
 #[should_panic(expected = "known issue K6")]
 fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind() {
-    let took_ms = with_a_laggard_ms(400);
+    let took_ms = with_a_laggard_ms(300);
     assert!(took_ms <= RECOVERY_MS, "known issue K6: {took_ms} ms");
 }
