@@ -29,9 +29,14 @@ fn side(side: &str, trade: &str, more: &str) -> String {
 fn a_trade_id_without_a_date_is_free_again_once_its_validity_has_ended() {
     let (shell, postgres) = (Shell::new(), Postgres::new());
     let _devnet = shell.devnet("");
-    let first = side("deliver", "T", &format!("--valid-until {} --reference FIRST", time_in(8)));
-    shell.ok(&first);
-    shell.ok("cancel T --member 1 --counterparty 2");
+    // On a busy machine it may expire before it is cancelled, and is then given longer.
+    let cancelled_within = |seconds| {
+        let more = format!("--valid-until {} --reference FIRST", time_in(seconds));
+        let first = side("deliver", "T", &more);
+        let commands = [first.as_str(), "cancel T --member 1 --counterparty 2"];
+        commands.iter().all(|it| shell.run(it).status.success()).then_some(first)
+    };
+    let first = [4, 8, 16, 32].into_iter().find_map(cancelled_within).unwrap();
     wait_for(|| shell.expect(3, &first).starts_with("validity_ended"));
     shell.ok(&side("deliver", "T", "--reference SECOND"));
     shell.ok("cancel T --member 1 --counterparty 2");
@@ -49,15 +54,16 @@ fn each_instruction_shows_what_became_of_it_and_each_side_its_own_reference() {
     let (for_ever, date) =
         ("--valid-until 9000000y", format!("@{}", tallyrun_client::now() + 3_600_000));
     let query = |sql| query(sql).replace(&date, "");
-    shell.ok(&side("deliver", r"A\1", r"--cash 5 --reference OURS\N --hold"));
+    let a = format!(r"A\1{date}");
+    shell.ok(&side("deliver", &a, &format!(r"--cash 5 --reference OURS\N --hold {for_ever}")));
     shell.ok(&side("receive", "B", "--reference B-FIRST"));
     shell.ok(&side("deliver", "C", "--reference C-CANCELLED"));
     shell.ok(&side("deliver", &format!("D{date}"), &format!("--reference D-WAITS {for_ever}")));
     export_all(&shell, &postgres, "");
     assert_eq!(query("SELECT count(*) FROM pending_instructions"), "4");
 
-    shell.expect(3, &side("receive", r"A\1", "--cash 6 --reference TOO-MUCH"));
-    shell.ok(&side("receive", r"A\1", "--cash 5 --reference THEIRS"));
+    shell.expect(3, &side("receive", &a, "--cash 6 --reference TOO-MUCH"));
+    shell.ok(&side("receive", &a, "--cash 5 --reference THEIRS"));
     shell.ok(&side("deliver", "B", "--reference B-SECOND"));
     shell.ok("cancel C --member 1 --counterparty 2");
     shell.ok(&side("deliver", "E", &format!("--reference E-EXPIRES --valid-until {}", time_in(5))));

@@ -317,6 +317,56 @@ fn a_settled_trade_does_not_settle_again_when_both_members_send_it_with_new_time
     }
 }
 
+/// Each trade has a story of its own, with one of six acts in each of six blocks. The fourth block is at
+/// the very date, and each is executed by a state that comes from a snapshot.
+#[test]
+fn no_order_of_repeats_cancellations_and_expiries_settles_or_revives_a_dated_trade_that_has_ended()
+{
+    const ACTS: usize = 6;
+    const BLOCKS: u32 = 6;
+    let (mut chain, date) = (Chain::new(200, 2), START + 4_000);
+    let mut ended_by = vec![None; ACTS.pow(BLOCKS)];
+    for block in 0..BLOCKS {
+        let now = chain.state.checkpoint().time + 1_000;
+        let act = |story: usize| {
+            let trade = TradeId::dated(story, date).unwrap();
+            let sale = Instruction { member: PartyId(0), account: AccountId(0), ..sell(0) };
+            let purchase = Instruction { counterparty: PartyId(0), ..buy(0) };
+            let side =
+                |it, valid_until| Instruction { trade, valid_until, quantity: 1, cash: 1, ..it };
+            let transaction = match story / ACTS.pow(block) % ACTS {
+                0 => return None,
+                1 => give(side(sale, now + 1_000)),
+                2 => give(side(sale, now + Timestamp::DAY_MS)),
+                3 => give(side(purchase, now)),
+                4 => give(side(purchase, now + Timestamp::DAY_MS)),
+                _ => cancel(side(sale, now)),
+            };
+            Some((story, transaction))
+        };
+        let (stories, sent): (Vec<_>, Vec<_>) = (0..ended_by.len()).filter_map(act).unzip();
+        let envelope = |some| chain.envelope(&[key(0), key(21)], some, false);
+        let envelopes = Vec::from_iter(sent.chunks(2_000).map(envelope));
+        let outcomes = chain.execute(&envelopes).results.into_iter().flat_map(|it| it.outcomes);
+        for ((story, transaction), outcome) in stories.into_iter().zip(sent).zip(outcomes) {
+            assert!(outcome.is_failure() || ended_by[story].is_none(), "{outcome} in {story}");
+            assert!(outcome != Pending || now <= date, "{story} began after its date");
+            assert!(outcome != SentTooLate || now > date, "{story} was in time");
+            if outcome == Settled {
+                ended_by[story] = Some(transaction);
+            }
+        }
+
+        let chunks = Vec::from_iter(chain.state.snapshot().unwrap().into_chunks());
+        let rebuild = Rebuild::new(&chain.genesis, chain.state.checkpoint(), &chunks[0]).unwrap();
+        (1..chunks.len()).for_each(|index| rebuild.add(index, &chunks[index]).unwrap());
+        chain.state = rebuild.finish().unwrap();
+    }
+    let settled = ended_by.iter().filter(|it| matches!(it, Some(Transaction::Instruct(_)))).count();
+    assert!(settled > ended_by.len() / 2, "{settled}");
+    assert_eq!(chain.balance(21, 21), settled as u64);
+}
+
 #[test]
 fn an_instruction_waits_past_the_date_of_its_trade_and_ends_with_its_reference() {
     let (mut chain, sale) = (Chain::new(200, 1), for_a_day(holding(sell("T"))));
