@@ -12,3 +12,6 @@ dated id may still wait for longer, since its member can cancel it. To forget an
 **Tests.** `a_thief_cannot_fill_a_quota_of_instructions_for_good`, which was an expected failure. It is rewritten, because its first step is now refused.
 
 **Cost.** A new outcome. A thief can still take a quota's room for up to 31 days, and the governors can raise it meanwhile.
+
+**Review.** The test fails with the bound taken out. An instruction that waits for ever frees its room when it is cancelled after its date. No test or example that is run has a
+fixed date which could come to matter.

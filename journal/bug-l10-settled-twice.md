@@ -34,7 +34,12 @@ validity that comes after the first has ended is the same bytes as a new trade.
 `commands_that_both_brokers_run_again_cannot_settle_a_trade_twice`. They cannot be compiled against the old format, so the failure above was shown with the old binary.
 
 **Review.** `model.rs`, a model of the rules that was written apart from the ledger, now draws dated ids and repeats with new times, and checks that no id settles twice
-within its protection. It found no difference, and nor did ten million transactions of `tallyrun-lab soak`. The same hand adapted both, so nobody else has attacked this fix.
+within its protection. It found no difference, and nor did ten million transactions of `tallyrun-lab soak`. The same hand adapted both.
+
+A second review found no way to settle twice either. It added `no_order_of_repeats_cancellations_and_expiries_settles_or_revives_a_dated_trade_that_has_ended`, which tries
+all 46,656 stories of six blocks around the date, with a snapshot after each block. That test fails if a trade may begin after its date or a second after it, or is forgotten
+a millisecond early or at the end of its validity. The ledger's test above fails in three of those four cases, and the command line's fails without its refusal. The export's test
+had stopped closing an instruction that is valid for ever, and does so again. Another needed two commands to finish within 8 s, and now gives them longer if they do not.
 
 **Cost.** The formats of an instruction, of the state and of the export have changed. A date takes 14 of an id's 52 characters, so a unique transaction identifier of
 full length can have none. If both members miss the date they must agree on a new id, where each could choose a new `send_by` alone.

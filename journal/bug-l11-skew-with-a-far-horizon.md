@@ -12,3 +12,5 @@ whatever the horizon, so one fast clock would expire them all, as in L4. We ran 
 **Tests.** `the_skew_cannot_be_more_than_ten_seconds_with_a_far_horizon`, which failed before the fix.
 
 **Cost.** A rule of the ledger has changed, for a genesis with a horizon over two minutes.
+
+**Review.** We read the rule and its uses. No scenario, example or deployment has a skew over 10 s, and we found nothing.

@@ -12,3 +12,6 @@ State: fixed
 
 **Cost.** An ordinary instruction takes about a third more of `work_per_day`, and an envelope holds up to a fifth fewer long ones. So
 the test of the largest block puts 1,800 in each, where it put 1,900. Python's test of large blocks and the lab's members put in fewer too, and the test that held an instruction's charge to its bytes allows the 16.
+
+**Review.** We looked for whatever fills envelopes without knowing of the 16. Python's `Batcher` and `tests/worst_party.py` still fit. The lab's bench of costs would have
+made too large an envelope of long instructions, and so measured none. It now counts them as the ledger does.

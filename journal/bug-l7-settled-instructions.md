@@ -21,3 +21,5 @@ So its `work_per_day` cannot have a default that lasts, and the governors must r
 
 **Cost.** A rule of the ledger and the state's format have changed. We measured 431 bytes for a pending instruction and 171 for an ended one. A member that fills its quota with
 ended ones and then with pending ones can keep 1.5 million slots empty, which by arithmetic makes 580 MB. The manual's 1.6 GB for a member allows for that.
+
+**Review.** `instructions_that_have_settled_give_their_room_back` fails if an ended instruction counts in full. The small `matched`, `mass-expiry` and `whole-day` pass. We found nothing.

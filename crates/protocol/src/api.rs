@@ -232,7 +232,7 @@ pub struct NextProtocol {
     pub protocol: u32,
     /// Whether a quorum has declared it. The governors could then take the others' votes, and raise it.
     pub has_quorum: bool,
-    /// The validators that have not. They would halt when it is raised.
+    /// The validators that have not. It cannot be raised while one of them has a vote.
     pub not_ready: Vec<ValidatorId>,
 }
 

@@ -17,7 +17,7 @@ pub enum Reconfiguration {
     Expel { validator: ValidatorId },
     /// The horizon must stay as it is, because every proof of expiry depends on it.
     SetParameters { parameters: Parameters },
-    /// To the next version, which a quorum must have declared that it supports.
+    /// To the next version, which every validator must have declared that it supports.
     RaiseProtocol { protocol: u32 },
 }
 

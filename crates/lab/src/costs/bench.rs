@@ -195,7 +195,10 @@ impl Bench {
         let (mut entries, mut claims) = (Vec::new(), signers.len());
         for nth in (first..case.most_per_block).take(case.most_per_envelope) {
             let entry = (case.entry)(nth, self.dice.random_range(0..self.accounts));
-            let work = entry.transaction.work(signers.len()).max(codec::encoded_len(&entry) as u64);
+            let work = match &entry.transaction {
+                Transaction::Instruct(_) => entry.most_work(),
+                other => other.work(signers.len()).max(codec::encoded_len(&entry) as u64),
+            };
             claims += entry.transaction.new_keys().len();
             if work > room || claims > Envelope::MAX_SIGNERS {
                 break;
