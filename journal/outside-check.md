@@ -1,109 +1,148 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) was first run at 732dbe8, where 23 of 58 runs broke a promise and one forked the chain. This is its next run, with the fresh seed 910118693.
-It is not one run of one commit: fixes landed meanwhile, so it went from 58a49c8 over 851e34c to dcc5a49, and later commits have not been checked. Each run had three or four cores
-of a shared machine, which was saturated at times.
+[The check](../tests/outside/README.md) has been run three times. This page has the third run, and [the earlier ones](#the-earlier-runs) in brief.
 
-Going by each run's first verdict, **44 of the 60 were clean, 14 broke a rule, 2 were inconclusive, and 0 were not run.**
-One forked the chain, which is mended. In no other, the controls apart, did a receipt or result move, an envelope apply twice, or an outcome or read differ from the serial ledger.
+It began on 5292157 with the fresh seed 398701018, and ran 32 schedules there. By then the ledger's rules and the consensus had changed, so it went on with newer commits and a second fresh seed, 245219296.
+Two runs went at a time, on five cores each of a shared machine. The binary was a release build without link-time optimisation. **No one commit has had the whole check,** and none after 053e59a has had any.
 
-With the repeats and without the controls, there were 3,591,767 requests, 776,801 envelopes, 5,998,074 transactions replayed and 3,718 faults. Among those were
-1,371 power cuts, 646 kills, 280 pauses, 250 cuts of links, 106 empty and 111 old disks, 58 damaged files and 482 ends of epochs.
+Of these 53 runs, **49 were clean, 4 broke a rule, and 0 were inconclusive.** 14 of the 65 schedules were not run, for lack of time.
+In none, the controls apart, did the chain fork, a receipt or result move, an envelope apply twice, or an outcome or a proven read differ from the serial ledger.
+
+With the four repeats below and without the controls, there were 4,462,611 requests, 911,573 envelopes, 6,690,598 transactions replayed and 4,567 faults. Among those were
+1,740 power cuts, 738 kills, 499 pauses, 312 cuts of links, 134 empty and 144 old disks, 37 damaged files and 532 ends of epochs.
 
 ## What it found
 
 | Bug | What | State |
 |---|---|---|
-| [O13](bug-o13-proofs-came-too-late.md) | Founders whose whole machines were rolled back forked the chain | fixed |
-| [O15](bug-o15-damaged-index.md) | A damaged index is not rebuilt, and submissions get `internal` | open |
-| [O17](bug-o17-taken-and-then-catching-up.md) | A validator refuses with `catching_up` what it has taken | fixed since; that run was not repeated |
-| [O14](bug-o14-only-signers-are-asked.md) | Old copies of all disks can stall for good | fixed after dcc5a49 |
-| [O12](bug-o12-refusal-beside-a-lost-lead.md) | `Unknown` named a refusal although a lost lead had taken the envelope | fixed before dcc5a49 |
-| [O16](bug-o16-refusals-of-other-envelopes.md) | `Unknown` names the refusals of other envelopes | fixed |
+| [O21](bug-o21-no-start-on-a-full-disk.md) | A validator that was restarted on a full disk exited | fixed. The same run and seed is clean on 053e59a |
+| [O20](bug-o20-damaged-clock-file.md) | A damaged file of the time was believed. No rule saw it: it was in the logs of `quotas` | fixed |
+| [O19](bug-o19-unknown-of-what-it-executed.md) | A validator that fell behind an epoch's end said `unknown` of what it had executed | fixed. The same schedule is clean on 91c8130, with the other seed |
+| [O18](bug-o18-parties-by-the-wrong-clock.md) | The list of parties went by the validator's clock, and not by its height. A trial of `suspensions` with the seed 1 showed it | fixed. That schedule is clean on d47d1e5 |
+| [K6](bug-k6-laggard.md) | After two minutes away, a new envelope had its receipt 3.7 s after the healing, and its certified result after 7.5 s | open |
 
 ## Every verdict
 
-A run was repeated only after a change to the product or the check, or if it was inconclusive.
+A run's seed is that of its column plus its number. These are first verdicts.
 
-| Run | Seed | Verdict (commit) |
-|---|---|---|
-| `mixed -n 7 --churn` | 910118693 | **violation:** O12 (851e34c) |
-| `rot_index` | 910118694 | **violation:** O15 (dcc5a49) |
-| `absences` | 910118695 | clean (dcc5a49) |
-| `epochs --closed` | 910118696 | **violation:** O12 (58a49c8); then clean (dcc5a49) |
-| `epochs -n 7` | 910118697 | **violation:** O12 (851e34c) |
-| `epoch_disks` | 910118698 | **violation:** O12 (58a49c8) |
-| `epoch_witness --closed` | 910118699 | **violation:** O12 (851e34c) |
-| `epoch_absence` | 910118700 | clean (851e34c) |
-| `mixed` | 910118701 | **violation:** O12 (851e34c) |
-| `weather` | 910118702 | clean (dcc5a49) |
-| `weather -n 7` | 910118703 | **violation:** see below (dcc5a49) |
-| `healing_epoch` | 910118704 | clean (dcc5a49) |
-| `healing_epoch -n 7` | 910118705 | clean (dcc5a49) |
-| `healing_epoch_bare` | 910118706 | clean (dcc5a49) |
-| `healing_epoch_bare -n 7` | 910118707 | clean (dcc5a49) |
-| `healing_bare -n 10` | 910118708 | **violation:** 5.2 s to a result and 5.0 s to a receipt, with ten validators on three cores that were 87% busy, and the checker 1.0 s late. Cause not found (dcc5a49) |
-| `restarts --churn` | 910118709 | clean (dcc5a49) |
-| `restarts -n 10` | 910118710 | clean (dcc5a49) |
-| `crashpoints --churn` | 910118711 | **violation:** O12 (851e34c) |
-| `crashpoints -n 7` | 910118712 | clean (dcc5a49) |
-| `disks --churn --closed` | 910118713 | clean (58a49c8) |
-| `disks -n 7` | 910118714 | clean (58a49c8) |
-| `rot` | 910118715 | clean (58a49c8) |
-| `pauses` | 910118716 | **violation:** see below (dcc5a49) |
-| `partitions` | 910118717 | clean (dcc5a49) |
-| `partitions -n 7 --churn` | 910118718 | clean (dcc5a49) |
-| `clocks` | 910118719 | clean (851e34c) |
-| `full_disks` | 910118720 | clean (851e34c) |
-| `bare_quorum` | 910118721 | clean (dcc5a49) |
-| `abandoned` | 910118722 | clean (dcc5a49) |
-| `witness` | 910118723 | clean (dcc5a49) |
-| `witness -n 10` | 910118724 | clean (dcc5a49) |
-| `lost_qc --churn` | 910118725 | clean (dcc5a49) |
-| `bare_power -n 7` | 910118726 | clean (dcc5a49) |
-| `standbys --churn --closed` | 910118727 | **violation:** O16 (dcc5a49) |
-| `deaf` | 910118728 | clean (dcc5a49) |
-| `twins` | 910118729 | clean (dcc5a49) |
-| `twins -n 7 --churn` | 910118730 | **violation:** O17 (dcc5a49) |
-| `overload` | 910118731 | clean (dcc5a49) |
-| `backlog` | 910118732 | clean (dcc5a49) |
-| `reroute` | 910118733 | clean (dcc5a49) |
-| `brownout` | 910118734 | clean (851e34c) |
-| `resend` | 910118735 | clean (58a49c8) |
-| `calm -n 7` | 910118736 | clean (dcc5a49) |
-| `clock_step` | 910118737 | clean (58a49c8) |
-| `fresh_snapshot` | 910118738 | clean (dcc5a49) |
-| `lone_snapshot` | 910118739 | clean (dcc5a49) |
-| `new_key` | 910118740 | clean (851e34c) |
-| `clocks_put_right` | 910118741 | clean (851e34c) |
-| `sabotage` | 910118742 | **inconclusive:** O14 (851e34c); then caught (dcc5a49) |
-| `sabotage_sync` | 910118743 | caught (851e34c) |
-| `laggard` | 910118744 | **inconclusive:** 5.5 s without a result, as in [K6](bug-k6-laggard.md), on a saturated machine (dcc5a49); then **violation:** 5.6 s, which is K6, and O16 (dcc5a49) |
-| `narrow` | 910118745 | clean (dcc5a49) |
-| `dead_home` | 910118746 | clean (851e34c) |
-| `clock_step_in_outage` | 910118747 | clean (58a49c8) |
-| `new_signers` | 910118748 | clean (58a49c8) |
-| `founders` | 910118749 | clean (58a49c8) |
-| `slow_clocks` | 910118750 | clean (58a49c8) |
-| `founders_machines` | 910118751 | **violation:** a fork, O13 (58a49c8); then clean (58a49c8); then clean (851e34c) |
-| `founders_trusting` | 910118752 | clean (58a49c8) |
+| | Run | 398701018, on 5292157 | 245219296 |
+|---|---|---|---|
+| 0 | `mixed -n 7 --churn` | **violation:** O19 | clean (91c8130) |
+| 1 | `rot_index` |  | clean (91c8130) |
+| 2 | `absences` | clean |  |
+| 3 | `epochs --closed` | clean |  |
+| 4 | `epochs -n 7` | clean | clean (91c8130) |
+| 5 | `epoch_disks` | clean |  |
+| 6 | `epoch_witness --closed` | clean |  |
+| 7 | `epoch_absence` | clean |  |
+| 8 | `mixed` | clean |  |
+| 9 | `weather` | clean |  |
+| 10 | `weather -n 7` | clean |  |
+| 11 | `healing_epoch` | clean |  |
+| 12 | `healing_epoch -n 7` | clean |  |
+| 13 | `healing_epoch_bare` | clean |  |
+| 14 | `healing_epoch_bare -n 7` | clean |  |
+| 15 | `healing_bare -n 10` | clean |  |
+| 16 | `restarts --churn` | clean |  |
+| 17 | `restarts -n 10` | clean |  |
+| 18 | `crashpoints --churn` | clean |  |
+| 19 | `crashpoints -n 7` | clean |  |
+| 20 | `disks --churn --closed` | clean |  |
+| 21 | `disks -n 7` | clean |  |
+| 22 | `rot` | clean |  |
+| 23 | `pauses` | clean |  |
+| 24 | `partitions` | clean |  |
+| 25 | `partitions -n 7 --churn` | clean |  |
+| 26 | `clocks` |  | clean (053e59a) |
+| 27 | `full_disks` | **violation:** O21 |  |
+| 28 | `bare_quorum` |  | clean (91c8130) |
+| 29 | `abandoned` |  | clean (053e59a) |
+| 30 | `witness` |  | clean (91c8130) |
+| 31 | `witness -n 10` |  | **not run** |
+| 32 | `lost_qc --churn` | clean |  |
+| 33 | `bare_power -n 7` |  | **not run** |
+| 34 | `standbys --churn --closed` |  | clean (91c8130) |
+| 35 | `deaf` |  | **not run** |
+| 36 | `twins` |  | clean (91c8130) |
+| 37 | `twins -n 7 --churn` | clean |  |
+| 38 | `overload` |  | **not run** |
+| 39 | `backlog` |  | **not run** |
+| 40 | `reroute` |  | **not run** |
+| 41 | `brownout` |  | **not run** |
+| 42 | `resend` |  | clean (91c8130) |
+| 43 | `calm -n 7` | clean |  |
+| 44 | `clock_step` |  | clean (053e59a) |
+| 45 | `fresh_snapshot` |  | **not run** |
+| 46 | `lone_snapshot` |  | **not run** |
+| 47 | `new_key` |  | **not run** |
+| 48 | `clocks_put_right` |  | clean (053e59a) |
+| 49 | `sabotage` |  | **not run** |
+| 50 | `sabotage_sync` |  | caught (053e59a) |
+| 51 | `laggard` |  | **violation:** K6 (91c8130) |
+| 52 | `narrow` |  | **not run** |
+| 53 | `dead_home` |  | **not run** |
+| 54 | `clock_step_in_outage` |  | clean (053e59a) |
+| 55 | `new_signers` |  | **not run** |
+| 56 | `founders` | clean |  |
+| 57 | `slow_clocks` |  | clean (053e59a) |
+| 58 | `founders_machines` | clean |  |
+| 59 | `founders_trusting` | clean |  |
+| 60 | `repeats` |  | clean (d47d1e5) |
+| 61 | `quotas` |  | **violation:** the check's own fault, see below (d47d1e5) |
+| 62 | `suspensions --churn` |  | clean (d47d1e5) |
+| 63 | `bulk` |  | clean (d47d1e5) |
+| 64 | `export --churn` |  | clean (d47d1e5) |
 
-**`pauses` and `weather -n 7`** broke "P5 a healthy validator left a request without an answer". In the first, two reads that were sent as a validator resumed had no answer in 2 s. The cores were 91% busy and the checker 0.8 s late, so late that none of its samples of the load fell
-in those seconds, and the judge then takes the machine for idle. In the second it was one submission, with no sample for 7 s and the checker 1.01 s late.
-We think that it should have said "inconclusive" of both. We have changed no rule for it and have not repeated them, so they stand as violations.
+`selftest` caught all 41 faults that it planted in `epochs --closed`, and all 14 in the last five schedules.
+
+## What is new in the check
+
+The last five schedules are new. They compared 385 lists of parties, 134,869 rows of bulk files and 70 states of the export with the serial ledger, and saw 13 remedies during a suspension.
+Short trials of four of them, while they were being written, are not counted above. Besides O18, those showed mistakes in the new code, and things that the documents did not say: when a new quota of instructions
+begins to count, and that the exporter gives up if its database is away at its start. The schedule `export` therefore starts the exporter only while the database is up.
+
+A proof of expiry now takes a quorum's statements. That has a price when history is pruned, as it is in most runs after 3 MiB: on the newer commits, 2,377 envelopes that f+1 validators
+called expired got no quorum's word, so their fate stays unknown.
 
 ## The check's own faults
 
-- Its TCP relay closed both halves of a half-closed connection, and took every caller for process 1. Both were mended after the first `founders_machines`, which was then repeated on the same commit.
-  The runs that began before that are `founders`, `founders_trusting`, `resend`, `new_signers`, `epoch_disks`, `rot`, `disks --churn --closed` and the first `epochs --closed`.
-- `selftest` missed one of its 41 planted faults on the first record of `epochs --closed`: it had planted a denial below the validator's `oldest`, where that is allowed. On the second it crashed on a planted refusal that lacked a field.
-  With those two plants mended and the judge unchanged, it catches all 41 on both records.
-- The control `sabotage` counts only if the chain goes on from the old disks. The first time it stalled (O14). The judge objected to the results that were denied, but that is not what the control asks for.
+**`quotas` broke "P5 a healthy validator left a request without an answer".** The validator was not healthy. It was catching up, and held a submission meanwhile, as docs/wire.md allows. Its status named the age of block time
+as the reason, which the check takes for no excuse. The rule now lets one case pass: health fails for that reason, the request is a submission, and the same process answers a later request with `catching_up` while it is held.
+Somebody who did not write that change has read it. The run was not repeated.
 
-## The short runs
+**Its power cuts keep the machine's boot id.** So the file `CLOCK` outlasts them, as it would not outlast a real one.
 
-`.ci/outside` ran once, at 851e34c, two runs at a time on five cores. It took 191 s and was clean, with 22,866 envelopes and 78 faults. It then had `sabotage` as a sixth run, which we took out because it can miss by chance.
+**Three violations of the second run did not come again.** We repeated each with its old seed on 5292157, with five cores in place of three or four. The old records are gone, so we cannot prove their cause.
+
+| Run | Seed | Then | Now |
+|---|---|---|---|
+| `pauses` | 910118716 | Two reads unanswered, with the cores 91% busy and the checker 0.8 s late | clean, with the cores 33% busy |
+| `weather -n 7` | 910118703 | One submission unanswered, with the checker 1.01 s late | clean, with the cores 40% busy. The longest gap was 4.3 s |
+| `healing_bare -n 10` | 910118708 | 5.2 s to a result, with the cores 87% busy and the checker 1.0 s late | clean, with the cores 41% busy. The longest gap was 3.1 s |
+
+All three fit a checker that was starved. It gives up on a request 1.5 s after the validator should have answered, whether or not it has read the socket. And it notes the load after every ten sleeps, so when it is late,
+the note that covers a request can come too late to be counted, and the judge takes the machine for idle. We have left that rule as it is, since it errs towards a violation.
 
 ## Not tried
 
-100 validators, 25 million accounts and 40,000 a second. Liars other than twins, quotas, `send_by`, proven assets, remedies during a suspension, the export, bulk files and Java. A second seed.
+100 validators, 25 million accounts and 40,000 a second. Liars other than twins, rotated keys, the quota of assets, proven assets, instructions in bulk files, one member's export, and Java.
+
+## The earlier runs
+
+**The first,** at 732dbe8: 23 of 58 runs broke a promise, and one forked the chain.
+
+**The second** had the seed 910118693, and went from 58a49c8 over 851e34c to dcc5a49, on a machine that was saturated at times. Of 60 runs, 44 were clean, 14 broke a rule and 2 were inconclusive,
+with 3,591,767 requests and 3,718 faults. Those that were not clean at first:
+
+| Runs | Verdict |
+|---|---|
+| `founders_machines` | A fork, [O13](bug-o13-proofs-came-too-late.md). Clean twice after the check's TCP relay was mended |
+| `mixed`, `mixed -n 7 --churn`, `epochs --closed`, `epochs -n 7`, `epoch_disks`, `epoch_witness --closed`, `crashpoints --churn` | [O12](bug-o12-refusal-beside-a-lost-lead.md) |
+| `rot_index` | [O15](bug-o15-damaged-index.md) |
+| `standbys --churn --closed` | [O16](bug-o16-refusals-of-other-envelopes.md) |
+| `twins -n 7 --churn` | [O17](bug-o17-taken-and-then-catching-up.md) |
+| `pauses`, `weather -n 7`, `healing_bare -n 10` | Violations without a known cause, as above |
+| `sabotage` | Inconclusive, [O14](bug-o14-only-signers-are-asked.md); then caught |
+| `laggard` | Inconclusive; then a violation, with 5.6 s, which is K6, and O16 |
+
+The relay had closed both halves of a half-closed connection, and taken every caller for process 1. Two of `selftest`'s plants were mended too. `.ci/outside` ran once, at 851e34c, and was clean.
