@@ -9,7 +9,7 @@ cores, and in some runs had their threads sleep at random for up to 400 ms after
 |---|---|---|---|---|
 | `pending::a_validator_that_misses_the_end_of_an_epoch_refuses_nothing_that_it_has_taken` | It waited to see the validator behind, which could catch up by a snapshot first | The validator is cut off from its peers' links | 5 of 12 | 0 of 33 |
 | `largest_block::a_validator_fills_in_history_across_the_largest_block` | It stops ordering and then submits a full block. If execution had lagged in the last 5 s, admission rightly took only a part until something was executed, which was never. Leaving less time made it fail in 2 of 2 runs | The envelopes go into the lanes through a hook | 3 of 10 | see the next row |
-| The same | The batches had half a second to spread, or the block was too small | It waits until all have left their view, and then until they have acknowledged every batch | 1 of 7 | 2 of 13, see below |
+| The same | The batches had half a second to spread, or the block was too small | It waits until all have left their view, and then until they have acknowledged every batch | 1 of 7 | 2 of 15, see below |
 | `test_with_the_liar_as_its_own_validator_a_member_settles_once` | It asserts that a forgery was caught. But the liar may only refuse or stall, or an honest validator may answer first | It pays up to ten times, with every check each time, until one is caught | 1 of 3 | 0 of 8 |
 | The scenarios `narrow-uplink` and `narrow-one-uplink` | Their members need nearly a core. With half of one they fall many seconds behind their own load, and envelopes end without an answer. In CI they ran beside `cargo test`, and once beside [a compiler](bug-f1-builds-beside-tests.md) | `cargo test` begins when the scenarios have ended. The scenarios are unchanged | 2 of 2 on crowded cores, and 6 of 6 with half a core each | 0 of 6 with more, which include the first two seeds |
 | `test_schemathesis_finds_no_server_error_and_no_departure` | It drew a fresh seed | Its seed is fixed | 0 of 7 | 0 of 1 |
@@ -18,7 +18,7 @@ None of these was a fault of the product. The scenarios' need for cores may be w
 A wait that never ends in `crates/node/tests` now names its line.
 
 **Still open.** Two tests fail if they get a small part of the cores that they want. Both failures of the largest block's test came
-with 32 tests at once and a dozen other networks on the six cores. And in 1 of 5 runs of
+with 32 tests at once and a dozen other networks on the six cores. And in 1 of 7 runs of
 `the_checker_follows_a_chain_that_every_validator_prunes_and_members_close_their_day` the lab, which got a fifth of a core, fell behind
 the 2 MiB of history that the validators keep.
 
@@ -26,15 +26,15 @@ the 2 MiB of history that the validators keep.
 
 | Tests | Runs |
 |---|---|
-| The node's `validator` | 34, and 56 of the newest tests alone |
+| The node's `validator` | 36, and 56 of the newest tests alone |
 | The node's `clocks`, `formats`, `peer_costs`, and unit tests | 12, 6, 6 and 3 |
 | The client | 32, and 500 of those on a simulated clock, in which it draws validators at random |
 | The command line, and its export to PostgreSQL | 12 and 4 |
 | The links' unit tests, and `links` | 12 and 5 |
 | The store | 5 |
-| The lab's `run` and `costs` | 5 and 11 |
+| The lab's `run` and `costs` | 7 and 11 |
 | Java | 12 |
-| Python | 1 to 8 of each file, but not the README's trades, and one run or none of the two that need the next release |
+| Python | 1 to 8 of each file. The runbook of upgrading and the console's releases ran once each |
 | The small scenarios, each time with a fresh seed | 290 |
 | The small crash points | 3 |
 
