@@ -105,12 +105,14 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [D9](bug-d9-loans.md) | One liar could end the loan of a snapshot that a peer was fetching | fixed |
 | [D10](bug-d10-index-rebuild.md) | Rebuilding the index opened a file for each run, and never merged them | fixed |
 | [O15](bug-o15-damaged-index.md) | A damaged index of ids was not rebuilt until an operator deleted it | fixed |
+| [D22](bug-d22-pruned-run-not-rebuilt.md) | A damaged run of the index was never rebuilt if some of its heights had been pruned | fixed |
 | [D11](bug-d11-failed-removal.md) | A stretch that retention failed to remove could abort the validator later | fixed |
 | [C16](bug-c16-full-disk-beside-the-key.md) | A full disk beside the key showed only when an epoch ended | fixed |
 | [O21](bug-o21-no-start-on-a-full-disk.md) | A validator did not start on a full disk, although a restart is the manual's remedy for one | fixed |
 | [D17](bug-d17-qcs-left-out.md) | A liar can leave the QCs out of the history that a validator fills in | **open** |
 | [R14](bug-r14-hidden-notices.md) | One liar hid every notice and ending from the Python SDK (also found as O3) | fixed |
 | [R15](bug-r15-short-calls.md) | A caller whose reads were short never got past a dead home | fixed |
+| [R52](bug-r52-false-receipt-holds-up-reads.md) | One liar's false receipt holds up a client's reads until the envelope has settled or expired | **open** |
 | [R20](bug-r20-slow-expiry.md) | With a third of 100 validators silent, Python could not prove an expiry in time | fixed |
 | [R21](bug-r21-slow-line.md) | On a line of 32 Mbit/s the export never got past the largest block | fixed |
 | [R16](bug-r16-endless-list.md) | One liar took any client past 2 GiB with a list of instructions that never ended | fixed |
@@ -129,6 +131,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [E9](bug-e9-history-after-loss.md) | After a spell of heavy loss, a link did not deliver the history that was on its way | fixed |
 | [E10](bug-e10-line-that-grows-again.md) | When a busy validator's line has shrunk for some seconds and is whole again, its new batches wait for over 5 s | **open** |
 | [C12](bug-c12-slow-epoch-ends.md) | Commits can take more than 5 s to resume around the end of an epoch | **open, in part** |
+| [C24](bug-c24-turn-owed-after-healing.md) | Commits can resume just too late if an honest leader owes a turn from the outage | **open** |
 | [K17](bug-k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |
 | [C8](bug-c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
 | [C9](bug-c9-empty-envelopes.md) | Batches of empty envelopes made honest leaders take most of a second to propose | fixed |
@@ -147,6 +150,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [K19](bug-k19-burdens-by-others.md) | One party can burden another | **open** |
 | [F1](bug-f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it | fixed |
 | [F2](bug-f2-what-failed.md) | A failed run of CI did not say what had failed | fixed |
+| [F4](bug-f4-tests-that-failed-by-chance.md) | Tests failed by chance | **open, in part** |
 | [E11](bug-e11-fuzzer-by-chance.md) | The fuzzer of handshakes did not play the same cases in each run | fixed |
 | [F3](bug-f3-left-out-of-ci.md) | CI was green although fault tests failed or were skipped | **open, in part** |
 | [K20](bug-k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
