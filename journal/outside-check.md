@@ -5,11 +5,11 @@
 It began on 5292157 with the fresh seed 398701018, and ran 32 schedules there. By then the ledger's rules and the consensus had changed, so it went on with newer commits and a second fresh seed, 245219296.
 Two runs went at a time, on five cores each of a shared machine. The binary was a release build without link-time optimisation. **No one commit has had the whole check,** and none after 053e59a has had any.
 
-Of these 53 runs, **49 were clean, 4 broke a rule, and 0 were inconclusive.** 14 of the 65 schedules were not run, for lack of time.
+Of these 65 runs, **61 were clean, 4 broke a rule, and 0 were inconclusive.** 2 of the 65 schedules were not run, for lack of time.
 In none, the controls apart, did the chain fork, a receipt or result move, an envelope apply twice, or an outcome or a proven read differ from the serial ledger.
 
-With the four repeats below and without the controls, there were 4,462,611 requests, 911,573 envelopes, 6,690,598 transactions replayed and 4,567 faults. Among those were
-1,740 power cuts, 738 kills, 499 pauses, 312 cuts of links, 134 empty and 144 old disks, 37 damaged files and 532 ends of epochs.
+With the four repeats below and without the controls, there were 4,987,832 requests, 1,009,440 envelopes, 8,146,781 transactions replayed and 4,797 faults. Among those were
+1,841 power cuts, 774 kills, 516 pauses, 326 cuts of links, 135 empty and 144 old disks, 37 damaged files and 533 ends of epochs.
 
 ## What it found
 
@@ -60,29 +60,29 @@ A run's seed is that of its column plus its number. These are first verdicts.
 | 30 | `witness` |  | clean (91c8130) |
 | 31 | `witness -n 10` |  | **not run** |
 | 32 | `lost_qc --churn` | clean |  |
-| 33 | `bare_power -n 7` |  | **not run** |
+| 33 | `bare_power -n 7` |  | clean (053e59a) |
 | 34 | `standbys --churn --closed` |  | clean (91c8130) |
-| 35 | `deaf` |  | **not run** |
+| 35 | `deaf` |  | clean (053e59a) |
 | 36 | `twins` |  | clean (91c8130) |
 | 37 | `twins -n 7 --churn` | clean |  |
-| 38 | `overload` |  | **not run** |
-| 39 | `backlog` |  | **not run** |
-| 40 | `reroute` |  | **not run** |
-| 41 | `brownout` |  | **not run** |
+| 38 | `overload` |  | clean (053e59a) |
+| 39 | `backlog` |  | clean (053e59a) |
+| 40 | `reroute` |  | clean (053e59a) |
+| 41 | `brownout` |  | clean (053e59a) |
 | 42 | `resend` |  | clean (91c8130) |
 | 43 | `calm -n 7` | clean |  |
 | 44 | `clock_step` |  | clean (053e59a) |
-| 45 | `fresh_snapshot` |  | **not run** |
-| 46 | `lone_snapshot` |  | **not run** |
-| 47 | `new_key` |  | **not run** |
+| 45 | `fresh_snapshot` |  | clean (053e59a) |
+| 46 | `lone_snapshot` |  | clean (053e59a) |
+| 47 | `new_key` |  | clean (053e59a) |
 | 48 | `clocks_put_right` |  | clean (053e59a) |
-| 49 | `sabotage` |  | **not run** |
+| 49 | `sabotage` |  | caught (053e59a) |
 | 50 | `sabotage_sync` |  | caught (053e59a) |
 | 51 | `laggard` |  | **violation:** K6 (91c8130) |
 | 52 | `narrow` |  | **not run** |
-| 53 | `dead_home` |  | **not run** |
+| 53 | `dead_home` |  | clean (053e59a) |
 | 54 | `clock_step_in_outage` |  | clean (053e59a) |
-| 55 | `new_signers` |  | **not run** |
+| 55 | `new_signers` |  | clean (053e59a) |
 | 56 | `founders` | clean |  |
 | 57 | `slow_clocks` |  | clean (053e59a) |
 | 58 | `founders_machines` | clean |  |
@@ -101,7 +101,7 @@ The last five schedules are new. They compared 385 lists of parties, 134,869 row
 Short trials of four of them, while they were being written, are not counted above. Besides O18, those showed mistakes in the new code, and things that the documents did not say: when a new quota of instructions
 begins to count, and that the exporter gives up if its database is away at its start. The schedule `export` therefore starts the exporter only while the database is up.
 
-A proof of expiry now takes a quorum's statements. That has a price when history is pruned, as it is in most runs after 3 MiB: on the newer commits, 2,377 envelopes that f+1 validators
+A proof of expiry now takes a quorum's statements. That has a price when history is pruned, as it is in most runs after 3 MiB: on the newer commits, 2,639 envelopes that f+1 validators
 called expired got no quorum's word, so their fate stays unknown.
 
 ## The check's own faults
