@@ -17,6 +17,8 @@ cores, and in some runs had their threads sleep at random for up to 400 ms after
 None of these was a fault of the product. The scenarios' need for cores may be what failed in CI at 150b927, but that is not proven.
 A wait that never ends in `crates/node/tests` now names its line.
 
+**Review.** Somebody else read the changes to the largest block's test, the lying home's and `.ci/run`. Every assertion is still there. The largest block's envelopes no longer pass admission, which that test was not about.
+
 **Still open.** Two tests fail if they get a small part of the cores that they want. Both failures of the largest block's test came
 with 32 tests at once and a dozen other networks on the six cores. And in 1 of 7 runs of
 `the_checker_follows_a_chain_that_every_validator_prunes_and_members_close_their_day` the lab, which got a fifth of a core, fell behind

@@ -26,5 +26,5 @@ On the simulated clock the laggard, another validator, or all three were restart
 ## Known issue
 
 If the quorum needs a validator that was cut off for more than about two minutes, or that has restarted far behind, commits resume only as it catches up. That takes 1 to 5 s for each minute
-that it was away. Let a validator catch up before another is stopped. Test:
+that it was away. Certified results come later still, and took 7.5 s after two minutes away. Let a validator catch up before another is stopped. Test:
 `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind`.

@@ -11,6 +11,8 @@ two validators. They kept to a time in 1970, and doubted their true clocks.
 
 **Tests.** `a_damaged_file_of_the_time_is_not_believed`, which failed before the fix.
 
+No test shows that a sound file of another boot is refused.
+
 **Cost.** None.
 
 **Review.** A reading found nothing. The tests of a boot now delete the file, so no test shows that a sound file of another boot is refused. The digest covers the boot.

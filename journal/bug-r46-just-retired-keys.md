@@ -16,6 +16,7 @@ And `tallyrun verify` accepted their statements at any time. Both take more misu
 **Cost.** An expiry is proven only while a quorum answers and holds the envelope's window. With f validators silent, that is every other one. One that has jumped to a snapshot
 signs once it has [filled its gap](backfill.md) from its peers, but one that has pruned the window never does: the time in which an expiry can be proven now ends when f+1 have pruned,
 and no longer when all but f have. A client with fewer addresses than a quorum proves none. With 100 validators a proof has 67 statements in place of 34, and saved proofs must be renewed.
+In [the check from outside](outside-check.md), whose validators keep only 3 MiB of history, 2,639 envelopes had f+1 statements but no quorum's, so their fate stayed unknown.
 In return an expiry needs no round trip for a certificate, and does not depend on the client's clock or `max_age`.
 
 **What lost.** A validator that lacks the window could sign on seeing f+1 statements of its own epoch. But one that lags in an ended epoch would then sign for the retired keys,
