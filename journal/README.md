@@ -125,7 +125,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [K16](bug-k16-early-protocol.md) | A flood could keep a validator from an epoch's proof, and a protocol that was raised early let liars stop the chain | fixed |
 | [C10](bug-c10-long-timers.md) | After a validator that could not vote returned, the next commit could take a minute | fixed |
 | [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
-| [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take just over 5 s to recover from a restart of all, or from a partition | **open, in part** |
+| [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
 | [E3](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
 | [E8](bug-e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
 | [E9](bug-e9-history-after-loss.md) | After a spell of heavy loss, a link did not deliver the history that was on its way | fixed |
@@ -151,6 +151,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [F1](bug-f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it | fixed |
 | [F2](bug-f2-what-failed.md) | A failed run of CI did not say what had failed | fixed |
 | [F4](bug-f4-tests-that-failed-by-chance.md) | Tests failed by chance | **open, in part** |
+| [F5](bug-f5-absence-beyond-the-promise.md) | The simulator's long absences let envelopes expire in a few seeds | **open** |
 | [E11](bug-e11-fuzzer-by-chance.md) | The fuzzer of handshakes did not play the same cases in each run | fixed |
 | [F3](bug-f3-left-out-of-ci.md) | CI was green although fault tests failed or were skipped | **open, in part** |
 | [K20](bug-k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |

@@ -1,4 +1,4 @@
-# C21: a hundred validators on one machine take just over 5 s to recover from a restart of all, or from a partition
+# C21: a hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause
 
 State: open, in part
 
@@ -28,7 +28,21 @@ The logs of both commits show views that are lost for nothing, and the simulated
 
 **Fix.** Nobody counts as silent until a quorum has been heard for 3Δ, and a view is left at once in the other two cases. [The argument](../docs/protocol.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail)
 that no honest turn fails by this is on the protocol's page. A timeout is always safe, so no rule of safety has changed.
-The 34 validators then recovered from the partition in 3,318 ms, and from the restarts in 4,259 and 4,920, again in single runs. It has not been run with 100 real validators.
+The 34 validators then recovered from the partition in 3,318 ms, and from the restarts in 4,259 and 4,920, again in single runs.
+
+**With 100 real validators it has become worse.** The seven scenarios ran once each at f46814a, on the same 32 cores with nothing else running. Only `crash-third` passed. None lost anything or gave a wrong answer.
+
+| Scenario | Seed | At 6ca32d2 | At f46814a |
+|---|---|---|---|
+| `restart-all` | 1143500127 | recovered in 5,073 ms | 7,022 ms |
+| `empty-disk` | 75113213 | 5,308 ms | 7,453 ms |
+| `partition` | 1751316920 | 5,734 ms | 9,603 and 10,281 ms, which violate P4 |
+| `old-disk` | 1287707479 | passed, with another seed | 5,503 ms, and 24 s until all answered again |
+| `pause-leaders` | 2769287080 | passed, with another seed | 10,159 ms |
+| `silent-third` | 3155381078 | passed, with another seed | a p99 of 2,432 ms, where 2,000 are allowed |
+
+`restart-all`, `empty-disk`, `old-disk` and `pause-leaders` also missed their limits on the p99 after the fault. These are single runs on a virtual machine whose host is sometimes busy, so we do not know yet how much is owed to this fix, to
+[K6](bug-k6-laggard.md)'s, or to the host. The next step is to run both commits alternately, and to take out a fix that is to blame.
 
 **Tests.** The transcripts `a_leader_is_not_taken_for_silent_just_after_the_quorum_has_come_back`, `a_leader_that_has_timed_out_in_its_own_view_is_not_waited_for` and `a_view_is_left_at_once_when_too_few_can_still_vote_in_it`.
 All three failed before the fix. Three older transcripts let everybody fall silent in order to silence one leader, and now keep the others heard. Two that count timeouts took one of them from the leader, and now take it from another.
@@ -42,5 +56,5 @@ But the one for rule 3 now passed even without that rule, so `rule_3_the_timeout
 
 ## Known issue
 
-If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after all have restarted or a partition has healed. Give each
+If validators have no cores to spare, as when 100 share one machine, commits can take 5 to 10 s to resume after all have restarted, a partition has healed or a third were paused. Give each
 validator [its cores](../docs/operating.md). Test: `commits_resume_in_time_after_a_partition_on_full_cores`.
