@@ -1,9 +1,79 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) has been run three times. This page has the third run, and [the earlier ones](#the-earlier-runs) in brief.
+[The check](../tests/outside/README.md) has been run four times. This page has the fourth run, then [the third](#the-third-run), and [the earlier ones](#the-earlier-runs) in brief. **No one commit has had all 65 schedules.**
+
+## The fourth run
+
+It was on f46814a, with the fresh seed 926303556 and the ordinary release build. Eight runs went at a time, on four cores each. First came the two schedules that the third run left out, then those that it ran only on 5292157.
+
+There was time for 41 of the 65 schedules: **37 were clean, 3 broke a rule, and 1 were inconclusive.** These are first verdicts, and nothing was repeated.
+Without the controls, there were 3,016,270 requests, 570,750 envelopes, 5,150,456 transactions replayed and 2,800 faults. A run's seed is the one above plus its number.
+
+| | Run | Verdict |
+|---|---|---|
+| 2 | `absences` | clean |
+| 3 | `epochs --closed` | clean. `selftest`: the judge caught all 41 planted faults |
+| 5 | `epoch_disks` | clean |
+| 6 | `epoch_witness --closed` | **violation:** P4, 6.2 s, as an epoch ended |
+| 7 | `epoch_absence` | **inconclusive:** P5 on a saturated machine |
+| 8 | `mixed` | **violation:** P5, one read |
+| 9 | `weather` | clean |
+| 10 | `weather -n 7` | clean |
+| 11 | `healing_epoch` | clean |
+| 12 | `healing_epoch -n 7` | clean |
+| 13 | `healing_epoch_bare` | clean |
+| 14 | `healing_epoch_bare -n 7` | clean |
+| 15 | `healing_bare -n 10` | clean |
+| 16 | `restarts --churn` | clean |
+| 17 | `restarts -n 10` | clean |
+| 18 | `crashpoints --churn` | clean |
+| 19 | `crashpoints -n 7` | clean |
+| 20 | `disks --churn --closed` | clean |
+| 21 | `disks -n 7` | clean |
+| 22 | `rot` | clean |
+| 23 | `pauses` | clean |
+| 24 | `partitions` | clean |
+| 25 | `partitions -n 7 --churn` | clean |
+| 26 | `clocks` | clean |
+| 27 | `full_disks` | clean |
+| 28 | `bare_quorum` | clean |
+| 29 | `abandoned` | clean |
+| 30 | `witness` | clean |
+| 31 | `witness -n 10` | **violation:** P4, 8.1 s |
+| 32 | `lost_qc --churn` | clean |
+| 36 | `twins` | clean |
+| 37 | `twins -n 7 --churn` | clean |
+| 38 | `overload` | clean |
+| 39 | `backlog` | clean |
+| 43 | `calm -n 7` | clean |
+| 47 | `new_key` | clean |
+| 49 | `sabotage` | caught |
+| 52 | `narrow` | clean |
+| 56 | `founders` | clean |
+| 58 | `founders_machines` | clean |
+| 59 | `founders_trusting` | clean |
+
+In none, the controls apart, did the chain fork, a receipt or result move, an envelope apply twice, or an outcome or a proven read differ from the serial ledger.
+
+**What the records show.** The violations, and the examples that we read of `epoch_absence`, all fall in the same ten seconds, just after the first eight runs had begun together. In those seconds each of the four noted its own cores as 97 to 100% busy.
+So they fit a machine that was short of processor time, but we have not proved that. **The two of P4 are open, and have no test.**
+
+- `witness -n 10`: after a power cut, exactly seven of ten could reach each other, and nothing new committed for 8.1 s. The judge counted the cores as 81% busy, and the checker as 0.78 s late. Views 26 to 30 timed out: three for the restart or a leader that was cut off,
+  one while batches of the absent lanes were missing, and one without a proposal. Honest peers were also made to wait for their share of the ordering thread (`over_share`), for up to 1.8 s. When the quorum needs everybody, such a wait can hold up all.
+- `epoch_witness --closed`: three of four lost power as an epoch ended, and two came back. Nothing new committed for 6.2 s, with the cores counted as 77% busy. Views 1, 2, 3 and 5 of the new epoch timed out, two of them led by the one that was down.
+  The run also had 26 requests unanswered on saturated cores, which prove nothing.
+- `mixed`: one read of an ending had no answer after 2 s. No note of the load fell within it, so the judge took the machine for idle. The notes before and after say 100% and 92% busy, with the checker 1.15 s late. That is [the gap described below](#the-checks-own-faults).
+  One more read was unanswered on saturated cores.
+- `epoch_absence`: 48 requests were unanswered on saturated cores.
+
+A compiler also ran on the same cores for some minutes, but it began after those seconds.
+
+**Not run,** for lack of time: `mixed -n 7 --churn`, `rot_index`, `epochs -n 7`, `bare_power -n 7`, `standbys --churn --closed`, `deaf`, `reroute`, `brownout`, `resend`, `clock_step`, `fresh_snapshot`, `lone_snapshot`, `clocks_put_right`, `sabotage_sync`, `laggard`, `dead_home`, `clock_step_in_outage`, `new_signers`, `slow_clocks`, `repeats`, `quotas`, `suspensions --churn`, `bulk`, `export --churn`.
+
+## The third run
 
 It began on 5292157 with the fresh seed 398701018, and ran 32 schedules there. By then the ledger's rules and the consensus had changed, so it went on with newer commits and a second fresh seed, 245219296.
-Two runs went at a time, on five cores each of a shared machine. The binary was a release build without link-time optimisation. **No one commit has had the whole check,** and none after 053e59a has had any.
+Two runs went at a time, on five cores each of a shared machine. The binary was a release build without link-time optimisation.
 
 Of these 65 runs, **61 were clean, 4 broke a rule, and 0 were inconclusive.** 2 of the 65 schedules were not run, for lack of time.
 In none, the controls apart, did the chain fork, a receipt or result move, an envelope apply twice, or an outcome or a proven read differ from the serial ledger.
@@ -11,7 +81,7 @@ In none, the controls apart, did the chain fork, a receipt or result move, an en
 With the four repeats below and without the controls, there were 4,987,832 requests, 1,009,440 envelopes, 8,146,781 transactions replayed and 4,797 faults. Among those were
 1,841 power cuts, 774 kills, 516 pauses, 326 cuts of links, 135 empty and 144 old disks, 37 damaged files and 533 ends of epochs.
 
-## What it found
+### What it found
 
 | Bug | What | State |
 |---|---|---|
@@ -21,7 +91,7 @@ With the four repeats below and without the controls, there were 4,987,832 reque
 | [O18](bug-o18-parties-by-the-wrong-clock.md) | The list of parties went by the validator's clock, and not by its height. A trial of `suspensions` with the seed 1 showed it | fixed. That schedule is clean on d47d1e5 |
 | [K6](bug-k6-laggard.md) | After two minutes away, a new envelope had its receipt 3.7 s after the healing, and its certified result after 7.5 s | open |
 
-## Every verdict
+### Every verdict
 
 A run's seed is that of its column plus its number. These are first verdicts.
 
@@ -95,7 +165,7 @@ A run's seed is that of its column plus its number. These are first verdicts.
 
 `selftest` caught all 41 faults that it planted in `epochs --closed`, and all 14 in the last five schedules.
 
-## What is new in the check
+### What is new in the check
 
 The last five schedules are new. They compared 385 lists of parties, 134,869 rows of bulk files and 70 states of the export with the serial ledger, and saw 13 remedies during a suspension.
 Short trials of four of them, while they were being written, are not counted above. Besides O18, those showed mistakes in the new code, and things that the documents did not say: when a new quota of instructions
@@ -104,7 +174,7 @@ begins to count, and that the exporter gives up if its database is away at its s
 A proof of expiry now takes a quorum's statements. That has a price when history is pruned, as it is in most runs after 3 MiB: on the newer commits, 2,639 envelopes that f+1 validators
 called expired got no quorum's word, so their fate stays unknown.
 
-## The check's own faults
+### The check's own faults
 
 **`quotas` broke "P5 a healthy validator left a request without an answer".** The validator was not healthy. It was catching up, and held a submission meanwhile, as docs/wire.md allows. Its status named the age of block time
 as the reason, which the check takes for no excuse. The rule now lets one case pass: health fails for that reason, the request is a submission, and the same process answers a later request with `catching_up` while it is held.
