@@ -6,7 +6,7 @@
 
 It was on f46814a, with the fresh seed 926303556 and the ordinary release build. Eight runs went at a time, on four cores each. First came the two schedules that the third run left out, then those that it ran only on 5292157.
 
-There was time for 41 of the 65 schedules: **37 were clean, 3 broke a rule, and 1 were inconclusive.** These are first verdicts, and nothing was repeated.
+There was time for 41 of the 65 schedules: **37 were clean, 3 broke a rule, and 1 was inconclusive.** The control `sabotage` is among the clean ones; the other control, `sabotage_sync`, was not run. These are first verdicts, and nothing was repeated.
 Without the controls, there were 3,016,270 requests, 570,750 envelopes, 5,150,456 transactions replayed and 2,800 faults. A run's seed is the one above plus its number.
 
 | | Run | Verdict |
