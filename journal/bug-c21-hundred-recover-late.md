@@ -30,7 +30,7 @@ The logs of both commits show views that are lost for nothing, and the simulated
 that no honest turn fails by this is on the protocol's page. A timeout is always safe, so no rule of safety has changed.
 The 34 validators then recovered from the partition in 3,318 ms, and from the restarts in 4,259 and 4,920, again in single runs.
 
-**With 100 real validators it has become worse.** The seven scenarios ran once each at f46814a, on the same 32 cores with nothing else running. Only `crash-third` passed. None lost anything or gave a wrong answer.
+**With 100 real validators, one machine did worse and another well.** The seven scenarios ran once each at f46814a, on the same 32 cores with nothing else running. Only `crash-third` passed. None lost anything or gave a wrong answer.
 
 | Scenario | Seed | At 6ca32d2 | At f46814a |
 |---|---|---|---|
@@ -41,8 +41,11 @@ The 34 validators then recovered from the partition in 3,318 ms, and from the re
 | `pause-leaders` | 2769287080 | passed, with another seed | 10,159 ms |
 | `silent-third` | 3155381078 | passed, with another seed | a p99 of 2,432 ms, where 2,000 are allowed |
 
-`restart-all`, `empty-disk`, `old-disk` and `pause-leaders` also missed their limits on the p99 after the fault. These are single runs on a virtual machine whose host is sometimes busy, so we do not know yet how much is owed to this fix, to
-[K6](bug-k6-laggard.md)'s, or to the host. The next step is to run both commits alternately, and to take out a fix that is to blame.
+`restart-all`, `empty-disk`, `old-disk` and `pause-leaders` also missed their limits on the p99 after the fault. These are single runs on a virtual machine whose host is sometimes busy.
+
+On another machine of 32 cores, `partition` with the same seed ran alternately with 732dbe8, three times each, and passed every time. It recovered from the even split in 2,984, 2,252 and 2,574 ms at 732dbe8, and
+in 2,184, 2,198 and 2,599 ms at 99703bd, whose product is f46814a's. There the busiest validator took 48 µs for a transaction, and on the first machine 67. So the fixes cost nothing while the cores suffice. Whether they make
+full cores worse, or the first machine was slower than on its earlier runs, is not known.
 
 **Tests.** The transcripts `a_leader_is_not_taken_for_silent_just_after_the_quorum_has_come_back`, `a_leader_that_has_timed_out_in_its_own_view_is_not_waited_for` and `a_view_is_left_at_once_when_too_few_can_still_vote_in_it`.
 All three failed before the fix. Three older transcripts let everybody fall silent in order to silence one leader, and now keep the others heard. Two that count timeouts took one of them from the leader, and now take it from another.
