@@ -1,6 +1,6 @@
 # C3: restarts during a jump of all clocks stop payments for as long as the jump was
 
-State: open, in part
+State: fixed
 
 **How it showed.** All four clocks were a day fast for 5 s, and two validators restarted meanwhile. Block time was then a day
 ahead, no payment settled, and all called themselves healthy.
@@ -9,10 +9,8 @@ ahead, no payment settled, and all called themselves healthy.
 
 **Fix.** Only a QC converts a validator. It notes the offset of its time from the machine's clock since boot in the file `CLOCK`,
 so a restart of its process is no more evidence than a pause. While block time is ahead of the clock, health fails and envelopes
-are refused with `clock`. **Still open:** a quorum whose machines boot during the jump, or that follows one which lasts ten
-minutes, has nothing to tell it from a true correction. There is then no way back. Block time cannot simply be lowered, since an
-envelope that has been proven expired could then commit. What is left to try is an offset, decided by the governors, that every
-validator and client adds to its clock.
+are refused with `clock`. A quorum whose machines boot during the jump, or that follows one which lasts ten
+minutes, has nothing to tell it from a true correction. For that the governors have [a way out](#the-way-out).
 
 **Tests.** `votes_that_are_no_quorum_are_no_evidence_for_a_jump` replaces the transcript that demanded the opposite.
 `payments_settle_although_half_restarted_while_all_clocks_were_fast`,
@@ -27,8 +25,28 @@ the ten minutes anew.
 block that a liar dates at the edge of the skew can make a validator whose clock is slower than the voters' believe a jump, since
 it would otherwise refuse the chain.
 
-## Known issue
+## The way out
 
-If all clocks jump ahead and the machines of a quorum boot meanwhile, or the jump lasts ten minutes, block time stays ahead and no
-payment settles until real time has caught up. Health fails, and envelopes are refused with `clock`. Do not boot validators'
-machines while their clocks are fast. Test: `block_time_is_right_although_all_machines_booted_while_all_clocks_were_fast`.
+Block time cannot be lowered: a proven expiry would become untrue, and an envelope whose id has been forgotten could settle again. So the decision `set_clock` puts an offset
+into the next epoch's record, and everybody adds it to its clock. Nothing in execution reads it. The record was chosen because every reader already verifies and remembers records,
+and cannot verify a checkpoint without having its epoch's offset. A record without an offset keeps its bytes and its id.
+
+| What could go wrong | Why it does not, or what is left |
+|---|---|
+| An expiry that was proven, an id that was forgotten, an instruction's date, a day's quota | They go by block time, which still only rises |
+| The decision itself is refused with `clock` | Admission goes by the last block's time if that is later. The command dates it by a proven checkpoint |
+| The epoch's notice of a second takes minutes, at a millisecond a block | An epoch that raises the offset has no notice. A validator that leaves in the same epoch has no time to drain its lane |
+| Validators that still keep to the false time add the offset to it | It is added to the system clock before a jump is judged, so for them the jump vanishes |
+| A quorum's clocks are still fast | After ten minutes, or a boot, they would be ahead twice over. The runbook has clocks put right first, and a second decision mends it |
+| A restart, or a snapshot | The offset comes with the epoch's proof, without which no block of the epoch is taken |
+| A liar gives a client an offset | It takes a quorum's certificate. Retired keys can deceive a client that has not seen their epoch end, as in everything else |
+| A client has not seen the epoch | Its envelope has expired and is refused, upon which it asks for epochs. If the offset was lowered, its envelope can commit later than its lifetime says, and is unknown until then |
+| Passes | They go by the system clocks at both ends, as before |
+| A mistyped offset | The command refuses one that is more than an hour beyond the chain. The ledger cannot know true time, and allows two centuries |
+
+**Tests.** `the_governors_have_a_way_out_of_a_jump_that_all_believed` replaces the expected failure, which demanded what no validator can know. It makes the same jump, once with block time
+standing still and once with validators that doubt the way back. `test_the_governors_get_out_of_a_block_time_that_is_ahead_of_every_clock` follows the runbook, and
+`test_a_client_dates_its_envelopes_by_the_clock_that_the_governors_have_set` is Python's. Java signs through the Rust client, and has no test of its own. The simulator does not draw the decision.
+
+**Cost.** Until the governors give the offset back, which stops block time for as long, every date on the ledger is ahead of the calendar. Governors can now move block time ahead, and so end
+instructions and mandates early, and begin a new day for the limits. An envelope that is refused for its date costs a client one more request. A client of one's own must learn a further field once the decision has been used.

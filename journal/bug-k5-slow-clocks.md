@@ -19,8 +19,8 @@ long as it exceeds their life, which is nine minutes at worst. One validator who
 s, and not after ten minutes. A true correction by more than ten minutes still stops payments for ten, but with a refusal.
 
 **What failed.** No rule can serve both cases. Clocks that were 130 s slow and are put right look, to every validator, exactly
-like right clocks that jump 130 s ahead. P4 wants the first followed within 5 s, and the second never. What would end the dilemma
-is a way back from a false jump, which is the open part of [C3](bug-c3-restarts-in-a-jump.md).
+like right clocks that jump 130 s ahead. P4 wants the first followed within 5 s, and the second never. What softens the dilemma
+is the governors' way out of a false jump, in [C3](bug-c3-restarts-in-a-jump.md).
 
 **Review.** Admission had two rules for dates, and the second said `catching_up` also when the validator's own clock was fast. They are now one, `NodeStatus::check_date`, which says `clock` once blocks have kept coming for 5 s. `if_blocks_keep_coming_with_such_dates_then_clocks_are_the_reason` tests that.
 

@@ -187,6 +187,31 @@ def test_upgrading_going_back_and_raising_the_protocol(machines):
     desk.run(PAY)
 
 
+def test_the_governors_get_out_of_a_block_time_that_is_ahead_of_every_clock(machines):
+    """These machines share one clock, so it is the governors who first take block time ahead."""
+    desk = install(machines)
+    measure, propose, approve = commands("operating", "Block time is ahead of every clock")
+
+    def decide(epoch: int) -> None:
+        motion = re.search(r"new id (\d+)", desk.run(propose)).group(1)
+        desk.run(f"MOTION={motion}\n{approve}tallyrun epoch --wait-for {epoch}")
+
+    desk.run("AHEAD=86400")
+    assert "would move it on for good" in desk.fails(propose.strip())
+    desk.run("AHEAD=590")
+    decide(1)
+    # A payment that is dated by the offset settles only once blocks have made the jump.
+    desk.until(PAY, "settled")
+    desk.run("AHEAD=0")
+    decide(2)
+    desk.run("until [ $(tallyrun status | grep -c 's ahead of this') = 4 ]; do sleep 0.2; done")
+
+    desk.run(f"while [ $AHEAD = 0 ]; do\n{measure}done")
+    decide(3)
+    desk.until("tallyrun status", "4 of 4 are healthy")
+    desk.run(PAY)
+
+
 def test_no_payment_is_lost_with_one_two_or_three_of_four_disks(machines):
     desk = install(machines)
     machines.each(FOUNDERS, SAVE_KEYS)

@@ -3,6 +3,7 @@
 test_proven_reads.py takes each of its reads across one change of epoch.
 """
 
+import time
 from dataclasses import replace
 
 import pytest
@@ -65,3 +66,22 @@ async def test_results_and_expiries_are_proven_after_changes_of_validators(netwo
         offline.expiry(t.ExpiryStatement(0, 0, first.id, 1, bytes(64)), first.id, 1)
     async with t.Client(network.genesis, network.urls) as renewing:
         offline.result(await renewing.lookup(first), first.id)
+
+
+async def test_a_client_dates_its_envelopes_by_the_clock_that_the_governors_have_set(network):
+    ahead_ms = 590_000
+    async with t.Client(network.genesis, network.urls) as governor:
+        await change(network, governor, t.SetClock(ahead_ms))
+
+    def has_jumped(validator: int) -> bool:
+        return network.get(validator, "/v1/status")["time"] > time.time() * 1e3 + ahead_ms / 2
+
+    eventually(lambda: all(map(has_jumped, range(4))))
+    async with t.Client(network.genesis, network.urls) as client:
+        stale = client.sign([PAYMENT], [PAYER])
+        assert isinstance(await client.submit(stale), t.Expired)
+        assert client.verifier.record.clock_ahead_ms == ahead_ms
+        assert (await client.submit(client.sign([PAYMENT], [PAYER]))).outcomes == ("settled",)
+        offline = t.Verifier(network.genesis)
+        offline.recall(bytes(client.verifier.memory))
+        assert offline.record == client.verifier.record

@@ -70,7 +70,7 @@ pub(crate) async fn show(
         checkpoint: last.map(|it| it.id()),
         proofs: epochs.changes().to_vec(),
     };
-    let EpochRecord { epoch, protocol, parameters, seats } = &report.record;
+    let EpochRecord { epoch, protocol, parameters, seats, clock_ahead_ms } = &report.record;
     let start = last.map_or("the genesis".into(), |it| {
         format!("height {}, whose checkpoint is {}", it.height, it.id())
     });
@@ -81,7 +81,12 @@ pub(crate) async fn show(
         [id.to_string(), seat.name.clone(), status, seat.identity_key.to_string(), address]
     }));
     let (parameters, table) = (govern::describe_parameters(parameters), table(&rows));
-    let text = format!("epoch {epoch}, after {start}\nprotocol {protocol}, {parameters}\n{table}");
+    let clock = match clock_ahead_ms {
+        0 => String::new(),
+        ms => format!("block time is kept {} s ahead of true time\n", *ms as f64 / 1e3),
+    };
+    let text =
+        format!("epoch {epoch}, after {start}\nprotocol {protocol}, {parameters}\n{clock}{table}");
     output.print(&report, text);
     Ok(())
 }

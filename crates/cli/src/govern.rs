@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
 use tallyrun_protocol::{
-    Credentials, Decision, Genesis, MotionId, Parameters, PartyId, PartyName, ProvenKey, PublicKey,
-    Quotas, Reconfiguration, Role, Transaction, ValidatorId,
+    AccountId, Credentials, Decision, Genesis, MotionId, Parameters, PartyId, PartyName, ProvenKey,
+    PublicKey, Quotas, Reconfiguration, Role, Timestamp, Transaction, ValidatorId,
 };
 
-use crate::{assets::Assets, files};
+use crate::{assets::Assets, files, session::Session};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -107,6 +107,12 @@ enum Action {
         /// The version
         protocol: u32,
     },
+    /// Have everybody add this to its clock, after block time has followed a false jump of all clocks
+    SetClock {
+        /// How far block time is ahead of true time, as `tallyrun status` says once the clocks are right
+        #[arg(long, value_name = "SECONDS")]
+        ahead_s: u64,
+    },
     /// Add or remove governors, or change their threshold. It closes all open motions
     ChangeGovernors {
         /// As the newcomer printed it with `tallyrun keys prove FILE --governor`; repeat it for several
@@ -173,6 +179,9 @@ impl Args {
             Action::RaiseProtocol { protocol } => {
                 next_epoch(Reconfiguration::RaiseProtocol { protocol })
             }
+            Action::SetClock { ahead_s } => {
+                next_epoch(Reconfiguration::SetClock { ahead_ms: ahead_s.saturating_mul(1_000) })
+            }
             Action::ChangeGovernors { mut add, mut remove, threshold } => {
                 add.sort_unstable_by_key(|new| new.key);
                 remove.sort_unstable();
@@ -188,6 +197,34 @@ impl Args {
             None => Transaction::Propose { decision },
         })
     }
+}
+
+/// How far past the latest block the governors may set the clock. While block time stands still and they
+/// gather their approvals, true time gains on it.
+const CLOCK_SLACK_MS: u64 = 3_600_000;
+
+/// The proven block time, if this sets the clock. Such an envelope must be dated by the chain, since by
+/// a true clock it would have expired.
+pub(crate) async fn time_for_setting_the_clock(
+    transaction: &Transaction,
+    session: &Session,
+) -> Result<Option<Timestamp>> {
+    let (Transaction::Propose { decision } | Transaction::Approve { decision, .. }) = transaction
+    else {
+        return Ok(None);
+    };
+    let Decision::Reconfigure { change: Reconfiguration::SetClock { ahead_ms } } = **decision
+    else {
+        return Ok(None);
+    };
+    let time = session.account(AccountId(0)).await?.proof.checkpoint().time;
+    let gap_ms = time.since(tallyrun_client::now());
+    ensure!(
+        ahead_ms <= gap_ms.saturating_add(CLOCK_SLACK_MS),
+        "block time is only {} s ahead of this machine's clock, and this would move it on for good",
+        gap_ms / 1_000
+    );
+    Ok(Some(time))
 }
 
 pub(crate) fn describe(decision: &Decision, assets: &Assets) -> String {
@@ -227,6 +264,9 @@ fn describe_change(change: &Reconfiguration, assets: &Assets) -> String {
         }
         Reconfiguration::RaiseProtocol { protocol } => {
             format!("raise the protocol version to {protocol}")
+        }
+        Reconfiguration::SetClock { ahead_ms } => {
+            format!("keep block time {} s ahead of true time", *ahead_ms as f64 / 1e3)
         }
     }
 }

@@ -52,12 +52,20 @@ pub(crate) struct Terms {
 }
 
 #[derive(Clone, Copy)]
-struct Validity {
+pub(crate) struct Validity {
     until: Timestamp,
     is_from_now: bool,
 }
 
-fn validity(text: &str) -> Result<Validity> {
+impl Validity {
+    /// A time from now gets the governors' offset. One that is written out is a block time already.
+    pub(crate) fn block_time(self, session: &Session) -> Timestamp {
+        let committee = session.client.committee();
+        if self.is_from_now { committee.record().time_at(self.until) } else { self.until }
+    }
+}
+
+pub(crate) fn validity(text: &str) -> Result<Validity> {
     Ok(Validity { until: time_or_duration(text)?, is_from_now: time(text).is_err() })
 }
 
@@ -74,9 +82,10 @@ impl Terms {
     ) -> Result<Instruction> {
         let Self { side, ref amount, account, counterparty, trade, hold, .. } = *self;
         let a_day = Validity { until: now() + Timestamp::DAY_MS, is_from_now: true };
-        let Validity { until: valid_until, is_from_now } = self.valid_until.unwrap_or(a_day);
+        let validity = self.valid_until.unwrap_or(a_day);
+        let valid_until = validity.block_time(session);
         ensure!(
-            !is_from_now || trade.date().is_some(),
+            !validity.is_from_now || trade.date().is_some(),
             "give --valid-until as a time such as {}, or agree on a trade id with a date, such as \
              T-1@{valid_until}. Otherwise the trade would settle again if both sides ran this again later",
             show_time(valid_until),
@@ -108,7 +117,7 @@ pub(crate) fn time(text: &str) -> Result<Timestamp> {
     Ok(Timestamp(time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?))
 }
 
-pub(crate) fn time_or_duration(text: &str) -> Result<Timestamp> {
+fn time_or_duration(text: &str) -> Result<Timestamp> {
     match humantime::parse_duration(text) {
         Ok(duration) => Ok(now() + duration.as_millis().try_into()?),
         Err(_) => time(text),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use futures::future::join_all;
 use serde_json::json;
-use tallyrun_client::{Failure, now};
+use tallyrun_client::Failure;
 use tallyrun_protocol::{
     AccountId, Digest, Epoch, PartyId, ValidatorId,
     api::{NextProtocol, Status},
@@ -189,7 +189,7 @@ async fn status(session: &Session, output: Output) -> Exit {
                 status.view.to_string(),
                 status.committed.to_string(),
                 status.certified.to_string(),
-                format!("{:.1} s ago", now().since(status.time) as f64 / 1e3),
+                format!("{:.1} s ago", client.now().since(status.time) as f64 / 1e3),
                 status.health.reason.clone().unwrap_or("healthy".into()),
             ],
             Err(failure) => [name, api, none(), none(), none(), none(), none(), failure],

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tallyrun_client::{Listed, now};
+use tallyrun_client::Listed;
 use tallyrun_protocol::{
     AssetId, Governors, Motion,
     api::{MandateStatus, PartyStatus},
@@ -90,7 +90,7 @@ pub(crate) async fn motions(session: &Session, output: Output) -> Result<()> {
     let assets = Assets::current(session).await;
     let mut rows = vec![["ID", "APPROVALS", "OPEN FOR", "DECISION"].map(String::from)];
     rows.extend(motions.iter().map(|motion| {
-        let hours = motion.expiry.since(now()) / 3_600_000;
+        let hours = motion.expiry.since(session.client.now()) / 3_600_000;
         [
             motion.id.to_string(),
             format!("{} of {threshold}", motion.approvals.len()),

@@ -100,6 +100,9 @@ impl Succession {
             next.protocol == self.current.protocol || next.validators().all(|(id, _)| supports(id));
         require(all_go_on, Outcome::UnsupportedProtocol)?;
         let due = self.draft.map_or(now + NOTICE_MS, |(_, due)| due);
+        // While block time is ahead of the clocks it all but stands still, and the notice would take minutes.
+        let is_urgent = next.clock_ahead_ms > self.current.clock_ahead_ms;
+        let due = if is_urgent { due.min(now) } else { due };
         Ok(Self { draft: Some((Hashed::new(next), due)), ..self })
     }
 

@@ -1,10 +1,16 @@
 //! An epoch: a run of blocks with one set of validators, parameters and protocol version.
 
+use std::fmt;
+
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+};
 
 use crate::{
-    Digest, Epoch, Genesis, Identify, Parameters, PublicKey, StateCertificate, ValidatorId, bls,
+    Digest, Epoch, Genesis, Identify, Parameters, PublicKey, StateCertificate, Timestamp,
+    ValidatorId, bls, json::Count,
 };
 
 /// The version of the protocol with which a network begins.
@@ -14,13 +20,70 @@ pub const NEWEST_PROTOCOL: u32 = if cfg!(feature = "next-protocol") { 2 } else {
 
 /// All that is fixed for the length of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
+#[schemars(rename = "EpochRecord")]
 pub struct EpochRecord {
     pub epoch: Epoch,
     pub protocol: u32,
     pub parameters: Parameters,
     /// A validator's id is its place here. Seats are only ever added, so an id keeps its meaning.
     pub seats: Vec<Seat>,
+    /// How far block time is meant to be ahead of true time. It is zero, and left out, unless the governors
+    /// have had to get out of a jump of all clocks.
+    #[serde(default, skip_serializing_if = "is_zero", with = "Count")]
+    pub clock_ahead_ms: u64,
+}
+
+fn is_zero(ms: &u64) -> bool {
+    *ms == 0
+}
+
+/// In the canonical bytes this bit of `protocol` says that a `clock_ahead_ms` follows the seats. So a record
+/// without one has the bytes and the id that it always had.
+const IS_AHEAD: u32 = 1 << 31;
+
+impl Serialize for EpochRecord {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { epoch, protocol, parameters, seats, clock_ahead_ms } = self;
+        match clock_ahead_ms {
+            _ if to.is_human_readable() => Self::serialize(self, to),
+            0 => (epoch, protocol, parameters, seats).serialize(to),
+            _ => (epoch, protocol | IS_AHEAD, parameters, seats, clock_ahead_ms).serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for EpochRecord {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        struct Parts;
+
+        impl<'de> Visitor<'de> for Parts {
+            type Value = EpochRecord;
+
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("an epoch's record")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<EpochRecord, A::Error> {
+                let malformed = || Error::custom("this is no epoch's record");
+                let (epoch, flagged, parameters, seats): (_, u32, _, _) =
+                    parts.next_element()?.ok_or_else(malformed)?;
+                let clock_ahead_ms = match flagged & IS_AHEAD {
+                    0 => 0,
+                    _ => parts.next_element()?.filter(|&ms| ms > 0).ok_or_else(malformed)?,
+                };
+                let protocol = flagged & !IS_AHEAD;
+                Ok(EpochRecord { epoch, protocol, parameters, seats, clock_ahead_ms })
+            }
+        }
+
+        if !from.is_human_readable() {
+            return from.deserialize_tuple(2, Parts);
+        }
+        let record = Self::deserialize(from)?;
+        let is_sound = record.protocol & IS_AHEAD == 0;
+        is_sound.then_some(record).ok_or_else(|| Error::custom("there is no such protocol version"))
+    }
 }
 
 /// The place of one validator or observer, present or past.
@@ -72,7 +135,18 @@ impl EpochRecord {
             status: SeatStatus::Voting,
         });
         let Genesis { epoch, parameters, .. } = *genesis;
-        Self { epoch, protocol: FIRST_PROTOCOL, parameters, seats: seats.collect() }
+        Self {
+            epoch,
+            protocol: FIRST_PROTOCOL,
+            parameters,
+            seats: seats.collect(),
+            clock_ahead_ms: 0,
+        }
+    }
+
+    /// The time that this epoch's blocks are meant to bear while a true clock shows `wall`.
+    pub fn time_at(&self, wall: Timestamp) -> Timestamp {
+        Timestamp(wall.0.saturating_add(self.clock_ahead_ms))
     }
 
     /// The seats that are not vacant.

@@ -55,6 +55,7 @@ pub enum Subject<'a> {
     Key(PublicKey),
     Parameters,
     Protocol,
+    Clock,
     Governors,
 }
 
@@ -83,6 +84,7 @@ impl Decision {
                 Expel { validator } => vec![Subject::Seat(*validator)],
                 SetParameters { .. } => vec![Subject::Parameters],
                 RaiseProtocol { .. } => vec![Subject::Protocol],
+                SetClock { .. } => vec![Subject::Clock],
             },
         }
     }

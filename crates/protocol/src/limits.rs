@@ -6,8 +6,8 @@
 //! [`record`](crate::record)). Other constants only tune, or say beside them that they are part of a format.
 
 use crate::{
-    BatchBody, Credentials, Envelope, Genesis, Instruction, Motion, Notice, Parameters,
-    Reconfiguration, Timestamp, Transaction,
+    BatchBody, Credentials, Envelope, EpochRecord, Genesis, Instruction, Motion, Notice,
+    Parameters, Reconfiguration, Timestamp, Transaction,
 };
 
 impl Envelope {
@@ -74,6 +74,11 @@ impl Reconfiguration {
 
 impl Credentials {
     pub const MAX_ADDRESS_BYTES: usize = 260;
+}
+
+impl EpochRecord {
+    /// Two centuries, so that the dates in trade ids still fit their 13 digits.
+    pub const MAX_CLOCK_AHEAD_MS: u64 = 73_000 * Timestamp::DAY_MS;
 }
 
 const _: () = {

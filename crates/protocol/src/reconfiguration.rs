@@ -3,7 +3,9 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, KeyUse, Malformed, Parameters, ProvenKey, ValidatorId, ValidatorKeys, bls};
+use crate::{
+    Digest, KeyUse, Malformed, Parameters, ProvenKey, ValidatorId, ValidatorKeys, bls, json::Count,
+};
 
 /// What the governors can change. It takes effect when the next epoch begins, a second or two later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -19,6 +21,12 @@ pub enum Reconfiguration {
     SetParameters { parameters: Parameters },
     /// To the next version, which every validator must have declared that it supports.
     RaiseProtocol { protocol: u32 },
+    /// From then on everybody adds this to its clock. It is the way out when block time has followed a
+    /// false jump of all clocks, since block time can never go back.
+    SetClock {
+        #[serde(with = "Count")]
+        ahead_ms: u64,
+    },
 }
 
 /// A validator's public keys with their proofs of possession, and where it can be reached.
@@ -49,7 +57,10 @@ impl Reconfiguration {
                 let distinct = !named.is_empty() && named.is_sorted_by(|a, b| a < b);
                 distinct.then_some(()).ok_or(Malformed::Validators)
             }
-            Self::Expel { .. } | Self::SetParameters { .. } | Self::RaiseProtocol { .. } => Ok(()),
+            Self::Expel { .. }
+            | Self::SetParameters { .. }
+            | Self::RaiseProtocol { .. }
+            | Self::SetClock { .. } => Ok(()),
         }
     }
 }

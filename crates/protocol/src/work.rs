@@ -110,7 +110,8 @@ impl Decision {
                 ChangeValidators { .. }
                 | Expel { .. }
                 | SetParameters { .. }
-                | RaiseProtocol { .. } => 2 * SEATS,
+                | RaiseProtocol { .. }
+                | SetClock { .. } => 2 * SEATS,
             },
         }
     }

@@ -61,6 +61,7 @@ pub enum Kind {
     Expel,
     SetParameters,
     RaiseProtocol,
+    SetClock,
 }
 
 impl Kind {
@@ -98,6 +99,7 @@ impl Kind {
                     Reconfiguration::Expel { .. } => Self::Expel,
                     Reconfiguration::SetParameters { .. } => Self::SetParameters,
                     Reconfiguration::RaiseProtocol { .. } => Self::RaiseProtocol,
+                    Reconfiguration::SetClock { .. } => Self::SetClock,
                 },
             },
         }
@@ -449,6 +451,7 @@ impl Kind {
             Self::SetParameters => reconfigured(Reconfiguration::SetParameters {
                 parameters: bench.genesis.parameters,
             }),
+            Self::SetClock => reconfigured(Reconfiguration::SetClock { ahead_ms: 0 }),
             Self::RaiseProtocol => {
                 let raise = Reconfiguration::RaiseProtocol { protocol: 2 };
                 let propose = Transaction::Propose {

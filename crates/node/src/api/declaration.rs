@@ -15,7 +15,6 @@ use crate::{
     admission::purpose::Purpose,
     api::{ingress::Ingress, shared::Shared},
     clients::address::Address,
-    runtime::clock,
 };
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -31,7 +30,7 @@ pub(crate) async fn keep(shared: &Shared, ingress: &Ingress, address: Arc<Addres
         // An observer has no lane to send it through, and does not count until it has one.
         let is_wrong = declared.is_some_and(|it| it != NEWEST_PROTOCOL)
             && shared.answering().and(shared.has_a_lane()).is_ok();
-        let now = clock::wall();
+        let now = shared.now();
         if is_wrong && now > pending_until {
             let expiry = now + LIFETIME_MS.min(shared.genesis.parameters.horizon_ms);
             match declare(shared, ingress, address.clone(), expiry).await {

@@ -15,7 +15,6 @@ use crate::{
     api::{extract::Caller, shared::Shared},
     certification::{ExecutedBlock, Place},
     clients::problem::{RETRY_MS, internal, refuse, retry},
-    runtime::clock,
 };
 
 pub(crate) const REBUILDING: &str = "a damaged file of the index of envelopes is being rebuilt";
@@ -40,7 +39,7 @@ pub(crate) async fn search(
     let since = expiry.map_or(Timestamp(0), |expiry| window_start(shared, expiry));
     let consult = move |shared: &Shared| shared.history.candidates(&id, since);
     // Every submission comes this way, and the index of the live windows is small and cached.
-    let live = expiry.is_some_and(|expiry| expiry >= clock::wall());
+    let live = expiry.is_some_and(|expiry| expiry >= shared.now());
     let mut heights = match live.then(|| consult(shared)) {
         Some(Ok(heights)) => heights,
         _ => by_the_index(caller, consult).await?,

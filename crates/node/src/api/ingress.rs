@@ -117,7 +117,7 @@ impl Ingress {
         let bounds = (genesis.parameters.horizon_ms, committee.record().parameters.max_skew_ms);
         let now = node_status.lock().check_date(
             content.expiry,
-            clock::wall(),
+            committee.record().time_at(clock::wall()),
             bounds,
             &config.admission,
         )?;

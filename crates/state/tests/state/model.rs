@@ -189,6 +189,7 @@ fn subjects(decision: &Decision) -> Vec<String> {
             Expel { validator } => vec![format!("seat {validator}")],
             SetParameters { .. } => vec!["parameters".into()],
             RaiseProtocol { .. } => vec!["protocol".into()],
+            SetClock { .. } => vec!["clock".into()],
         },
     }
 }
@@ -286,6 +287,8 @@ impl Model {
         let all_declared = new.iter().all(|it| self.tenants[it.0].protocol >= next.protocol);
         faults.unless(next.protocol == protocol || all_declared, UnsupportedProtocol);
         let due = self.draft.as_ref().map_or(self.now + 1_000, |it| it.1);
+        let is_ahead = next.clock_ahead_ms > self.current().clock_ahead_ms;
+        let due = if is_ahead { due.min(self.now) } else { due };
         self.draft = Some((next.into(), due));
         faults.earliest()
     }
@@ -334,6 +337,10 @@ impl Model {
             RaiseProtocol { protocol } => {
                 faults.unless(*protocol == self.current().protocol + 1, UnsupportedProtocol);
                 next.protocol = *protocol;
+            }
+            SetClock { ahead_ms } => {
+                faults.unless(*ahead_ms <= 73_000 * DAY, UnsoundParameters);
+                next.clock_ahead_ms = *ahead_ms;
             }
         }
         faults.earliest()?;
@@ -1013,7 +1020,8 @@ impl Dice {
             max_uncertified_work: among(&[0, 0, 1 << 20, u64::MAX]),
         };
         let protocol = model.current().protocol + self.rng.random_range(0..3);
-        match self.rng.random_range(0..14) {
+        match self.rng.random_range(0..15) {
+            14 => SetClock { ahead_ms: *[0, 1, DAY, u64::MAX].choose(&mut self.rng).unwrap() },
             0..4 => AdmitObserver { name: self.name(), credentials: self.credentials() },
             4..10 => ChangeValidators { add, remove },
             10 => Expel { validator: self.seat(model) },

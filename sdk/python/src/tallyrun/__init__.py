@@ -48,6 +48,7 @@ from .reconfiguration import (
     Parameters,
     RaiseProtocol,
     Reconfiguration,
+    SetClock,
     SetParameters,
 )
 from .transactions import (
@@ -153,6 +154,7 @@ __all__ = [
     "Seat",
     "SeatStatus",
     "SecretKey",
+    "SetClock",
     "SetParameters",
     "SetQuotas",
     "SetRecoveryKey",

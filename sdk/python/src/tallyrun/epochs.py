@@ -3,16 +3,18 @@
 import enum
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Self
+from typing import Any, Self
 
-from ._codec import U32, U64, Bytes32, Bytes96, decode_as, encode
+from ._codec import U32, U64, Bytes32, Bytes96, decode_as, encode, read_part, write_part
 from ._hashing import digest
-from .errors import OtherEndError
+from .errors import MalformedError, OtherEndError
 from .genesis import Genesis
 from .proofs import Checkpoint, StateCertificate
 from .reconfiguration import Parameters
 
 _FIRST_PROTOCOL = 1
+# This bit of a record's ``protocol`` says that a ``clock_ahead_ms`` follows the seats.
+_IS_AHEAD = 1 << 31
 
 
 class SeatStatus(enum.StrEnum):
@@ -37,6 +39,28 @@ class EpochRecord:
     parameters: Parameters
     seats: tuple[Seat, ...]
     """A validator's id is its place here."""
+    clock_ahead_ms: U64 = 0
+    """How far the governors have put block time ahead of true time."""
+
+    @staticmethod
+    def _write(out: bytearray, record: "EpochRecord") -> None:
+        if record.protocol & _IS_AHEAD:
+            raise MalformedError("there is no such protocol version")
+        write_part(out, record.epoch, U64)
+        write_part(out, record.protocol | _IS_AHEAD * bool(record.clock_ahead_ms), U32)
+        write_part(out, record.parameters, Parameters)
+        write_part(out, record.seats, tuple[Seat, ...])
+        if record.clock_ahead_ms:
+            write_part(out, record.clock_ahead_ms, U64)
+
+    @classmethod
+    def _read(cls, source: Any) -> Self:
+        hints = U64, U32, Parameters, tuple[Seat, ...]
+        epoch, flagged, parameters, seats = (read_part(source, hint) for hint in hints)
+        ahead_ms = read_part(source, U64) if flagged & _IS_AHEAD else 0
+        if flagged & _IS_AHEAD and not ahead_ms:
+            raise MalformedError("an offset of zero is left out")
+        return cls(epoch, flagged & ~_IS_AHEAD, parameters, seats, ahead_ms)
 
     @classmethod
     def first(cls, genesis: Genesis) -> Self:

@@ -54,4 +54,13 @@ class RaiseProtocol:
     protocol: U32
 
 
-Reconfiguration = AdmitObserver | ChangeValidators | Expel | SetParameters | RaiseProtocol
+@dataclass(frozen=True)
+class SetClock:
+    """From the next epoch on, everybody adds this to its clock."""
+
+    ahead_ms: U64
+
+
+Reconfiguration = (
+    AdmitObserver | ChangeValidators | Expel | SetParameters | RaiseProtocol | SetClock
+)
