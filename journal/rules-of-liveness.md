@@ -111,8 +111,8 @@ recovered within 7.2 s, and **five did not.**
 - **One was a halt that liars could cause** (742728). Two suspects completed an epoch's last certificate with their own endorsements. The honest were behind, and skipped the closing block by a snapshot,
   so they never endorsed it again. And they dropped the suspects' proof unread, "since the honest pass on the true ones too". A proof that was asked for is now read, and the seed recovers in 3.2 s.
 - **In four, more than f were faulty** (703423, 704845, 705450, 799485). The simulator gives observers their votes on a fixed schedule, also those that have never caught up. Such a one has an empty disk and answers
-  no probe, so with the liars or a lost disk they were too many. [The runbook](../docs/epochs.md#add-and-remove-validators) says to wait, but the ledger does not enforce it. The simulator now
-  counts them among the faulty, and [the ledger still does not](bug-c13-vote-before-catching-up.md).
+  no probe, so with the liars or a lost disk they were too many. [The runbook](../docs/epochs.md#add-and-remove-validators) said to wait, but the ledger did not enforce it. The simulator now
+  counts them among the faulty, and [the ledger now gives them no vote](bug-c13-vote-before-catching-up.md).
 
 ## Dead leaders in a row
 

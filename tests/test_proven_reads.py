@@ -111,7 +111,7 @@ CELLS = [(read, reader) for read, row in TABLE.items() for reader in row.calls]
 # All else that a client offers. It asks no validator, or gives one's word and says so.
 UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
-    "instructions list now sign_at",
+    "instructions list now sign_at declaration",
     "python": "open close sign survey instructions unverified",
     "java": "builder sign prove pendingOf pendingFor minHeight memory close",
     "command_line": "devnet instructions parties mandates motions governors status pass "

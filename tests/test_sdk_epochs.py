@@ -4,12 +4,15 @@ test_proven_reads.py takes each of its reads across one change of epoch.
 """
 
 import time
+import urllib.error
+import urllib.request
 from dataclasses import replace
 
 import pytest
 
 import tallyrun as t
 from devnet import eventually
+from tallyrun._codec import decode_as
 from tallyrun._hashing import digest
 
 GOVERNOR = t.SecretKey(digest("development-governor", b""))
@@ -25,11 +28,27 @@ async def change(network, client: t.Client, reconfiguration) -> None:
     eventually(lambda: network.get(0, "/v1/status")["epoch"] > epoch)
 
 
+async def hear_newcomer(network, client: t.Client, seat: int) -> None:
+    def word() -> bytes:
+        url, headers = (
+            f"{network.urls[seat]}/v1/declaration",
+            {"Accept": "application/octet-stream"},
+        )
+        try:
+            with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as answer:
+                return decode_as(bytes | None, answer.read())
+        except urllib.error.HTTPError:
+            return b""
+
+    assert (await client.submit(t.Envelope.parse(eventually(word)))).outcomes == ("settled",)
+
+
 async def test_results_and_expiries_are_proven_after_changes_of_validators(network):
     async with t.Client(network.genesis, network.urls) as client:
         first = client.sign([PAYMENT], [PAYER])
         old = await client.submit(first)
         await change(network, client, t.ChangeValidators((), (3,)))
+        await hear_newcomer(network, client, 3)
         await change(network, client, t.ChangeValidators((3,), (1,)))
         envelope = client.sign([PAYMENT], [PAYER])
         new = await client.submit(envelope)

@@ -4,16 +4,24 @@
 //! motion's number, and the others give that number. The ledger counts an approval only if the
 //! decisions are the same, so nobody signs on a validator's word.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
+use tallyrun_client::{Failure, Verdict};
 use tallyrun_protocol::{
     AccountId, Credentials, Decision, Genesis, MotionId, Parameters, PartyId, PartyName, ProvenKey,
     PublicKey, Quotas, Reconfiguration, Role, Timestamp, Transaction, ValidatorId,
 };
+use tokio::time::{Instant, sleep};
 
 use crate::{assets::Assets, files, session::Session};
+
+/// Between questions to an observer that is still catching up.
+const PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -81,6 +89,9 @@ enum Action {
         /// A validator that is to stop voting; repeat it for several
         #[arg(long, value_name = "ID")]
         remove: Vec<ValidatorId>,
+        /// Do not fetch each newcomer's word that it has caught up. The ledger must have that already
+        #[arg(long)]
+        unchecked: bool,
     },
     /// Take a validator's or an observer's seat for good, and cut its links
     Expel {
@@ -138,6 +149,32 @@ pub(crate) fn role() -> impl TypedValueParser<Value = Role> {
 }
 
 impl Args {
+    /// Asks each observer that is to get a vote whether it has caught up, and brings its word to the ledger.
+    pub(crate) async fn hear_newcomers(&self, session: &Session) -> Result<()> {
+        let Action::ChangeValidators { add, unchecked: false, .. } = &self.action else {
+            return Ok(());
+        };
+        let Session { client, timeout, .. } = session;
+        for seat in add {
+            let not_ready = || format!("observer {seat} has not shown that it has caught up");
+            let listed = session.network.validators.get(seat.index());
+            listed.context("it is not in network.json; add it there").with_context(not_ready)?;
+            let deadline = Instant::now() + *timeout;
+            let word = loop {
+                match client.declaration(seat.index(), *timeout).await {
+                    Err(Failure::Refused(_)) if Instant::now() < deadline => sleep(PAUSE).await,
+                    word => break word.with_context(not_ready)?,
+                }
+            };
+            if let Some(envelope) = word {
+                let verdict = client.submit(&envelope, *timeout).await;
+                let is_in = matches!(verdict, Verdict::Certified(_));
+                ensure!(is_in, "{}: its declaration did not commit; try again", not_ready());
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn transaction(&self, genesis: &Genesis) -> Result<Transaction> {
         let next_epoch = |change| Decision::Reconfigure { change };
         let decision = Box::new(match self.action.clone() {
@@ -154,7 +191,7 @@ impl Args {
                 let credentials = read_credentials(&credentials)?;
                 next_epoch(Reconfiguration::AdmitObserver { name, credentials })
             }
-            Action::ChangeValidators { mut add, mut remove } => {
+            Action::ChangeValidators { mut add, mut remove, .. } => {
                 // Governors who list the same ids in another order mean the same.
                 add.sort_unstable();
                 remove.sort_unstable();

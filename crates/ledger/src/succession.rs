@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Digest, EpochRecord, Genesis, Hashed, Identify, Outcome, PublicKey, Timestamp, ValidatorId,
+    Digest, EpochRecord, Genesis, Hashed, Identify, Outcome, PublicKey, SeatStatus, Timestamp,
+    ValidatorId,
 };
 
 use crate::Registry;
@@ -39,7 +40,8 @@ impl Identify for RetiredKeys {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Occupant {
     pub meter: Meter,
-    /// The newest protocol version that it has declared its software to support.
+    /// The newest protocol version that it has declared its software to support. An observer's is 0 until
+    /// it declares one in the present epoch, which its node does only while it has caught up.
     pub protocol: u32,
     may_replace_from: Timestamp,
     /// When it will have all of its replacements in hand again.
@@ -159,6 +161,11 @@ impl Registry {
     pub fn close_epoch(&mut self) -> Digest {
         let next = Hashed::new(self.succession.next());
         self.overdraft = meter::overdraft(&next);
+        for (seat, occupant) in next.seats.iter().zip(&mut self.succession.occupants) {
+            if seat.status == SeatStatus::Observing {
+                occupant.protocol = 0;
+            }
+        }
         (self.succession.current, self.succession.draft) = (next, None);
         self.succession.current.id()
     }

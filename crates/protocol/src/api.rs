@@ -21,6 +21,7 @@
 //! | `GET /v1/motions` | `min_height`, `timeout_ms` | a list of the governors' open [`Motion`](crate::Motion)s |
 //! | `GET /v1/assets` | `min_height`, `timeout_ms` | [`CertifiedAssets`](crate::CertifiedAssets) |
 //! | `GET /v1/validators` | | a list of [`ValidatorStatus`] |
+//! | `GET /v1/declaration` | | an optional [`Envelope`](crate::Envelope): a healthy observer's `declare_protocol`, if the ledger lacks it |
 //! | `GET /v1/keys` | | a list of the identity [`PublicKey`]s whose files the validator can read: its present one and its next |
 //! | `GET /v1/evidence` | | a list of proofs that a validator equivocated |
 

@@ -34,6 +34,28 @@ fn a_new_key_on_an_empty_disk_waits_for_peers_that_are_down() {
     });
 }
 
+#[test]
+fn an_observer_gets_a_vote_only_once_it_has_said_that_it_has_caught_up() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    shell.ok("govern change-validators --remove 3");
+    shell.ok("epoch --wait-for 1");
+    rustix::process::kill_process(shell.pids()[3], Signal::KILL).unwrap();
+    let add = "govern change-validators --add 3";
+    shell.fails(add, "observer 3 has not shown that it has caught up");
+    assert!(shell.expect(3, &format!("{add} --unchecked")).starts_with("too_soon"));
+
+    // Its ports are free only once it has gone.
+    let api = shell.validators()[3]["api"].as_str().unwrap().replace("http://", "");
+    wait_for(|| std::net::TcpStream::connect(&api).is_err());
+    let _observer = shell.spawn("node --config net/validator-3/config.toml");
+    wait_for(|| shell.run(add).status.success());
+    shell.ok("epoch --wait-for 2");
+    wait_for(|| {
+        String::from_utf8_lossy(&shell.run("status").stdout).contains("4 of 4 are healthy")
+    });
+}
+
 /// A package's service reads its key as a member of the file's group.
 #[test]
 fn a_next_key_can_be_read_by_whoever_can_read_the_present_one() {

@@ -120,9 +120,15 @@ impl Changes {
                 let remove = self.with_first_keys.pop_front().context("no founder is left")?;
                 self.left.push_back(remove);
                 if own(add).is_some() {
-                    while !self.run.status(add).await.is_ok_and(|status| status.health.healthy) {
-                        sleep(POLL).await;
-                    }
+                    let word = loop {
+                        match self.client.declaration(add.index(), ANSWER_WITHIN).await {
+                            Ok(Some(word)) => break word,
+                            _ => sleep(POLL).await,
+                        }
+                    };
+                    self.sent.lock().push(word.id());
+                    let verdict = self.client.submit(&word, PATIENCE).await;
+                    ensure!(matches!(verdict, Verdict::Certified(_)), "its word was not certified");
                     let (add, remove) = (vec![add], vec![remove]);
                     self.decide(Reconfiguration::ChangeValidators { add, remove }).await?;
                 }

@@ -3,18 +3,28 @@
 //! That also lowers it when an operator goes back to an older release, so that the governors cannot
 //! raise the protocol on the strength of support that is no longer there. It is checked for as long as
 //! the validator runs, because a declaration by the release before may still be on its way.
+//!
+//! An observer has no lane, so it hands its declaration to whoever asks. The ledger gives no vote without one.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use axum::extract::State;
 use tallyrun_ledger::Holder;
-use tallyrun_protocol::{Entry, Envelope, NEWEST_PROTOCOL, Timestamp, Transaction};
+use tallyrun_protocol::{Entry, Envelope, NEWEST_PROTOCOL, Timestamp, Transaction, api::Code};
 use tokio::time::sleep;
 
 use crate::{
     admission::purpose::Purpose,
-    api::{ingress::Ingress, shared::Shared},
-    clients::address::Address,
+    api::{
+        ingress::Ingress,
+        reply::{Format, Reply},
+        shared::Shared,
+    },
+    clients::{
+        address::Address,
+        problem::{RETRY_MS, retry},
+    },
 };
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -27,7 +37,7 @@ pub(crate) async fn keep(shared: &Shared, ingress: &Ingress, address: Arc<Addres
     loop {
         sleep(PERIOD).await;
         let declared = shared.registry.lock().declared_protocols().nth(shared.me.index());
-        // An observer has no lane to send it through, and does not count until it has one.
+        // An observer has no lane to send it through.
         let is_wrong = declared.is_some_and(|it| it != NEWEST_PROTOCOL)
             && shared.answering().and(shared.has_a_lane()).is_ok();
         let now = shared.now();
@@ -53,13 +63,34 @@ async fn declare(
     address: Arc<Address>,
     expiry: Timestamp,
 ) -> Result<()> {
+    let envelope = sign(shared, expiry, rand::random())?;
+    let ticket = Arc::new(shared.tickets.take(envelope.id()));
+    let voucher = Some(Holder::Validator(shared.me));
+    Ok(ingress.admit(envelope, (Purpose::Submission, voucher), ticket, address).await?)
+}
+
+/// An observer's word that it has caught up, for anybody to submit. None if the ledger has it already, or
+/// this is a validator.
+pub(crate) async fn hand_out(State(shared): State<Arc<Shared>>, format: Format) -> Reply {
+    if let Some(reason) = shared.health().reason {
+        return Err(retry(Code::CatchingUp, reason, RETRY_MS).into());
+    }
+    let declared = shared.registry.lock().declared_protocols().nth(shared.me.index());
+    if declared == Some(NEWEST_PROTOCOL) || shared.committee().is_validator(shared.me) {
+        return Ok(format.reply(&None::<Envelope>));
+    }
+    // The seat pays for each, so all who ask within a quarter of the horizon get the same.
+    let step_ms = (shared.genesis.parameters.horizon_ms / 4).max(1);
+    let expiry = Timestamp((shared.now().0 / step_ms + 3).saturating_mul(step_ms));
+    let envelope = sign(&shared, expiry, 0)
+        .map_err(|error| retry(Code::CatchingUp, error.to_string(), RETRY_MS))?;
+    Ok(format.reply(&Some(envelope)))
+}
+
+fn sign(shared: &Shared, expiry: Timestamp, nonce: u64) -> Result<Envelope> {
     let (committee, validator) = (shared.committee(), shared.me);
     let keys = shared.identity.held_for(committee.record()).context("its key is missing")?;
     let transaction = Transaction::DeclareProtocol { validator, protocol: NEWEST_PROTOCOL };
     let entries = vec![Entry::new(transaction)];
-    let envelope =
-        Envelope::sign(committee.network(), expiry, rand::random(), entries, &[&keys.identity])?;
-    let ticket = Arc::new(shared.tickets.take(envelope.id()));
-    let voucher = Some(Holder::Validator(shared.me));
-    Ok(ingress.admit(envelope, (Purpose::Submission, voucher), ticket, address).await?)
+    Ok(Envelope::sign(committee.network(), expiry, nonce, entries, &[&keys.identity])?)
 }

@@ -344,6 +344,10 @@ impl Model {
             }
         }
         faults.earliest()?;
+        if let ChangeValidators { add, .. } = change {
+            let is_ready = |id: &ValidatorId| self.tenants[id.index()].protocol >= next.protocol;
+            faults.unless(add.iter().all(is_ready), TooSoon);
+        }
         self.amend(faults, next)
     }
 
@@ -1334,6 +1338,9 @@ fn the_ledger_does_what_its_rules_say() {
             let ending = model.draft.as_ref().is_some_and(|it| it.1 <= now);
             if block.is_closing() {
                 model.epoch = model.draft.take().map(|it| it.0);
+                for (id, seat) in model.current().seats.clone().iter().enumerate() {
+                    model.tenants[id].protocol *= u32::from(seat.status != SeatStatus::Observing);
+                }
                 epochs += 1;
             }
             let executed = plain.execute(&block, &[], &envelopes, &serial);
