@@ -78,7 +78,7 @@ TABLE = {
     "submit": Row(
         NOW,
         FALSE_PROOFS,
-        sdks("submit submit_with_receipts", "submit", "submit", command_line=SENDING),
+        sdks("submit", "submit", "submit", command_line=SENDING),
     ),
     "result": Row(
         BOTH,

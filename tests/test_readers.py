@@ -172,23 +172,29 @@ def test_no_list_is_older_than_what_a_reader_has_seen(network, user):
             assert parties and height <= parties.height <= client.min_height
 
 
-@pytest.mark.parametrize("is_true", [True, False])
-def test_a_python_read_is_not_older_than_a_receipt_unless_that_is_false(network, is_true):
+def test_a_python_read_is_not_older_than_a_place_that_the_caller_was_told(network):
+    with cut_off(network) as home:
+        paid = pay(network)
+        with t.BlockingClient(t.Client(network.genesis, [home, *network.urls[1:]])) as client:
+            assert client.lookup(paid.result.envelope, timeout=PATIENCE).height == paid.height
+            assert client.account(ACCOUNT, timeout=PATIENCE).height >= paid.height
+
+
+def test_a_false_receipt_blocks_no_python_read(network):
     def give_receipt(*_: object) -> tuple[int, bytes]:
         was_asked.append(None)
-        return 200, encode(Receipt(height if is_true else 10**15, 0), Fate)
+        return 200, encode(Receipt(10**15, 0), Fate)
 
     was_asked = []
-    with cut_off(network) as home, false_api(give_receipt) as giver:
-        height = pay(network).height
-        honest = network.urls[2:] if is_true else network.urls[1:]
-        urls = [home, giver, *honest] if is_true else [giver, *honest]
-        # The false one is refuted when the envelope has expired. The other stands for a true one.
-        client = t.Client(network.genesis, urls, lifetime=60 if is_true else 5)
+    with false_api(give_receipt) as giver:
+        client = t.Client(network.genesis, [giver, *network.urls[1:]])
         with t.BlockingClient(client) as client:
-            unsent = client.sign([t.Freeze(ACCOUNT)], [MEMBER])
+            # It outlives the test, so nothing ever shows that the receipt is false.
+            expiry = time.time_ns() // 1_000_000 + 86_400_000
+            entries = [t.Entry("", False, t.Freeze(ACCOUNT))]
+            unsent = t.Envelope.sign(network.genesis.network, expiry, 1, entries, [MEMBER])
             eventually(lambda: client.lookup(unsent, timeout=3) and len(was_asked) > 1)
-            assert client.account(ACCOUNT, timeout=PATIENCE).height >= (height if is_true else 1)
+            assert client.account(ACCOUNT, timeout=PATIENCE).height >= 1
 
 
 def in_short_calls(call: Callable[[], object]) -> object:

@@ -2,16 +2,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyrun_protocol::{AccountId, Height};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
-use crate::{
-    Client, Failure, Question, ReadError,
-    policy::Claim,
-    read::{PATIENCE, patience},
-};
+use crate::{Client, Failure, ReadError, read::patience};
 
 impl Client {
     /// A certified height that is no lower than any which was certified before the call. A validator
@@ -49,8 +45,9 @@ impl Client {
         }
     }
 
-    /// Every read of the state is made this way. `ask` is given a validator and the least height to accept,
-    /// which counts the [claims](crate::policy::Claims) of receipts until they are shown to be false.
+    /// Every read of the state is made this way. `ask` is given a validator and the least height to accept.
+    /// Only a proof raises that, or a liar could name a height that never comes. So no other height may be
+    /// handed to the caller either, and a receipt is not.
     pub(crate) async fn read_state<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         min_height: Height,
@@ -58,49 +55,7 @@ impl Client {
         within: Duration,
         ask: impl Fn(usize, Height) -> F,
     ) -> Result<T, ReadError> {
-        let (started, mut claims) = (Instant::now(), self.0.claims.lock().open());
-        let verified = min_height.max(self.min_height());
-        claims.sort_by_key(|claim| claim.height);
-        loop {
-            claims.retain(|it| it.height > verified && !self.is_liar(it.validator));
-            let floor = claims.last().map_or(verified, |claim| claim.height);
-            let refutation = async {
-                let suspect = claims.last()?.validator;
-                let its = Vec::from_iter(claims.iter().filter(|it| it.validator == suspect));
-                let validators = self.0.links.len();
-                // A true claim is usually certified by then, and nobody need be asked.
-                let mut next_question = started + patience(within);
-                for witness in (0..validators).cycle().skip(rand::random_range(0..validators)) {
-                    sleep_until(next_question).await;
-                    next_question = Instant::now() + patience(within);
-                    if !self.is_liar(suspect) {
-                        let _ = timeout(PATIENCE, Box::pin(self.ask_about(&its, witness))).await;
-                    }
-                    if self.is_liar(suspect) {
-                        break;
-                    }
-                }
-                Some(())
-            };
-            let left = within.saturating_sub(started.elapsed());
-            tokio::select! {
-                read = self.read(false, most_open, left, |it| ask(it, floor)) => return read,
-                Some(()) = refutation => {}
-            }
-        }
-    }
-
-    /// Asks for what could refute the claims: the latest block, and their envelopes' results.
-    async fn ask_about(&self, claims: &[&Claim], witness: usize) {
-        let result = |&&Claim { envelope, expiry, .. }| async move {
-            let path = format!("/v1/envelopes/{envelope}?wait=none&expiry={expiry}");
-            self.ask_fate(witness, Some(Question::Get(&path)), envelope, None).await
-        };
-        let latest = self.ask_account(witness, AccountId(0), Height(0));
-        let _ = tokio::join!(latest, join_all(claims.iter().map(result)));
-    }
-
-    pub(crate) fn is_liar(&self, validator: usize) -> bool {
-        self.0.claims.lock().is_liar(validator)
+        let floor = min_height.max(self.min_height());
+        self.read(false, most_open, within, |validator| ask(validator, floor)).await
     }
 }

@@ -1,15 +1,20 @@
 """Replays the transcripts that this policy shares with the Rust SDK's."""
 
+import asyncio
 import itertools
+from dataclasses import replace
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
-from tallyrun import ExpiryStatement, Problem
-from tallyrun._claims import Claim, Claims
+import tallyrun as t
+from tallyrun import ExpiryStatement, Problem, _hashing, proofs
+from tallyrun._codec import encode
 from tallyrun._delivery import Attempt, Delivery, Terms
 from tallyrun._inquiry import Inquest
 from tallyrun._roster import Roster
+from test_retired_keys import FIRST, GENESIS, certify
 
 TRANSCRIPTS = Path(__file__).parents[3] / "crates/client/tests/transcripts"
 
@@ -20,7 +25,6 @@ class Replay:
     def network(self, _now, validators, max_faulty=None):
         self.max_faulty = int(max_faulty or (int(validators) - 1) // 3)
         self.roster = Roster(0, range(100, 100 + int(validators)))
-        self.claims, self.verified = Claims(), 0
         self.named, self.unnamed, self.lots = {}, [], itertools.count(2)
         self.inquest, self.latest = Inquest(), 0
         return ""
@@ -106,18 +110,6 @@ class Replay:
         waits = itertools.count(0, 1_000)
         return str(next(ms for ms in waits if not self.roster.is_avoided(int(validator), now + ms)))
 
-    def floor(self, _now):
-        return str(max([self.verified, *(claim.height for claim in self.claims.open())]))
-
-    def receipt(self, now, validator, height, envelope, expiry="60000"):
-        self.claims.hear(Claim(int(validator), envelope, int(expiry), int(height)))
-        return self.floor(now)
-
-    def block(self, now, height, time, envelope=None):
-        self.verified = int(height)
-        self.claims.certified(self.verified, int(time), envelope)
-        return self.floor(now)
-
     def rounds(self, now):
         return str(sum(bool(delivery.poll(now)) for delivery in self.unnamed))
 
@@ -137,9 +129,66 @@ class Replay:
         return " ".join(str(it) for it in everybody if self.roster.is_avoided(it, now))
 
 
+class ReplayHeights:
+    """The same for a whole client, whose validators answer as the transcript says."""
+
+    def network(self, _now, validators, _max_faulty=None):
+        self.client = t.Client(GENESIS, [f"http://{it}.test" for it in range(int(validators))])
+        return ""
+
+    def receipt(self, _now, validator, height):
+        return self._look_up(int(validator), lambda _: proofs.Receipt(int(height), 0))
+
+    def result(self, _now, validator, height):
+        def certified(id_):
+            result = proofs.EnvelopeResult(id_, 0, (), (), ())
+            checkpoint = replace(FIRST, height=int(height), results_root=result.leaf)
+            proof = proofs.CheckpointProof((), certify(checkpoint))
+            return t.Certified(result, _hashing.Path(0, ()), proof)
+
+        return self._look_up(int(validator), certified)
+
+    def floor(self, _now):
+        async def read():
+            floor = asyncio.get_running_loop().create_future()
+
+            async def exchange(_validator, _path, query, *_):
+                floor.done() or floor.set_result(query["min_height"])
+                await asyncio.Event().wait()
+
+            self.client._exchange = exchange
+            reading = asyncio.create_task(self.client.account(7))
+            await asyncio.wait([reading, floor], return_when="FIRST_COMPLETED")
+            return str(floor.result())
+
+        return asyncio.run(read())
+
+    def _look_up(self, giver, fate_of):
+        envelope = self.client.sign([t.Freeze(7)], [t.SecretKey.generate()])
+        fate, asked = fate_of(envelope.id), []
+
+        async def look_up():
+            asked_again = asyncio.get_running_loop().create_future()
+
+            async def exchange(validator, *_):
+                asked.append(validator)
+                if asked.count(giver) == 2 and validator == giver:
+                    asked_again.set_result(t.Unknown(""))
+                return encode(fate if validator == giver else proofs.NotFound(), proofs.Fate), None
+
+            self.client._exchange = exchange
+            ways = [asyncio.create_task(self.client.lookup(envelope, timeout=600)), asked_again]
+            await asyncio.wait(ways, return_when="FIRST_COMPLETED")
+            return next(way.result() for way in ways if way.done())
+
+        with mock.patch("tallyrun._inquiry._PERIOD_S", 0):
+            verdict = asyncio.run(look_up())
+        return f"certified at {verdict.height}" if isinstance(verdict, t.Certified) else "unknown"
+
+
 @pytest.mark.parametrize("name", sorted(path.stem for path in TRANSCRIPTS.glob("*.txt")))
 def test_the_policy_is_that_of_the_rust_sdk(name):
-    replay = Replay()
+    replay = ReplayHeights() if name == "heights" else Replay()
     for line in (TRANSCRIPTS / f"{name}.txt").read_text().splitlines():
         if line and not line.startswith("#"):
             command, _, expected = line.partition("->")

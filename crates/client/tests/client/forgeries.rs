@@ -61,10 +61,9 @@ async fn a_false_result_is_caught_and_the_true_one_found() {
 async fn a_false_receipt_does_not_raise_the_minimum_height() {
     let receipt = |_: &_, _, _: &_| Fate::Committed(Receipt { height: Height(99), first_index: 0 });
     let client = Stage::with_home(Act::ForgeFate(receipt)).await.client();
-    let mut heights = Vec::new();
-    let on_receipt = |_, receipt: Receipt| heights.push(receipt.height.0);
-    client.submit_with_receipts(&envelope(&client), AMPLE, on_receipt).await;
-    assert_eq!((heights, client.min_height()), (vec![99, 2], Height(2)));
+    let verdict = client.submit(&envelope(&client), AMPLE).await;
+    assert!(matches!(verdict, Verdict::Certified(it) if it.height() == Height(2)));
+    assert_eq!(client.min_height(), Height(2));
 }
 
 #[tokio::test]

@@ -1,12 +1,12 @@
-//! A reader never goes back, and no liar can use that to hold it up for good.
+//! A reader never goes back, and no liar can use that to hold it up.
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyrun_client::{Client, ReadError, Verdict};
+use tallyrun_client::{Client, Verdict};
 use tallyrun_protocol::{
-    AccountId, CertifiedAccount, CertifiedBlock, Checkpoint, EnvelopeResult, Genesis, Height,
-    Outcome, PartyId, Timestamp, ValidatorId,
+    AccountId, CertifiedAccount, CertifiedBlock, Checkpoint, Envelope, EnvelopeResult, Genesis,
+    Height, Outcome, PartyId, Timestamp, ValidatorId,
     api::{Fate, PendingInstruction, Receipt, Status, Whose},
     codec, development, results_tree,
 };
@@ -56,119 +56,115 @@ fn client_of(
     simulated::client(&genesis(), simulated::config(4, answer))
 }
 
-/// The caller gives up on an envelope for which one validator has given a receipt at this height.
-async fn after_a_receipt(heights: [u64; 4], giver: usize, claimed: u64) -> Client {
+/// An answer that puts the envelope at this height, with a proof or as a mere receipt.
+fn placing(envelope: &Envelope, height: u64, is_proven: bool) -> Fate {
+    if !is_proven {
+        return Fate::Committed(Receipt { height: Height(height), first_index: 0 });
+    }
+    let mut chain = Chain::new(&genesis());
+    (2..height).for_each(|_| chain.append(Vec::new()));
+    Fate::Certified(chain.commit(envelope).into())
+}
+
+/// The height that the caller is told. It must not learn of one in any other way.
+fn told(verdict: Verdict, claimed: u64) -> Option<Height> {
+    match verdict {
+        Verdict::Certified(result) => Some(result.height()),
+        other => {
+            assert!(!format!("{other:?}").contains(&claimed.to_string()), "{other:?}");
+            None
+        }
+    }
+}
+
+/// One validator alone says where an envelope is. Without a proof, the caller gives up.
+async fn after_an_answer(heights: [u64; 4], giver: usize, claimed: u64, is_proven: bool) -> Client {
+    let envelope = envelope(&client_of(heights, |_, _| None));
+    let fate = placing(&envelope, claimed, is_proven);
     let client = client_of(heights, move |validator, path| {
-        let receipt = Fate::Committed(Receipt { height: Height(claimed), first_index: 0 });
-        (validator == giver && path.starts_with("/v1/envelopes?")).then(|| Answer::of(&receipt))
+        (validator == giver && path.starts_with("/v1/envelopes?")).then(|| Answer::of(&fate))
     });
-    let (envelope, mut seen) = (envelope(&client), Vec::new());
-    let on_receipt = |_, receipt: Receipt| seen.push(receipt.height.0);
-    let verdict = client.submit_with_receipts(&envelope, AMPLE / 2, on_receipt).await;
-    assert!(!matches!(verdict, Verdict::Certified(_)) && seen == [claimed]);
+    let verdict = client.submit(&envelope, AMPLE / 2).await;
+    assert_eq!(told(verdict, claimed), is_proven.then_some(Height(claimed)));
     // The home has failed the envelope, and must be forgiven for that to be asked first.
     tokio::time::sleep(Duration::from_secs(300)).await;
     client
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_read_is_older_than_a_true_receipt() {
+async fn no_read_is_older_than_a_place_that_the_caller_was_told() {
     // The home is cut off, and another lies that it has seen nothing.
-    let client = after_a_receipt([3, TOP, TOP, 1], 1, TOP).await;
+    let client = after_an_answer([3, TOP, TOP, 1], 1, TOP, true).await;
     assert_eq!(client.account(ACCOUNT, AMPLE).await.unwrap().height(), Height(TOP));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_rather_fails_than_goes_back_behind_a_receipt_that_nothing_refutes() {
-    // Two have seen the block, and nobody has its certificate yet.
-    let client = client_of([3, 8, 8, 1], |validator, path| {
-        let receipt = Fate::Committed(Receipt { height: Height(8), first_index: 0 });
-        match validator {
-            1 if path.starts_with("/v1/envelopes?") => Some(Answer::of(&receipt)),
-            1 | 2 if path.starts_with("/v1/accounts") => Some(Answer::Never),
-            _ => None,
-        }
-    });
-    client.submit(&envelope(&client), AMPLE / 2).await;
+async fn a_read_rather_fails_than_goes_back_behind_a_place_that_the_caller_was_told() {
+    let client = after_an_answer([3; 4], 0, TOP, true).await;
     client.account(ACCOUNT, AMPLE).await.unwrap_err();
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue R52")]
 async fn a_false_receipt_blocks_no_read() {
-    let client = after_a_receipt([TOP; 4], 0, u64::MAX).await;
-    let read = client.account(ACCOUNT, Duration::from_secs(1)).await;
-    assert!(!matches!(read, Err(ReadError::TimedOut(_))), "known issue R52: {read:?}");
-    assert_eq!(read.unwrap().height(), Height(TOP));
-    let again = tokio::time::Instant::now();
-    client.account(ACCOUNT, AMPLE).await.unwrap();
-    assert_eq!(again.elapsed(), Duration::ZERO);
+    for claimed in [TOP + 1, u64::MAX] {
+        let client = after_an_answer([TOP; 4], 0, claimed, false).await;
+        let began = tokio::time::Instant::now();
+        let read = client.account(ACCOUNT, Duration::from_secs(1)).await;
+        assert_eq!(read.unwrap().height(), Height(TOP));
+        client.list::<Vec<()>>("/v1/parties", AMPLE).await.unwrap();
+        client.instructions(PartyId(0), Whose::Own, AMPLE).await.unwrap();
+        assert_eq!(began.elapsed(), Duration::ZERO);
+    }
 }
 
+/// Python replays it too. Unlike the others it is played to a whole client.
 #[tokio::test(start_paused = true)]
-async fn a_false_receipt_holds_up_reads_only_until_its_envelope_settles_or_expires() {
-    for (addresses, settles) in [(4, true), (4, false), (2, true), (2, false)] {
-        let chain = Arc::new(Mutex::new(Chain::new(&genesis())));
-        let truth = chain.clone();
-        let answer = move |validator, path: &str| {
-            let chain = truth.lock();
-            let id = path.strip_prefix("/v1/envelopes/").map(|rest| rest[..64].parse().unwrap());
-            let is_reached = asked(path, "min_height") <= chain.blocks.len() as u64;
-            match (validator, id.and_then(|id| chain.result(id))) {
-                (0, _) if path.starts_with("/v1/envelopes?") => {
-                    let receipt = Receipt { height: Height(u64::MAX), first_index: 0 };
-                    Answer::of(&Fate::Committed(receipt))
-                }
-                (0, _) => Answer::Never,
-                (_, Some(result)) => Answer::of(&Fate::Certified(result.into())),
-                _ if path.starts_with("/v1/accounts") && is_reached => {
-                    let id =
-                        if path.starts_with("/v1/accounts/0") { AccountId(0) } else { ACCOUNT };
-                    Answer::of(&chain.account(id))
-                }
-                _ => Answer::Never,
+async fn the_transcript_of_heights_is_followed() {
+    let (script, floor) = (Arc::new(Mutex::new(None::<(usize, Fate)>)), Arc::new(Mutex::new(0)));
+    let network = |validators| {
+        let (script, floor) = (script.clone(), floor.clone());
+        let answer = move |validator, path: &str| match &*script.lock() {
+            _ if path.starts_with("/v1/accounts/7") => {
+                *floor.lock() = asked(path, "min_height");
+                Answer::Never
             }
+            Some((giver, fate)) if *giver == validator && path.starts_with("/v1/envelopes") => {
+                Answer::of(fate)
+            }
+            _ => Answer::of(&Fate::Unknown),
         };
-        let client = simulated::client(&genesis(), simulated::config(addresses, answer));
-        let sent = envelope(&client);
-        client.submit(&sent, Duration::from_millis(100)).await;
-        client.account(ACCOUNT, AMPLE).await.unwrap_err();
-
-        if settles {
-            chain.lock().commit(&sent);
-        } else {
-            let mut chain = chain.lock();
-            chain.append(Vec::new());
-            let time = Timestamp(sent.content().expiry.0 + 1);
-            let late = Checkpoint { time, ..*chain.blocks[1].proof.checkpoint() };
-            chain.blocks[1].proof = chain.certify(late, 3);
-        }
-        assert_eq!(client.account(ACCOUNT, AMPLE).await.unwrap().height(), Height(2));
-
-        // It can do that only once.
-        let on_receipt = |_, receipt| panic!("{receipt:?} is a liar's");
-        client.submit_with_receipts(&envelope(&client), AMPLE / 2, on_receipt).await;
-        client.account(ACCOUNT, AMPLE).await.unwrap();
+        simulated::client(&genesis(), simulated::config(validators, answer))
+    };
+    let mut client = network(1);
+    let lines = include_str!("../transcripts/heights.txt").lines();
+    for line in lines.filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        let (command, expected) = line.split_once("->").unwrap_or((line, ""));
+        let got = match Vec::from_iter(command.split_whitespace())[1..] {
+            ["network", validators, ..] => {
+                client = network(validators.parse().unwrap());
+                String::new()
+            }
+            [kind @ ("receipt" | "result"), validator, height] => {
+                let (envelope, height) = (envelope(&client), height.parse().unwrap());
+                let fate = placing(&envelope, height, kind == "result");
+                *script.lock() = Some((validator.parse().unwrap(), fate));
+                let told = told(client.lookup(&envelope, AMPLE / 20).await, height);
+                told.map_or("unknown".into(), |height| format!("certified at {height}"))
+            }
+            ["floor"] => {
+                *floor.lock() = u64::MAX;
+                client.account(ACCOUNT, Duration::from_millis(10)).await.unwrap_err();
+                floor.lock().to_string()
+            }
+            _ => panic!("{command} is no command"),
+        };
+        assert_eq!(got, expected.trim(), "{line}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_host_with_many_addresses_refutes_no_true_receipt() {
-    // The last three are one host, which is behind, and names another seat at each address.
-    let client = client_of([TOP, 3, 3, 3], |validator, path| match validator {
-        0 if path.starts_with("/v1/envelopes?") => {
-            Some(Answer::of(&Fate::Committed(Receipt { height: Height(TOP), first_index: 0 })))
-        }
-        0 => Some(Answer::Never),
-        _ => None,
-    });
-    client.submit(&envelope(&client), AMPLE / 2).await;
-    client.account(ACCOUNT, AMPLE).await.unwrap_err();
-}
-
-#[tokio::test(start_paused = true)]
 async fn no_list_is_older_than_what_the_client_has_seen() {
-    let client = after_a_receipt([3, TOP, TOP, TOP], 1, TOP).await;
+    let client = after_an_answer([3, TOP, TOP, TOP], 1, TOP, true).await;
     let listed = client.list::<Vec<()>>("/v1/parties", AMPLE).await.unwrap();
     assert_eq!(listed.height, Height(TOP));
     let listed = client.instructions(PartyId(0), Whose::Own, AMPLE).await.unwrap();
@@ -269,33 +265,27 @@ async fn a_follower_that_resumes_inside_a_block_repeats_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_client_with_two_addresses_reads_nothing_older_than_a_true_receipt() {
-    // The home has committed the block and has no certificate yet. The other is behind.
-    let mut chain = Chain::new(&genesis());
-    (1..3).for_each(|_| chain.append(Vec::new()));
-    let answer = move |validator: usize, path: &str| {
-        let (height, seat) = (Height([TOP, 3][validator]), ValidatorId(validator as u16));
-        let status = status_of(&chain);
-        match validator {
-            _ if path == "/v1/status" => Answer::of(&Status {
-                proposed: height,
-                committed: height,
-                validator: seat,
-                ..status
-            }),
-            0 if path.starts_with("/v1/envelopes?") => {
-                Answer::of(&Fate::Committed(Receipt { height, first_index: 0 }))
-            }
-            1 if path.starts_with("/v1/accounts") && asked(path, "min_height") <= height.0 => {
+async fn a_client_with_two_addresses_reads_nothing_older_than_it_has_told() {
+    // The home has committed the block, and the other is behind.
+    for has_certificate in [false, true] {
+        let mut chain = Chain::new(&genesis());
+        (1..3).for_each(|_| chain.append(Vec::new()));
+        let envelope = envelope(&client_of([1; 4], |_, _| None));
+        let (receipt, later) =
+            (placing(&envelope, TOP, false), placing(&envelope, TOP, has_certificate));
+        let answer = move |validator: usize, path: &str| match validator {
+            0 if path.starts_with("/v1/envelopes?") => Answer::of(&receipt),
+            0 if path.starts_with("/v1/envelopes/") => Answer::of(&later),
+            1 if path.starts_with("/v1/accounts") && asked(path, "min_height") <= 3 => {
                 Answer::of(&chain.account(ACCOUNT))
             }
             _ => Answer::Never,
-        }
-    };
-    let (client, mut seen) = (simulated::client(&genesis(), simulated::config(2, answer)), vec![]);
-    let on_receipt = |_, receipt: Receipt| seen.push(receipt.height);
-    client.submit_with_receipts(&envelope(&client), AMPLE / 2, on_receipt).await;
-    assert_eq!(seen, [Height(TOP)]);
-    let read = client.account(ACCOUNT, AMPLE).await.map(|read| read.height());
-    assert!(read.is_err(), "it read {read:?}");
+        };
+        let client = simulated::client(&genesis(), simulated::config(2, answer));
+        let told = told(client.submit(&envelope, AMPLE / 2).await, TOP);
+        let read = client.account(ACCOUNT, AMPLE).await.ok().map(|read| read.height());
+        let expected =
+            if has_certificate { (Some(Height(TOP)), None) } else { (None, Some(Height(3))) };
+        assert_eq!((told, read), expected);
+    }
 }

@@ -5,19 +5,15 @@ use std::{
     ops::RangeFrom,
 };
 
-use tallyrun_client::policy::{
-    Attempt, Claim, Claims, Delivery, Fault, Inquest, Reply, Role, Roster, Terms,
-};
+use tallyrun_client::policy::{Attempt, Delivery, Fault, Inquest, Reply, Role, Roster, Terms};
 use tallyrun_protocol::{
-    Digest, Epoch, ExpiryStatement, Height, Signature, Timestamp, ValidatorId, api::Problem,
+    Digest, Epoch, ExpiryStatement, Signature, Timestamp, ValidatorId, api::Problem,
 };
 
 struct Replay {
     validators: usize,
     max_faulty: usize,
     roster: Roster,
-    claims: Claims,
-    verified: Height,
     named: HashMap<String, (Delivery, Vec<Attempt>)>,
     unnamed: Vec<Delivery>,
     lots: RangeFrom<u64>,
@@ -27,10 +23,6 @@ struct Replay {
 
 fn number(word: &str) -> u64 {
     word.parse().unwrap()
-}
-
-fn id(word: &str) -> Digest {
-    Digest([number(word) as u8; 32])
 }
 
 fn name_of(attempt: &Attempt) -> String {
@@ -46,8 +38,6 @@ impl Replay {
             validators,
             max_faulty,
             roster,
-            claims: Claims::new(validators),
-            verified: Height(0),
             named: HashMap::new(),
             unnamed: Vec::new(),
             lots: 2..,
@@ -151,25 +141,6 @@ impl Replay {
                 let mut waits = (0..).step_by(1_000);
                 waits.find(|ms| !self.roster.is_avoided(validator, now + ms)).unwrap().to_string()
             }
-            ["floor"] => {
-                let claimed = self.claims.open().into_iter().map(|claim| claim.height);
-                claimed.fold(self.verified, Height::max).to_string()
-            }
-            ["receipt", validator, height, envelope, ref expiry @ ..] => {
-                self.claims.hear(Claim {
-                    validator: number(validator) as usize,
-                    envelope: id(envelope),
-                    expiry: Timestamp(expiry.first().map_or(60_000, |it| number(it))),
-                    height: Height(number(height)),
-                });
-                self.run(now, &["floor"])
-            }
-            ["block", height, time, ref envelope @ ..] => {
-                self.verified = Height(number(height));
-                let holding = envelope.first().map(|it| id(it));
-                self.claims.certified(self.verified, Timestamp(number(time)), holding);
-                self.run(now, &["floor"])
-            }
             ["rounds"] => {
                 let polls = self.unnamed.iter_mut().map(|it| it.poll(&mut self.roster, now));
                 polls.filter(|begun| !begun.is_empty()).count().to_string()
@@ -253,11 +224,6 @@ fn liars_are_left_and_the_honest_are_not() {
 #[test]
 fn a_refusal_is_only_a_reason_and_is_given_when_no_hold_remains() {
     replay(include_str!("../transcripts/refusals.txt"));
-}
-
-#[test]
-fn a_reader_never_goes_back_behind_a_receipt_that_may_be_true() {
-    replay(include_str!("../transcripts/heights.txt"));
 }
 
 #[test]
