@@ -30,3 +30,4 @@ that lacks some addresses makes do with all but f of them, which can drop a true
 **Review.** A short list of addresses does lose a true receipt ([R47](bug-r47-receipts-and-few-addresses.md)). A false receipt that no quorum is there to refute makes reads fail, and gives no wrong answer.
 
 **Since then.** R47's fix refutes a receipt by proofs alone, in place of the quorum above, and has renamed or replaced the second and third of the Rust tests.
+[R52](bug-r52-false-receipt-holds-up-reads.md)'s then replaced that: a caller is told an envelope's place only with its proof.

@@ -26,3 +26,5 @@ and of no use to a client with fewer addresses than a quorum.
 **Review.** Reading the rule in Rust and Python found no way to have a true receipt dropped, or an honest validator taken for a liar. The cost above is a bug of its own, [R52](bug-r52-false-receipt-holds-up-reads.md).
 The third test is not as strict as the one that it replaced, so `a_false_receipt_blocks_no_read` is back, as R52's expected failure. The fix requires the other changes of tests. `heights.txt` has lost its
 cases of statuses with that rule, and has the new one's on both sides of an expiry. Python's test looks up the envelope in place of its id, and gives the false receipt's envelope 5 s to live; its assertion and deadline are as before.
+
+**Since then.** [R52](bug-r52-false-receipt-holds-up-reads.md)'s fix hands no caller a receipt without its proof, so nothing needs refuting. It has replaced this rule and its tests.

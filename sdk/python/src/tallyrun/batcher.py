@@ -1,6 +1,7 @@
 """Gathers transactions into envelopes, which cost a signature each however much they hold."""
 
 import asyncio
+import inspect
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Self
@@ -36,8 +37,9 @@ class Batcher:
     """Signs and submits what it has gathered for ``linger`` seconds.
 
     Envelopes travel side by side, so only transactions in the same one are sure to keep their
-    order. ``save`` is called with each envelope before it is sent; if it raises, nothing is sent.
-    A future has an exception only if nothing was sent.
+    order. ``save`` is called with each envelope before it is sent, and awaited if it is ``async``.
+    If it raises, nothing is sent. A future has an exception only if nothing was sent. Cancelling
+    one, as a timeout around it does, does not stop its transaction.
     """
 
     def __init__(
@@ -47,7 +49,7 @@ class Batcher:
         *,
         linger: float = 0.025,
         timeout: float = DEFAULT_TIMEOUT,
-        save: Callable[[Envelope], None] | None = None,
+        save: Callable[[Envelope], object] | None = None,
     ) -> None:
         self._client = client
         self._keys = keys
@@ -95,8 +97,8 @@ class Batcher:
             # A signer may have to wait for a device.
             entries = [entry for entry, _ in gathered]
             envelope = await asyncio.to_thread(self._client.sign, entries, self._keys)
-            if self._save:
-                self._save(envelope)
+            if self._save is not None and inspect.isawaitable(saving := self._save(envelope)):
+                await saving
         except Exception as error:
             for _, future in gathered:
                 if not future.done():
