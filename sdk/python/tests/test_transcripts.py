@@ -194,3 +194,10 @@ def test_the_policy_is_that_of_the_rust_sdk(name):
             command, _, expected = line.partition("->")
             now, verb, *words = command.split()
             assert getattr(replay, verb)(int(now), *words) == expected.strip(), line
+
+
+def test_a_proof_of_expiry_is_a_quorum_however_many_statements_came_together():
+    inquest = Inquest()
+    for validator in range(4):
+        inquest.stated(ExpiryStatement(0, validator, bytes(32), 60_000, bytes(64)))
+    assert [it.validator for it in inquest.proof(0, 3)] == [0, 1, 2]

@@ -33,7 +33,7 @@ class Inquest:
 
     def proof(self, latest: int, quorum: int) -> tuple[ExpiryStatement, ...] | None:
         proof = tuple(it for it in self._statements.values() if it.epoch == latest)
-        return proof if len(proof) >= quorum else None
+        return proof[:quorum] if len(proof) >= quorum else None
 
 
 class Inquiry:
