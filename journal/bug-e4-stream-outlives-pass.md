@@ -11,3 +11,6 @@ State: fixed
 **Test.** `a_stream_ends_with_its_pass_or_with_the_key_of_its_pass`, which failed before.
 
 **Cost.** A reader must open its stream again with each new pass, so at least once a day.
+
+**Review.** The test fails without the check of each part. Long waits for an ending, notices, a result, an account and a block were begun with a pass that expired meanwhile, and each got `forbidden`.
+By reading: a submission is checked only at its start, so it can still get the result of the very envelope that it carries.

@@ -12,3 +12,6 @@ envelope got its result. We also found that the refusal of a forged pass told wh
 **Test.** `a_closed_ledger_tells_a_stranger_nothing_of_its_keys_or_its_envelopes`, which failed before.
 
 **Cost.** On a closed validator, an envelope without a pass has its signatures checked twice, the first time at its address's expense.
+
+**Review.** The test fails without the first check. A member's key and an unknown one got the same answer, word for word, beside a stranger's true signature in either place, with a past expiry and for another network;
+as a lead and as a standby; and with no pass, a stranger's, an expired one and another network's.

@@ -15,3 +15,5 @@ The Rust and Python clients now tell by the code that such a refusal concerns on
 last case of the clients' shared `refusals.txt`.
 
 **Cost.** A key that really is unknown or suspended is reported two or three blocks later. A used-up quota is not waited for, since it meets many envelopes at once. Five codes have gained a `retry_after_ms`.
+
+**Review.** The first test fails without the wait, and the second if a refusal for the date lasts without a certified block. No other attack was run.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `a_validator_that_loses_its_vote_calls_nothing_pending`, which failed before.
 
 **Cost.** None. The consensus core may still have such an envelope in memory, and orders it if the vote comes back before the expiry.
+
+**Review.** The test fails if the marks are not ended. By reading, and not run: an envelope that is admitted just as the vote is lost has its mark ended when it reaches ordering, which checks again.

@@ -11,3 +11,5 @@ State: fixed
 **Tests.** `a_settled_envelope_that_waits_in_line_gets_its_result` in Rust and in Python.
 
 **Cost.** That of R4.
+
+**Review.** Both tests fail without the lookup, in Rust and in Python. By reading, no client has a verdict of refusal left, so at worst the reason beside `Unknown` is wrong.

@@ -11,3 +11,6 @@ State: fixed
 **Test.** `headers_that_never_end_are_not_kept`.
 
 **Cost.** A proxy that adds more than 16 KiB of headers does not work.
+
+**Review.** Without the limit the test fails, having taken 8 MiB. The command line was also sent endless informational answers, trailers, empty and tiny frames of data, pings, settings and answers
+on a closed stream, for 3 s each, and stayed under 40 MiB. Python's library was not enough: see [R53](bug-r53-unasked-answers.md) and [R54](bug-r54-headers-in-python.md).
