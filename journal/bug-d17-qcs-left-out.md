@@ -1,16 +1,17 @@
 # D17: a liar can leave the QCs out of the history that a validator fills in
 
-State: open
+State: fixed
 
-No hash covers a block's QC, and a page may come without any. A peer that replays is sent up to 384 blocks at a time, and needs a QC on the last.
+**How it showed.** No hash covers a block's QC, and a page of history may come without any. A peer that replays is sent up to 384 blocks at a time, and needed a QC on the last.
 
-Demanding a QC for each height would refuse honest peers: one that caught up holds a QC only for the last block of each answer, and none in an epoch that had ended. Refusing long runs without one
-would not do either, since a run spans the pages of several peers, and a liar could keep just those QCs at which no answer can end. A mend needs replay to prove old blocks by their checkpoints. Neither was built.
+**Fix.** The replay no longer needs them. Since [C20](bug-c20-pages-without-qcs.md) it follows pages without a QC up to the next one, or to the highest that it knows, and that
+vouches for them by hash. This covers committed blocks as well, which nobody had tried: the old test looked only at what the filling accepts. No more code was needed.
 
-**Review.** The test fails for its reason: more than 384 heights in a row are taken without a QC. It does not run the replay that then fails,
-so a mend on the replay's side must replace it.
+**Tests.** `a_liar_cannot_leave_out_the_qcs_that_a_replay_needs` is now in `crates/node/tests/cluster`, and runs the replay. One of four misses 2,000 blocks, and all its peers lack
+the QCs, in four patterns. With C20's trails taken out it never catches up. The old test of that name is gone, since such pages are still accepted, and rightly.
 
-## Known issue
+**Cost.** Those pages are fetched twice. On the simulated clock the replay took at most 23.2 s, where it takes 21.5 s with all QCs.
 
-A liar that supplies history to a validator that is filling a gap can leave out the blocks' QCs. Clients and audits do not need those, but a peer cannot replay those heights from that validator, and
-uses another or takes a snapshot by itself. `a_liar_cannot_leave_out_the_qcs_that_a_replay_needs` shows it.
+**What we did not do.** Demanding a QC for each height would refuse honest peers: one that caught up holds a QC only for the last block of each answer, and none in an epoch that had ended.
+
+**Review.** In 25 random runs of four validators, with cuts and up to 20% loss, all stored QCs were deleted eight times over. All four caught up with the same chain each time.

@@ -92,6 +92,37 @@ fn a_validator_catches_up_from_peers_that_have_restarted_with_many_uncommitted_b
     assert!(commits_without_the_liar(&mut cluster, 400), "the chain has halted");
 }
 
+/// One of four misses 2,000 blocks. Its peers have filled those in from a liar, who gave them only the QCs
+/// of the heights that it `keeps`. Returns how long the replay takes.
+fn replay_ms(keeps: fn(u64) -> bool) -> u64 {
+    let mut cluster = Cluster::of(4);
+    cluster.start(0..4);
+    cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
+    cluster.passes = Box::new(|from, to, _| from != AWAY && to != AWAY);
+    while cluster.height(0) < 2_000 {
+        cluster.give(0, Event::Submit(cluster.now_ms.to_string().into()));
+        cluster.run(100);
+    }
+    for (height, (_, qc)) in cluster.nodes.values_mut().flat_map(|it| &mut it.history.blocks) {
+        qc.take_if(|_| !keeps(height.0));
+    }
+    cluster.passes = Box::new(|_, _, _| true);
+    let caught_up = |cluster: &Cluster| cluster.height(AWAY) + 2 >= cluster.height(0);
+    let took_ms = cluster.until(600_000, caught_up).expect("it never catches up");
+    let chain = |id| cluster.nodes[&id].history.blocks.values().map(|it| it.0.id()).take(2_000);
+    assert!(chain(AWAY).eq(chain(0)));
+    took_ms
+}
+
+#[test]
+fn a_liar_cannot_leave_out_the_qcs_that_a_replay_needs() {
+    let with_all_ms = replay_ms(|_| true);
+    let times =
+        [|_| false, |it| it % 500 == 0, |it| it % 384 < 100, |it| it > 1_000].map(replay_ms);
+    println!("ms for the replay: {with_all_ms} with all QCs, and {times:?} without some");
+    assert!(times.iter().all(|&ms| ms <= with_all_ms * 3 / 2), "{times:?}, and not {with_all_ms}");
+}
+
 /// One of four is cut off for so long, and another as it returns. Returns the time to the next commit.
 fn with_a_laggard_ms(absence_s: u16) -> u64 {
     let mut cluster = Cluster::of(4);

@@ -270,14 +270,3 @@ fn no_false_checkpoint_or_foothold_is_taken() {
     assert_eq!(among(&peers[1..]).checkpoints(gap, at(4).id()).ok().unwrap(), []);
     assert_eq!(among(&peers).checkpoints(gap, at(4).id()).ok().unwrap(), [at(4), at(3), at(2)]);
 }
-
-#[test]
-#[should_panic(expected = "known issue D17")]
-fn a_liar_cannot_leave_out_the_qcs_that_a_replay_needs() {
-    // A peer that replays is sent at most 384 blocks at a time, and needs a QC on the last.
-    let mut truth = Truth::up_to(400);
-    truth.heights.iter_mut().for_each(|whole| whole.committed.qc = None);
-    let mut page = truth.page();
-    let _ = page.receive(&encode(&truth.parts()));
-    assert!(page.heights.len() <= 384, "known issue D17");
-}
