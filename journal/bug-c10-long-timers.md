@@ -14,3 +14,6 @@ two ways between commits.
 the fix.
 
 **Cost.** On a network that really is slower than Δ, each liar can shorten the timers twice between two commits, and not once.
+
+**Review.** The test fails with the fix taken out. Among four and seven validators, commits also resumed within 3.7 s if the validator had gone on timing out, or came back by a restart. They did
+not if it had been back for a moment before, which is [C35](bug-c35-brief-returns.md).

@@ -2,7 +2,7 @@
 //! is expected to take, and is just long enough that an honest leader's turn cannot be made to fail.
 //! `docs/protocol.md` derives them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use tallyrun_protocol::{Digest, ValidatorId, View};
 
@@ -32,8 +32,8 @@ pub(crate) struct Pacemaker {
     /// Views since the last commit that timed out although proposals were coming, which suggests
     /// that Δ is too short. An outage brings none, and so leaves the timers alone.
     fruitless: u64,
-    /// The validators whose return has shortened the timers since the last commit.
-    returned: BTreeSet<(ValidatorId, Return)>,
+    /// How often each validator's return has shortened the timers since the last commit.
+    returned: BTreeMap<(ValidatorId, Return), u32>,
 }
 
 /// A validator can be heard long before it can vote, as when its disk is full.
@@ -197,13 +197,16 @@ impl Pacemaker {
     }
 
     pub(crate) fn saw_commit(&mut self) {
-        (self.fruitless, self.returned) = (0, BTreeSet::new());
+        (self.fruitless, self.returned) = (0, BTreeMap::new());
     }
 
     /// While an honest validator is away, liars can drag out or fail every view, as a slow network would.
-    /// So its return shortens the timers again. Each can do that once in each way, or liars could keep them short.
+    /// So its return shortens the timers again. Liars must not keep them short, so each further return of one
+    /// validator counts only once they have grown to twice what its last return needed.
     pub(crate) fn saw_return(&mut self, validator: ValidatorId, how: Return) {
-        if self.delay_ms() > self.configured_delay_ms && self.returned.insert((validator, how)) {
+        let earlier = self.returned.get(&(validator, how)).copied().unwrap_or(0);
+        if self.delay_ms() > self.configured_delay_ms << earlier {
+            self.returned.insert((validator, how), earlier + 1);
             (self.fruitless, self.rounds_ms) = (0, [0; ROUNDS]);
         }
     }
@@ -244,5 +247,23 @@ impl Pacemaker {
     /// An honest validator is heard from at least this often.
     pub(crate) fn silence_ms(&self) -> u64 {
         self.resend_ms() + self.delay_ms() * 3 / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_liar_that_keeps_returning_cannot_keep_the_timers_short() {
+        let (mut pacemaker, mut shortened) = (Pacemaker::new(View(0), 250, 0), 0);
+        for view in (1..1_000).map(View) {
+            pacemaker.saw_proposal();
+            pacemaker.enter(view, false, 0);
+            let before_ms = pacemaker.delay_ms();
+            pacemaker.saw_return(ValidatorId(3), Return::Signs);
+            shortened += u32::from(pacemaker.delay_ms() < before_ms);
+        }
+        assert_eq!((shortened, pacemaker.delay_ms()), (6, MAX_DELAY_MS));
     }
 }

@@ -4,10 +4,11 @@ use tallyrun_consensus::Message;
 
 use crate::{RECOVERY_MS, cluster::Cluster};
 
+const UNABLE: u16 = 2;
+const LIAR: u16 = 3;
+
 #[test]
 fn timers_are_short_again_once_a_validator_that_could_not_vote_does() {
-    const UNABLE: u16 = 2;
-    const LIAR: u16 = 3;
     let recovery_ms = |outage_s: u64, is_heard: bool| {
         let mut cluster = Cluster::of(4);
         cluster.start(0..4);
@@ -35,4 +36,53 @@ fn timers_are_short_again_once_a_validator_that_could_not_vote_does() {
     });
     assert!(silent <= RECOVERY_MS, "the control failed");
     assert!(heard <= RECOVERY_MS, "{heard} ms");
+}
+
+/// One of four is away for long, while a liar only times out. So many times it is back for a moment, in which
+/// nothing commits. It is back for good as a turn of the liar's begins. Returns the time from then to a commit.
+fn recovery_after_brief_returns_ms(returns: usize, is_heard: bool) -> u64 {
+    let mut cluster = Cluster::of(4);
+    cluster.start(0..4);
+    cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
+    let set = |cluster: &mut Cluster, is_back: bool, votes_pass: bool| {
+        cluster.passes = Box::new(move |from, to, message| match message {
+            Message::Certificates(_) if from == UNABLE => is_back || is_heard,
+            _ if !is_back && (from == UNABLE || to == UNABLE) => false,
+            Message::Timeout(_) | Message::Certificates(_) => true,
+            Message::Vote(_) if to == LIAR || !votes_pass => false,
+            _ => from != LIAR,
+        });
+    };
+    let status = |cluster: &Cluster| cluster.nodes[&0].core.status();
+    for nth in 0..=returns {
+        set(&mut cluster, false, true);
+        cluster.until(10_000_000, |cluster| status(cluster).delay_ms >= 15_000).unwrap();
+        for is_liars_turn in [false, true] {
+            let holds = |it: &Cluster| (status(it).leaders[0].0 == LIAR) == is_liars_turn;
+            cluster.until(10_000_000, holds).unwrap();
+        }
+        if nth < returns {
+            set(&mut cluster, true, false);
+            cluster.run(3_000);
+        }
+    }
+    set(&mut cluster, true, true);
+    let before = cluster.height(0);
+    cluster.until(600_000, |cluster| cluster.height(0) > before).unwrap()
+}
+
+#[test]
+fn timers_are_short_again_although_the_validator_had_been_back_for_a_moment_before() {
+    for (returns, is_heard) in [(0, false), (0, true), (1, false), (1, true), (4, false), (4, true)]
+    {
+        let took_ms = recovery_after_brief_returns_ms(returns, is_heard);
+        assert!(took_ms <= RECOVERY_MS, "{took_ms} ms after {returns} returns; heard: {is_heard}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue C35")]
+fn timers_are_short_again_however_often_the_validator_had_been_back_for_a_moment() {
+    let took_ms = recovery_after_brief_returns_ms(8, true);
+    assert!(took_ms <= RECOVERY_MS, "known issue C35: {took_ms} ms");
 }
