@@ -16,3 +16,5 @@ now) and `one_message_has_one_signature_checked_for_each_lane`, in `crates/node/
 **Cost.** If the neighbour cannot supply a gap at the first request, only the author is asked again.
 
 **What failed.** To ask once for each committed tip is not enough, since a liar can move its tip with one small batch.
+
+**Review.** Each test fails with its half of the fix taken out. But the flood came back with forks that begin at the lane's start, which is [C36](bug-c36-gap-closed-by-another-fork.md).

@@ -27,11 +27,13 @@ fn run(first: Batch, length: usize) -> Vec<Batch> {
 }
 
 /// Two messages, of 230 KB together, for each of two sides. Each side is given one fork of the lane, and
-/// is told that the lane ends in the other.
-fn forks(lane: u16) -> [[Message; 2]; 2] {
+/// is told that the lane ends in the other. The forks begin at the lane's start, or else hang in the air.
+fn forks(lane: u16, are_rooted: bool) -> [[Message; 2]; 2] {
     let runs = [1, 2].map(|side| {
         let nowhere = Tip { sequence: 1, batch: Digest([side; 32]), work: 1 };
-        run(batch(lane, nowhere, Vec::new()), RUN)
+        let root = are_rooted.then(|| batch(lane, Tip::START, vec![vec![side].into()]));
+        let first = batch(lane, root.as_ref().map_or(nowhere, Batch::tip), Vec::new());
+        Vec::from_iter(root.into_iter().chain(run(first, RUN)).take(RUN))
     });
     [0, 1].map(|side| {
         let (own, other) = (&runs[side], &runs[1 - side]);
@@ -77,10 +79,19 @@ fn a_full_lane_goes_on_after_the_governors_have_lowered_max_lane_work() {
 
 #[test]
 fn gaps_in_liars_lanes_do_not_make_honest_validators_flood_each_other() {
+    check_answers_to_forks(false);
+}
+
+#[test]
+fn a_gap_does_not_count_as_closed_because_another_fork_of_the_lane_is_as_long() {
+    check_answers_to_forks(true);
+}
+
+fn check_answers_to_forks(are_rooted: bool) {
     let mut cluster = Cluster::of(4);
     cluster.start(0..3);
     cluster.until(20_000, |cluster| cluster.height(0) >= 12).unwrap();
-    let forks = forks(3);
+    let forks = forks(3, are_rooted);
     for (id, side) in [(0, 0), (1, 1), (2, 0)] {
         forks[side].iter().for_each(|message| cluster.send(3, id, message.clone()));
     }
