@@ -14,3 +14,6 @@ next start, or the next change of epoch, with an error that names the remedy. So
 files, and fills no disk.
 
 **Cost.** 64 KiB of disk.
+
+**Review.** The test fails if the file does not stay. On a file system that was really full, the validator kept the next proof, and then could not start again. That is
+[D23](bug-d23-no-start-after-an-epoch-on-a-full-disk.md), whose test plays it, and whose fix lets that start go on.

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tallyrun_protocol::{
-    Block, Checkpoint, Committee, Envelope, EnvelopeResult, Epochs, Genesis, Height,
-    StateCertificate,
+    Block, BlockResults, Checkpoint, CommittedBlock, Committee, Envelope, EnvelopeResult, Epochs,
+    Genesis, Height, StateCertificate, Tip,
 };
 use tallyrun_state::{Divergence, Executed, Execution, State};
 use tallyrun_store::{Error, Heights, Reader};
@@ -98,8 +98,7 @@ fn run(config: &Config, known: Option<Epochs>, mut progress: impl FnMut(Height))
             Ok(true) => replay.audit.only_read += 1,
             Ok(false) => {
                 replay.audit.height = height;
-                replay.audit.fault =
-                    Some(format!("what is stored for height {height} does not match its hashes"));
+                replay.audit.fault = Some(mismatch(height));
             }
             Err(Error::Pruned) => {}
             Err(error) => return Err(error.into()),
@@ -108,14 +107,42 @@ fn run(config: &Config, known: Option<Epochs>, mut progress: impl FnMut(Height))
     Ok(replay.audit)
 }
 
-/// Whether a height's block and results are those that its checkpoint names, and the next one names that.
+/// Whether a height's block, batches and results are those that its checkpoint names, and the next one names that.
 fn matches_its_hashes(history: &Reader, height: Height) -> Result<bool, Error> {
     let committed = history.committed(height)?.ok_or(Error::Pruned)?;
     let (checkpoint, results) = history.results(height)?.ok_or(Error::Pruned)?;
     let above = history.checkpoint(height + 1).ok().flatten();
     Ok(checkpoint.block == committed.block.id()
+        && has_its_batches(history, &committed)
         && checkpoint.results_root == results.tree().root()
         && above.is_none_or(|above| above.previous == checkpoint.id()))
+}
+
+/// Whether the batches lead from the parent's cut to the block's own, in the order of execution. Where the
+/// parent is not held, each lane may begin anywhere.
+fn has_its_batches(
+    history: &Reader,
+    CommittedBlock { block, batches, .. }: &CommittedBlock,
+) -> bool {
+    let parent = history.block(Height(block.height.0 - 1)).ok().flatten();
+    let mut batches = batches.iter().peekable();
+    let is_whole = |lane| {
+        let mut tip = match &parent {
+            Some((parent, _)) => Some(parent.tip(lane)),
+            None => (block.height == Height(1)).then_some(Tip::START),
+        };
+        while let Some(batch) =
+            batches.next_if(|it| it.lane == lane && tip.is_none_or(|tip| tip == it.parent))
+        {
+            tip = Some(batch.tip());
+        }
+        tip.is_none_or(|tip| tip == block.tip(lane))
+    };
+    block.lane_order().all(is_whole) && batches.next().is_none()
+}
+
+fn mismatch(height: Height) -> String {
+    format!("what is stored for height {height} does not match its hashes")
 }
 
 struct Replay<'a> {
@@ -133,8 +160,8 @@ impl Replay<'_> {
     /// Returns what is wrong with the next height, if anything.
     fn check_next(&mut self) -> Result<Option<String>> {
         let parent = self.state.checkpoint();
-        let (block, envelopes, replayed) = self.execute_next()?;
-        let height = block.height;
+        let (committed, envelopes, replayed) = self.execute_next()?;
+        let (block, height) = (&committed.block, committed.block.height);
         self.audit.height = height;
         self.audit.transactions += replayed.transactions as u64;
         self.uncertified.push_back(replayed.checkpoint);
@@ -143,21 +170,29 @@ impl Replay<'_> {
                 "the block at height {height} does not follow the one before"
             )));
         }
+        if !has_its_batches(&self.history, &committed) {
+            return Ok(Some(mismatch(height)));
+        }
         match self.history.results(height) {
             Ok(Some((stored, results))) if stored != replayed.checkpoint => {
                 self.explain(height, &envelopes, &replayed.results, &results.envelopes).map(Some)
             }
-            Ok(_) | Err(Error::Pruned) => Ok(self.check_certificates(&block)),
+            Ok(Some((_, BlockResults { envelopes, notices })))
+                if envelopes != replayed.results || notices != replayed.notices =>
+            {
+                Ok(Some(mismatch(height)))
+            }
+            Ok(_) | Err(Error::Pruned) => Ok(self.check_certificates(block)),
             Err(error) => Err(error.into()),
         }
     }
 
-    fn execute_next(&mut self) -> Result<(Block, Vec<Envelope>, Executed)> {
+    fn execute_next(&mut self) -> Result<(CommittedBlock, Vec<Envelope>, Executed)> {
         let height = self.state.checkpoint().height + 1;
         let committed = self.history.committed(height)?;
         let committed = committed.with_context(|| format!("the store lacks height {height}"))?;
         let (envelopes, executed) = serial::execute(&mut self.state, &committed);
-        Ok((committed.block, envelopes, executed))
+        Ok((committed, envelopes, executed))
     }
 
     /// Compares the replay with the certificate that the block carries, and with its epoch's end.

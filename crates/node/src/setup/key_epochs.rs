@@ -10,7 +10,8 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    path::PathBuf,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -65,15 +66,22 @@ impl KeyEpochs {
     }
 
     /// Fails unless the next proof could be kept, so that an operator finds out at a start, and not
-    /// when all validators stop at the end of an epoch.
-    pub(crate) fn open(&self, known: &Epochs) -> Result<()> {
+    /// when all validators stop at the end of an epoch. If it is the disk of the `data` that is full, the
+    /// validator reports that anyway, and must start to make room.
+    pub(crate) fn open(&self, known: &Epochs, data: &Path) -> Result<()> {
         let prepare = || {
             if !self.folder.exists() {
                 fs::create_dir(&self.folder)?;
                 File::open(self.folder.join(".."))?.sync_all()?;
             }
             rustix::fs::access(&self.folder, rustix::fs::Access::WRITE_OK)?;
-            self.set_room_aside()
+            match self.set_room_aside() {
+                Err(error) if is_full(&error) && self.shares_disk_with(data) => {
+                    tracing::warn!("{}", self.unwritable(&error));
+                    Ok(())
+                }
+                set_aside => set_aside,
+            }
         };
         prepare().map_err(|error| self.unwritable(&error))?;
         known.changes().iter().try_for_each(|change| self.keep(change))
@@ -109,6 +117,11 @@ impl KeyEpochs {
         Ok(())
     }
 
+    fn shares_disk_with(&self, data: &Path) -> bool {
+        let disk = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+        disk(&self.folder.join(ROOM)).or(disk(&self.folder)) == disk(data)
+    }
+
     fn room(&self) -> io::Result<File> {
         let path = self.folder.join(ROOM);
         match File::options().write(true).create(true).truncate(false).open(&path) {
@@ -131,4 +144,8 @@ impl KeyEpochs {
             self.folder.display()
         )
     }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

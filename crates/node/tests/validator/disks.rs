@@ -1,15 +1,25 @@
 //! Disks that are damaged, fail, fill up or are replaced lose no history, and hide no loss.
 
-use std::{fs, os::unix::fs::symlink, path::Path};
+use std::{
+    env, fs,
+    io::{self, Write},
+    os::unix::fs::symlink,
+    path::Path,
+    process::{Command, Output},
+    thread,
+};
 
+use tallyrun_consensus::Record;
 use tallyrun_node::{Hooks, Node, audit, config::History};
 use tallyrun_protocol::{
-    CertifiedBlock, CertifiedResult, Envelope, Height,
+    Batch, BatchBody, BlockResults, CertifiedBlock, CertifiedResult, Envelope, Height, ValidatorId,
     api::{Code, Fate},
 };
+use tallyrun_store::{Reader, Store};
 use tokio::net::TcpStream;
 
 use crate::{
+    epochs::replace_keys,
     gaps::{read_chain, start_by_snapshot},
     network::{Network, OPENING_CASH, eventually},
     snapshots::{cash, frequent, pruned_past, running, snapshot_above, snapshots},
@@ -283,6 +293,62 @@ async fn an_audit_that_begins_at_a_snapshot_still_reads_the_heights_below_it() {
     assert!(error.starts_with(&named), "{error}");
 }
 
+/// As after a fault of memory, or in a copy that somebody has edited: every checksum is right.
+#[tokio::test]
+async fn an_audit_finds_batches_and_results_that_are_not_those_which_the_hashes_name() {
+    let mut network = Network::lay_out(1);
+    network.config(0).history = frequent();
+    network.start_the_rest().await;
+    // The oldest snapshot is above the payment, and the first two heights below it.
+    network.until(0, |status| status.executed > Height(2)).await;
+    let paid = network.settle(0, &network.payment(25, 100_000)).await.height();
+    let original = network.config(0).clone();
+    eventually(async || snapshots(&original.data).first().filter(|it| it.0 > paid).map(drop)).await;
+    network.stop(0);
+    let id = network.layout.genesis.network();
+    let history = Reader::inspect(&original.data, id).unwrap();
+
+    type Edit = fn(&mut Vec<Batch>, &mut BlockResults);
+    let audit_a_copy = |begins_late: bool, edit: Edit| {
+        let copy = tempfile::tempdir().unwrap();
+        let layout = tallyrun_store::Config::new(id, ValidatorId(0));
+        let (mut store, _) = Store::open(copy.path(), layout).unwrap();
+        for height in (1..=history.whole_heights().count()).map(Height) {
+            let mut committed = history.committed(height).unwrap().unwrap();
+            let (checkpoint, mut results) = history.results(height).unwrap().unwrap();
+            if height == paid {
+                edit(&mut committed.batches, &mut results);
+            }
+            let record = match begins_late && height == Height(1) {
+                true => Record::Restore(committed.block),
+                false => Record::Commit(committed),
+            };
+            store.append(&record).unwrap();
+            store.results().append(&checkpoint, &results).unwrap();
+        }
+        store.disk().sync().and(store.results().sync()).unwrap();
+        symlink(original.data.join("snapshots"), copy.path().join("snapshots")).unwrap();
+        let config = tallyrun_node::Config { data: copy.path().into(), ..original.clone() };
+        let audit = audit(&config, None, |_| {}).unwrap();
+        assert_eq!(audit.from > paid, begins_late);
+        audit.fault.map(|_| audit.height)
+    };
+    let edits: [Edit; 3] = [
+        |_, results| results.envelopes.clear(),
+        |batches, _| batches.clear(),
+        |batches, _| {
+            let mut body = BatchBody::clone(&batches[0]);
+            body.envelopes.push("junk".into());
+            batches[0] = Batch::new(body);
+        },
+    ];
+    for begins_late in [false, true] {
+        assert_eq!(audit_a_copy(begins_late, |_, _| {}), None);
+    }
+    let found = [false, true].map(|begins_late| edits.map(|it| audit_a_copy(begins_late, it)));
+    assert_eq!(found, [[Some(paid); 3]; 2]);
+}
+
 #[tokio::test]
 async fn retention_goes_on_when_the_disk_is_nearly_full() {
     let mut network = Network::lay_out(4);
@@ -340,4 +406,72 @@ async fn a_validator_whose_index_is_damaged_finds_its_results_again_and_blames_n
     };
     certified(&network.payment(26, 100_000)).await;
     assert_eq!(certified(&envelope).await.height(), result.height());
+}
+
+/// Runs the calling test again where it may mount a disk of its own. Returns whether this is that run.
+fn may_mount() -> bool {
+    const INSIDE: &str = "TALLYRUN_TEST_MAY_MOUNT";
+    if env::var_os(INSIDE).is_some() {
+        return true;
+    }
+    let test = thread::current().name().unwrap().to_owned();
+    let ways: [&[&str]; 2] = [&["--mount"], &["--map-root-user", "--mount"]];
+    let works = |way: &&[&str]| {
+        let trial = Command::new("unshare").args(*way).args(MOUNT).arg(env::temp_dir()).output();
+        trial.is_ok_and(|it| it.status.success())
+    };
+    let Some(way) = ways.into_iter().find(works) else {
+        // Past the runner, which hides what a passing test prints.
+        let _ = writeln!(io::stderr(), "\nSKIPPED: {test}: this machine allows no mount namespace");
+        return false;
+    };
+    let mut again = Command::new("unshare");
+    again.args(way).arg(env::current_exe().unwrap()).args(["--exact", &test]).env(INSIDE, "1");
+    let Output { stdout, stderr, .. } = again.output().unwrap();
+    let printed = String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned();
+    assert!(printed.contains("test result: ok. 1 passed"), "{printed}");
+    false
+}
+
+const MOUNT: [&str; 6] = ["mount", "-t", "tmpfs", "-o", "size=16m", "small"];
+
+#[tokio::test]
+async fn an_epoch_that_ends_on_a_full_disk_does_not_keep_the_validator_from_starting_again() {
+    if !may_mount() {
+        return;
+    }
+    let (mut network, disk) = (Network::lay_out(4), tempfile::tempdir().unwrap());
+    assert!(Command::new(MOUNT[0]).args(&MOUNT[1..]).arg(disk.path()).status().unwrap().success());
+    let copied = Command::new("cp")
+        .arg("-r")
+        .arg(&network.config(3).data)
+        .arg(disk.path().join("data"))
+        .status();
+    assert!(copied.unwrap().success());
+    let config = network.config(3);
+    (config.data, config.key_epochs) = (disk.path().join("data"), Some(disk.path().join("epochs")));
+    config.admission.min_free_mib = 1;
+    let config = config.clone();
+    let node = Node::start(config.clone(), Hooks::default()).unwrap();
+    (0..3).for_each(|validator| network.start(validator, Hooks::default()));
+    for validator in 0..4 {
+        network.until(validator, |status| status.health.healthy).await;
+    }
+
+    let mut ballast = fs::File::create(disk.path().join("ballast")).unwrap();
+    let mut fill = || while ballast.write_all(&[0; 4096]).is_ok() {};
+    fill();
+    let height = replace_keys(&mut network, 1).await;
+    let proof = config.key_epochs().join(format!("{}.1", network.layout.genesis.network()));
+    eventually(async || proof.exists().then_some(())).await;
+    // It cannot sync its log, and says so.
+    let _ = node.stop();
+    fill();
+    network.start(3, Hooks::default());
+
+    ballast.set_len(0).unwrap();
+    network.until(3, |status| status.health.healthy && status.executed >= height).await;
+    assert_eq!(cash(&network, 3).await, OPENING_CASH - 1);
+    network.stop(3);
+    assert!(Command::new("umount").arg("--lazy").arg(disk.path()).status().unwrap().success());
 }
