@@ -13,3 +13,6 @@ liars were asked in a circle.
 **Tests.** The two tests `near_liars_that_answer_no_request_...` in `crates/node/tests/cluster`. Both failed before the fix.
 
 **Cost.** A validator whose answers are merely slow may be sent the same page by up to f+1 peers.
+
+**Review.** Both tests fail if requests do not widen. Then the near liars answered every request late, with one true block among 100 validators, and with 1, 63 or 64 among 31. With and
+without the end of an epoch, the next commit came within 3.9 s.

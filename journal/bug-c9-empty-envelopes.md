@@ -13,3 +13,6 @@ State: fixed
 may be 50.
 
 **Cost.** A batch's handle takes 16 bytes and not 8.
+
+**Review.** The test fails if the work is added up at each call, with a ratio of 3,000. It compares the least of 200 timings, so a busy machine cannot fail it. The case with
+100 validators was not run again.

@@ -11,3 +11,6 @@ State: fixed
 **Tests.** None was added. In five runs, each step of all 4,000 cases drew packets of the same lengths from the victim.
 
 **Cost.** None.
+
+**Review.** Six runs of both fuzzers got as far as a link in the same 475 and 328 cases. So did six runs in which TLS shuffled again, so that count does not show the shuffle, and no test would
+notice its return. The lengths of the packets were not compared again.

@@ -10,3 +10,5 @@ State: fixed
 fuzzer `no_answer_to_a_dial_makes_a_step_costly`. With the bound taken out, all three run until memory or the watchdog ends them; the fuzzer does at its case 8.
 
 **Cost.** None measured.
+
+**Review.** With the bound taken out, the watchdog ends all three tests, and the fuzzer at its case 8. With it, 27,396 further answers, from case 5000000 on, made no step costly.

@@ -17,3 +17,6 @@ queue, the median vote waits 520 ms where it waited 17. Stating `uplink_mbit` av
 `narrow-uplink` and `narrow-curve`, the worst got 0.00 and 0.01 of its share where it had 0.06 and 0.04, and the goodput was the same. They were not run at their full size.
 
 **What failed.** Judging by the capacity that the rate keeps. That includes the share of a queue which we may always have, so a line of 100 kB/s looked like one of 270.
+
+**Review.** The test fails without the doubling, with 5.6 s. Forty-five other spells were tried, of 1 to 30 s. After losses of 30 to 97%, and lines of 3 or 60 kB/s, new batches came within 2.7 s. After 12 and 30 s on a
+line of 120 kB/s with a deep queue they took 4 and 5 s. So [E10](bug-e10-line-that-grows-again.md) begins somewhat below 128 kB/s.

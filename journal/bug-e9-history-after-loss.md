@@ -12,3 +12,6 @@ State: fixed
 **Test.** `history_flows_again_within_seconds_of_a_spell_of_heavy_loss` requires all frames within 4 s, after a loss of 60, 80 and 90%. It failed before.
 
 **Cost.** A liar can have history sent to it four times, where it was three. A link that goes down still gives up its parcels, and the protocol asks again.
+
+**Review.** The test fails without the reserve, with 6 frames of 16. All frames came after single spells of 30 to 70% loss that lasted up to 5 s. A second spell after 0.7 s of calm lost one frame at 50% and
+seven at 70%, and 2.8 s at 97% lost all. The protocol must ask for those again. In each of the 16 cases, history that was sent afterwards came within 4 s.

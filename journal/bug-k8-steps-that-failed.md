@@ -13,3 +13,6 @@ with TLS. The README's Python example failed when it was run again.
 that showed the three on 732dbe8 passes. These two tests were not run on the old documents.
 
 **Cost.** None.
+
+**Review.** Each mistake was put back by itself, and its test failed. With the relative path `test_with_the_debian_package` stops at `dpkg`, and with `http://` at the wait for health. With the
+fixed id the README's test runs into a deadline. Both tests passed without the mistakes.

@@ -10,3 +10,7 @@ did not pass on. With only the relay mended, one more run did not fork, so we ha
 
 **Fix, tests and cost.** They are on [C1's page](bug-c1-second-chain.md), under the attempt that failed. The schedule has been clean since. That is a race which the proofs now win, and
 [what is left](../docs/protocol.md#old-disks-across-epochs) still holds.
+
+**Review.** The test of the silent link fails with that rule taken out. But with the offers to silent seats switched off altogether, both tests with real validators that hand over proofs still passed, since the
+slower round of all addresses does so too. `a_silent_seat_is_offered_the_proofs_more_often_than_its_turn_comes` now fails for that. The race itself was not played again. By a reading, silence,
+the next offer and the exchange can take over a second across continents, so a machine that is back within a moment can still lose it, which is [C15](bug-c15-whole-machines.md).

@@ -16,3 +16,5 @@ No test shows that a sound file of another boot is refused.
 **Cost.** None.
 
 **Review.** A reading found nothing. The tests of a boot now delete the file, so no test shows that a sound file of another boot is refused. The digest covers the boot.
+
+A later review added `a_sound_file_of_another_boot_is_not_believed`, which fails if the digest leaves the boot out.

@@ -83,4 +83,18 @@ mod tests {
         started_at(1_000).keep(1_798_882_359_487);
         assert_eq!(started_at(3_000).read(), time);
     }
+
+    /// The clock that it counts from has begun again at 0.
+    #[test]
+    fn a_sound_file_of_another_boot_is_not_believed() {
+        let data = tempfile::tempdir().unwrap();
+        let this_boot = || TimeFile::new(data.path(), Duration::ZERO);
+        let in_boot = |id: Option<&str>| TimeFile { boot: id.map(String::from), ..this_boot() };
+        in_boot(Some("an earlier one")).keep(1_798_882_359_487);
+        assert_eq!(in_boot(Some("an earlier one")).read(), Some(1_798_882_359_487));
+        assert_eq!(this_boot().read(), None);
+        // Nor can a system that does not name its boots tell them apart.
+        in_boot(None).keep(1_798_882_359_487);
+        assert_eq!(in_boot(None).read(), None);
+    }
 }

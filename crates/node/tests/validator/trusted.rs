@@ -13,7 +13,7 @@ use tallyrun_protocol::{development::validator_keys, *};
 
 use crate::{
     epochs::replace_keys,
-    network::{Network, OPENING_CASH, eventually},
+    network::{Network, OPENING_CASH, PATIENCE, eventually},
     snapshots::cash,
 };
 
@@ -128,6 +128,29 @@ async fn proofs_are_handed_through_a_proxy_that_cannot_close_half_a_connection()
     });
     let proof = kept.join(format!("{}.1", network.layout.genesis.network()));
     eventually(async || proof.exists().then_some(())).await;
+}
+
+/// The round of all addresses is too slow for a seat that listens for only a second after its start.
+#[tokio::test]
+async fn a_silent_seat_is_offered_the_proofs_more_often_than_its_turn_comes() {
+    let (mut network, ..) = after_the_first_epoch().await;
+    let bind = async || tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (seat, no_seat) = (bind().await, bind().await);
+    let addresses = &mut network.config(0).peers.addresses;
+    addresses[3] = seat.local_addr().unwrap().to_string();
+    addresses.push(no_seat.local_addr().unwrap().to_string());
+    network.start(0, Hooks::default());
+    // Each round asks both once.
+    let mut lead = 0;
+    let counting = async {
+        while lead < 6 {
+            tokio::select! {
+                _ = seat.accept() => lead += 1,
+                _ = no_seat.accept() => lead -= 1,
+            }
+        }
+    };
+    tokio::time::timeout(PATIENCE, counting).await.expect("the seat gets only its turns");
 }
 
 #[tokio::test]
