@@ -183,6 +183,20 @@ mod tests {
         assert_eq!(lane.check(HONEST, first / 5), Ok(()));
     }
 
+    /// The copies are of other parties' envelopes, so this one has had nothing admitted.
+    #[test]
+    #[should_panic(expected = "known issue K19")]
+    fn copies_of_others_envelopes_leave_room_for_a_party_without_a_pass() {
+        let (mut lane, bare) = (Lane::among(100), Asker { has_pass: false, ..HONEST });
+        assert_eq!(lane.check(bare, 400), Ok(()));
+        for work in [20_000, 2_000, 200] {
+            for payer in 0..99 {
+                lane.exhaust(Asker { has_pass: false, ..Asker::party(payer) }, work);
+            }
+        }
+        assert_eq!(lane.check(bare, 400), Ok(()), "known issue K19");
+    }
+
     #[test]
     fn what_a_party_earns_with_its_pass_pays_for_no_copies() {
         let (mut lane, copier) = (Lane::among(100), Asker { has_pass: false, ..HONEST });

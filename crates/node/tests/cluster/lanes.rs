@@ -77,6 +77,36 @@ fn a_full_lane_goes_on_after_the_governors_have_lowered_max_lane_work() {
     assert_eq!(lowered, 0, "the lane is stuck");
 }
 
+/// Every lane is full of the largest envelopes as the epoch ends, and one validator restarts just after.
+#[test]
+fn full_lanes_go_on_after_the_governors_have_taken_all_limits_to_either_end() {
+    for (max_block_work, max_lane_work, max_uncertified_work) in
+        [(512 << 10, 512 << 10, 0), (8 << 20, 512 << 10, u64::MAX), (512 << 10, 1 << 30, u64::MAX)]
+    {
+        let mut cluster = Cluster::of(4);
+        let old = cluster.genesis.parameters;
+        let parameters = Parameters { max_block_work, max_lane_work, max_uncertified_work, ..old };
+        assert!(parameters.is_sound());
+        let next =
+            EpochRecord { epoch: Epoch(1), parameters, ..cluster.committee.record().clone() };
+        cluster.change = Some((Height(10), next));
+        cluster.start(0..4);
+        cluster.until(10_000, |cluster| cluster.height(0) >= 10).unwrap();
+        for (id, nth) in (0..4).flat_map(|id| (0..12).map(move |nth| (id, nth))) {
+            cluster.give(id, Event::Submit(Bytes::from(vec![nth; 256 << 10])));
+        }
+        let status = |cluster: &Cluster, id: u16| cluster.nodes[&id].core.status();
+        cluster.until(10_000, |cluster| status(cluster, 3).epoch == Epoch(1)).unwrap();
+        cluster.restart(3);
+        let has_drained = |cluster: &Cluster| {
+            let (last, _) = cluster.nodes[&0].history.blocks.values().last().unwrap();
+            (0..3).all(|id| last.tip(ValidatorId(id)).work >= 12 << 18)
+                && (0..4).all(|id| status(cluster, id).lane_end == last.tip(ValidatorId(id)).work)
+        };
+        assert!(cluster.until(120_000, has_drained).is_some(), "{parameters:?}");
+    }
+}
+
 #[test]
 fn gaps_in_liars_lanes_do_not_make_honest_validators_flood_each_other() {
     check_answers_to_forks(false);

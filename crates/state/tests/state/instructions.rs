@@ -608,3 +608,20 @@ fn instructions_and_their_endings_take_at_most_twice_their_work() {
         assert!(envelope.charge() <= envelope.work());
     }
 }
+
+/// The list is in the order of arrival, and cannot be asked for by counterparty.
+#[test]
+#[should_panic(expected = "known issue K19")]
+fn one_member_cannot_push_anothers_instruction_off_the_first_page_of_those_that_wait() {
+    let (mut chain, page) = (Chain::new(1_000, 1), api::PendingInstruction::PAGE);
+    let junk = |nth| Instruction { member: PartyId(22), account: AccountId(22), ..sell(nth) };
+    let flood = chain.run(&[key(22)], &Vec::from_iter((0..page).map(junk).map(give)));
+    assert!(flood.outcomes.iter().all(|it| *it == Pending));
+    assert_eq!(chain.run(&[key(20)], &[give(sell("T"))]).outcomes, [Pending]);
+    let is_listed = |limit| {
+        let list = chain.state.pending_for(PartyId(21), Whose::Others, (Height(0), 0), limit);
+        list.iter().any(|it| it.instruction == sell("T"))
+    };
+    assert!(is_listed(usize::MAX));
+    assert!(is_listed(page), "known issue K19");
+}
