@@ -20,3 +20,4 @@ blocks other changes to that epoch, but for its own removal, in the second or tw
 
 **Review.** The small `upgrade` and the runbook's test pass. The argument about holdouts covers faulty ones only. To take the votes of honest validators that are slow lowers f
 and leaves every liar in place, which risks a fork where the old rule risked a halt. [The guide](../docs/upgrading.md#the-governors-raise-the-protocol-version) now says so.
+The test fails with the old rule put back.

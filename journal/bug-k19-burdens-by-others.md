@@ -13,12 +13,13 @@ the holding is still in memory, and somebody's count must bear it. The sender wh
 A cap on the instructions that one member can leave for another would also refuse the busiest honest pairs. Their sender's quota bounds them, and
 [the export](../docs/export.md) can select them by member.
 
-**Tests.** `a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds` is expected to fail. The other two
-ways have no such test yet.
+**Tests.** `a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds` is expected to fail. So are
+`one_member_cannot_push_anothers_instruction_off_the_first_page_of_those_that_wait` and `copies_of_others_envelopes_leave_room_for_a_party_without_a_pass`, for the other two ways.
 
 ## Known issue
 
 Anybody can add a share to a member's holding, which then stays on its quota until it [sweeps it out](../docs/ledger.md#holdings), or
 fill the list of instructions that wait for it. A liar's copies can have a client refused at some validators, unless it shows
-[passes](../docs/integrating.md#passes). Test, of the first:
-`a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds`.
+[passes](../docs/integrating.md#passes). Tests:
+`a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds`,
+`one_member_cannot_push_anothers_instruction_off_the_first_page_of_those_that_wait` and `copies_of_others_envelopes_leave_room_for_a_party_without_a_pass`.

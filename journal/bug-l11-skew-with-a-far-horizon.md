@@ -14,3 +14,4 @@ whatever the horizon, so one fast clock would expire them all, as in L4. We ran 
 **Cost.** A rule of the ledger has changed, for a genesis with a horizon over two minutes.
 
 **Review.** We read the rule and its uses. No scenario, example or deployment has a skew over 10 s, and we found nothing.
+The test fails with the 10 s taken out.

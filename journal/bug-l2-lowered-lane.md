@@ -14,3 +14,7 @@ twice the new limit, and fetch a gap from its upper end, so what they held never
 before the fix.
 
 **Cost.** None.
+
+**Review.** We read every use of `max_lane_work`, and found no other way to a stuck lane. Signatures are checked ahead only up to the genesis' value, which after a rise costs speed alone.
+`full_lanes_go_on_after_the_governors_have_taken_all_limits_to_either_end` fills every lane with the largest envelopes, takes the three limits on work to their ends, and restarts a validator in the new epoch.
+It passes, and both tests fail with the rule taken out.

@@ -15,3 +15,4 @@ the test of the largest block puts 1,800 in each, where it put 1,900. Python's t
 
 **Review.** We looked for whatever fills envelopes without knowing of the 16. Python's `Batcher` and `tests/worst_party.py` still fit. The lab's bench of costs would have
 made too large an envelope of long instructions, and so measured none. It now counts them as the ledger does.
+The test fails with the 16 taken out.
