@@ -3,6 +3,7 @@
 test_proven_reads.py takes each of its reads across one change of epoch.
 """
 
+import subprocess
 import time
 import urllib.error
 import urllib.request
@@ -11,7 +12,7 @@ from dataclasses import replace
 import pytest
 
 import tallyrun as t
-from devnet import eventually
+from devnet import PATIENCE, ROOT, eventually
 from tallyrun._codec import decode_as
 from tallyrun._hashing import digest
 
@@ -87,7 +88,9 @@ async def test_results_and_expiries_are_proven_after_changes_of_validators(netwo
         offline.result(await renewing.lookup(first), first.id)
 
 
-async def test_a_client_dates_its_envelopes_by_the_clock_that_the_governors_have_set(network):
+async def test_a_client_dates_its_envelopes_by_the_clock_that_the_governors_have_set(
+    network, tmp_path
+):
     ahead_ms = 590_000
     async with t.Client(network.genesis, network.urls) as governor:
         await change(network, governor, t.SetClock(ahead_ms))
@@ -104,3 +107,12 @@ async def test_a_client_dates_its_envelopes_by_the_clock_that_the_governors_have
         offline = t.Verifier(network.genesis)
         offline.recall(bytes(client.verifier.memory))
         assert offline.record == client.verifier.record
+
+        # Java's outbox signs again only what is proven expired, so each row is paid once.
+        before = (await client.account(70)).account.balance(t.CASH)
+        payer = [ROOT / "tests/Payer.java", network.folder, tmp_path / "outbox", "70", "3", "60000"]
+        command = ["java", "-cp", f"{ROOT}/sdk/java/target/*", *payer]
+        printed = subprocess.check_output(command, text=True, timeout=3 * PATIENCE)
+        heights = [int(line.split()[-1]) for line in printed.splitlines()[1:]]
+    async with t.Client(network.genesis, network.urls, min_height=max(heights)) as reader:
+        assert (await reader.account(70)).account.balance(t.CASH) == before - 3
