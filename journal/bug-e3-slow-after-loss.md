@@ -1,4 +1,4 @@
-# E3: after a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s
+# E3 = O9: after a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# E7: validators refused an envelope for good, and took it a second later
+# E7 = O6: validators refused an envelope for good, and took it a second later
 
 State: fixed
 

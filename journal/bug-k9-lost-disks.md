@@ -10,4 +10,6 @@ One run by hand had four validators on five cores and 78,000 transfers a second:
 
 What remains is no fault of the software: a transaction that was only on disks that are all lost is lost. The page says when that can be, and what to do.
 
+**Cost.** None to the software. A replaced disk now needs room for the old data folder until its history is whole.
+
 **Review.** Only read. The page waits for the pass over history as well as for the missing heights.

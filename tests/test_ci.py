@@ -65,3 +65,13 @@ SKIPPED: disk-full: this machine allows no mount namespace
     assert "XPASS(strict)] X1. Repeat: .ci/product -k 'test_python'" in lines
     assert "but was: <2>. Repeat: mvn -f sdk/java verify -Dtest=JavaTest#method" in lines
     assert "SKIPPED disk-full" in lines
+
+
+def test_one_command_runs_every_scenario_that_has_faults():
+    listed = subprocess.check_output([ROOT / ".ci/all-scenarios", "--list"], text=True)
+    tables = ("[[fault]]", "[[change]]", "mayhem = true", "[bad_day]", "[liars]")
+    scenarios = (ROOT / "scenarios").glob("*.toml")
+    faulty = [it for it in scenarios if any(table in it.read_text() for table in tables)]
+    left_out = [it.stem for it in faulty if f"scenarios/{it.name}" not in listed]
+    # On one machine, that one is `quayline-crash`.
+    assert left_out == ["quayline-300"]

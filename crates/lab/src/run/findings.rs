@@ -47,6 +47,8 @@ pub(crate) struct Findings {
     pub reads: usize,
     /// For each setback, the first commit of something sent after its end.
     pub recovered_us: Vec<Option<u64>>,
+    /// For each setback, the longest that a member then waited for its first commit. `None` is for ever.
+    pub slowest_member_us: Vec<Option<u64>>,
     pub returns: Vec<Return>,
     pub progress: Progress,
     /// Of honest validators.
@@ -84,6 +86,20 @@ impl Findings {
         self.gathering.add(&diary.gathering);
         self.receipts.add(&diary.receipts);
         self.envelopes += diary.envelopes;
+        self.add_waits(diary.resumptions.iter().map(|resumption| resumption.wait_us()).collect());
+    }
+
+    fn add_waits(&mut self, waits_us: Vec<Option<u64>>) {
+        self.slowest_member_us.resize(self.slowest_member_us.len().max(waits_us.len()), Some(0));
+        for (slowest, wait) in self.slowest_member_us.iter_mut().zip(waits_us) {
+            *slowest = slowest.zip(wait).map(|(slowest, wait)| slowest.max(wait));
+        }
+    }
+
+    /// Of the setback with this index, which ended at `end_us`. `None` if some member never recovered.
+    pub(crate) fn recovery_us(&self, setback: usize, end_us: u64) -> Option<u64> {
+        let first = (*self.recovered_us.get(setback)?)? - end_us;
+        Some(first.max((*self.slowest_member_us.get(setback)?)?))
     }
 
     pub(crate) fn write(&self, folder: &Path) -> Result<PathBuf> {
@@ -157,12 +173,14 @@ impl Findings {
         for (first, its) in self.recovered_us.iter_mut().zip(machine.recovered_us) {
             *first = first.iter().copied().chain(its).min();
         }
+        self.add_waits(machine.slowest_member_us);
         self.returns.extend(machine.returns);
         self.progress.add(&machine.progress);
         self.loads.extend(machine.loads);
         self.rss_kib.resize(self.rss_kib.len().max(machine.rss_kib.len()), 0);
         self.rss_kib.iter_mut().zip(machine.rss_kib).for_each(|(most, kib)| *most = kib.max(*most));
         self.verdict.census.extend(machine.verdict.census);
+        self.verdict.empty.extend(machine.verdict.empty);
         self.lab_cpu_us += machine.lab_cpu_us;
         self.packets = self.packets.or(machine.packets);
         self.rivalries.extend(machine.rivalries);
@@ -193,6 +211,15 @@ mod tests {
         plant(&mut machines);
         let violations = Findings::merge(machines).unwrap().verdict.violations;
         violations.iter().map(|violation| violation.promise).collect()
+    }
+
+    #[test]
+    fn a_recovery_lasts_until_the_slowest_member_has_a_commit() {
+        let mut findings = Findings { recovered_us: vec![Some(1_200); 3], ..Findings::default() };
+        findings.add_waits(vec![Some(100), Some(7_000), None]);
+        findings.add_waits(vec![Some(150), Some(200), Some(200)]);
+        let recoveries = [0, 1, 2].map(|setback| findings.recovery_us(setback, 1_000));
+        assert_eq!(recoveries, [Some(200), Some(7_000), None]);
     }
 
     #[test]

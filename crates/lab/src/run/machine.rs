@@ -258,6 +258,5 @@ fn crash_of(site: &Site) -> Option<String> {
     let log = fs::read_to_string(process.log()).unwrap_or_default();
     // A panic ends with a note about backtraces.
     let last = log.lines().rfind(|line| !line.starts_with("note:")).unwrap_or_default();
-    let gave_up_on_its_disk = site.own_disk && status.code().is_some();
-    (!gave_up_on_its_disk).then(|| format!("validator {} stopped ({status}): {last}", site.id))
+    Some(format!("validator {} stopped ({status}): {last}", site.id))
 }

@@ -159,7 +159,7 @@ impl Report {
         let loads = findings.loads.values();
         let busiest_us = loads.clone().map(|load| load.cpu_us).max().unwrap_or(0);
         let peak_rss_kib = loads.map(|load| load.peak_rss_kib).max().unwrap_or(0);
-        let recoveries = plan.setbacks().zip(&findings.recovered_us);
+        let recoveries = plan.setbacks().take(findings.recovered_us.len()).enumerate();
         let faults = plan.episodes.iter().map(|episode| (&episode.fault.name, episode.span()));
         let phases = scenario.load.phases.iter();
         let phases = phases.filter_map(|phase| Some((&phase.name, plan.span_of(&phase.name)?)));
@@ -204,9 +204,11 @@ impl Report {
             blocks_per_second: progress.blocks() as f64 / seconds as f64,
             views: progress.views,
             timeouts: progress.timeouts,
-            longest_commit_gap_ms: progress.longest_gap_ms(seconds * 1_000),
-            recovery_ms: Vec::from_iter(recoveries.map(|(episode, at_us)| {
-                at_us.map(|at_us| (at_us - episode.span_us().end).div_ceil(1_000) as f64)
+            longest_commit_gap_ms: progress
+                .longest_gap_ms(seconds * 1_000, &findings.verdict.empty),
+            recovery_ms: Vec::from_iter(recoveries.map(|(index, episode)| {
+                let us = findings.recovery_us(index, episode.span_us().end)?;
+                Some(us.div_ceil(1_000) as f64)
             })),
             setbacks: Vec::from_iter(plan.setbacks().map(|episode| describe(plan, episode))),
             max_execution_lag: window.lag().blocks,

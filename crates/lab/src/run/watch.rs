@@ -1,6 +1,11 @@
 //! Follows this machine's honest validators through their status and metrics, for the report.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -211,10 +216,17 @@ impl Progress {
         last.zip(first).map_or(0, |(last, first)| last.since(*first))
     }
 
-    /// The longest time, up to `end_ms`, in which no validator was seen to commit anything new.
-    pub(crate) fn longest_gap_ms(&self, end_ms: u64) -> u64 {
+    /// The longest time, up to `end_ms`, in which no validator was seen to commit a transaction.
+    pub(crate) fn longest_gap_ms(&self, end_ms: u64, empty: &BTreeSet<Height>) -> u64 {
+        let (mut before, mut sightings_ms) = (Height(0), Vec::new());
+        for (&height, &ms) in &self.commits_ms {
+            if (before.0 + 1..=height.0).any(|new| !empty.contains(&Height(new))) {
+                sightings_ms.push(ms);
+            }
+            before = height;
+        }
         let (mut later_ms, mut longest) = (end_ms, 0);
-        for &ms in self.commits_ms.values().rev() {
+        for ms in sightings_ms.into_iter().rev() {
             longest = longest.max(later_ms.saturating_sub(ms));
             later_ms = later_ms.min(ms);
         }
@@ -227,14 +239,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_gap_ends_when_any_machine_sees_a_new_height_or_the_load_ends() {
+    fn a_gap_ends_when_any_machine_sees_a_new_block_with_transactions_or_the_load_ends() {
         let seen = |commits: &[(u64, u64)]| Progress {
             commits_ms: commits.iter().map(|&(height, ms)| (Height(height), ms)).collect(),
             ..Progress::default()
         };
         let mut progress = seen(&[(1, 0), (2, 900), (4, 1_000)]);
         progress.add(&seen(&[(1, 50), (3, 600)]));
-        assert_eq!((progress.longest_gap_ms(1_100), progress.blocks()), (600, 3));
-        assert_eq!(progress.longest_gap_ms(3_000), 2_000);
+        let gap = |end_ms, empty: &[u64]| {
+            progress.longest_gap_ms(end_ms, &empty.iter().copied().map(Height).collect())
+        };
+        assert_eq!((gap(1_100, &[]), progress.blocks()), (600, 3));
+        assert_eq!(gap(3_000, &[]), 2_000);
+        assert_eq!(gap(1_100, &[2, 3]), 1_000);
+        assert_eq!(gap(1_100, &[2, 3, 4]), 1_100);
     }
 }

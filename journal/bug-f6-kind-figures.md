@@ -1,0 +1,20 @@
+# F6: three of the lab's checks were kinder than their names
+
+State: fixed
+
+**How it showed.** `recovery_ms` ended with the first member to get through, although others might wait for ever.
+`longest_commit_gap_ms` was 5.7 s in a run of [K5](bug-k5-slow-clocks.md) in which no payment settled for 40 s, since empty blocks
+went on. And a validator that exited on a full disk was started again, and that was no violation.
+
+**Cause.** Each measured what was easy to see. The documents admitted all three.
+
+**Fix.** A recovery now lasts until the slowest member has a commit, counted from its own first envelope, and is never shorter
+than it was. A gap ends only with a block in which something was executed. Every exit of a validator is a violation. No limit has
+been changed.
+
+**Tests.** `a_recovery_lasts_until_the_slowest_member_has_a_commit` and
+`a_gap_ends_when_any_machine_sees_a_new_block_with_transactions_or_the_load_ends`. Both use new functions, so neither could be run
+before the fix. The scenario `disk-full` shows that the validators need no excuse, and no test plants such an exit.
+
+**Cost.** These figures cannot be compared with those of earlier reports, and a scenario that met its limit may now miss it.
+Findings that an earlier lab has written cannot be merged.
