@@ -10,8 +10,8 @@ moment, and got `unknown` in place of their first result.
 been taken.
 
 **Fix.** The answer waits until the validator has caught up, for the request's `timeout_ms` and at least 1.5 s. A receipt at once
-would be wrong: such a chain [may be false](bug-c1-second-chain.md). So one that stays behind for longer still says `unknown`,
-which proves nothing.
+would be wrong: such a chain [may be false](bug-c1-second-chain.md). One that stayed behind for longer still said `unknown`,
+which became [O23](bug-o23-unknown-after-a-long-catch-up.md).
 
 **Tests.** `what_a_validator_took_and_executed_as_it_fell_behind_gets_its_result_once_it_has_caught_up`, which failed before the
 fix.
