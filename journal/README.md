@@ -51,15 +51,17 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [O2](bug-o2-standby-refuses-a-result.md) | A standby refused an envelope that it had executed | fixed |
 | [O11](bug-o11-refused-though-taken.md) | A payment was reported as refused although a validator had taken it | fixed |
 | [O12](bug-o12-refusal-beside-a-lost-lead.md) | `Unknown` can give a refusal as its reason although the envelope was taken, and settles | fixed |
-| [E7](bug-e7-refused-for-good.md) | Validators refused an envelope for good, and took it a second later | fixed |
+| [E7 = O6](bug-e7-refused-for-good.md) | Validators refused an envelope for good, and took it a second later | fixed |
 | [E6](bug-e6-refused-and-ordered.md) | A validator refused an envelope that it had taken, and ordered it | fixed |
 | [O17](bug-o17-taken-and-then-catching-up.md) | A validator that falls behind an epoch's end refuses an envelope that it has taken | fixed |
 | [O19](bug-o19-unknown-of-what-it-executed.md) | A validator that had just fallen behind said unknown of an envelope that it had taken and executed | fixed |
+| [O23](bug-o23-unknown-after-a-long-catch-up.md) | A validator that took over 1.5 s to catch up said unknown of an envelope whose result it had given | fixed |
 | [R2](bug-r2-draft-called-unsigned.md) | The writer of a draft that had settled was told to ask for a new one | fixed |
 | [R3](bug-r3-false-assets.md) | Unsigned lists of assets decided how much the command line paid | fixed |
 | [R5](bug-r5-stale-results.md) | After a kill, a bulk file's results called paid rows unsent | fixed |
 | [R48](bug-r48-results-under-another-name.md) | Results under an earlier `--results` name went on calling paid rows unsent | fixed |
 | [R6](bug-r6-submit-raises.md) | Python's `submit` raised while the payment settled | fixed |
+| [R55](bug-r55-save-not-awaited.md) | Python's `Batcher` sent envelopes without saving them, if `save` was `async` | fixed |
 | [R9](bug-r9-forgotten-height.md) | A command that was interrupted forgot the height that it had verified | fixed |
 | [K11](bug-k11-receipts-and-lists.md) | A read could be older than a receipt, and the lists stated no height | fixed |
 | [R47](bug-r47-receipts-and-few-addresses.md) | A client that lacked some validators' addresses could read from below a true receipt | fixed |
@@ -68,6 +70,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [K2](bug-k2-pending-without-a-vote.md) | A validator that lost its vote dropped an envelope and still called it pending | fixed |
 | [K5 = O8](bug-k5-slow-clocks.md) | When slow clocks were put right, every envelope was taken and silently dropped | fixed |
 | [K12](bug-k12-dropped-and-pending.md) | An envelope that execution dropped stayed pending | fixed |
+| [O24](bug-o24-taken-beyond-the-horizon.md) | An envelope whose expiry lay up to 5 s beyond the horizon of the next block was taken, and dropped | fixed |
 | [O4](bug-o4-ended-epoch-as-latest.md) | A validator that had not caught up said that an epoch which had ended was the latest | fixed |
 | [R10](bug-r10-forged-rows.md) | Rows of a forged block could stay in the export for good, under a true checkpoint | fixed |
 | [R11](bug-r11-export-once.md) | `tallyrun export --once` exited with 0 although it had not caught up | fixed |
@@ -76,6 +79,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R13](bug-r13-retired-signer.md) | The export named a party as the signer of a key that it had given up | fixed |
 | [R50](bug-r50-host-counted-twice.md) | `tallyrun export --once` counted a host twice, and could succeed without having caught up | fixed |
 | [D4](bug-d4-audit-false-damage.md) | `tallyrun audit` called the chain of a sound, pruning validator damaged | fixed |
+| [D24](bug-d24-audit-passes-altered-history.md) | `tallyrun audit` passed a folder whose batches or results were not those that the hashes name | fixed |
 | [L3](bug-l3-robbed-again.md) | A member that followed the runbook after a theft was robbed again | fixed |
 | [E4](bug-e4-stream-outlives-pass.md) | A stream of blocks went on after its pass had expired or its key had been replaced | fixed |
 | [E5](bug-e5-submit-tells-strangers.md) | A stranger could read parts of a closed ledger's registry by submitting unsigned envelopes | fixed |
@@ -83,7 +87,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [K13](bug-k13-quota-filled-for-good.md) | A thief could fill a member's quota of instructions for good | fixed |
 | [L8](bug-l8-retired-seat-keys.md) | A stolen validator's key could have a seat again | fixed |
 | [L2 = C6](bug-l2-lowered-lane.md) | Lowering `max_lane_work` under load stopped lanes for good | fixed |
-| [C3](bug-c3-restarts-in-a-jump.md) | Restarts during a jump of all clocks stop payments for as long as the jump was | **open, in part** |
+| [C3](bug-c3-restarts-in-a-jump.md) | Restarts during a jump of all clocks stop payments for as long as the jump was | fixed |
 | [O20](bug-o20-damaged-clock-file.md) | A damaged file of the time was believed | fixed |
 | [K4 = O7](bug-k4-fast-clocks-in-an-outage.md) | Fast clocks during an outage of four seconds stopped all payments for an hour | fixed |
 | [L4](bug-l4-wide-skew.md) | A skew that the ledger called sound let one clock expire every envelope | fixed |
@@ -92,7 +96,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C5](bug-c5-long-uncommitted-chain.md) | No validator could catch up past 384 uncommitted blocks | fixed |
 | [C20](bug-c20-pages-without-qcs.md) | No validator could catch up past 384 uncommitted blocks if its peers had restarted | fixed |
 | [O14](bug-o14-only-signers-are-asked.md) | Validators that come back from old copies can wait for ever for a block that one of them has | fixed |
-| [C13](bug-c13-vote-before-catching-up.md) | The governors can give a vote to an observer that has never caught up | **open** |
+| [C13](bug-c13-vote-before-catching-up.md) | The governors can give a vote to an observer that has never caught up | fixed |
 | [K14](bug-k14-flooding-liars.md) | Liars that flooded their links stopped commits for 20 s, and false certificates overwhelm one machine | **open, in part** |
 | [C2](bug-c2-dead-forks.md) | One liar could fill every disk with the batches of blocks that never commit | fixed |
 | [L1](bug-l1-hollow-trees.md) | One member could fill every validator's memory with empty trees | fixed |
@@ -109,14 +113,17 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [D11](bug-d11-failed-removal.md) | A stretch that retention failed to remove could abort the validator later | fixed |
 | [C16](bug-c16-full-disk-beside-the-key.md) | A full disk beside the key showed only when an epoch ended | fixed |
 | [O21](bug-o21-no-start-on-a-full-disk.md) | A validator did not start on a full disk, although a restart is the manual's remedy for one | fixed |
-| [D17](bug-d17-qcs-left-out.md) | A liar can leave the QCs out of the history that a validator fills in | **open** |
+| [D23](bug-d23-no-start-after-an-epoch-on-a-full-disk.md) | Once an epoch had ended on a full disk, the validator did not start again | fixed |
+| [D17](bug-d17-qcs-left-out.md) | A liar can leave the QCs out of the history that a validator fills in | fixed |
 | [R14](bug-r14-hidden-notices.md) | One liar hid every notice and ending from the Python SDK (also found as O3) | fixed |
 | [R15](bug-r15-short-calls.md) | A caller whose reads were short never got past a dead home | fixed |
-| [R52](bug-r52-false-receipt-holds-up-reads.md) | One liar's false receipt holds up a client's reads until the envelope has settled or expired | **open** |
+| [R52](bug-r52-false-receipt-holds-up-reads.md) | One liar's false receipt held up a client's reads until the envelope had settled or expired | fixed |
 | [R20](bug-r20-slow-expiry.md) | With a third of 100 validators silent, Python could not prove an expiry in time | fixed |
 | [R21](bug-r21-slow-line.md) | On a line of 32 Mbit/s the export never got past the largest block | fixed |
 | [R16](bug-r16-endless-list.md) | One liar took any client past 2 GiB with a list of instructions that never ended | fixed |
 | [R17](bug-r17-endless-headers.md) | Liars took the export past 512 MiB with HTTP/2 headers that never ended | fixed |
+| [R53](bug-r53-unasked-answers.md) | One liar could fill a Python client's memory with answers that nobody had asked for | fixed |
+| [R54](bug-r54-headers-in-python.md) | With an older `aiohttp` that the SDK allowed, headers without end filled a Python client's memory | fixed |
 | [R18](bug-r18-lying-standby.md) | One lying standby took a Python submitter to 2 GiB | fixed |
 | [R19](bug-r19-cookies.md) | One liar's cookies shut a Python client out of every honest validator | fixed |
 | [R35](bug-r35-assets-in-three-seconds.md) | A command waited only 3 s for the list of assets, whatever `--timeout` said | fixed |
@@ -124,10 +131,11 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [K15](bug-k15-false-end.md) | A client that was shown a false end first made no progress until it was restarted | fixed |
 | [K16](bug-k16-early-protocol.md) | A flood could keep a validator from an epoch's proof, and a protocol that was raised early let liars stop the chain | fixed |
 | [C10](bug-c10-long-timers.md) | After a validator that could not vote returned, the next commit could take a minute | fixed |
+| [C35](bug-c35-brief-returns.md) | A validator that had been back for a moment no longer shortened the timers when it came back for good | **open, in part** |
 | [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
 | [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
 | [O22](bug-o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | **open** |
-| [E3](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
+| [E3 = O9](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
 | [E8](bug-e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
 | [E9](bug-e9-history-after-loss.md) | After a spell of heavy loss, a link did not deliver the history that was on its way | fixed |
 | [E10](bug-e10-line-that-grows-again.md) | When a busy validator's line has shrunk for some seconds and is whole again, its new batches wait for over 5 s | **open** |
@@ -135,6 +143,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C24](bug-c24-turn-owed-after-healing.md) | Commits can resume just too late if an honest leader owes a turn from the outage | **open** |
 | [K17](bug-k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |
 | [C8](bug-c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
+| [C36](bug-c36-gap-closed-by-another-fork.md) | A liar's gap counted as closed if another fork of its lane was as long | fixed |
 | [C9](bug-c9-empty-envelopes.md) | Batches of empty envelopes made honest leaders take most of a second to propose | fixed |
 | [C11](bug-c11-withheld-lane.md) | One withheld lane made an honest validator unhealthy for good | fixed |
 | [K8](bug-k8-steps-that-failed.md) | Three steps of the documents failed as they were written | fixed |
@@ -152,9 +161,11 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [F1](bug-f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it | fixed |
 | [F2](bug-f2-what-failed.md) | A failed run of CI did not say what had failed | fixed |
 | [F4](bug-f4-tests-that-failed-by-chance.md) | Tests failed by chance | **open, in part** |
+| [R56](bug-r56-statements-by-chance.md) | The length of Python's proof of an expiry was a matter of chance, and a test failed by it | fixed |
 | [F5](bug-f5-absence-beyond-the-promise.md) | The simulator's long absences let envelopes expire in a few seeds | **open** |
 | [E11](bug-e11-fuzzer-by-chance.md) | The fuzzer of handshakes did not play the same cases in each run | fixed |
 | [F3](bug-f3-left-out-of-ci.md) | CI was green although fault tests failed or were skipped | **open, in part** |
+| [F6](bug-f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
 | [K20](bug-k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
 
 ## Ordering
