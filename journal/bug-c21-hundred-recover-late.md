@@ -47,7 +47,17 @@ On another machine of 32 cores, `partition` with the same seed ran alternately w
 in 2,184, 2,198 and 2,599 ms at 99703bd, whose product is f46814a's. There the busiest validator took 48 µs for a transaction, and on the first machine 67. So the fixes cost nothing while the cores suffice. Whether they make
 full cores worse, or the first machine was slower than on its earlier runs, is not known.
 
-**Tests.** The transcripts `a_leader_is_not_taken_for_silent_just_after_the_quorum_has_come_back`, `a_leader_that_has_timed_out_in_its_own_view_is_not_waited_for` and `a_view_is_left_at_once_when_too_few_can_still_vote_in_it`.
+On the first machine again, `partition` with that seed recovered in 13.5 s at 87363c8, in 21.5 s with f05309d reverted, and in 15.2 s with f05309d and c33b0b1 reverted. Those are single runs, and do not point to either commit.
+
+**Links that were never read.** With 34 validators on five cores, an ordering thread gets about a twentieth of a core after the healing, and time to read only a few sockets in each turn. Those who have used least go first, but on such a thread
+nobody is ahead of its share, and among equals the order never changed. So the same few sockets were read while they had packets, and the others not at all. After 3 s those links were taken for dead and made anew, which cost more time.
+A socket that has had its step now goes last. Before, five runs recovered in 3.9, 5.2, 5.5, 6.6 and 7.9 s, and in three of them about a hundred links or more went down after the healing. After, three runs took 3.8, 4.9 and 5.2 s, and lost 0, 4 and 8 links.
+The 100 were not run again.
+
+We also suspected that the core's loop keeps the links from their turn, but counted only about two of its rounds for each of theirs. A profile of those seconds shows no repeated verification. The ordering threads had
+47% of the time, and a fifth of all went to the system clearing fresh memory.
+
+**Tests.** `every_port_is_read_although_each_turn_has_time_for_few_and_those_never_run_dry`, which failed before its fix. The transcripts `a_leader_is_not_taken_for_silent_just_after_the_quorum_has_come_back`, `a_leader_that_has_timed_out_in_its_own_view_is_not_waited_for` and `a_view_is_left_at_once_when_too_few_can_still_vote_in_it`.
 All three failed before the fix. Three older transcripts let everybody fall silent in order to silence one leader, and now keep the others heard. Two that count timeouts took one of them from the leader, and now take it from another.
 `commits_resume_in_time_after_a_partition_on_full_cores` is expected to fail. It slows sixteen simulated validators until a healthy network only just keeps up.
 
@@ -59,5 +69,5 @@ But the one for rule 3 now passed even without that rule, so `rule_3_the_timeout
 
 ## Known issue
 
-If validators have no cores to spare, as when 100 share one machine, commits can take 5 to 10 s to resume after all have restarted, a partition has healed or a third were paused. Give each
+If validators have no cores to spare, as when 100 share one machine, commits can take 5 to 14 s, and in one trial 21 s, to resume after all have restarted, a partition has healed or a third were paused. Give each
 validator [its cores](../docs/operating.md). Test: `commits_resume_in_time_after_a_partition_on_full_cores`.

@@ -1,20 +1,21 @@
 # O22: a bare quorum took over 5 s to commit again after power cuts
 
-State: open
+State: fixed
 
 **How it showed.** In [the check from outside](outside-check.md) on f46814a, with the seed 926303556, nothing new committed for
 8.1 s in `witness -n 10`, and for 6.2 s in `epoch_witness --closed`. In `mixed`, one read had no answer. Nothing was lost, and no
 answer was wrong.
 
-**Cause.** Not established. All three fell into the same ten seconds, in which the cores of four separate runs were 97 to 100%
-busy. So it may be [C21](bug-c21-hundred-recover-late.md). In the first, honest peers were also held back for up to 1.8 s for
-being over their share of time.
+**Cause.** The machine stalled, and the peers' budget made that worse. All three fell into the same ten seconds, in which the cores of four separate runs were 97 to 100% busy. In the first, one validator's log
+points to a single step of 630 ms, although no step has more than about 50 ms of work. The thread's own clock runs on while the system clears a page for it, or a virtual machine waits for its host. That time was
+charged to the peer whose packet was being read, and multiplied by the number of peers with a share. So an honest peer was left unread for 1.8 s and counted as silent, and a bare quorum needs every vote.
+Peers were held back four times in those seconds, and twice in the second run, for about 0.4 s each.
 
-**Fix.** None has been tried.
+**Fix.** A peer is excused three steps of over 5 ms in a row, and one more every 5 s. That holds for its packets, its frames, the strangers at its sockets and the answers to its queries. False signatures are counted and not timed, and are never excused.
 
-**Tests.** It has none of its own. C21's expected failure shows the cause that we suspect.
+The stall itself remains, and a stall of 5 s breaks the promise under any protocol. What full cores cost beyond that is [C21](bug-c21-hundred-recover-late.md). We could not make the machine stall again, so the original runs were not repeated.
 
-## Known issue
+**Tests.** `a_stall_of_the_machine_does_not_hold_up_the_peer_whose_step_it_fell_into`, which failed before the fix, and `a_peer_whose_steps_are_all_long_is_excused_few_of_them`. The two tests of what a frame of 20 ms costs its sender
+now use up its excuses first, and assert what they did.
 
-If only a bare quorum is up after power cuts, and its cores are full, commits have taken 6 to 8 s to resume. They do so by
-themselves. The cause is not established, and it has no test but that of C21.
+**Cost.** Each liar gets those steps for nothing. The only steps that are so long by [our measurements](peer-budget.md#what-each-step-can-cost) are for a page of blocks that was asked for, and for a false epoch.

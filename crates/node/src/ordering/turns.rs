@@ -61,7 +61,7 @@ impl<T> Turns<T> {
     /// How long a step took, apart from its pairings and in them. Only the core can say whose those were.
     pub fn took(&mut self, peer: ValidatorId, time: Duration, pairings: Duration, now: Instant) {
         self.taken += time + pairings;
-        self.budget.lock().charge(Payer::Peer(peer), time, now);
+        self.budget.lock().charge_step(Payer::Peer(peer), time, now);
     }
 
     /// `pairing` is how long one takes on this machine.
@@ -74,6 +74,16 @@ impl<T> Turns<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stall_of_the_machine_does_not_hold_up_the_peer_whose_step_it_fell_into() {
+        let (now, peer) = (Instant::now(), ValidatorId(0));
+        let mut turns = Turns::new(Arc::new(Mutex::new(Budget::new("test"))));
+        turns.took(peer, Duration::from_millis(630), Duration::ZERO, now);
+        turns.queue.push(peer, "vote", Duration::ZERO);
+        assert_eq!(turns.next_turn(now), Some(now));
+        assert_eq!(turns.budget.lock().far_ahead(now).count(), 0);
+    }
 
     #[test]
     fn a_peer_whose_steps_pile_up_is_not_read_although_it_has_used_little() {
