@@ -1,20 +1,14 @@
 # F5: the simulator's long absences let envelopes expire in a few seeds
 
-State: open
+State: fixed
 
 **How it showed.** Of seeds 0 to 999, five fail with `--absence` and two with `--early-absence`, because a member's envelope
 expires. CI ran none of them, and the documents said that all pass.
 
-**Cause.** Probably the test's. If liars stop the chain while one more validator is away, more than f are faulty, and the absence
-then lasts 120 s, which is longer than an envelope lives. That is what one traced seed showed, and all seven fail between 121 and
-129 s. The others were not traced.
+**Cause.** The test's. All seven have f liars, so with the absent validator more than f are faulty, for up to 120 s, which is as long as an envelope lives. In each, the envelope was open when the absence began, or was sent within it.
+In five the chain stands still or nearly so. In 903 it goes on, but the liar signs false roots, and no quorum is left to certify. In 482 a caught liar and the absent one count as more than f who lack every batch, so blocks order none.
 
-**Fix.** None has been tried. The members' check would have to excuse exactly those envelopes that lived through a time without a
-quorum.
+**Fix.** An envelope must still end within 120 s, but the time of an absence beside f liars no longer counts. Nothing else is excused: not an absence beside fewer liars, nor the crashes while the absent one catches up.
+Every such envelope must still get its result.
 
-**Tests.** `sim-928`, in `.ci/seeds`, is expected to fail.
-
-## Known issue
-
-In about five seeds of 1,000, `tallyrun-lab sim --absence` reports an expired envelope. That seems to be a fault of the test,
-which keeps a validator away beside f liars for longer than an envelope lives. Test: `sim-928` in `.ci/seeds`.
+**Tests.** All seven seeds are in `.ci/seeds`, and failed before. `an_envelope_is_excused_exactly_the_time_in_which_nothing_was_promised` shows that the check still fails after that time.

@@ -23,7 +23,15 @@ pub(crate) fn play(world: &mut World) -> Checked {
     world.run_for(before_ms)?;
     world.lose_power(absent);
     let back_at = world.chain.head().block.height + missed;
+    let faulty = world.cast.faulty().len() + 1;
+    let is_unpromised = faulty > world.cast.committee.max_faulty();
+    if let Some(members) = world.members.as_mut().filter(|_| is_unpromised) {
+        members.unpromised.push(world.now..u64::MAX);
+    }
     world.run_until(LONGEST_ABSENCE_MS, |world| world.chain.head().block.height >= back_at)?;
+    if let Some(span) = world.members.as_mut().and_then(|it| it.unpromised.last_mut()) {
+        span.end = span.end.min(world.now);
+    }
 
     for _ in 0..world.dice.random_range(1..8) {
         world.start_after(absent, 0);
