@@ -58,14 +58,18 @@ struct Turn {
     /// The block that gets our vote as soon as we have its batches.
     chosen: Option<Digest>,
     voted_ms: Option<u64>,
+    /// The last sign that a vote may still be on its way.
+    stirred_ms: u64,
 }
 
 /// What the rest of the core knows of the current view.
 pub(crate) struct Outlook<'a> {
     /// Rule 6 keeps us out of it.
     pub is_forgotten: bool,
-    /// More than f have timed out in it, or would with those who are silent.
+    /// More than f have timed out in it, or would with those who are silent, or its leader has after proposing.
     pub is_given_up: bool,
+    /// It is our own, a quorum has voted or timed out in it, and too few of them have voted.
+    pub is_short_of_votes: bool,
     /// It is unknown while we lack the block that the leader must build on.
     pub leader: Option<Leader>,
     /// How far we are with the batches of the chosen block.
@@ -134,6 +138,10 @@ impl Pacemaker {
         self.turn.voted_ms = Some(now_ms);
     }
 
+    pub(crate) fn stir(&mut self, now_ms: u64) {
+        self.turn.stirred_ms = now_ms;
+    }
+
     pub(crate) fn time_out(&mut self) {
         self.timed_out = Some(self.turn.view);
     }
@@ -156,13 +164,19 @@ impl Pacemaker {
         if leader == Leader::Suspect {
             return Some((0, TimeoutReason::LeaderSuspect));
         }
+        // Each honest voter answers our block with its vote, or with a request for batches and then its vote.
+        let answered_ms =
+            self.turn.voted_ms.filter(|_| outlook.is_short_of_votes).map(|voted_ms| {
+                let asked_ms = voted_ms.max(started_ms) + self.grace_ms();
+                asked_ms.max(self.turn.stirred_ms) + self.round_trip_ms() + PAUSE_MS
+            });
         // After a TC, a leader may wait for a round trip before it replaces its early block.
         if leader == Leader::HasProposed && !self.turn.entered_by_qc {
             started_ms += self.round_trip_ms();
         }
         let limit_ms = started_ms + self.timeout_ms();
         if self.turn.voted_ms.is_some() {
-            return Some((limit_ms, TimeoutReason::NoQuorum));
+            return Some((limit_ms.min(answered_ms.unwrap_or(limit_ms)), TimeoutReason::NoQuorum));
         }
         Some(match outlook.payload {
             Some(Payload::Partial(assembly)) => {

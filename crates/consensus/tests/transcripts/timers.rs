@@ -111,6 +111,79 @@ fn a_leader_sends_its_block_again_to_those_who_have_not_answered_it() {
     assert_eq!(receivers(&s, |sent| matches!(sent, Message::Proposal(_))), [5, 6, 7, 8, 9]);
 }
 
+/// The subject leads view 12 among ten. Five others have voted, and one has timed out.
+fn short_of_a_vote() -> (Stage, Block) {
+    let (mut s, b10, b11) = before_turn(0);
+    let b12 = lead(&mut s, &b10, &b11);
+    hear_votes(&mut s, 1..6, &b12);
+    s.hear(6, s.timeout(6, 12, &b11));
+    (s, b12)
+}
+
+/// One validator has just started, and three liars say nothing. Had they been honest, they would have answered.
+#[test]
+fn a_leader_gives_up_once_every_honest_voter_would_have_voted_or_asked_for_batches() {
+    let (mut s, _) = short_of_a_vote();
+    s.wait(RESEND_MS);
+    times_out_after(&mut s, DELAY_MS * 5 / 2 + PAUSE_MS - RESEND_MS, TimeoutReason::NoQuorum);
+}
+
+#[test]
+fn a_leader_waits_a_round_trip_for_the_vote_of_one_who_has_asked_for_batches() {
+    for (asker, more_ms) in [(7, 2 * DELAY_MS), (6, DELAY_MS / 2), (5, DELAY_MS / 2)] {
+        let (mut s, _) = short_of_a_vote();
+        s.wait(2 * DELAY_MS);
+        s.hear(asker, Message::FetchBatches(Vec::new()));
+        times_out_after(&mut s, more_ms + PAUSE_MS, TimeoutReason::NoQuorum);
+    }
+}
+
+#[test]
+fn a_leader_does_not_give_up_early_while_votes_keep_coming() {
+    let (mut s, b10, b11) = before_turn(0);
+    let b12 = lead(&mut s, &b10, &b11);
+    hear_votes(&mut s, 1..5, &b12);
+    s.hear(6, s.timeout(6, 12, &b11));
+    s.wait(2 * DELAY_MS);
+    s.show(7, s.certificates(&b11, None));
+    hear_votes(&mut s, 5..6, &b12);
+    times_out_after(&mut s, 2 * DELAY_MS + PAUSE_MS, TimeoutReason::NoQuorum);
+}
+
+#[test]
+fn a_leader_whose_line_is_full_does_not_give_up_early() {
+    let (mut s, _) = short_of_a_vote();
+    s.handle(Event::LineIsFull);
+    s.wait(DELAY_MS * 5 / 2 + PAUSE_MS);
+    assert_eq!(s.timeout_reasons(), []);
+}
+
+#[test]
+fn voters_follow_a_leader_that_gives_up_on_its_own_block() {
+    let mut s = Stage::among(10);
+    let b10 = s.block(&s.tip, 10);
+    s.propose(&b10);
+    s.hear(b10.author.0, s.timeout(b10.author.0, 10, &s.tip));
+    assert_eq!(s.timeout_reasons(), [TimeoutReason::Joined]);
+}
+
+/// If view 11 failed too, an early block would cost the next view a round trip.
+#[test]
+fn no_early_block_is_made_after_a_failed_view_once_somebody_has_left_this_one_too() {
+    for (has_left, expected) in [(false, &["vote 11", "propose 12"][..]), (true, &["vote 11"])] {
+        let mut s = Stage::leading(10);
+        let b11 = s.block(&s.tip, 11);
+        s.show(1, s.certificates(&s.tip, Some(10)));
+        let other = if b11.author.0 == 1 { 2 } else { 1 };
+        if has_left {
+            s.hear(other, s.timeout(other, 11, &s.tip));
+        }
+        s.propose_with(&b11, s.certificates(&s.tip, Some(10)));
+        s.wait(DELAY_MS);
+        assert_eq!(s.transcript(), expected);
+    }
+}
+
 /// A peer that has lost one vote of a bare quorum would wait for it to be sent again. A neighbour's QC comes sooner.
 #[test]
 fn a_new_qc_goes_to_the_two_nearest_peers_too() {
