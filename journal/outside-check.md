@@ -1,218 +1,129 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) has been run four times. This page has the fourth run, then [the third](#the-third-run), and [the earlier ones](#the-earlier-runs) in brief. **No one commit has had all 65 schedules.**
+[The check](../tests/outside/README.md) has been run five times. This page has the fifth run, which is the first to put one commit through all 65 schedules, and [the earlier ones](#the-earlier-runs) in brief.
 
-## The fourth run
+## The fifth run
 
-It was on f46814a, with the fresh seed 926303556 and the ordinary release build. Eight runs went at a time, on four cores each. First came the two schedules that the third run left out, then those that it ran only on 5292157.
+It was on 87363c8, with the fresh seed 1046167415 and one release build, without link-time optimisation. Three to five runs went at a time, and shared twelve cores, which were 66% busy on average.
+It took 35 minutes, while the machine's other cores were compiling.
 
-There was time for 41 of the 65 schedules: **37 were clean, 3 broke a rule, and 1 was inconclusive.** The control `sabotage` is among the clean ones; the other control, `sabotage_sync`, was not run. These are first verdicts, and nothing was repeated.
-Without the controls, there were 3,016,270 requests, 570,750 envelopes, 5,150,456 transactions replayed and 2,800 faults. A run's seed is the one above plus its number.
-
-| | Run | Verdict |
-|---|---|---|
-| 2 | `absences` | clean |
-| 3 | `epochs --closed` | clean. `selftest`: the judge caught all 41 planted faults |
-| 5 | `epoch_disks` | clean |
-| 6 | `epoch_witness --closed` | **violation:** P4, 6.2 s, as an epoch ended |
-| 7 | `epoch_absence` | **inconclusive:** P5 on a saturated machine |
-| 8 | `mixed` | **violation:** P5, one read |
-| 9 | `weather` | clean |
-| 10 | `weather -n 7` | clean |
-| 11 | `healing_epoch` | clean |
-| 12 | `healing_epoch -n 7` | clean |
-| 13 | `healing_epoch_bare` | clean |
-| 14 | `healing_epoch_bare -n 7` | clean |
-| 15 | `healing_bare -n 10` | clean |
-| 16 | `restarts --churn` | clean |
-| 17 | `restarts -n 10` | clean |
-| 18 | `crashpoints --churn` | clean |
-| 19 | `crashpoints -n 7` | clean |
-| 20 | `disks --churn --closed` | clean |
-| 21 | `disks -n 7` | clean |
-| 22 | `rot` | clean |
-| 23 | `pauses` | clean |
-| 24 | `partitions` | clean |
-| 25 | `partitions -n 7 --churn` | clean |
-| 26 | `clocks` | clean |
-| 27 | `full_disks` | clean |
-| 28 | `bare_quorum` | clean |
-| 29 | `abandoned` | clean |
-| 30 | `witness` | clean |
-| 31 | `witness -n 10` | **violation:** P4, 8.1 s |
-| 32 | `lost_qc --churn` | clean |
-| 36 | `twins` | clean |
-| 37 | `twins -n 7 --churn` | clean |
-| 38 | `overload` | clean |
-| 39 | `backlog` | clean |
-| 43 | `calm -n 7` | clean |
-| 47 | `new_key` | clean |
-| 49 | `sabotage` | caught |
-| 52 | `narrow` | clean |
-| 56 | `founders` | clean |
-| 58 | `founders_machines` | clean |
-| 59 | `founders_trusting` | clean |
-
+Of the 65 runs, **62 were clean, 3 broke a rule, and none was inconclusive.** Both controls were caught, and so were all 55 faults that `selftest` planted. These are first verdicts, and nothing was repeated.
 In none, the controls apart, did the chain fork, a receipt or result move, an envelope apply twice, or an outcome or a proven read differ from the serial ledger.
 
-**What the records show.** The violations, and the examples that we read of `epoch_absence`, all fall in the same ten seconds, just after the first eight runs had begun together. In those seconds each of the four noted its own cores as 97 to 100% busy.
-So they fit a machine that was short of processor time, but we have not proved that. **The two of P4 are open, and have no test.**
-
-- `witness -n 10`: after a power cut, exactly seven of ten could reach each other, and nothing new committed for 8.1 s. The judge counted the cores as 81% busy, and the checker as 0.78 s late. Views 26 to 30 timed out: three for the restart or a leader that was cut off,
-  one while batches of the absent lanes were missing, and one without a proposal. Honest peers were also made to wait for their share of the ordering thread (`over_share`), for up to 1.8 s. When the quorum needs everybody, such a wait can hold up all.
-- `epoch_witness --closed`: three of four lost power as an epoch ended, and two came back. Nothing new committed for 6.2 s, with the cores counted as 77% busy. Views 1, 2, 3 and 5 of the new epoch timed out, two of them led by the one that was down.
-  The run also had 26 requests unanswered on saturated cores, which prove nothing.
-- `mixed`: one read of an ending had no answer after 2 s. No note of the load fell within it, so the judge took the machine for idle. The notes before and after say 100% and 92% busy, with the checker 1.15 s late. That is [the gap described below](#the-checks-own-faults).
-  One more read was unanswered on saturated cores.
-- `epoch_absence`: 48 requests were unanswered on saturated cores.
-
-A compiler also ran on the same cores for some minutes, but it began after those seconds.
-
-**Not run,** for lack of time: `mixed -n 7 --churn`, `rot_index`, `epochs -n 7`, `bare_power -n 7`, `standbys --churn --closed`, `deaf`, `reroute`, `brownout`, `resend`, `clock_step`, `fresh_snapshot`, `lone_snapshot`, `clocks_put_right`, `sabotage_sync`, `laggard`, `dead_home`, `clock_step_in_outage`, `new_signers`, `slow_clocks`, `repeats`, `quotas`, `suspensions --churn`, `bulk`, `export --churn`.
-
-## The third run
-
-It began on 5292157 with the fresh seed 398701018, and ran 32 schedules there. By then the ledger's rules and the consensus had changed, so it went on with newer commits and a second fresh seed, 245219296.
-Two runs went at a time, on five cores each of a shared machine. The binary was a release build without link-time optimisation.
-
-Of these 65 runs, **61 were clean, 4 broke a rule, and 0 were inconclusive.** 2 of the 65 schedules were not run, for lack of time.
-In none, the controls apart, did the chain fork, a receipt or result move, an envelope apply twice, or an outcome or a proven read differ from the serial ledger.
-
-With the four repeats below and without the controls, there were 4,987,832 requests, 1,009,440 envelopes, 8,146,781 transactions replayed and 4,797 faults. Among those were
-1,841 power cuts, 774 kills, 516 pauses, 326 cuts of links, 135 empty and 144 old disks, 37 damaged files and 533 ends of epochs.
+Without the controls, there were 4,222,554 requests, 900,174 envelopes, 7,461,019 transactions replayed and 4,092 faults. Among those were
+1,555 power cuts, 712 kills, 359 pauses, 300 cuts of links, 118 empty and 136 old disks, 37 damaged files and 501 ends of epochs.
+Most runs prune history after 3 MiB. So 5,696 envelopes that f+1 validators called expired got no quorum's word, and their fate stays unknown.
 
 ### What it found
 
-| Bug | What | State |
+| Bug | Rule | What the record shows |
 |---|---|---|
-| [O21](bug-o21-no-start-on-a-full-disk.md) | A validator that was restarted on a full disk exited | fixed. The same run and seed is clean on 053e59a |
-| [O20](bug-o20-damaged-clock-file.md) | A damaged file of the time was believed. No rule saw it: it was in the logs of `quotas` | fixed |
-| [O19](bug-o19-unknown-of-what-it-executed.md) | A validator that fell behind an epoch's end said `unknown` of what it had executed | fixed. The same schedule is clean on 91c8130, with the other seed |
-| [O18](bug-o18-parties-by-the-wrong-clock.md) | The list of parties went by the validator's clock, and not by its height. A trial of `suspensions` with the seed 1 showed it | fixed. That schedule is clean on d47d1e5 |
-| [K6](bug-k6-laggard.md) | After two minutes away, a new envelope had its receipt 3.7 s after the healing, and its certified result after 7.5 s | open |
+| [O23](bug-o23-unknown-after-a-long-catch-up.md) | P1 denies a result that it holds | A validator gave an envelope's certified result, was paused, and woke three epochs behind. Sent again, the envelope got `unknown`. [O19](bug-o19-unknown-of-what-it-executed.md)'s fix waits 1.5 s, and catching up took 1.8 |
+| [O24](bug-o24-taken-beyond-the-horizon.md) | P5 taken in good time by a sound validator, and dropped | Slow clocks had just been put right, and block time was still 8 s behind. An envelope 2 s beyond the blocks' horizon got `pending`, and execution dropped it. Admission let 5 s pass ([K12](bug-k12-dropped-and-pending.md)) |
+| [K6](bug-k6-laggard.md) | P4 nothing new was certified for over 5 s | After two minutes away, a new envelope had its receipt 5.3 s after the healing, and its certified result after 8.7 s. The cores were 81% busy |
 
 ### Every verdict
 
-A run's seed is that of its column plus its number. These are first verdicts.
+A run's seed is the one above plus its number.
 
-| | Run | 398701018, on 5292157 | 245219296 |
-|---|---|---|---|
-| 0 | `mixed -n 7 --churn` | **violation:** O19 | clean (91c8130) |
-| 1 | `rot_index` |  | clean (91c8130) |
-| 2 | `absences` | clean |  |
-| 3 | `epochs --closed` | clean |  |
-| 4 | `epochs -n 7` | clean | clean (91c8130) |
-| 5 | `epoch_disks` | clean |  |
-| 6 | `epoch_witness --closed` | clean |  |
-| 7 | `epoch_absence` | clean |  |
-| 8 | `mixed` | clean |  |
-| 9 | `weather` | clean |  |
-| 10 | `weather -n 7` | clean |  |
-| 11 | `healing_epoch` | clean |  |
-| 12 | `healing_epoch -n 7` | clean |  |
-| 13 | `healing_epoch_bare` | clean |  |
-| 14 | `healing_epoch_bare -n 7` | clean |  |
-| 15 | `healing_bare -n 10` | clean |  |
-| 16 | `restarts --churn` | clean |  |
-| 17 | `restarts -n 10` | clean |  |
-| 18 | `crashpoints --churn` | clean |  |
-| 19 | `crashpoints -n 7` | clean |  |
-| 20 | `disks --churn --closed` | clean |  |
-| 21 | `disks -n 7` | clean |  |
-| 22 | `rot` | clean |  |
-| 23 | `pauses` | clean |  |
-| 24 | `partitions` | clean |  |
-| 25 | `partitions -n 7 --churn` | clean |  |
-| 26 | `clocks` |  | clean (053e59a) |
-| 27 | `full_disks` | **violation:** O21 |  |
-| 28 | `bare_quorum` |  | clean (91c8130) |
-| 29 | `abandoned` |  | clean (053e59a) |
-| 30 | `witness` |  | clean (91c8130) |
-| 31 | `witness -n 10` |  | **not run** |
-| 32 | `lost_qc --churn` | clean |  |
-| 33 | `bare_power -n 7` |  | clean (053e59a) |
-| 34 | `standbys --churn --closed` |  | clean (91c8130) |
-| 35 | `deaf` |  | clean (053e59a) |
-| 36 | `twins` |  | clean (91c8130) |
-| 37 | `twins -n 7 --churn` | clean |  |
-| 38 | `overload` |  | clean (053e59a) |
-| 39 | `backlog` |  | clean (053e59a) |
-| 40 | `reroute` |  | clean (053e59a) |
-| 41 | `brownout` |  | clean (053e59a) |
-| 42 | `resend` |  | clean (91c8130) |
-| 43 | `calm -n 7` | clean |  |
-| 44 | `clock_step` |  | clean (053e59a) |
-| 45 | `fresh_snapshot` |  | clean (053e59a) |
-| 46 | `lone_snapshot` |  | clean (053e59a) |
-| 47 | `new_key` |  | clean (053e59a) |
-| 48 | `clocks_put_right` |  | clean (053e59a) |
-| 49 | `sabotage` |  | caught (053e59a) |
-| 50 | `sabotage_sync` |  | caught (053e59a) |
-| 51 | `laggard` |  | **violation:** K6 (91c8130) |
-| 52 | `narrow` |  | **not run** |
-| 53 | `dead_home` |  | clean (053e59a) |
-| 54 | `clock_step_in_outage` |  | clean (053e59a) |
-| 55 | `new_signers` |  | clean (053e59a) |
-| 56 | `founders` | clean |  |
-| 57 | `slow_clocks` |  | clean (053e59a) |
-| 58 | `founders_machines` | clean |  |
-| 59 | `founders_trusting` | clean |  |
-| 60 | `repeats` |  | clean (d47d1e5) |
-| 61 | `quotas` |  | **violation:** the check's own fault, see below (d47d1e5) |
-| 62 | `suspensions --churn` |  | clean (d47d1e5) |
-| 63 | `bulk` |  | clean (d47d1e5) |
-| 64 | `export --churn` |  | clean (d47d1e5) |
+| | Run | Verdict | | Run | Verdict |
+|---|---|---|---|---|---|
+| 0 | `mixed -n 7 --churn` | clean | 33 | `bare_power -n 7` | clean |
+| 1 | `rot_index` | clean | 34 | `standbys --churn --closed` | **violation:** O23 |
+| 2 | `absences` | clean | 35 | `deaf` | clean |
+| 3 | `epochs --closed` | clean | 36 | `twins` | clean |
+| 4 | `epochs -n 7` | clean | 37 | `twins -n 7 --churn` | clean |
+| 5 | `epoch_disks` | clean | 38 | `overload` | clean |
+| 6 | `epoch_witness --closed` | clean | 39 | `backlog` | clean |
+| 7 | `epoch_absence` | clean | 40 | `reroute` | clean |
+| 8 | `mixed` | clean | 41 | `brownout` | clean |
+| 9 | `weather` | clean | 42 | `resend` | clean |
+| 10 | `weather -n 7` | clean | 43 | `calm -n 7` | clean |
+| 11 | `healing_epoch` | clean | 44 | `clock_step` | clean |
+| 12 | `healing_epoch -n 7` | clean | 45 | `fresh_snapshot` | clean |
+| 13 | `healing_epoch_bare` | clean | 46 | `lone_snapshot` | clean |
+| 14 | `healing_epoch_bare -n 7` | clean | 47 | `new_key` | clean |
+| 15 | `healing_bare -n 10` | clean | 48 | `clocks_put_right` | **violation:** O24 |
+| 16 | `restarts --churn` | clean | 49 | `sabotage` | caught |
+| 17 | `restarts -n 10` | clean | 50 | `sabotage_sync` | caught |
+| 18 | `crashpoints --churn` | clean | 51 | `laggard` | **violation:** K6 |
+| 19 | `crashpoints -n 7` | clean | 52 | `narrow` | clean |
+| 20 | `disks --churn --closed` | clean | 53 | `dead_home` | clean |
+| 21 | `disks -n 7` | clean | 54 | `clock_step_in_outage` | clean |
+| 22 | `rot` | clean | 55 | `new_signers` | clean |
+| 23 | `pauses` | clean | 56 | `founders` | clean |
+| 24 | `partitions` | clean | 57 | `slow_clocks` | clean |
+| 25 | `partitions -n 7 --churn` | clean | 58 | `founders_machines` | clean |
+| 26 | `clocks` | clean | 59 | `founders_trusting` | clean |
+| 27 | `full_disks` | clean | 60 | `repeats` | clean |
+| 28 | `bare_quorum` | clean | 61 | `quotas` | clean |
+| 29 | `abandoned` | clean | 62 | `suspensions --churn` | clean |
+| 30 | `witness` | clean | 63 | `bulk` | clean |
+| 31 | `witness -n 10` | clean | 64 | `export --churn` | clean |
+| 32 | `lost_qc --churn` | clean |  | |  |
 
-`selftest` caught all 41 faults that it planted in `epochs --closed`, and all 14 in the last five schedules.
+## What is new in the check
 
-### What is new in the check
+Three schedules were written afterwards, and tried on the same build. No rule was made weaker. `unknown_signer` is still an error, except of an envelope of `rotations` whose key comes and goes.
 
-The last five schedules are new. They compared 385 lists of parties, 134,869 rows of bulk files and 70 states of the export with the serial ledger, and saw 13 remedies during a suspension.
-Short trials of four of them, while they were being written, are not counted above. Besides O18, those showed mistakes in the new code, and things that the documents did not say: when a new quota of instructions
-begins to count, and that the exporter gives up if its database is away at its start. The schedule `export` therefore starts the exporter only while the database is up.
+| Run | Seed | Verdict |
+|---|---|---|
+| `java --churn` | 224070145, 945582543 | clean twice. The first compared 106 payments of an outbox and 178 reads, while the program was killed 9 times |
+| `rotations` | 486556404 | clean, with 146 keys replaced |
+| `crowd -n 16` | 539099905 | clean |
+| `crowd -n 25` | 117671056 | clean |
+| `crowd -n 100` | 252809449, 509394770, 606139304 | **No verdict.** Twelve cores are too few |
 
-A proof of expiry now takes a quorum's statements. That has a price when history is pruned, as it is in most runs after 3 MiB: on the newer commits, 2,639 envelopes that f+1 validators
-called expired got no quorum's word, so their fate stays unknown.
+Of the three with 100, we ended two for faults of the checker, which are mended: it ran out of sockets, and later hung while it sought a quorum. In the third, beside a compiler, the validators did not become healthy in time.
+`selftest` caught the 7 faults that it planted in `java`, and the 3 in `rotations`.
 
-### The check's own faults
-
-**`quotas` broke "P5 a healthy validator left a request without an answer".** The validator was not healthy. It was catching up, and held a submission meanwhile, as docs/wire.md allows. Its status named the age of block time
-as the reason, which the check takes for no excuse. The rule now lets one case pass: health fails for that reason, the request is a submission, and the same process answers a later request with `catching_up` while it is held.
-Somebody who did not write that change has read it. The run was not repeated.
-
-**Its power cuts keep the machine's boot id.** So the file `CLOCK` outlasts them, as it would not outlast a real one.
-
-**Three violations of the second run did not come again.** We repeated each with its old seed on 5292157, with five cores in place of three or four. The old records are gone, so we cannot prove their cause.
-
-| Run | Seed | Then | Now |
-|---|---|---|---|
-| `pauses` | 910118716 | Two reads unanswered, with the cores 91% busy and the checker 0.8 s late | clean, with the cores 33% busy |
-| `weather -n 7` | 910118703 | One submission unanswered, with the checker 1.01 s late | clean, with the cores 40% busy. The longest gap was 4.3 s |
-| `healing_bare -n 10` | 910118708 | 5.2 s to a result, with the cores 87% busy and the checker 1.0 s late | clean, with the cores 41% busy. The longest gap was 3.1 s |
-
-All three fit a checker that was starved. It gives up on a request 1.5 s after the validator should have answered, whether or not it has read the socket. And it notes the load after every ten sleeps, so when it is late,
-the note that covers a request can come too late to be counted, and the judge takes the machine for idle. We have left that rule as it is, since it errs towards a violation.
+`.ci/outside` is now the last stage of CI. It was clean five times out of five on that build, in 75 to 86 s. Four of those ran two at a time on the twelve cores.
 
 ## Not tried
 
-100 validators, 25 million accounts and 40,000 a second. Liars other than twins, rotated keys, the quota of assets, proven assets, instructions in bulk files, one member's export, and Java.
+A whole run with 100 validators, 25 million accounts and 40,000 a second. Liars other than twins, a payer whose key is replaced, the quota of assets, proven assets, instructions in bulk files, and one member's export.
+
+## The check's own faults
+
+**Its power cuts keep the machine's boot id.** So the file `CLOCK` outlasts them, as it would not outlast a real one.
+
+**A checker that is starved can report a violation.** It gives up on a request 1.5 s after the validator should have answered, whether or not it has read the socket. And it notes the load after every ten sleeps, so when it is late,
+the note that covers a request can come too late to be counted, and the judge takes the machine for idle. We have left that rule as it is, since it errs towards a violation.
+
+**One rule has been changed.** In the third run, `quotas` broke "P5 a healthy validator left a request without an answer". That validator was catching up, and held a submission meanwhile, as docs/wire.md allows. Its status named the age of block time
+as the reason, which the check takes for no excuse. The rule now lets one case pass: health fails for that reason, the request is a submission, and the same process answers a later request with `catching_up` while it is held.
+Somebody who did not write that change has read it.
 
 ## The earlier runs
 
-**The first,** at 732dbe8: 23 of 58 runs broke a promise, and one forked the chain.
+| Run | Commits | Seeds | Runs | Clean | Broke a rule | Inconclusive | Requests | Faults |
+|---|---|---|---|---|---|---|---|---|
+| First | 732dbe8 | | 58 | | 23, and one forked the chain | | | |
+| Second | 58a49c8, 851e34c, dcc5a49 | 910118693 | 60 | 44 | 14 | 2 | 3,591,767 | 3,718 |
+| Third | 5292157; then 91c8130, 053e59a, d47d1e5 | 398701018; then 245219296 | 65 | 61 | 4 | 0 | 4,987,832 | 4,797 |
+| Fourth | f46814a | 926303556 | 41 | 37 | 3 | 1 | 3,016,270 | 2,800 |
 
-**The second** had the seed 910118693, and went from 58a49c8 over 851e34c to dcc5a49, on a machine that was saturated at times. Of 60 runs, 44 were clean, 14 broke a rule and 2 were inconclusive,
-with 3,591,767 requests and 3,718 faults. Those that were not clean at first:
+The third left out `witness -n 10` and `narrow`, and ran two schedules twice. The fourth had no time for numbers 0, 1, 4, 33 to 35, 40 to 42, 44 to 46, 48, 50, 51, 53 to 55, 57 and 60 to 64.
+From the second on, these were all that were not clean at first:
 
-| Runs | Verdict |
-|---|---|
-| `founders_machines` | A fork, [O13](bug-o13-proofs-came-too-late.md). Clean twice after the check's TCP relay was mended |
-| `mixed`, `mixed -n 7 --churn`, `epochs --closed`, `epochs -n 7`, `epoch_disks`, `epoch_witness --closed`, `crashpoints --churn` | [O12](bug-o12-refusal-beside-a-lost-lead.md) |
-| `rot_index` | [O15](bug-o15-damaged-index.md) |
-| `standbys --churn --closed` | [O16](bug-o16-refusals-of-other-envelopes.md) |
-| `twins -n 7 --churn` | [O17](bug-o17-taken-and-then-catching-up.md) |
-| `pauses`, `weather -n 7`, `healing_bare -n 10` | Violations without a known cause, as above |
-| `sabotage` | Inconclusive, [O14](bug-o14-only-signers-are-asked.md); then caught |
-| `laggard` | Inconclusive; then a violation, with 5.6 s, which is K6, and O16 |
+| Run | Schedule | Verdict |
+|---|---|---|
+| Fourth | `witness -n 10` | P4. After a power cut exactly seven could reach each other, and nothing new committed for 8.1 s, with the cores 81% busy. Five views timed out, and honest peers waited up to 1.8 s for their share of the ordering thread |
+| | `epoch_witness --closed` | P4. Three of four lost power as an epoch ended, and two came back. Nothing new committed for 6.2 s, with the cores 77% busy. Four views timed out, two of them led by the one that was down |
+| | `mixed` | P5. One read had no answer after 2 s, between notes that the cores were 100% and 92% busy |
+| | `epoch_absence` | Inconclusive: 48 requests were unanswered on saturated cores |
+| Third | `mixed -n 7 --churn` | [O19](bug-o19-unknown-of-what-it-executed.md). Clean on 91c8130, with the other seed |
+| | `full_disks` | [O21](bug-o21-no-start-on-a-full-disk.md). Clean on 053e59a, with the same seed |
+| | `laggard` | [K6](bug-k6-laggard.md): a receipt after 3.7 s, and a certified result after 7.5 s |
+| | `quotas` | The check's own fault, as above. Its logs also showed [O20](bug-o20-damaged-clock-file.md), and a trial of `suspensions` showed [O18](bug-o18-parties-by-the-wrong-clock.md) |
+| Second | `founders_machines` | A fork, [O13](bug-o13-proofs-came-too-late.md). Clean twice after the check's TCP relay was mended, which had closed both halves of a half-closed connection, and taken every caller for process 1 |
+| | `mixed`, `mixed -n 7 --churn`, `epochs --closed`, `epochs -n 7`, `epoch_disks`, `epoch_witness --closed`, `crashpoints --churn` | [O12](bug-o12-refusal-beside-a-lost-lead.md) |
+| | `rot_index` | [O15](bug-o15-damaged-index.md) |
+| | `standbys --churn --closed` | [O16](bug-o16-refusals-of-other-envelopes.md) |
+| | `twins -n 7 --churn` | [O17](bug-o17-taken-and-then-catching-up.md) |
+| | `pauses`, `weather -n 7`, `healing_bare -n 10` | Two reads and a submission unanswered, and 5.2 s to a result, with the checker 0.8 to 1.0 s late. Each was clean with its seed on 5292157, with more cores |
+| | `sabotage` | Inconclusive, [O14](bug-o14-only-signers-are-asked.md); then caught |
+| | `laggard` | Inconclusive; then a violation, with 5.6 s, which is K6, and O16 |
 
-The relay had closed both halves of a half-closed connection, and taken every caller for process 1. Two of `selftest`'s plants were mended too. `.ci/outside` ran once, at 851e34c, and was clean.
+The fourth run's four all fall in the same ten seconds, just after eight runs had begun together, when each noted its cores as 97 to 100% busy. So they fit a machine that was short of processor time, but we have not proved that.
+[O22](bug-o22-slow-return-of-a-bare-quorum.md) has more. The same schedules were clean in the fifth run, with other seeds.
