@@ -77,7 +77,7 @@ Three schedules were written afterwards, and tried on the same build. No rule wa
 Of the three with 100, we ended two for faults of the checker, which are mended: it ran out of sockets, and later hung while it sought a quorum. In the third, beside a compiler, the validators did not become healthy in time.
 `selftest` caught the 7 faults that it planted in `java`, and the 3 in `rotations`.
 
-`.ci/outside` is now the last stage of CI. It was clean five times out of five on that build, in 75 to 86 s. Four of those ran two at a time on the twelve cores.
+`.ci/outside` is now the last stage of CI. It was clean five times out of five on that build, in 75 to 86 s. Four of those ran two at a time on the twelve cores. A sixth run, on a later build, was clean too.
 
 ## Not tried
 
