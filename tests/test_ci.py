@@ -75,3 +75,8 @@ def test_one_command_runs_every_scenario_that_has_faults():
     left_out = [it.stem for it in faulty if f"scenarios/{it.name}" not in listed]
     # On one machine, that one is `quayline-crash`.
     assert left_out == ["quayline-300"]
+
+
+def test_a_pattern_that_matches_no_scenario_is_no_success():
+    done = subprocess.run([ROOT / ".ci/all-scenarios", "misspelt"], capture_output=True, text=True)
+    assert done.returncode == 2 and "no run matches" in done.stderr

@@ -6,7 +6,7 @@ use tallyrun_lab::costs::{Bench, Kind};
 use tallyrun_protocol::{CertifiedBlock, Envelope, Parameters};
 
 /// For a thousand units of work.
-const MOST_ALLOCATIONS: u64 = 1_500;
+const MOST_ALLOCATIONS: u64 = 1_000;
 const MOST_BYTES_ALLOCATED: u64 = 200_000;
 const MOST_SIGNATURES: u64 = 11;
 /// A pairing takes as long as this many signatures.
@@ -66,4 +66,21 @@ fn the_worst_of_every_kind_of_transaction_costs_no_more_than_its_work_pays_for()
         }
     }
     assert_eq!(faults, [""; 0], "for a thousand units of work");
+}
+
+#[test]
+#[should_panic(expected = "known issue K20")]
+fn a_payment_that_builds_an_accounts_first_tree_allocates_no_more_than_its_work_pays_for() {
+    let mut bench = Bench::before_first_trees(100_000).unwrap();
+    let idle = allocation_counter::measure(|| drop(bench.execute(&[])));
+    bench.undo();
+    let cases = Kind::Transfer.cases(&bench);
+    let case = cases.iter().find(|case| case.name.contains("reshapes two trees")).unwrap();
+    let mut load = bench.load(case, Envelope::MAX_WORK);
+    let allocated = allocation_counter::measure(|| {
+        load.check();
+        bench.execute(&load.envelopes);
+    });
+    let bytes = allocated.bytes_total.saturating_sub(idle.bytes_total) * 1_000 / load.work();
+    assert!(bytes <= MOST_BYTES_ALLOCATED, "known issue K20: {bytes} bytes");
 }

@@ -58,6 +58,18 @@ fn faults_on_a_long_chain_break_no_promise() {
     }
 }
 
+/// About one seed in a hundred shows it. Any change to the protocol may change which, so there are more to try.
+#[test]
+#[should_panic(expected = "known issue K6")]
+fn on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost() {
+    let lenient = Options { early_absence: true, ..Options::default() };
+    let strict = Options { strict_lost_disk: true, ..lenient };
+    for seed in [67, 36].into_iter().chain(0..1_000) {
+        let is_late = run(seed, strict).is_err() && run(seed, lenient).is_ok();
+        assert!(!is_late, "known issue K6: seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_replays_to_the_same_digest_and_another_does_not() {
     let digest = |seed| run(seed, Options::default()).unwrap().digest;

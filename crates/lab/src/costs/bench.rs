@@ -77,6 +77,15 @@ impl Load {
 
 impl Bench {
     pub fn new(accounts: u64) -> Result<Self> {
+        Self::build(accounts, true)
+    }
+
+    /// The second account of each pair at the brink has never had a tree, so a payment to it builds one.
+    pub fn before_first_trees(accounts: u64) -> Result<Self> {
+        Self::build(accounts, false)
+    }
+
+    fn build(accounts: u64, with_trees: bool) -> Result<Self> {
         // One seat is left for a newcomer.
         let mut genesis = development::genesis(Genesis::MAX_VALIDATORS as u16 - 1, accounts, START);
         for validator in &mut genesis.validators {
@@ -126,7 +135,7 @@ impl Bench {
         bench.prepare(&development::party_key(PartyId(1)), open)?;
         let issues = (0..2 * BRINK_PAIRS).flat_map(|nth| {
             let to = AccountId(accounts + nth);
-            (0..=21).map(move |deep| Transaction::Issue {
+            (0..=if with_trees { 21 } else { 21 - nth % 2 }).map(move |deep| Transaction::Issue {
                 to,
                 asset: AssetId(deep * DEEP_ASSET),
                 quantity: if deep == 21 { 1 } else { 2 },
@@ -140,7 +149,9 @@ impl Bench {
             to: AccountId(1),
             asset: AssetId(21 * DEEP_ASSET),
         };
-        bench.prepare(&development::party_key(PartyId(1)), (0..BRINK_PAIRS).map(take_one))?;
+        if with_trees {
+            bench.prepare(&development::party_key(PartyId(1)), (0..BRINK_PAIRS).map(take_one))?;
+        }
         Ok(bench)
     }
 

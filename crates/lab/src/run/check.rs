@@ -47,8 +47,8 @@ pub(crate) struct Verdict {
     pub replayed: Option<Vec<Digest>>,
     /// The ledger's size after the last block of each second of the load, if it did.
     pub census: BTreeMap<u64, Census>,
-    /// The blocks that it read in which nothing was executed.
-    pub empty: BTreeSet<Height>,
+    /// The blocks that it read in which something was executed.
+    pub filled: BTreeSet<Height>,
 }
 
 /// What the checker knows of a run before it begins.
@@ -87,7 +87,7 @@ pub(crate) struct Checker {
     checkpoints: Vec<Digest>,
     anchor: Height,
     census: BTreeMap<u64, Census>,
-    empty: BTreeSet<Height>,
+    filled: BTreeSet<Height>,
     violations: Violations,
 }
 
@@ -121,7 +121,7 @@ impl Checker {
             checkpoints: Vec::new(),
             anchor: Height(0),
             census: BTreeMap::new(),
-            empty: BTreeSet::new(),
+            filled: BTreeSet::new(),
             violations: Violations::default(),
         }
     }
@@ -211,7 +211,7 @@ impl Checker {
             }
             first_index += content.entries.len() as u32;
         }
-        self.empty.extend((first_index == 0).then_some(height));
+        self.filled.extend((first_index > 0).then_some(height));
         self.check_notices(&block.notices, height);
         match self.depth {
             Depth::Replay => self.replay(block, are_lawful),
@@ -396,7 +396,7 @@ impl Checker {
         let replayed = (self.depth == Depth::Replay).then(|| replayed.collect());
         let unread = cut_short.map(|detail| Violation { promise: Run, detail });
         let violations = unread.into_iter().chain(self.violations.0).collect();
-        Verdict { violations, anchor, replayed, census: self.census, empty: self.empty }
+        Verdict { violations, anchor, replayed, census: self.census, filled: self.filled }
     }
 
     fn check_timeline(&mut self, closing: &Closing) {

@@ -180,7 +180,7 @@ impl Findings {
         self.rss_kib.resize(self.rss_kib.len().max(machine.rss_kib.len()), 0);
         self.rss_kib.iter_mut().zip(machine.rss_kib).for_each(|(most, kib)| *most = kib.max(*most));
         self.verdict.census.extend(machine.verdict.census);
-        self.verdict.empty.extend(machine.verdict.empty);
+        self.verdict.filled.extend(machine.verdict.filled);
         self.lab_cpu_us += machine.lab_cpu_us;
         self.packets = self.packets.or(machine.packets);
         self.rivalries.extend(machine.rivalries);

@@ -205,7 +205,7 @@ impl Report {
             views: progress.views,
             timeouts: progress.timeouts,
             longest_commit_gap_ms: progress
-                .longest_gap_ms(seconds * 1_000, &findings.verdict.empty),
+                .longest_gap_ms(seconds * 1_000, &findings.verdict.filled),
             recovery_ms: Vec::from_iter(recoveries.map(|(index, episode)| {
                 let us = findings.recovery_us(index, episode.span_us().end)?;
                 Some(us.div_ceil(1_000) as f64)

@@ -216,11 +216,12 @@ impl Progress {
         last.zip(first).map_or(0, |(last, first)| last.since(*first))
     }
 
-    /// The longest time, up to `end_ms`, in which no validator was seen to commit a transaction.
-    pub(crate) fn longest_gap_ms(&self, end_ms: u64, empty: &BTreeSet<Height>) -> u64 {
+    /// The longest time, up to `end_ms`, in which no validator was seen to commit a transaction. A block
+    /// that the checker has not read is not among the `filled`, and so ends no gap.
+    pub(crate) fn longest_gap_ms(&self, end_ms: u64, filled: &BTreeSet<Height>) -> u64 {
         let (mut before, mut sightings_ms) = (Height(0), Vec::new());
         for (&height, &ms) in &self.commits_ms {
-            if (before.0 + 1..=height.0).any(|new| !empty.contains(&Height(new))) {
+            if (before.0 + 1..=height.0).any(|new| filled.contains(&Height(new))) {
                 sightings_ms.push(ms);
             }
             before = height;
@@ -247,11 +248,14 @@ mod tests {
         let mut progress = seen(&[(1, 0), (2, 900), (4, 1_000)]);
         progress.add(&seen(&[(1, 50), (3, 600)]));
         let gap = |end_ms, empty: &[u64]| {
-            progress.longest_gap_ms(end_ms, &empty.iter().copied().map(Height).collect())
+            let filled = (1..=4).filter(|height| !empty.contains(height));
+            progress.longest_gap_ms(end_ms, &filled.map(Height).collect())
         };
         assert_eq!((gap(1_100, &[]), progress.blocks()), (600, 3));
         assert_eq!(gap(3_000, &[]), 2_000);
         assert_eq!(gap(1_100, &[2, 3]), 1_000);
         assert_eq!(gap(1_100, &[2, 3, 4]), 1_100);
+        assert_eq!(gap(1_100, &[1, 2, 3]), 1_000, "the first payment comes late");
+        assert_eq!(gap(1_100, &[1, 2, 3, 4]), 1_100, "none ever comes");
     }
 }

@@ -130,10 +130,14 @@ fn the_slow_links_of_all_faulty_peers_and_one_more_make_no_backlog() {
     assert!(!is_ever_slowed(&mut world, 100));
     let slowed = (1..10).map(|id| world.link(SENDER, ValidatorId(id)).last_slowdown.is_some());
     assert!(slowed.eq((1..10).map(|id| id <= 4)));
+    let rates = (1..10).map(|id| world.link(SENDER, ValidatorId(id)).bytes_per_second);
+    assert!(rates.map(|rate| rate < 500_000).eq((1..10).map(|id| id <= 4)));
     assert!(world.backlog().wait < 10 * MS);
 
     world.conditions.narrow_only_up_to = None;
-    assert!(is_ever_slowed(&mut world, 50) && world.backlog().wait > SECOND);
+    for _ in 0..3 {
+        assert!(is_ever_slowed(&mut world, 50) && world.backlog().wait > SECOND);
+    }
 }
 
 #[test]

@@ -69,6 +69,15 @@ fn history_moves_at_megabytes_a_second_and_delays_no_vote() {
 }
 
 #[test]
+fn bulk_frames_are_read_however_the_packets_split_them() {
+    let mut world = World::connected(2, Conditions { loss: 0.01, ..Conditions::default() });
+    let sizes = (0..20_000).map(|nth| 8 + nth % 7);
+    sizes.clone().for_each(|bytes| world.broadcast(bytes, Bulk));
+    world.run(3 * SECOND);
+    assert!(world.delivered(Bulk).map(|delivery| delivery.bytes).eq(sizes));
+}
+
+#[test]
 fn bulk_frames_come_in_order_however_many_packets_are_lost() {
     for loss in [0.01, 0.3] {
         let mut world = World::connected(2, Conditions::default());

@@ -171,6 +171,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue K19")]
+    fn a_party_that_wastes_all_it_can_leaves_room_for_the_largest_envelope() {
+        let mut lane = Lane::among(100);
+        assert_eq!(lane.check(HONEST, Envelope::MAX_WORK), Ok(()));
+        for _ in 0..3_600 {
+            (0..2).for_each(|key| _ = lane.exhaust(Asker::party(key), 1_000));
+            lane.execute(0);
+        }
+        assert_eq!(lane.check(HONEST, Envelope::MAX_WORK), Ok(()), "known issue K19");
+    }
+
+    #[test]
     fn copies_in_the_name_of_every_party_leave_half_of_the_credit_to_those_with_a_pass() {
         let mut lane = Lane::among(100);
         let first = lane.limits.of(ValidatorId(0));

@@ -20,7 +20,7 @@ use crate::sim::{
 };
 
 const FIRST_SECONDS: u64 = 4;
-const MOST_SECONDS: u64 = 16;
+const MOST_SECONDS: u64 = 32;
 const MOST_RULES: usize = 12;
 
 pub(crate) struct Breeder {

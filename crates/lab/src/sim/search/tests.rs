@@ -2,9 +2,10 @@
 //! The check on ignored votes has its test beside it, in `witness.rs`.
 
 use rand::SeedableRng;
+use tallyrun_consensus::CONGESTION_MS;
 use tallyrun_protocol::{ValidatorId, View, leader_election};
 
-use super::{Aim, Harm, catalog::CATALOG, trial::Arena};
+use super::{Aim, Harm, Options, bounds::BATCH_REACH, catalog::CATALOG, trial::Arena};
 use crate::sim::{
     Dice,
     cast::{Cast, Role},
@@ -92,8 +93,6 @@ fn late_votes_make_an_honest_view_too_long() {
 #[test]
 fn timers_that_are_too_long_make_a_faulty_view_too_long() {
     let mute = strategy(&[(Who::Liars, "Proposal", Act::Withhold)]);
-    // A liar that was benched as the network started never leads, and which ones are depends on the
-    // network's id. So each validator is the liar in turn.
     let is_caught = |liar, max_delay_ms| {
         let patient = |cast: &mut Cast| {
             for part in &mut cast.parts {
@@ -105,7 +104,7 @@ fn timers_that_are_too_long_make_a_faulty_view_too_long() {
     };
     let caught =
         |max_delay_ms| (0..ARENA.validators).filter(|&liar| is_caught(liar, max_delay_ms)).count();
-    assert!(caught(2_000) >= usize::from(ARENA.validators) - 2, "at most two are benched");
+    assert_eq!(caught(2_000), usize::from(ARENA.validators));
     assert_eq!(caught(ARENA.delta_ms), 0);
 }
 
@@ -129,4 +128,18 @@ fn late_endorsements_hold_up_the_results() {
 fn late_batches_wait_too_long() {
     let late = slow("Batch");
     assert_breaks(&harm(&late, |_| {}, unleash(&late)), &[Aim::BatchWait]);
+}
+
+/// The search allows a batch more time in a congestion. This is the limit that it has otherwise.
+#[test]
+#[should_panic(expected = "known issue K20")]
+fn a_congestion_makes_no_batch_wait_longer() {
+    let options = Options::default();
+    let allowed = BATCH_REACH + CONGESTION_MS as f64 / options.delta_ms as f64;
+    // Every fifth search is congested.
+    for seed in [200, 700, 950].into_iter().flat_map(|first| first..first + 15) {
+        let summary = super::run(seed..seed + 1, None, &options, false).unwrap();
+        let waited = summary.nearest.level(Aim::BatchWait) * allowed;
+        assert!(waited <= BATCH_REACH, "known issue K20: {waited:.1}Δ in seed {seed}");
+    }
 }
