@@ -3,13 +3,14 @@
 State: open, in part
 
 **How it showed.** It ran none of the seeds that were known to fail, and skipped some checks in silence on a machine without
-namespaces.
+namespaces. Some forty checks had been loosened.
 
 **Cause.** There was no way to mark a failure as expected.
 
 **Fix.** Known failures now run, must fail for their own reason, and fail CI once they pass. The seeds that have ever failed are
-in `.ci/seeds`. CI ends by listing what it could not run. **Still open:** it runs the scenarios only at their small size, without
-their limits on time, and [the checks that were loosened](checks-that-can-fail.md) have not been gone through.
+in `.ci/seeds`. `.ci/all-scenarios` runs the fault scenarios with their limits, and CI ends by listing that and all else that it has not run.
+[Every loosened check](checks-that-can-fail.md#checks-that-had-become-weaker-since) is strict again, rightly replaced, or an expected failure.
+**Still open:** four rows of that table, which are what CI leaves out.
 
 **Tests.** `tests/test_ci.py`.
 
@@ -17,6 +18,6 @@ their limits on time, and [the checks that were loosened](checks-that-can-fail.m
 
 ## Known issue
 
-CI runs the fault scenarios only at their small size, and without their limits on time, since those need an idle machine. So a
-green run does not show that the full ones pass. Run them with [the lab](../docs/lab.md). This is a gap in the tests, and has no
-test of its own.
+CI runs the fault scenarios only at their small size, without their limits on time or on what expires for impatient members, so a green run does not
+show that the full ones pass. Run `.ci/all-scenarios` on an idle machine. Nor does CI run the fuzzers, the weakened rules or `tests/worst_party.py`, and
+nothing runs the liars `costly` and `link-abuser` in a mixed gang. This is a gap in the tests, and has no test of its own.

@@ -18,3 +18,11 @@ before the fix. The scenario `disk-full` shows that the validators need no excus
 
 **Cost.** These figures cannot be compared with those of earlier reports, and a scenario that met its limit may now miss it.
 Findings that an earlier lab has written cannot be merged.
+
+**Review.** The gap still flattered in one way. The checker reads the chain only as far as the clients' record points, and a block beyond that counted as
+one with transactions. So empty blocks could end a gap just when no member got an answer. Now only a block that was read and had some does. This was found by reading, and
+the test cannot be run against the old form. It also shows that a late first payment, or none, is counted. A block of nothing but liars' failing transactions still ends a gap.
+No way was found to shorten a recovery, or to exit unnoticed other than within the 250 ms before a planned kill.
+
+`.ci/all-scenarios` succeeded if its pattern matched nothing, which `test_a_pattern_that_matches_no_scenario_is_no_success` now forbids. It also lacked the eight
+runs with `--matched` or `--loss 1` that CI makes at the small size, and has them now. The review did not run it to its end.

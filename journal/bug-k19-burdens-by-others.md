@@ -15,6 +15,7 @@ A cap on the instructions that one member can leave for another would also refus
 
 **Tests.** `a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds` is expected to fail. So are
 `one_member_cannot_push_anothers_instruction_off_the_first_page_of_those_that_wait` and `copies_of_others_envelopes_leave_room_for_a_party_without_a_pass`, for the other two ways.
+And a party that wastes a lane's credit can keep another's largest envelope out of that lane: `a_party_that_wastes_all_it_can_leaves_room_for_the_largest_envelope`.
 
 ## Known issue
 

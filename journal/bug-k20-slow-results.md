@@ -10,7 +10,8 @@ that propose at the last moment, 6.3 s if those also sit on envelopes, and 7.5 s
 
 **Fix.** None. [Terms](terms.md) and deputies were built, and lost or were not taken.
 
-**Tests.** The three `forecast-` runs in `.ci/seeds` are expected to fail.
+**Tests.** The three `forecast-` runs in `.ci/seeds` are expected to fail. So are `a_congestion_makes_no_batch_wait_longer`, and
+`a_payment_that_builds_an_accounts_first_tree_allocates_no_more_than_its_work_pays_for`, for two ways in which liars and their members slow the others.
 
 ## Known issue
 

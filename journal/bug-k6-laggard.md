@@ -17,6 +17,7 @@ And a result is certified only once a quorum has executed it. To vote without th
 
 **Tests.** `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind`, whose cases took up to 10 s before the fix.
 `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind` is still expected to fail, after 300 s away.
+So is `on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost`, in which only the laggard's own lane is late.
 
 **Cost.** A validator that is behind may hold 2,048 more blocks, which is about 10 MB among 100, and the batches of `max_uncertified_work` and one block more.
 
