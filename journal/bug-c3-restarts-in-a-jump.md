@@ -37,7 +37,7 @@ and cannot verify a checkpoint without having its epoch's offset. A record witho
 | The decision itself is refused with `clock` | Admission goes by the last block's time if that is later. The command dates it by a proven checkpoint |
 | The epoch's notice of a second takes minutes, at a millisecond a block | An epoch that raises the offset has no notice. A validator that leaves in the same epoch has no time to drain its lane |
 | Validators that still keep to the false time add the offset to it | It is added to the system clock before a jump is judged, so for them the jump vanishes |
-| A quorum's clocks are still fast | After ten minutes, or a boot, they would be ahead twice over. The runbook has clocks put right first, and a second decision mends it |
+| A quorum's clocks are still fast | They would be ahead twice over, [at once](bug-l12-doubted-offset.md). The runbook has clocks put right first, and a second decision mends it |
 | A restart, or a snapshot | The offset comes with the epoch's proof, without which no block of the epoch is taken |
 | A liar gives a client an offset | It takes a quorum's certificate. Retired keys can deceive a client that has not seen their epoch end, as in everything else |
 | A client has not seen the epoch | Its envelope has expired and is refused, upon which it asks for epochs. If the offset was lowered, its envelope can commit later than its lifetime says, and is unknown until then |
@@ -50,3 +50,12 @@ standing still and once with validators that doubt the way back. `test_the_gover
 
 **Cost.** Until the governors give the offset back, which stops block time for as long, every date on the ledger is ahead of the calendar. Governors can now move block time ahead, and so end
 instructions and mandates early, and begin a new day for the limits. An envelope that is refused for a date which is good by its client's clock costs one more request. A client of one's own must learn a further field once the decision has been used.
+
+**Review.** The replacement is as strict as the aim, which was a tested way out that applies nothing twice and leaves every proven expiry true. The old test asked validators to tell a day's false
+jump from a day's outage, with the same disks and the same clocks, which none can. The new one makes the same jump, and checks a settled envelope, a proven expiry, the balance and a restart. It offers the
+settled one again only through the API, and not by a liar's lane. That rests on execution's rule of dates, which has not changed.
+
+The simulator was patched for a trial to change the offset in most epochs, up and down. By up to 2 s or a minute, 200 seeds of each passed. By up to a day, 13 of 200 stalled, which is
+[L12](bug-l12-doubted-offset.md). That page has the test for both ends of the offset, with a validator that sleeps through each decision or loses its disk. By reading only: no client calls an envelope expired
+by its clock, and nothing about passes reads the offset. Fast clocks at the time of the decision were not run. **Lowering the offset by more than an envelope's life still stops payments,** for as long as was taken off.
+Blocks go on, and the governors can end it by a further decision.

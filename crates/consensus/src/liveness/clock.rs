@@ -43,6 +43,15 @@ impl Clock {
         }
     }
 
+    /// The governors' offset has changed by this much. That is no glitch, and to doubt it would part us from
+    /// those who have just started. But if we keep to a time of the chain's, the offset is meant to lead there.
+    pub(crate) fn follow_offset(&mut self, change_ms: i64) {
+        if self.jump.is_none() {
+            self.offset = self.offset.wrapping_add(change_ms);
+            self.chain = self.chain.map(|chain| chain.wrapping_add(change_ms));
+        }
+    }
+
     pub(crate) fn saw_qc(&mut self, time: Timestamp, now_ms: u64) {
         self.chain = Some(time.0.wrapping_sub(now_ms) as i64);
     }
