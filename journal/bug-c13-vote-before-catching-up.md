@@ -21,3 +21,7 @@ processes and the command line. The ledger's model has the rule. The tests that 
 
 **What lost.** No rule about numbers will do. The ledger must allow for f faulty validators and for each of k newcomers being unready, but k more seats raise f by only about k/3. An observer
 could send its declaration over its links by itself, but that would be as old as its first start, and would give liars a new kind of frame.
+
+**Review.** A declaration that an epoch's end had wiped could not be given again at once, which is [L13](bug-l13-same-declaration.md). The lab's `reconfigure` and `upgrade` pass. By reading: a seat cannot be admitted
+and added in one epoch, and an observer whose release lacks the next version is refused. A declaration that was signed just before an epoch's end counts in the next, for three quarters of the horizon at most. An
+observer that replaces its keys as it is added is not asked again, and counts among the f like any validator that does so.

@@ -16,3 +16,6 @@ behind for 2 s, beside a request with a `timeout_ms` of 0. That failed before th
 
 **Cost.** Such a request can outlast its `timeout_ms` for as long as the validator is behind, and unhealthy. The SDKs give up on
 it by their own clocks, and ask another.
+
+**Review.** 200 such requests were held at a validator that was kept behind. Their sockets were freed once their senders had closed them, and with five still held it stopped in 8 ms. By reading, they count against their
+address's limits like any that wait, and the loop is as dear as the one that a long `timeout_ms` could always get. Nothing was found.

@@ -18,3 +18,6 @@ be taken after an outage.
 **Cost.** An envelope whose life is within two or three seconds of the whole horizon gets `expiry_too_far`, with a time to try
 again. The default life is half the horizon. Before its first commit after a start, and if clocks go back during an outage, a
 validator cannot know the next block's date. What it takes then can still be dropped, and its sender is told `unknown`.
+
+**Review.** The SDKs, and an observer's declaration, use three quarters of the horizon at most, so the last block must be a quarter of it old before they meet this rule. A validator's own declaration could use all of it,
+which is [L14](bug-l14-declaration-beyond-the-horizon.md). Payments settle across changes of the governors' offset, and in the lab's `fast-clocks`. Wide skews were only read: a skew is at most a twelfth of the horizon.

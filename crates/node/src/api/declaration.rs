@@ -42,7 +42,8 @@ pub(crate) async fn keep(shared: &Shared, ingress: &Ingress, address: Arc<Addres
             && shared.answering().and(shared.has_a_lane()).is_ok();
         let now = shared.now();
         if is_wrong && now > pending_until {
-            let expiry = now + LIFETIME_MS.min(shared.genesis.parameters.horizon_ms);
+            // The horizon counts from the last block, which is older than now.
+            let expiry = now + LIFETIME_MS.min(shared.genesis.parameters.horizon_ms / 2);
             match declare(shared, ingress, address.clone(), expiry).await {
                 Ok(()) => {
                     tracing::info!(
@@ -75,14 +76,16 @@ pub(crate) async fn hand_out(State(shared): State<Arc<Shared>>, format: Format) 
     if let Some(reason) = shared.health().reason {
         return Err(retry(Code::CatchingUp, reason, RETRY_MS).into());
     }
-    let declared = shared.registry.lock().declared_protocols().nth(shared.me.index());
+    let registry = shared.registry.lock().clone();
+    let declared = registry.declared_protocols().nth(shared.me.index());
     if declared == Some(NEWEST_PROTOCOL) || shared.committee().is_validator(shared.me) {
         return Ok(format.reply(&None::<Envelope>));
     }
     // The seat pays for each, so all who ask within a quarter of the horizon get the same.
     let step_ms = (shared.genesis.parameters.horizon_ms / 4).max(1);
     let expiry = Timestamp((shared.now().0 / step_ms + 3).saturating_mul(step_ms));
-    let envelope = sign(&shared, expiry, 0)
+    // One that has settled in an earlier epoch has been wiped, and cannot settle again.
+    let envelope = sign(&shared, expiry, registry.epoch().epoch.0)
         .map_err(|error| retry(Code::CatchingUp, error.to_string(), RETRY_MS))?;
     Ok(format.reply(&Some(envelope)))
 }

@@ -1,0 +1,14 @@
+# L13: an observer handed out a declaration that had settled already, after an epoch's end had wiped it
+
+State: fixed
+
+**How it showed.** A review of [C13](bug-c13-vote-before-catching-up.md) ended an epoch just after an observer's declaration had settled. Asked again, the observer gave the same envelope, whose old
+result looked like success. The ledger had no declaration, and could get none for up to a quarter of the horizon.
+
+**Cause.** All who ask within that time get the same envelope, so that strangers cannot run up the seat's costs. Nothing in it named the epoch.
+
+**Fix.** Its nonce is the epoch of the observer's ledger.
+
+**Tests.** `an_observer_whose_word_an_epoch_has_wiped_can_give_it_again_at_once`, which failed before the fix.
+
+**Cost.** A stranger can make the seat pay for one more declaration in each epoch.
