@@ -57,5 +57,5 @@ settled one again only through the API, and not by a liar's lane. That rests on 
 
 The simulator was patched for a trial to change the offset in most epochs, up and down. By up to 2 s or a minute, 200 seeds of each passed. By up to a day, 13 of 200 stalled, which is
 [L12](bug-l12-doubted-offset.md). That page has the test for both ends of the offset, with a validator that sleeps through each decision or loses its disk. By reading only: no client calls an envelope expired
-by its clock, and nothing about passes reads the offset. Fast clocks at the time of the decision were not run. **Lowering the offset by more than an envelope's life still stops payments,** for as long as was taken off.
+by its clock, and nothing about passes reads the offset. By hand, the command line paid with an empty memory, and finished drafts from before and after a change rightly. Fast clocks at the time of the decision were not run. **Lowering the offset by more than an envelope's life still stops payments,** for as long as was taken off.
 Blocks go on, and the governors can end it by a further decision.

@@ -10,8 +10,8 @@ started. Those and the doubters then refused each other's blocks.
 
 **Fix.** A validator moves its own time with the offset as it enters the epoch. One that is doubting its system clock already does not, since the offset is meant to lead to the time that it keeps.
 
-**Tests.** `payments_settle_once_at_both_ends_of_the_offset_that_the_ledger_allows` goes to two centuries, to zero and back, and failed before the fix. All 200 seeds pass with it. The patch to the
-simulator was not kept, since another draw would change every seed that a test names.
+**Tests.** `payments_settle_once_at_both_ends_of_the_offset_that_the_ledger_allows` goes to two centuries, to zero and back, and failed before the fix. Those 200 seeds and 500 more pass with it, and so do 300 with offsets of centuries.
+The patch to the simulator was not kept, since another draw would change every seed that a test names.
 
 **Cost.** A mistaken offset moves block time at once, and so does one that is decided while a quorum's clocks are still fast. There are no ten minutes in which to put those right.
 
