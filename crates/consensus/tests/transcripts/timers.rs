@@ -1,7 +1,7 @@
 //! When a view's timers run out, and what is sent again meanwhile.
 
 use tallyrun_consensus::{Action, Event, Message, TimeoutReason};
-use tallyrun_protocol::{Block, Urgency, ValidatorId};
+use tallyrun_protocol::{Block, Tip, Urgency, ValidatorId};
 
 use crate::{
     stage::{DELAY_MS, NOTHING, PAUSE_MS, Stage},
@@ -230,4 +230,20 @@ fn the_first_batch_after_a_pause_is_sent_once() {
     s.wait(4 * DELAY_MS);
     s.handle(Event::Submit("an envelope".into()));
     assert_eq!(receivers(&s, |sent| matches!(sent, Message::Batch(_))), [1, 2, 3]);
+}
+
+/// A leader that is short of votes waits only for those who have asked it for batches by then.
+#[test]
+fn a_liar_that_sends_some_of_the_batches_cannot_put_off_the_request_to_the_leader() {
+    let mut s = Stage::among(10);
+    let first = s.batch(5, Tip::START, "withheld");
+    let large = s.batch(5, first.tip(), vec![0; 256 << 10]);
+    let b10 = s.block_ordering(&s.tip, 10, &[first, large.clone()]);
+    let requests = |s: &Stage| receivers(s, |sent| matches!(sent, Message::FetchBatches(_)));
+    s.propose(&b10);
+    s.wait(DELAY_MS / 2 - 1);
+    s.hear(5, Message::Batches(vec![large]));
+    s.transcript();
+    s.wait(1);
+    assert!(requests(&s).contains(&b10.author.0), "it has asked only {:?}", requests(&s));
 }
