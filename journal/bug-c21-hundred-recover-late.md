@@ -67,6 +67,9 @@ All three failed before the fix. Three older transcripts let everybody fall sile
 limit within 20 s. The return shortens the timers again: after such outages of 1 to 60 s, also repeated ones, four simulated validators committed within 1.6 s. The changed transcripts assert what they did before.
 But the one for rule 3 now passed even without that rule, so `rule_3_the_timeout_of_one_who_has_voted_counts_towards_joining` was added, which does not.
 
+**Review** of the turns. A socket that gets no step keeps its place, one that has more goes last, and one that has run dry leaves the list, so none is lost or listed twice. The order by use is as it was.
+The small scenarios `narrow-uplink` and `bad-day` pass, as does `liars` with flooders, link abusers and loss, last-moment leaders and concealers, in one run each. That shows no harm, and nothing about 100 validators.
+
 ## Known issue
 
 If validators have no cores to spare, as when 100 share one machine, commits can take 5 to 14 s, and in one trial 21 s, to resume after all have restarted, a partition has healed or a third were paused. Give each

@@ -14,3 +14,6 @@ now takes 0.9 s, and the recovery 4,260 ms. The turn is still owed, since nobody
 **Tests.** `sim-701082` in `.ci/seeds`, and C12's transcripts. All failed before the fix.
 
 **Cost.** That of C12.
+
+**Review.** [C12's page](bug-c12-slow-epoch-ends.md) has the review of the rule. It shortens a view whose liars say nothing. A liar that keeps asking for batches, or votes for a block that does not exist, is waited for
+as long as before. So this seed is mended, and the worst that liars can do to a recovery is not. That is C25.

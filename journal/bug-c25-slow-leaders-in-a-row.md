@@ -13,6 +13,18 @@ Shorter views need blocks that order only what a quorum has acknowledged, which 
 
 **Tests.** `sim-slow-leaders`, in `.ci/seeds`, is expected to fail.
 
+**Review.** In seed 59, less time goes to the liars' own views than to honest ones. One is the turn that is owed. In two more the leader waits 2Δ to replace its early block, because the liars have sent no timeouts.
+We built four changes, and ran the seeds 0 to 599 with them.
+
+| Change | Seeds that fail |
+|---|---|
+| None | 5 |
+| That leader does not wait for a validator that has shown it the TC | 6 |
+| The same, and a voter gives up 4.5Δ after its own vote | 2 |
+| No such wait and no owed turns at all, which would let liars fail honest turns | 4 |
+
+None ends it, and seed 92 fails with all. Liars could also undo the first by showing no TC, and the second has no argument yet for a vote on an early block. So none is in.
+
 ## Known issue
 
 If a third of the validators lie by leading as slowly as they may, and several of their turns follow an outage, commits can take more than 5 s to resume. Among ten validators that happens in about one

@@ -14,10 +14,11 @@ With real validators, the first new envelope of the case above committed after 5
 
 **What is left.** Pages of blocks still take a round trip each, so a long enough absence misses the 5 s. After a restart, rule 6 demands the old batches before any vote, so that case is as slow as it was.
 And a result is certified only once a quorum has executed it. To vote without the older blocks would need another proof, which we have not attempted.
+Each epoch that a validator has missed costs it two round trips, however short the epoch was. In seed 6408 of `sim --epochs` one is six epochs behind, and its own lane misses the 5 s although the chain does not.
 
 **Tests.** `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind`, whose cases took up to 10 s before the fix.
 `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind` is still expected to fail, after 300 s away.
-So is `on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost`, in which only the laggard's own lane is late.
+So is `on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost`, in which only the laggard's own lane is late. And so is `sim-6408` in `.ci/seeds`.
 
 **Cost.** A validator that is behind may hold 2,048 more blocks, which is about 10 MB among 100, and the batches of `max_uncertified_work` and one block more.
 

@@ -19,3 +19,11 @@ The stall itself remains, and a stall of 5 s breaks the promise under any protoc
 now use up its excuses first, and assert what they did.
 
 **Cost.** Each liar gets those steps for nothing. The only steps that are so long by [our measurements](peer-budget.md#what-each-step-can-cost) are for a page of blocks that was asked for, and for a false epoch.
+
+**Review.** It is shown that one long step no longer holds up its peer. It is not shown that this caused the slow recoveries, or that they are gone. That is inferred from the logs of two runs, and nobody has
+made the stall again. A fourth stall in a row is still charged, and an excused step is missing from the time that the console shows for a peer.
+
+On a simulated clock, 33 liars that send only false epochs of 6.2 ms get 72% of the thread, where the budget is 67%, and an honest vote waits for one such step at most
+(`their_excuses_give_33_liars_little_more_of_the_thread`). With the block of 37 ms they would get 93%, and a vote would wait 37 ms, but each such step needs a request of ours for blocks.
+
+The two tests that now use up the excuses first are as strict as before. The excuses are spent for an hour ahead, so the step of 20 ms is charged in full, and no excuse can hide a charge that should not be there.

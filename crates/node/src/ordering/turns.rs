@@ -85,6 +85,38 @@ mod tests {
         assert_eq!(turns.budget.lock().far_ahead(now).count(), 0);
     }
 
+    /// The part of a minute that 33 liars get with such steps, and the longest that an honest peer's vote waits.
+    fn flood(step: Duration, price: Duration) -> (f64, Duration) {
+        let (start, honest, minute) = (Instant::now(), ValidatorId(33), Duration::from_secs(60));
+        let mut turns = Turns::new(Arc::new(Mutex::new(Budget::new("test"))));
+        (0..33).for_each(|liar| turns.queue.push(ValidatorId(liar), start, price));
+        let (mut now, mut next_vote) = (start, start);
+        let (mut taken, mut longest) = (Duration::ZERO, Duration::ZERO);
+        while now < start + minute {
+            while next_vote <= now {
+                turns.queue.push(honest, next_vote, Duration::ZERO);
+                next_vote += Duration::from_millis(50);
+            }
+            match turns.next(now) {
+                Some((peer, sent)) if peer == honest => longest = longest.max(now - sent),
+                Some((liar, _)) => {
+                    turns.took(liar, step, Duration::ZERO, now);
+                    (now, taken) = (now + step, taken + step);
+                    turns.queue.push(liar, now, price);
+                }
+                None => now += Duration::from_micros(200),
+            }
+        }
+        (taken.div_duration_f64(minute), longest)
+    }
+
+    /// A false epoch that is all seats is the longest step that needs no request of ours.
+    #[test]
+    fn their_excuses_give_33_liars_little_more_of_the_thread() {
+        let (share, longest) = flood(Duration::from_micros(6_200), Duration::from_millis(5));
+        assert!(share < 0.75 && longest < Duration::from_millis(50), "{share}, {longest:?}");
+    }
+
     #[test]
     fn a_peer_whose_steps_pile_up_is_not_read_although_it_has_used_little() {
         let (now, [flooder, honest]) = (Instant::now(), [0, 1].map(ValidatorId));
