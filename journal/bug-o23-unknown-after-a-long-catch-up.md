@@ -6,16 +6,18 @@ State: fixed
 validator gave an envelope's certified result, was paused, and woke three epochs behind. The same envelope, sent again, got
 `unknown` 0.2 s before it had caught up.
 
-**Cause.** The fix of [O19](bug-o19-unknown-of-what-it-executed.md) waited only for `timeout_ms`, or for 1.5 s.
+**Cause.** The fix of [O19](bug-o19-unknown-of-what-it-executed.md) waited for a while, and then gave the old answer. It could not
+tell a request that had got the envelope ordered, which may not be refused, from a later one.
 
-**Fix.** The limit is gone. The request is held until the validator has caught up, as is one that it takes just after a start. It
-gets `unknown` only if the chain turns out to be false.
+**Fix.** A request that comes after the execution waits for its `timeout_ms`, and then gets `catching_up`, like any other question
+about the ledger at that time. Only one that came before can still get `unknown`, and no result had been given when it came.
 
-**Tests.** `what_a_validator_took_and_executed_as_it_fell_behind_gets_its_result_once_it_has_caught_up` now keeps the validator
-behind for 2 s, beside a request with a `timeout_ms` of 0. That failed before the fix.
+**Tests.** `what_a_validator_took_and_executed_as_it_fell_behind_gets_its_result_once_it_has_caught_up` now also sends a request
+with a `timeout_ms` of 0 while the validator is behind. Before the fix that got `unknown`.
 
-**Cost.** Such a request can outlast its `timeout_ms` for as long as the validator is behind, and unhealthy. The SDKs give up on
-it by their own clocks, and ask another.
+**Cost.** Such a request no longer waits 1.5 s at the least, so more senders must ask again.
 
-**Review.** 200 such requests were held at a validator that was kept behind. Their sockets were freed once their senders had closed them, and with five still held it stopped in 8 ms. By reading, they count against their
-address's limits like any that wait, and the loop is as dear as the one that a long `timeout_ms` could always get. Nothing was found.
+**What failed.** A first fix held the request until the validator had caught up. The run that had shown the bug then found two
+requests without an answer after 3 s.
+
+**Review.** The first fix was attacked with 200 held requests, and freed them all.

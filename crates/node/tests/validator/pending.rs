@@ -205,12 +205,14 @@ async fn what_a_validator_took_and_executed_as_it_fell_behind_gets_its_result_on
     drop(held);
     network.until(3, |status| status.executed >= height).await;
     let mut again = network.send(3, &head.replace("certified", "none"), envelope.bytes()).await;
-    let mut hasty = network.send(3, &head.replace("60000", "0"), envelope.bytes()).await;
-    // However long it takes to catch up.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    // One that cannot wait is told to come back, and not that the envelope is unknown.
+    let (mut hasty, mut answer) =
+        (network.send(3, &head.replace("60000", "0"), envelope.bytes()).await, String::new());
+    hasty.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.contains(r#""code":"catching_up""#), "{answer}");
     is_cut.store(false, Relaxed);
     holes.set(&[]);
-    for socket in [&mut waiting, &mut again, &mut hasty] {
+    for socket in [&mut waiting, &mut again] {
         let mut answer = String::new();
         socket.read_to_string(&mut answer).await.unwrap();
         match parse((true, answer.split_once("\r\n\r\n").unwrap().1.into())).unwrap() {
