@@ -13,3 +13,6 @@ Rust, and so Java and the command line, speak HTTP/2, where every answer belongs
 **Tests.** `test_what_never_ends_beside_an_answer_is_not_kept`, which failed before for a question and for a ping, and `test_an_honest_connection_serves_again_and_is_replaced_once_it_is_closed`.
 
 **Cost.** None for an honest validator.
+
+**Review.** Fifteen kinds of flood were sent to questions and pings, with and without TLS, on `aiohttp` 3.13.4 with both parsers and on 3.14.5. One filled memory, which is [R57](bug-r57-upgraded-connection.md).
+Each setting also had 4,800 requests over 16 connections, with cancellations, and a server that closes, resets or sends a 408 just after an answer. No request got another's answer, and none to a sound server failed.

@@ -10,3 +10,5 @@ one liar took a client past 700 MiB in a second. With 3.13.4 it stayed at 50 MiB
 **Test.** `test_what_never_ends_beside_an_answer_is_not_kept`, whose cases of headers and trailers failed before with 3.13.3. CI installs the newest library, with which they passed before too.
 
 **Cost.** Programs must upgrade `aiohttp`, and a proxy that brings an answer to more than 64 headers does not work.
+
+**Review.** 3.13.4 installs on Python 3.11.2, and stays small under endless headers, names, reasons, folded lines and interim answers, also over TLS.

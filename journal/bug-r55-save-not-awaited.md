@@ -12,3 +12,6 @@ of a coroutine that was never awaited. After a crash such a program has no envel
 **Test.** `test_a_save_that_must_be_awaited_ends_before_the_envelope_leaves`, which failed before.
 
 **Cost.** None.
+
+**Review.** A thread's future was still dropped, and a cancelled save left its payments waiting: [R58](bug-r58-save-in-a-thread.md). By reading: Python takes no other callback but a signer, whose result it needs.
+Rust's `keep_with` cannot be given an `async` function, and Java's outbox does its own saving.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `test_a_proof_of_expiry_is_a_quorum_however_many_statements_came_together`, which failed before.
 
 **Cost.** None.
+
+**Review.** By reading: statements are kept by epoch and validator, so the first quorum is of different validators, and `are_enough` checks the shortened proof itself. Nothing was found.

@@ -1,6 +1,7 @@
 """A batcher sends no envelope that has not been saved."""
 
 import asyncio
+from concurrent.futures import Future
 
 import pytest
 
@@ -8,8 +9,24 @@ import tallyrun as t
 from test_vectors import GENESIS, KEYS
 
 
+def pay(save, steps: list[str]) -> BaseException | None:
+    async def submit(*_, **__) -> t.Verdict:
+        steps.append("sent")
+        return t.Unknown(None)
+
+    async def run() -> BaseException | None:
+        async with t.Client(GENESIS, ["http://127.0.0.1:1"]) as client:
+            client.submit = submit
+            async with t.Batcher(client, KEYS, save=save) as batcher:
+                payment = batcher.add(t.Sweep(1, 2, 0))
+            return payment.exception()
+
+    return asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_threads", [False, True], ids=["coroutine", "future of a thread"])
 @pytest.mark.parametrize("fails", [False, True])
-def test_a_save_that_must_be_awaited_ends_before_the_envelope_leaves(fails):
+def test_a_save_that_must_be_awaited_ends_before_the_envelope_leaves(fails, is_threads):
     steps = []
 
     async def save(_: t.Envelope) -> None:
@@ -18,16 +35,19 @@ def test_a_save_that_must_be_awaited_ends_before_the_envelope_leaves(fails):
             raise OSError("the disk is full")
         steps.append("saved")
 
-    async def submit(*_, **__) -> t.Verdict:
-        steps.append("sent")
-        return t.Unknown(None)
+    def hand_over(envelope: t.Envelope) -> Future[None]:
+        return asyncio.run_coroutine_threadsafe(save(envelope), asyncio.get_running_loop())
 
-    async def pay() -> BaseException | None:
-        async with t.Client(GENESIS, ["http://127.0.0.1:1"]) as client:
-            client.submit = submit
-            async with t.Batcher(client, KEYS, save=save) as batcher:
-                payment = batcher.add(t.Sweep(1, 2, 0))
-            return payment.exception()
-
-    assert isinstance(asyncio.run(pay()), OSError) == fails
+    assert isinstance(pay(hand_over if is_threads else save, steps), OSError) == fails
     assert steps == ([] if fails else ["saved", "sent"])
+
+
+def test_a_save_that_is_cancelled_sends_nothing_and_says_so():
+    def save(_: t.Envelope) -> asyncio.Future[None]:
+        saving = asyncio.get_running_loop().create_future()
+        saving.cancel()
+        return saving
+
+    steps = []
+    assert isinstance(pay(save, steps), t.TallyrunError)
+    assert steps == []

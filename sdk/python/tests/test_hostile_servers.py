@@ -9,6 +9,7 @@ from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import astuple, replace
 
 import pytest
+from aiohttp.http_parser import HttpResponseParserPy
 
 import tallyrun as t
 from tallyrun._codec import U64, encode
@@ -72,13 +73,22 @@ FLOODS = {
     ),
     "headers": ([b"HTTP/1.1 200 OK\r\n"], LONG_HEADER * 8),
     "trailers": ([b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n0\r\n"], LONG_HEADER * 8),
+    "another protocol": (
+        [b"HTTP/1.1 100 Continue\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n"],
+        b"y" * 64_000,
+    ),
 }
 
 
 @pytest.mark.parametrize("is_ping", [False, True], ids=["question", "ping"])
+@pytest.mark.parametrize("is_compiled", [True, False], ids=["compiled", "pure"])
 @pytest.mark.parametrize("name", FLOODS)
-def test_what_never_ends_beside_an_answer_is_not_kept(name, is_ping):
+def test_what_never_ends_beside_an_answer_is_not_kept(name, is_compiled, is_ping, monkeypatch):
     beginning, part = FLOODS[name]
+    if not is_compiled:
+        monkeypatch.setattr("aiohttp.client_proto.HttpResponseParser", HttpResponseParserPy)
+    # Or a ping would hang up at its deadline, with all that it had kept until then.
+    monkeypatch.setattr("tallyrun._link._SILENCE", None)
 
     async def is_hung_up_on() -> bool:
         hung_up = asyncio.get_running_loop().create_future()

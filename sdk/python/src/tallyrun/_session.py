@@ -5,6 +5,7 @@ import ssl
 from typing import Any
 
 import aiohttp
+from aiohttp.client_proto import ResponseHandler
 from aiohttp.connector import Connection
 
 # Each can have 16 KiB. A validator sends fewer than ten, which leaves the rest to proxies.
@@ -23,29 +24,37 @@ def open_session(tls: ssl.SSLContext | None, most_per_validator: int = 0) -> aio
 
 
 class _Connector(aiohttp.TCPConnector):
-    """The library keeps whatever arrives on an idle connection, without a limit."""
+    """The library keeps whatever arrives on an idle or an upgraded connection, without a limit."""
 
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
         connection = await super().connect(*arguments, **options)
         transport, protocol = connection.transport, connection.protocol
         if transport is not None and protocol is not None and not transport.is_closing():
-            transport.set_protocol(protocol)
-            connection.add_callback(lambda: transport.set_protocol(_Idle(transport, protocol)))
+            guard = _Guard(transport, protocol)
+            transport.set_protocol(guard)
+            connection.add_callback(guard.rest)
         return connection
 
 
-class _Idle(asyncio.Protocol):
-    """Stands in for the library's protocol between two requests, and hangs up on whoever speaks."""
+class _Guard(asyncio.Protocol):
+    """Stands before the library's protocol, and hangs up on whoever sends more than an answer."""
 
-    def __init__(self, transport: asyncio.Transport, protocol: asyncio.Protocol) -> None:
+    def __init__(self, transport: asyncio.Transport, protocol: ResponseHandler) -> None:
         self._transport = transport
         self._protocol = protocol
+        self._is_idle = False
+
+    def rest(self) -> None:
+        self._is_idle = True
 
     def data_received(self, data: bytes) -> None:
-        self._transport.abort()
+        if self._is_idle or self._protocol.upgraded:
+            self._transport.abort()
+        else:
+            self._protocol.data_received(data)
 
-    def eof_received(self) -> bool | None:
-        return self._protocol.eof_received()
+    def eof_received(self) -> None:
+        self._protocol.eof_received()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._protocol.connection_lost(exc)

@@ -1,6 +1,7 @@
 """Gathers transactions into envelopes, which cost a signature each however much they hold."""
 
 import asyncio
+import concurrent.futures
 import inspect
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -9,6 +10,7 @@ from typing import Self
 from ._codec import encode
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
+from .errors import TallyrunError
 from .keys import Signer
 from .proofs import Certified, Outcome
 from .transactions import Transaction
@@ -37,9 +39,9 @@ class Batcher:
     """Signs and submits what it has gathered for ``linger`` seconds.
 
     Envelopes travel side by side, so only transactions in the same one are sure to keep their
-    order. ``save`` is called with each envelope before it is sent, and awaited if it is ``async``.
-    If it raises, nothing is sent. A future has an exception only if nothing was sent. Cancelling
-    one, as a timeout around it does, does not stop its transaction.
+    order. ``save`` is called with each envelope before it is sent, and awaited if it is ``async``
+    or returns a future. If it fails, nothing is sent. A future has an exception only if nothing was
+    sent. Cancelling one, as a timeout around it does, does not stop its transaction.
     """
 
     def __init__(
@@ -97,8 +99,8 @@ class Batcher:
             # A signer may have to wait for a device.
             entries = [entry for entry, _ in gathered]
             envelope = await asyncio.to_thread(self._client.sign, entries, self._keys)
-            if self._save is not None and inspect.isawaitable(saving := self._save(envelope)):
-                await saving
+            if self._save is not None:
+                await _finish(self._save(envelope))
         except Exception as error:
             for _, future in gathered:
                 if not future.done():
@@ -111,3 +113,15 @@ class Batcher:
         for position, (_, future) in enumerate(gathered):
             if not future.done():
                 future.set_result(Batched(envelope, position, verdict))
+
+
+async def _finish(saving: object) -> None:
+    """Waits for what ``save`` has returned, if that is still under way."""
+    if isinstance(saving, concurrent.futures.Future):
+        saving = asyncio.wrap_future(saving)
+    try:
+        if inspect.isawaitable(saving):
+            await saving
+    except asyncio.CancelledError as cancelled:
+        # Or those who wait for the transactions would wait for ever.
+        raise TallyrunError("saving was cancelled, so the envelope was not sent") from cancelled
