@@ -32,3 +32,11 @@ would have to decode and verify, with a pairing each. *The same receipt from f+1
   And to a client, this bug looks just like a true receipt beside a lagging host with many addresses.
 - *A certified block below the receipt's height that is later than the moment of the receipt.* That moment is by the client's clock, and no wrong clock may make an answer wrong.
 - *Sending the envelope again, so that it settles.* A read must not pay, and validators may refuse it.
+
+**Review.** We read every way by which a caller hears of a place. In Rust and Python a result, a notice, a block and a list raise the height before they are handed out, and Java and the command line
+go through Rust. *Unknown* has no field for a receipt, and no document tells a back office to act on one. The command line saves the height before it prints or writes a bulk file's results. Java's outbox did not,
+which is [R59](bug-r59-outbox-forgets-heights.md). Three ways bind no read: `Config::observer` and `unverified`, which show raw answers, lies included, and `tallyrun verify`, which takes nothing from a file into its memory.
+P3 said "every height", and now names them. It promises all that it did before K11, when only verified heights counted, and the lists as well.
+
+The changed tests are as strict about what a caller can see: each forbids a read below what the caller was told, and fails if a bare receipt is told. They no longer cover a receipt that nobody was told of, which is the fix itself.
+The two deleted tests were of a rule that is gone. Their cases live on: a false receipt now may cost no time at all, and `a_read_rather_fails_than_goes_back_behind_a_place_that_the_caller_was_told` has every address behind.

@@ -1,7 +1,8 @@
-//! Files in which outboxes keep the ends of epochs that their clients have verified.
+//! Files in which outboxes keep the ends of epochs and the height that their clients have verified.
 //!
 //! A client that forgot an end would believe retired keys which call a settled payment expired, and its
 //! outbox would pay again. So each end is saved before the answer that showed it is handed out.
+//! The height is saved before each of an outbox's verdicts, so that no read after a restart is older than one.
 
 use std::{
     collections::BTreeMap,
@@ -12,8 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyrun_client::Verifier;
-use tallyrun_protocol::Epochs;
+use tallyrun_client::{Memory, Verifier};
 
 use crate::objects::{self, Id};
 
@@ -23,7 +23,7 @@ static FILES: Mutex<BTreeMap<Id, MemoryFile>> = Mutex::new(BTreeMap::new());
 struct MemoryFile {
     path: PathBuf,
     verifier: Arc<Verifier>,
-    saved: Option<Arc<Epochs>>,
+    saved: Option<Memory>,
 }
 
 struct Handle(Id);
@@ -35,7 +35,7 @@ pub(crate) fn open(id: Id, path: PathBuf, verifier: Arc<Verifier>) -> io::Result
         saved => verifier.recall(&saved?).map_err(io::Error::other)?,
     }
     // A file that fails here is tried again by `save`, which tells the outbox.
-    verifier.keep_with(|_| FILES.lock().values_mut().for_each(|file| drop(file.save())));
+    verifier.keep_with(|_| FILES.lock().values_mut().for_each(|file| drop(file.save_ends())));
     FILES.lock().insert(id, MemoryFile { path, verifier, saved: None });
     objects::keep(id, Handle(id));
     save(id)
@@ -46,10 +46,17 @@ pub(crate) fn save(id: Id) -> io::Result<()> {
 }
 
 impl MemoryFile {
-    /// A new height alone is not worth two syncs, since it cannot make an outbox pay twice.
+    /// This runs for every answer, where a new height alone is not worth two syncs.
+    fn save_ends(&mut self) -> io::Result<()> {
+        match &self.saved {
+            Some(saved) if Arc::ptr_eq(saved.epochs(), &self.verifier.epochs()) => Ok(()),
+            _ => self.save(),
+        }
+    }
+
     fn save(&mut self) -> io::Result<()> {
         let memory = self.verifier.memory();
-        if self.saved.as_ref().is_some_and(|saved| Arc::ptr_eq(saved, memory.epochs())) {
+        if self.saved.as_ref().is_some_and(|saved| saved.is_copy_of(&memory)) {
             return Ok(());
         }
         let partial = self.path.with_added_extension("partial");
@@ -57,7 +64,7 @@ impl MemoryFile {
         File::open(&partial)?.sync_all()?;
         fs::rename(&partial, &self.path)?;
         File::open(self.path.with_file_name(""))?.sync_all()?;
-        self.saved = Some(memory.epochs().clone());
+        self.saved = Some(memory);
         Ok(())
     }
 }

@@ -25,7 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>The caller names each piece, as by its own order number. Its envelope is synced to a file of
  * that name before it leaves, and from then on the same name sends the same envelope. The entries
  * are signed a second time only when that envelope is proven to have expired. The folder also keeps
- * the ends of epochs that the client has verified, so that retired keys cannot give that proof.
+ * the ends of epochs that the client has verified, so that retired keys cannot give that proof,
+ * and the height of each result, so that no read after a restart is older.
  *
  * <p><b>The folder is what makes this so.</b> Keep it on a disk that survives the program, and
  * delete a file only when its name will never be sent again.
@@ -124,7 +125,7 @@ public final class Outbox implements AutoCloseable {
 
   private record Job(Path file, List<Entry> entries, Signer[] signers) {}
 
-  /** Rust saves each end at once. This fails if that has failed, and still does. */
+  /** Saves the height, and any end that Rust could not save at once. */
   private <T> T remembered(T value) {
     JsonNode failure = Bridge.request("save_memory_file", "id", memory);
     if (!failure.isNull()) {

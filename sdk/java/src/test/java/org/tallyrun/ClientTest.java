@@ -210,6 +210,20 @@ class ClientTest {
     assertEquals(7, paidOutOf(client, 125));
   }
 
+  @Test
+  void anOutboxThatStartsAgainReadsNothingOlderThanItsResults(@TempDir Path folder)
+      throws Exception {
+    long told = 0;
+    for (int run = 0; run < 3; run++) {
+      try (Client restarted = devnet.client().build();
+          Outbox outbox = Outbox.open(folder, restarted)) {
+        assertTrue(restarted.minHeight() >= told, restarted.minHeight() + " is below " + told);
+        Verdict paid = outbox.send("row " + run, payment(139, 1), key(39)).join();
+        told = assertInstanceOf(Verdict.Certified.class, paid).height();
+      }
+    }
+  }
+
   private static Outcome instruct(Instruction instruction) {
     Signer own = SecretKey.development(instruction.member());
     Entry entry = instruction.withReference("OURS/" + instruction.trade());
