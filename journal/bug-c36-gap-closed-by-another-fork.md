@@ -11,3 +11,5 @@ State: fixed
 **Tests.** `a_gap_does_not_count_as_closed_because_another_fork_of_the_lane_is_as_long`, in `crates/node/tests/cluster`, which failed before the fix.
 
 **Cost.** None.
+
+**Review.** A liar could still close each large gap with one small batch, which is [C37](bug-c37-forks-at-the-end-of-a-run.md).

@@ -135,6 +135,34 @@ fn check_answers_to_forks(are_rooted: bool) {
     assert!((1..=3).contains(&sent.get()), "{} answers", sent.get());
 }
 
+/// Everybody holds a long run. Again and again the liar forks its last batch, and shows one validator only a child of that.
+#[test]
+fn a_new_fork_at_the_end_of_a_run_does_not_have_the_whole_run_sent_each_time() {
+    let mut cluster = Cluster::of(4);
+    cluster.start(0..3);
+    cluster.until(20_000, |cluster| cluster.height(0) >= 12).unwrap();
+    let trunk = run(batch(LIAR, Tip::START, vec![vec![0; 100_000].into()]), 10);
+    (0..3).for_each(|id| cluster.send(LIAR, id, Message::Batches(trunk.clone())));
+    let (sent, root) = (Rc::new(Cell::new(0)), trunk[0].tip());
+    let count = sent.clone();
+    cluster.passes = Box::new(move |_, _, message| {
+        let has_root =
+            matches!(message, Message::Batches(it) if it.iter().any(|it| it.tip() == root));
+        count.set(count.get() + usize::from(has_root));
+        true
+    });
+    for nonce in 0..20 {
+        let fork = batch(LIAR, trunk[8].tip(), vec![vec![nonce].into()]);
+        let child = batch(LIAR, fork.tip(), Vec::new());
+        (0..2).for_each(|id| cluster.send(LIAR, id, Message::Batches(vec![fork.clone()])));
+        cluster.send(LIAR, VICTIM, Message::Batch(child));
+        cluster.run(1_000);
+        cluster.send(LIAR, VICTIM, Message::Batches(vec![fork]));
+        cluster.run(100);
+    }
+    assert_eq!(sent.get(), 1, "so often the whole run was sent");
+}
+
 /// Each check takes 40 µs, and a message can have thousands of batches.
 #[test]
 fn one_message_has_one_signature_checked_for_each_lane() {
