@@ -18,6 +18,9 @@ like a liar on a slow network, so every rule that we found for the one helps the
 
 **Cost.** On a network that is very much slower than Δ, each liar can shorten the timers up to twelve times between two commits, and not twice.
 
+**Review.** By reading: a return counts only while Δ is over a limit that doubles, and Δ has a ceiling, so the allowance ends and nothing overflows. We did not build a renewal with time.
+To be sound it must leave the timers at their longest until honest leaders have surely had their turns. The returns of the test below come sooner than that, so it would narrow the bug and not close it.
+
 ## Known issue
 
 If liars keep the chain from committing while an honest validator is away for long, and that validator comes and goes several times without a commit, commits can take a minute or more to resume

@@ -15,3 +15,6 @@ the QCs, in four patterns. With C20's trails taken out it never catches up. The 
 **What we did not do.** Demanding a QC for each height would refuse honest peers: one that caught up holds a QC only for the last block of each answer, and none in an epoch that had ended.
 
 **Review.** In 25 random runs of four validators, with cuts and up to 20% loss, all stored QCs were deleted eight times over. All four caught up with the same chain each time.
+
+A second review ran 64 replays of 130 to 900 blocks, with lengths at the edges of pages, and with a peer dead or withholding its pages. Each took at most 3.7 s. It judged the new test stricter than the old:
+that one only counted the heights that the filling accepts, and this one needs the replay to end, with the same chain and in bounded time.

@@ -13,3 +13,6 @@ A fault of memory before a write can do the same, and so can whoever hands an au
 **Tests.** `an_audit_finds_batches_and_results_that_are_not_those_which_the_hashes_name`. Four of its six alterations went unnoticed before the fix.
 
 **Cost.** The audit reads each block once more. At the lowest height of a range, whose parent is not held, it cannot tell whether the first batches of a lane are missing.
+
+**Review.** A repeated batch, an emptied batch, a repeated result and a shifted index were each found, above and below the snapshot. By reading: a new epoch begins at the closing block's cut, so a sound
+chain is not blamed there. The test passed 20 times on two busy cores.
