@@ -39,4 +39,4 @@ which is [R59](bug-r59-outbox-forgets-heights.md). Three ways bind no read: `Con
 P3 said "every height", and now names them. It promises all that it did before K11, when only verified heights counted, and the lists as well.
 
 The changed tests are as strict about what a caller can see: each forbids a read below what the caller was told, and fails if a bare receipt is told. They no longer cover a receipt that nobody was told of, which is the fix itself.
-The two deleted tests were of a rule that is gone. Their cases live on: a false receipt now may cost no time at all, and `a_read_rather_fails_than_goes_back_behind_a_place_that_the_caller_was_told` has every address behind.
+With the floor of Python's reads taken out, the transcript and both tests of old reads fail. The two deleted tests were of a rule that is gone. Their cases live on: a false receipt now may cost no time at all, and `a_read_rather_fails_than_goes_back_behind_a_place_that_the_caller_was_told` has every address behind.
