@@ -62,7 +62,9 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R48](bug-r48-results-under-another-name.md) | Results under an earlier `--results` name went on calling paid rows unsent | fixed |
 | [R6](bug-r6-submit-raises.md) | Python's `submit` raised while the payment settled | fixed |
 | [R55](bug-r55-save-not-awaited.md) | Python's `Batcher` sent envelopes without saving them, if `save` was `async` | fixed |
+| [R58](bug-r58-save-in-a-thread.md) | Python's `Batcher` did not wait for a `save` in another thread, and hung if a `save` was cancelled | fixed |
 | [R9](bug-r9-forgotten-height.md) | A command that was interrupted forgot the height that it had verified | fixed |
+| [R59](bug-r59-outbox-forgets-heights.md) | After a restart, a Java program could read a state from before a payment that its outbox had reported | fixed |
 | [K11](bug-k11-receipts-and-lists.md) | A read could be older than a receipt, and the lists stated no height | fixed |
 | [R47](bug-r47-receipts-and-few-addresses.md) | A client that lacked some validators' addresses could read from below a true receipt | fixed |
 | [K1](bug-k1-pending-in-a-gap.md) | A validator with a gap in its history called a settled envelope pending | fixed |
@@ -88,6 +90,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [L8](bug-l8-retired-seat-keys.md) | A stolen validator's key could have a seat again | fixed |
 | [L2 = C6](bug-l2-lowered-lane.md) | Lowering `max_lane_work` under load stopped lanes for good | fixed |
 | [C3](bug-c3-restarts-in-a-jump.md) | Restarts during a jump of all clocks stop payments for as long as the jump was | fixed |
+| [L12](bug-l12-doubted-offset.md) | Validators doubted the governors' own setting of the clock, and stopped payments for ten minutes | fixed |
 | [O20](bug-o20-damaged-clock-file.md) | A damaged file of the time was believed | fixed |
 | [K4 = O7](bug-k4-fast-clocks-in-an-outage.md) | Fast clocks during an outage of four seconds stopped all payments for an hour | fixed |
 | [L4](bug-l4-wide-skew.md) | A skew that the ledger called sound let one clock expire every envelope | fixed |
@@ -97,6 +100,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C20](bug-c20-pages-without-qcs.md) | No validator could catch up past 384 uncommitted blocks if its peers had restarted | fixed |
 | [O14](bug-o14-only-signers-are-asked.md) | Validators that come back from old copies can wait for ever for a block that one of them has | fixed |
 | [C13](bug-c13-vote-before-catching-up.md) | The governors can give a vote to an observer that has never caught up | fixed |
+| [L13](bug-l13-same-declaration.md) | An observer handed out a declaration that had settled already, after an epoch's end had wiped it | fixed |
+| [L14](bug-l14-declaration-beyond-the-horizon.md) | With a horizon of 20 s or less, a validator could never declare its protocol version | fixed |
 | [K14](bug-k14-flooding-liars.md) | Liars that flooded their links stopped commits for 20 s, and false certificates overwhelm one machine | **open, in part** |
 | [C2](bug-c2-dead-forks.md) | One liar could fill every disk with the batches of blocks that never commit | fixed |
 | [L1](bug-l1-hollow-trees.md) | One member could fill every validator's memory with empty trees | fixed |
@@ -124,6 +129,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R17](bug-r17-endless-headers.md) | Liars took the export past 512 MiB with HTTP/2 headers that never ended | fixed |
 | [R53](bug-r53-unasked-answers.md) | One liar could fill a Python client's memory with answers that nobody had asked for | fixed |
 | [R54](bug-r54-headers-in-python.md) | With an older `aiohttp` that the SDK allowed, headers without end filled a Python client's memory | fixed |
+| [R57](bug-r57-upgraded-connection.md) | A liar could fill a Python client's memory by announcing another protocol | fixed |
 | [R18](bug-r18-lying-standby.md) | One lying standby took a Python submitter to 2 GiB | fixed |
 | [R19](bug-r19-cookies.md) | One liar's cookies shut a Python client out of every honest validator | fixed |
 | [R35](bug-r35-assets-in-three-seconds.md) | A command waited only 3 s for the list of assets, whatever `--timeout` said | fixed |
@@ -134,16 +140,19 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C35](bug-c35-brief-returns.md) | A validator that had been back for a moment no longer shortened the timers when it came back for good | **open, in part** |
 | [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
 | [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
-| [O22](bug-o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | **open** |
+| [O22](bug-o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | fixed |
 | [E3 = O9](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
 | [E8](bug-e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
 | [E9](bug-e9-history-after-loss.md) | After a spell of heavy loss, a link did not deliver the history that was on its way | fixed |
 | [E10](bug-e10-line-that-grows-again.md) | When a busy validator's line has shrunk for some seconds and is whole again, its new batches wait for over 5 s | **open** |
 | [C12](bug-c12-slow-epoch-ends.md) | Commits can take more than 5 s to resume around the end of an epoch | **open, in part** |
-| [C24](bug-c24-turn-owed-after-healing.md) | Commits can resume just too late if an honest leader owes a turn from the outage | **open** |
+| [C25](bug-c25-slow-leaders-in-a-row.md) | Slow liars that lead in a row can make a recovery take over 5 s | **open** |
+| [C24](bug-c24-turn-owed-after-healing.md) | Commits can resume just too late if an honest leader owes a turn from the outage | fixed |
+| [C26](bug-c26-request-put-off.md) | A liar could put off a voter's request for batches, and so make an honest leader give up its turn | fixed |
 | [K17](bug-k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |
 | [C8](bug-c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
 | [C36](bug-c36-gap-closed-by-another-fork.md) | A liar's gap counted as closed if another fork of its lane was as long | fixed |
+| [C37](bug-c37-forks-at-the-end-of-a-run.md) | With each small fork at the end of its lane, a liar had one honest validator send another the whole lane | fixed |
 | [C9](bug-c9-empty-envelopes.md) | Batches of empty envelopes made honest leaders take most of a second to propose | fixed |
 | [C11](bug-c11-withheld-lane.md) | One withheld lane made an honest validator unhealthy for good | fixed |
 | [K8](bug-k8-steps-that-failed.md) | Three steps of the documents failed as they were written | fixed |
@@ -162,7 +171,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [F2](bug-f2-what-failed.md) | A failed run of CI did not say what had failed | fixed |
 | [F4](bug-f4-tests-that-failed-by-chance.md) | Tests failed by chance | **open, in part** |
 | [R56](bug-r56-statements-by-chance.md) | The length of Python's proof of an expiry was a matter of chance, and a test failed by it | fixed |
-| [F5](bug-f5-absence-beyond-the-promise.md) | The simulator's long absences let envelopes expire in a few seeds | **open** |
+| [F5](bug-f5-absence-beyond-the-promise.md) | The simulator's long absences let envelopes expire in a few seeds | fixed |
 | [E11](bug-e11-fuzzer-by-chance.md) | The fuzzer of handshakes did not play the same cases in each run | fixed |
 | [F3](bug-f3-left-out-of-ci.md) | CI was green although fault tests failed or were skipped | **open, in part** |
 | [F6](bug-f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
