@@ -45,7 +45,7 @@ and cannot verify a checkpoint without having its epoch's offset. A record witho
 | A mistyped offset | The command refuses one that is more than an hour beyond the chain. The ledger cannot know true time, and allows two centuries |
 
 **Tests.** `the_governors_have_a_way_out_of_a_jump_that_all_believed` replaces the expected failure, which demanded what no validator can know. It makes the same jump, once with block time
-standing still and once with validators that doubt the way back. `test_the_governors_get_out_of_a_block_time_that_is_ahead_of_every_clock` follows the runbook, and
+standing still after a restart, and once without a restart. `test_the_governors_get_out_of_a_block_time_that_is_ahead_of_every_clock` follows the runbook, and
 `test_a_client_dates_its_envelopes_by_the_clock_that_the_governors_have_set` is Python's and Java's. The first fails if ordering ignores the offset. The simulator does not draw the decision.
 
 **Cost.** Until the governors give the offset back, which stops block time for as long, every date on the ledger is ahead of the calendar. Governors can now move block time ahead, and so end

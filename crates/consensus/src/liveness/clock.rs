@@ -2,7 +2,8 @@
 //!
 //! Block time never goes back. So if one bad time source made every system clock jump ahead for a
 //! moment, and blocks followed, all envelopes would count as expired until real time had caught up.
-//! This clock therefore runs on through a jump, until the chain makes it too or it has lasted.
+//! This clock therefore runs on through such a jump, until the chain makes it too or it has lasted.
+//! A jump back does no lasting harm, and is believed at once.
 
 use tallyrun_protocol::Timestamp;
 
@@ -67,7 +68,8 @@ impl Clock {
         let is_large = system.abs_diff(self.offset) > DISBELIEF_MS;
         let patience_ms = if is_large { DISBELIEF_MS } else { GLITCH_MS };
         let has_lasted = self.jump.is_some_and(|(since_ms, _)| now.ms > since_ms + patience_ms);
-        if system.abs_diff(self.offset) <= max_skew_ms || !chain_is_with_us || has_lasted {
+        let has_jumped_ahead = system > self.offset.saturating_add_unsigned(max_skew_ms);
+        if !has_jumped_ahead || !chain_is_with_us || has_lasted {
             (self.offset, self.jump) = (system, None);
             return None;
         }

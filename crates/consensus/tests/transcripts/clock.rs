@@ -120,3 +120,19 @@ fn a_jump_is_believed_once_it_has_lasted_ten_minutes() {
     }
     assert!(follows_its_clock(&mut s));
 }
+
+/// The chain has followed a false jump, and the clocks are right again. Those who have started since cannot
+/// know the false time, so whoever kept to it would make blocks that they refuse.
+#[test]
+fn a_clock_that_is_set_back_is_believed_at_once() {
+    let mut s = Stage::new();
+    s.now.wall = s.now.wall + HOUR_MS;
+    grow(&mut s, 0);
+    s.handle(Event::RoundTrips(Vec::new()));
+    s.wait(10);
+    let false_time = s.now.wall;
+    s.now.wall.0 -= HOUR_MS;
+    s.transcript();
+    s.propose(&altered(&s.block(&s.tip, s.view()), |block| block.time = false_time));
+    assert_eq!(s.transcript(), NOTHING);
+}
