@@ -140,6 +140,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C35](bug-c35-brief-returns.md) | A validator that had been back for a moment no longer shortened the timers when it came back for good | **open, in part** |
 | [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
 | [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
+| [K21](bug-k21-inquiries-crowd-out.md) | After a long outage on full cores, the inquiries about expired envelopes crowd out new ones | **open** |
 | [O22](bug-o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | fixed |
 | [E3 = O9](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
 | [E8](bug-e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
@@ -149,6 +150,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C25](bug-c25-slow-leaders-in-a-row.md) | Slow liars that lead in a row can make a recovery take over 5 s | **open** |
 | [C24](bug-c24-turn-owed-after-healing.md) | Commits can resume just too late if an honest leader owes a turn from the outage | fixed |
 | [C26](bug-c26-request-put-off.md) | A liar could put off a voter's request for batches, and so make an honest leader give up its turn | fixed |
+| [C27](bug-c27-doubted-way-back.md) | After a jump that all believed, validators doubted the way back, and refused one another's blocks | fixed |
 | [K17](bug-k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |
 | [C8](bug-c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
 | [C36](bug-c36-gap-closed-by-another-fork.md) | A liar's gap counted as closed if another fork of its lane was as long | fixed |
