@@ -13,3 +13,5 @@ although all messages were timely. Before C12's rule that took more such message
 **Tests.** `a_liar_that_sends_some_of_the_batches_cannot_put_off_the_request_to_the_leader`, which failed before the fix.
 
 **Cost.** A voter may ask for the rest of a large run that is already on its way.
+
+**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.

@@ -20,3 +20,8 @@ fix.
 **Cost.** A validator whose clock is falsely set back stops voting at once, where it went on for 3 s, or for ten minutes after a
 large jump. If that happens to all, block time stands still, and after about a minute envelopes from clients with right clocks are
 refused. Both end when the clocks are right.
+
+**Review.** A transcript found [C28](bug-c28-back-and-then-ahead.md). With its fix, a patched simulator set back the clocks of one validator, of f + 1 and
+of all, by up to an hour and for up to 40 s. A fourth form ended with a false jump ahead. Each passed 300 seeds, and commits resumed within 3 s. The patch
+was not kept. Restarts and the governors' offset during a step were only read, as was this: if a false step of over ten minutes lasts until block time
+has come down to it, its correction is doubted for ten minutes, as before the fix.

@@ -12,3 +12,5 @@ only a child of that fork. For 20 forks of a few bytes each, that validator's ne
 **Tests.** `a_new_fork_at_the_end_of_a_run_does_not_have_the_whole_run_sent_each_time`, in `crates/node/tests/cluster`, counted 20 before the fix, and now 1.
 
 **Cost.** For a lane that forks again before it is ordered, only its author is asked, until a block names the fork.
+
+**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.

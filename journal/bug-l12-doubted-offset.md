@@ -16,3 +16,5 @@ The patch to the simulator was not kept, since another draw would change every s
 **Cost.** A mistaken offset moves block time at once, and so does one that is decided while a quorum's clocks are still fast. There are no ten minutes in which to put those right.
 
 **What lost.** A first attempt kept the doubt, and let the command and the clients send the undoing within it. That worked, but left payments stopped and the validators divided.
+
+**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.

@@ -12,3 +12,5 @@ result looked like success. The ledger had no declaration, and could get none fo
 **Tests.** `an_observer_whose_word_an_epoch_has_wiped_can_give_it_again_at_once`, which failed before the fix.
 
 **Cost.** A stranger can make the seat pay for one more declaration in each epoch.
+
+**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.

@@ -12,3 +12,5 @@ never took back its support for the next version. Nor could it have declared one
 **Tests.** `a_validator_declares_its_protocol_version_although_the_horizon_is_short`, which failed before the fix.
 
 **Cost.** None.
+
+**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.

@@ -21,3 +21,5 @@ with a `timeout_ms` of 0 while the validator is behind. Before the fix that got 
 requests without an answer after 3 s.
 
 **Review.** The first fix was attacked with 200 held requests, and freed them all.
+The second was only read, and nothing was found. A request that finds the envelope's place on arrival never admits it, also as a
+standby, so it cannot be what got it ordered. The Rust and Python clients do not take `catching_up` to mean that an envelope is new.

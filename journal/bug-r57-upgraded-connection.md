@@ -12,3 +12,5 @@ in two seconds. That took `aiohttp` 3.13.4 with its parser in pure Python, which
 **Test.** `test_what_never_ends_beside_an_answer_is_not_kept` has the case `another protocol`, whose ping failed before. Every case now runs with both parsers, and a ping no longer passes by its deadline.
 
 **Cost.** One more call for each piece that arrives.
+
+**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.

@@ -12,3 +12,5 @@ The envelope left before it was saved, and also if saving failed. And when what 
 **Tests.** `test_a_save_that_must_be_awaited_ends_before_the_envelope_leaves`, with a thread's future, and `test_a_save_that_is_cancelled_sends_nothing_and_says_so`. Both failed before.
 
 **Cost.** None.
+
+**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.

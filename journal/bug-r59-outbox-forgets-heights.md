@@ -12,3 +12,5 @@ So a validator that lags or lies could have shown it the balance from before the
 **Test.** `anOutboxThatStartsAgainReadsNothingOlderThanItsResults`, which failed before.
 
 **Cost.** Two more syncs for each new height that an outbox finds when it signs or reports. The process's other Java clients with an outbox wait for those too. We did not measure that.
+
+**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.

@@ -26,6 +26,8 @@ pub(crate) struct Clock {
     chain: Option<i64>,
     /// Since when the system clock has been disbelieved, and how far ahead of ours it is.
     jump: Option<(u64, i64)>,
+    /// The offset that we had before a step back left us behind the chain, for as long as we are.
+    before_step_back: Option<i64>,
 }
 
 impl Clock {
@@ -40,7 +42,7 @@ impl Clock {
     /// believed in a moment anyway.
     pub(crate) fn resume(&mut self, offset: i64, now: Now) {
         if (now.wall.0.wrapping_sub(now.ms) as i64).abs_diff(offset) > DISBELIEF_MS {
-            *self = Self { offset, chain: Some(offset), jump: None };
+            *self = Self { offset, chain: Some(offset), ..Self::default() };
         }
     }
 
@@ -50,6 +52,7 @@ impl Clock {
         if self.jump.is_none() {
             self.offset = self.offset.wrapping_add(change_ms);
             self.chain = self.chain.map(|chain| chain.wrapping_add(change_ms));
+            self.before_step_back = self.before_step_back.map(|it| it.wrapping_add(change_ms));
         }
     }
 
@@ -60,6 +63,12 @@ impl Clock {
     /// Corrects `now`. Returns the size of a jump when that is first ignored.
     pub(crate) fn correct(&mut self, now: &mut Now, max_skew_ms: u64) -> Option<i64> {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
+        // A step back is no evidence for a large jump beyond where it began.
+        if let Some(before) = self.before_step_back
+            && system > before.saturating_add_unsigned(DISBELIEF_MS)
+        {
+            self.offset = before;
+        }
         // A time by which we would refuse the chain's own blocks is not worth keeping.
         let chain_is_with_us = self.chain.is_some_and(|chain| {
             chain.abs_diff(self.offset) < chain.abs_diff(system)
@@ -70,6 +79,8 @@ impl Clock {
         let has_lasted = self.jump.is_some_and(|(since_ms, _)| now.ms > since_ms + patience_ms);
         let has_jumped_ahead = system > self.offset.saturating_add_unsigned(max_skew_ms);
         if !has_jumped_ahead || !chain_is_with_us || has_lasted {
+            let is_behind = self.chain > Some(system.saturating_add_unsigned(max_skew_ms));
+            self.before_step_back = is_behind.then(|| self.before_step_back.unwrap_or(self.offset));
             (self.offset, self.jump) = (system, None);
             return None;
         }

@@ -136,3 +136,32 @@ fn a_clock_that_is_set_back_is_believed_at_once() {
     s.propose(&altered(&s.block(&s.tip, s.view()), |block| block.time = false_time));
     assert_eq!(s.transcript(), NOTHING);
 }
+
+/// The stage's own time is too early to be set back, so the chain first moves on.
+fn set_back(ms: u64) -> Stage {
+    let mut s = Stage::new();
+    s.now.wall = s.now.wall + HOUR_MS;
+    grow(&mut s, 0);
+    s.handle(Event::RoundTrips(Vec::new()));
+    s.now.wall.0 -= ms;
+    s.handle(Event::RoundTrips(Vec::new()));
+    s
+}
+
+/// A source of time that has gone wild. Block time could not come back from the second step.
+#[test]
+fn a_step_back_is_no_evidence_for_a_jump_ahead() {
+    for back_ms in [2_000, HOUR_MS] {
+        let mut s = set_back(back_ms);
+        s.now.wall = s.now.wall + back_ms + HOUR_MS;
+        assert!(!follows_its_clock(&mut s), "{back_ms}");
+    }
+}
+
+#[test]
+fn a_clock_that_was_set_back_and_is_right_again_is_believed_at_once() {
+    let mut s = set_back(HOUR_MS);
+    s.wait(10);
+    s.now.wall = s.now.wall + HOUR_MS;
+    assert!(follows_its_clock(&mut s));
+}
