@@ -40,6 +40,10 @@ the 2 MiB of history that the validators keep.
 | The small scenarios, each time with a fresh seed | 290 |
 | The small crash points | 3 |
 
+**Review.** Somebody else read the change to `no_query_is_answered_with_more_than_a_page_however_much_history_there_is`, and ran it once. It is as strict:
+the bound and the demand for two large answers are the same, and every byte that arrives is counted. A query is sent again only if a drop was counted
+and no answer of its kind has come after the link was emptied, so none counts twice. No way to fail by chance was found.
+
 **What is still drawn afresh.** Each small scenario draws a seed, and prints it. So do the moments of `test_kills.py`, the rows of
 the export's tests, the accounts of `costs`, and the lab's liars. We found no test that depends on the date.
 
