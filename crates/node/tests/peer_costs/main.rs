@@ -146,20 +146,52 @@ async fn no_query_is_answered_with_more_than_a_page_however_much_history_there_i
         bytes_by_kind.values().filter(|&&bytes| bytes > backfill::PAGE_BYTES).count()
     };
     let queries = maker.queries(&block.cut, block.height);
-    for Case { message, .. } in &queries {
-        count(answers(&mut asker, message).await);
-    }
     let nothing = PeerMessage::Consensus(Epoch(0), Message::Probe { nonce: 0 });
-    eventually(async || {
+    let metric = async |name: &str| {
         let (_, metrics) = network.exchange(0, "GET /metrics HTTP/1.0", &[]).await;
-        let has_both = count(answers(&mut asker, &nothing).await) == 2;
-        (has_both && metrics.contains("tallyrun_peer_queued_bytes 0\n")).then_some(())
+        metrics.lines().find_map(|line| line.strip_prefix(name)).unwrap().trim().to_owned()
+    };
+    let has_sent_all = async || metric("tallyrun_peer_queued_bytes ").await == "0";
+    let dropped = async || metric("tallyrun_dropped_queries_total ").await;
+    for Case { message, .. } in &queries {
+        // A validator drops a query that has waited for long, or whose link is backed up. A peer then asks again.
+        eventually(async || {
+            let (before, mut heard) = (dropped().await, answers(&mut asker, message).await);
+            while !has_sent_all().await {
+                heard.extend(answers(&mut asker, &nothing).await);
+            }
+            heard.extend(answers(&mut asker, &nothing).await);
+            let is_answered = heard.iter().any(|(_, it)| is_answer(message, it));
+            let was_dropped = !is_answered && dropped().await != before;
+            count(heard);
+            (!was_dropped).then_some(())
+        })
+        .await;
+    }
+    eventually(async || {
+        let has_sent_all = has_sent_all().await;
+        (count(answers(&mut asker, &nothing).await) == 2 && has_sent_all).then_some(())
     })
     .await;
     assert!(bytes_by_kind.values().all(|&bytes| bytes <= PAGE_BYTES), "{bytes_by_kind:?}");
 }
 
-/// Each with its length. Queries are taken in order, so the answer to a later one shows that it was.
+fn is_answer(query: &PeerMessage, heard: &PeerMessage) -> bool {
+    use PeerMessage::*;
+    match (query, heard) {
+        (Consensus(_, query), Consensus(_, heard)) => matches!(
+            (query, heard),
+            (Message::FetchBlocks { .. }, Message::Blocks { .. })
+                | (Message::FetchBatches(_), Message::Batches(_))
+                | (Message::FetchEpochs { .. }, Message::Epochs(_))
+        ),
+        (SnapshotRequest(_), SnapshotReply(_)) => true,
+        (BackfillRequest(query), BackfillReply(heard)) => query.nonce == heard.nonce,
+        _ => false,
+    }
+}
+
+/// Each with its length. Queries are taken in order, so the answer to a later one shows that it was, or was dropped.
 async fn answers(asker: &mut Seat, query: &PeerMessage) -> Vec<(usize, PeerMessage)> {
     let (nonce, mut heard) = (rand::random(), Vec::new());
     let mark = backfill::Request {
