@@ -259,7 +259,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [The promises that had given way](weakened-promises.md) | What has become of the 28 places in which the documents had been weakened. |
 | [Checks that can fail](checks-that-can-fail.md) | A small run must get its load through. The lab had lost the proofs that members "never got", and four tests are strict again. |
 | [The check from outside](outside-check.md) | Each run of the check of promises, with its seed and its verdict. |
-| [What the fixes cost](cost-of-the-fixes.md) | Nothing measurable where validators have cores to spare. |
+| [The fault scenarios with their limits](all-scenarios.md) | Each run at its default size, with the misses, and the simulator's long runs. |
+| [What the fixes cost](cost-of-the-fixes.md) | Little where validators have cores to spare, and seconds where they have none. |
 | [Crash points](crash-points.md) | Kill a validator before each system call, because random kills miss the bad moments. |
 | [The first version's figures](first-version.md) | Every run of the first version, the bad ones too. |
 | [The baseline](baseline.md) | Comparing with the first working commit showed that thread priorities had made things worse. |

@@ -12,7 +12,7 @@ cores, and in some runs had their threads sleep at random for up to 400 ms after
 | The same | The batches had half a second to spread, or the block was too small | It waits until all have left their view, and then until they have acknowledged every batch | 1 of 7 | 2 of 15, see below |
 | `test_with_the_liar_as_its_own_validator_a_member_settles_once` | It asserts that a forgery was caught. But the liar may only refuse or stall, or an honest validator may answer first | It pays up to ten times, with every check each time, until one is caught | 1 of 3 | 0 of 8 |
 | The scenarios `narrow-uplink` and `narrow-one-uplink` | Their members need nearly a core. With half of one they fall many seconds behind their own load, and envelopes end without an answer. In CI they ran beside `cargo test`, and once beside [a compiler](bug-f1-builds-beside-tests.md) | `cargo test` begins when the scenarios have ended. The scenarios are unchanged | 2 of 2 on crowded cores, and 6 of 6 with half a core each | 0 of 6 with more, which include the first two seeds |
-| `no_query_is_answered_with_more_than_a_page_however_much_history_there_is` | It sent each query once. A link that has just come up can be backed up, and the validator then rightly drops a query | It asks again if the validator has counted a drop and the answer has not come. Its bounds are the same | Once in CI, and 2 of 185 | NEWRUNS |
+| `no_query_is_answered_with_more_than_a_page_however_much_history_there_is` | It sent each query once. A link that has just come up can be backed up, and the validator then rightly drops a query | It asks again if the validator has counted a drop and the answer has not come. Its bounds are the same | Once in CI, and 2 of 185 | 0 of 379 |
 | `test_schemathesis_finds_no_server_error_and_no_departure` | It drew a fresh seed | Its seed is fixed | 0 of 7 | 0 of 1 |
 
 None of these was a fault of the product. The scenarios' need for cores may be what failed in CI at 150b927, but that is not proven.

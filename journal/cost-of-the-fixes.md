@@ -16,4 +16,18 @@ Where validators have cores to spare, the fixes cost nothing that we can measure
 version, 14c52b3. The step lies before 732dbe8, and [is the price](processor-time.md#a-hundred-validators-on-one-machine) of the links and the standbys, with which 100 validators
 no longer fit 32 cores. It is no storm of timeouts: a run had one to three, and certified everything. The newer commit's median is 14% higher, which is within the older one's range.
 
+The same comparison was made again at 997a10b, without a warm-up, and with the whole of `restart-all`.
+
+| Scenario | Commit | Worst member's p99, ms | Busiest validator, µs for each transaction |
+|---|---|---|---|
+| `regional` | 732dbe8 | 1,016; 1,024; 1,032 | 13.4; 12.7; 12.3 |
+| | 997a10b | 1,016; 1,040; 1,048 | 11.1; 10.7; 11.0 |
+| `quayline-local` | 732dbe8 | 11,712; 8,064; 4,864 | 7.9; 7.2; 7.1 |
+| | 997a10b | 14,080; 12,928; 13,120 | 7.2; 7.0; 7.0 |
+| `restart-all` | 732dbe8 | 5,952; 5,888; 5,760 | 64.9; 65.5; 63.8 |
+| | 997a10b | 5,984; 6,464; 6,144 | 58.1; 57.0; 57.7 |
+
+This time every run of `quayline-local` was slower than every one at 732dbe8, so on full cores the fixes do cost something: the median is 13.1 s against 8.1. We have not found which of them does.
+`restart-all` misses its limit on recovery, which is now the slowest member's: [K22](bug-k22-slowest-member-after-a-restart.md).
+
 With 100 validators on one machine, three fault scenarios that passed at 732dbe8 now miss the 5 s, by 73 to 734 ms: [C21](bug-c21-hundred-recover-late.md).

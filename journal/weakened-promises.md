@@ -20,10 +20,10 @@ This is what has become of each.
 | W13 | False certificates | open | [K14](bug-k14-flooding-liars.md) and [K20](bug-k20-slow-results.md) |
 | W14 | Slow lying leaders | open | [K20](bug-k20-slow-results.md) |
 | W15 | Slow results when a third go silent | open | [K20](bug-k20-slow-results.md) |
-| W16 | A liar's copies have a client refused | open | [K19](bug-k19-burdens-by-others.md), of which this part has no test |
+| W16 | A liar's copies have a client refused | open | [K19](bug-k19-burdens-by-others.md) |
 | W17 | The busiest member's quota lasts two minutes; lanes are capped | half mended | [L7](bug-l7-settled-instructions.md), for trade ids with a date. The governors must still raise that member's `work_per_day`, and [the cap](heavy-lanes.md) stays |
 | W18 | A liar's receipt means nothing | cannot be better | A liar can say anything alone. What more than f say is the certified result |
-| W19 | A receipt does not raise the client's height | mended | [K11](bug-k11-receipts-and-lists.md) and [R47](bug-r47-receipts-and-few-addresses.md) |
+| W19 | A receipt does not raise the client's height | mended in another way | [K11](bug-k11-receipts-and-lists.md) and [R52](bug-r52-false-receipt-holds-up-reads.md). A client now hands out only proven places, and each raises its height. A raw receipt raises none |
 | W20 | The 5 s count from a laggard's catching up | open | [K6](bug-k6-laggard.md) |
 | W21 | The 5 s can double at an epoch's end | open | [C12](bug-c12-slow-epoch-ends.md) |
 | W22 | The 5 s suppose spare cores and a loaded state | open | [C21](bug-c21-hundred-recover-late.md) and [K17](bug-k17-bad-lines.md) |
