@@ -91,6 +91,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [L2 = C6](bug-l2-lowered-lane.md) | Lowering `max_lane_work` under load stopped lanes for good | fixed |
 | [C3](bug-c3-restarts-in-a-jump.md) | Restarts during a jump of all clocks stop payments for as long as the jump was | fixed |
 | [L12](bug-l12-doubted-offset.md) | Validators doubted the governors' own setting of the clock, and stopped payments for ten minutes | fixed |
+| [C28](bug-c28-back-and-then-ahead.md) | After a step back of its clock, a validator believed any jump ahead at once | fixed |
 | [O20](bug-o20-damaged-clock-file.md) | A damaged file of the time was believed | fixed |
 | [K4 = O7](bug-k4-fast-clocks-in-an-outage.md) | Fast clocks during an outage of four seconds stopped all payments for an hour | fixed |
 | [L4](bug-l4-wide-skew.md) | A skew that the ledger called sound let one clock expire every envelope | fixed |
@@ -141,6 +142,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
 | [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
 | [K21](bug-k21-inquiries-crowd-out.md) | After a long outage on full cores, the inquiries about expired envelopes crowd out new ones | **open** |
+| [K22](bug-k22-slowest-member-after-a-restart.md) | After a second restart of all, the slowest member waits over 5 s for its first commit | **open** |
 | [O22](bug-o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | fixed |
 | [E3 = O9](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
 | [E8](bug-e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
