@@ -1,26 +1,28 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) has been run five times. This page has the fifth run, which is the first to put one commit through all 65 schedules, and [the earlier ones](#the-earlier-runs) in brief.
+[The check](../tests/outside/README.md) has been run six times. This page has the sixth run, and [the earlier ones](#the-earlier-runs) in brief.
 
-## The fifth run
+## The sixth run
 
-It was on 87363c8, with the fresh seed 1046167415 and one release build, without link-time optimisation. Three to five runs went at a time, and shared twelve cores, which were 66% busy on average.
-It took 35 minutes, while the machine's other cores were compiling.
+It was on 997a10b, with the fresh seed 749715522 and the release build that CI had made. About ten runs went at a time, and shared 22 cores, which were 64% busy on average.
+It took under 20 minutes. Later commits were not checked, and one of them changes how consensus treats a clock that steps back.
 
-Of the 65 runs, **62 were clean, 3 broke a rule, and none was inconclusive.** Both controls were caught, and so were all 55 faults that `selftest` planted. These are first verdicts, and nothing was repeated.
+Of the 67 runs, **63 were clean, 2 broke a rule, and 2 were inconclusive.** Both controls were caught, and so were all 65 faults that `selftest` planted. These are first verdicts, and nothing was repeated.
 In none, the controls apart, did the chain fork, a receipt or result move, an envelope apply twice, or an outcome or a proven read differ from the serial ledger.
 
-Without the controls, there were 4,222,554 requests, 900,174 envelopes, 7,461,019 transactions replayed and 4,092 faults. Among those were
-1,555 power cuts, 712 kills, 359 pauses, 300 cuts of links, 118 empty and 136 old disks, 37 damaged files and 501 ends of epochs.
-Most runs prune history after 3 MiB. So 5,696 envelopes that f+1 validators called expired got no quorum's word, and their fate stays unknown.
+Without the controls, there were 4,391,784 requests, 916,732 envelopes, 7,531,063 transactions replayed and 4,413 faults.
+Most runs prune history after 3 MiB. So 6,239 envelopes that f+1 validators called expired got no quorum's word, and their fate stays unknown.
 
 ### What it found
 
-| Bug | Rule | What the record shows |
+| Run | Rule | What the record shows |
 |---|---|---|
-| [O23](bug-o23-unknown-after-a-long-catch-up.md) | P1 denies a result that it holds | A validator gave an envelope's certified result, was paused, and woke three epochs behind. Sent again, the envelope got `unknown`. [O19](bug-o19-unknown-of-what-it-executed.md)'s fix waits 1.5 s, and catching up took 1.8 |
-| [O24](bug-o24-taken-beyond-the-horizon.md) | P5 taken in good time by a sound validator, and dropped | Slow clocks had just been put right, and block time was still 8 s behind. An envelope 2 s beyond the blocks' horizon got `pending`, and execution dropped it. Admission let 5 s pass ([K12](bug-k12-dropped-and-pending.md)) |
-| [K6](bug-k6-laggard.md) | P4 nothing new was certified for over 5 s | After two minutes away, a new envelope had its receipt 5.3 s after the healing, and its certified result after 8.7 s. The cores were 81% busy |
+| `laggard` | P4 nothing new was certified for over 5 s | [K6](bug-k6-laggard.md), which is open. After two minutes away, a new envelope had its receipt 3.1 s after the healing, and its certified result after 7.6 s. The cores were 80% busy |
+| `partitions -n 7 --churn` | A validator stopped by itself | For the first four seconds, six validators found their ports in use, said so and exited, as they should. Then they started, and no other rule was broken |
+| `healing_epoch`, with 4 and with 7 | Inconclusive | The checker found a port of its own in use, and ended before any load. So these two schedules went unchecked |
+
+The last two rows are a fault of the check, [O25](bug-o25-check-shares-ports.md). The lab was running on the machine's other cores, and it draws its ports from 10096 to 31999, where we had put the check's too.
+That is the likely cause, though we did not see who held them. The later runs had ports from 32000, and none collided.
 
 ### Every verdict
 
@@ -28,56 +30,45 @@ A run's seed is the one above plus its number.
 
 | | Run | Verdict | | Run | Verdict |
 |---|---|---|---|---|---|
-| 0 | `mixed -n 7 --churn` | clean | 33 | `bare_power -n 7` | clean |
-| 1 | `rot_index` | clean | 34 | `standbys --churn --closed` | **violation:** O23 |
-| 2 | `absences` | clean | 35 | `deaf` | clean |
-| 3 | `epochs --closed` | clean | 36 | `twins` | clean |
-| 4 | `epochs -n 7` | clean | 37 | `twins -n 7 --churn` | clean |
-| 5 | `epoch_disks` | clean | 38 | `overload` | clean |
-| 6 | `epoch_witness --closed` | clean | 39 | `backlog` | clean |
-| 7 | `epoch_absence` | clean | 40 | `reroute` | clean |
-| 8 | `mixed` | clean | 41 | `brownout` | clean |
-| 9 | `weather` | clean | 42 | `resend` | clean |
-| 10 | `weather -n 7` | clean | 43 | `calm -n 7` | clean |
-| 11 | `healing_epoch` | clean | 44 | `clock_step` | clean |
-| 12 | `healing_epoch -n 7` | clean | 45 | `fresh_snapshot` | clean |
-| 13 | `healing_epoch_bare` | clean | 46 | `lone_snapshot` | clean |
-| 14 | `healing_epoch_bare -n 7` | clean | 47 | `new_key` | clean |
-| 15 | `healing_bare -n 10` | clean | 48 | `clocks_put_right` | **violation:** O24 |
-| 16 | `restarts --churn` | clean | 49 | `sabotage` | caught |
-| 17 | `restarts -n 10` | clean | 50 | `sabotage_sync` | caught |
-| 18 | `crashpoints --churn` | clean | 51 | `laggard` | **violation:** K6 |
-| 19 | `crashpoints -n 7` | clean | 52 | `narrow` | clean |
-| 20 | `disks --churn --closed` | clean | 53 | `dead_home` | clean |
-| 21 | `disks -n 7` | clean | 54 | `clock_step_in_outage` | clean |
-| 22 | `rot` | clean | 55 | `new_signers` | clean |
-| 23 | `pauses` | clean | 56 | `founders` | clean |
-| 24 | `partitions` | clean | 57 | `slow_clocks` | clean |
-| 25 | `partitions -n 7 --churn` | clean | 58 | `founders_machines` | clean |
-| 26 | `clocks` | clean | 59 | `founders_trusting` | clean |
-| 27 | `full_disks` | clean | 60 | `repeats` | clean |
-| 28 | `bare_quorum` | clean | 61 | `quotas` | clean |
-| 29 | `abandoned` | clean | 62 | `suspensions --churn` | clean |
-| 30 | `witness` | clean | 63 | `bulk` | clean |
-| 31 | `witness -n 10` | clean | 64 | `export --churn` | clean |
-| 32 | `lost_qc --churn` | clean |  | |  |
+| 0 | `mixed -n 7 --churn` | clean | 34 | `standbys --churn --closed` | clean |
+| 1 | `rot_index` | clean | 35 | `deaf` | clean |
+| 2 | `absences` | clean | 36 | `twins` | clean |
+| 3 | `epochs --closed` | clean | 37 | `twins -n 7 --churn` | clean |
+| 4 | `epochs -n 7` | clean | 38 | `overload` | clean |
+| 5 | `epoch_disks` | clean | 39 | `backlog` | clean |
+| 6 | `epoch_witness --closed` | clean | 40 | `reroute` | clean |
+| 7 | `epoch_absence` | clean | 41 | `brownout` | clean |
+| 8 | `mixed` | clean | 42 | `resend` | clean |
+| 9 | `weather` | clean | 43 | `calm -n 7` | clean |
+| 10 | `weather -n 7` | clean | 44 | `clock_step` | clean |
+| 11 | `healing_epoch` | inconclusive: O25 | 45 | `fresh_snapshot` | clean |
+| 12 | `healing_epoch -n 7` | inconclusive: O25 | 46 | `lone_snapshot` | clean |
+| 13 | `healing_epoch_bare` | clean | 47 | `new_key` | clean |
+| 14 | `healing_epoch_bare -n 7` | clean | 48 | `clocks_put_right` | clean |
+| 15 | `healing_bare -n 10` | clean | 49 | `sabotage` | caught |
+| 16 | `restarts --churn` | clean | 50 | `sabotage_sync` | caught |
+| 17 | `restarts -n 10` | clean | 51 | `laggard` | **violation:** K6 |
+| 18 | `crashpoints --churn` | clean | 52 | `narrow` | clean |
+| 19 | `crashpoints -n 7` | clean | 53 | `dead_home` | clean |
+| 20 | `disks --churn --closed` | clean | 54 | `clock_step_in_outage` | clean |
+| 21 | `disks -n 7` | clean | 55 | `new_signers` | clean |
+| 22 | `rot` | clean | 56 | `founders` | clean |
+| 23 | `pauses` | clean | 57 | `slow_clocks` | clean |
+| 24 | `partitions` | clean | 58 | `founders_machines` | clean |
+| 25 | `partitions -n 7 --churn` | **violation:** O25 | 59 | `founders_trusting` | clean |
+| 26 | `clocks` | clean | 60 | `repeats` | clean |
+| 27 | `full_disks` | clean | 61 | `quotas` | clean |
+| 28 | `bare_quorum` | clean | 62 | `suspensions --churn` | clean |
+| 29 | `abandoned` | clean | 63 | `bulk` | clean |
+| 30 | `witness` | clean | 64 | `export --churn` | clean |
+| 31 | `witness -n 10` | clean | 65 | `java --churn` | clean |
+| 32 | `lost_qc --churn` | clean | 66 | `rotations` | clean |
+| 33 | `bare_power -n 7` | clean |  | |  |
 
-## What is new in the check
+## Larger networks
 
-Three schedules were written afterwards, and tried on the same build. No rule was made weaker. `unknown_signer` is still an error, except of an envelope of `rotations` whose key comes and goes.
-
-| Run | Seed | Verdict |
-|---|---|---|
-| `java --churn` | 224070145, 945582543 | clean twice. The first compared 106 payments of an outbox and 178 reads, while the program was killed 9 times |
-| `rotations` | 486556404 | clean, with 146 keys replaced |
-| `crowd -n 16` | 539099905 | clean |
-| `crowd -n 25` | 117671056 | clean |
-| `crowd -n 100` | 252809449, 509394770, 606139304 | **No verdict.** Twelve cores are too few |
-
-Of the three with 100, we ended two for faults of the checker, which are mended: it ran out of sockets, and later hung while it sought a quorum. In the third, beside a compiler, the validators did not become healthy in time.
-`selftest` caught the 7 faults that it planted in `java`, and the 3 in `rotations`.
-
-`.ci/outside` is now the last stage of CI. It was clean five times out of five on that build, in 75 to 86 s. Four of those ran two at a time on the twelve cores. A sixth run, on a later build, was clean too.
+On 87363c8, `crowd -n 16` (seed 539099905) and `crowd -n 25` (117671056) were clean. `crowd -n 100` gave **no verdict** in three tries on twelve cores.
+We ended two for faults of the checker, which are mended. In the third, beside a compiler, the validators did not become healthy in time.
 
 ## Not tried
 
@@ -102,12 +93,16 @@ Somebody who did not write that change has read it.
 | Second | 58a49c8, 851e34c, dcc5a49 | 910118693 | 60 | 44 | 14 | 2 | 3,591,767 | 3,718 |
 | Third | 5292157; then 91c8130, 053e59a, d47d1e5 | 398701018; then 245219296 | 65 | 61 | 4 | 0 | 4,987,832 | 4,797 |
 | Fourth | f46814a | 926303556 | 41 | 37 | 3 | 1 | 3,016,270 | 2,800 |
+| Fifth | 87363c8 | 1046167415 | 65 | 62 | 3 | 0 | 4,222,554 | 4,092 |
 
 The third left out `witness -n 10` and `narrow`, and ran two schedules twice. The fourth had no time for numbers 0, 1, 4, 33 to 35, 40 to 42, 44 to 46, 48, 50, 51, 53 to 55, 57 and 60 to 64.
 From the second on, these were all that were not clean at first:
 
 | Run | Schedule | Verdict |
 |---|---|---|
+| Fifth | `standbys --churn --closed` | [O23](bug-o23-unknown-after-a-long-catch-up.md), with the seed 1046167449. On efd3870, which has the first fix, that seed broke "P5 a healthy validator left a request without an answer". It was clean on 7bdf160, with the second fix |
+| | `clocks_put_right` | [O24](bug-o24-taken-beyond-the-horizon.md), with the seed 1046167463. That seed was clean on efd3870, after the fix |
+| | `laggard` | [K6](bug-k6-laggard.md): a receipt after 5.3 s, and a certified result after 8.7 s |
 | Fourth | `witness -n 10` | P4. After a power cut exactly seven could reach each other, and nothing new committed for 8.1 s, with the cores 81% busy. Five views timed out, and honest peers waited up to 1.8 s for their share of the ordering thread |
 | | `epoch_witness --closed` | P4. Three of four lost power as an epoch ended, and two came back. Nothing new committed for 6.2 s, with the cores 77% busy. Four views timed out, two of them led by the one that was down |
 | | `mixed` | P5. One read had no answer after 2 s, between notes that the cores were 100% and 92% busy |
