@@ -178,6 +178,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [F5](bug-f5-absence-beyond-the-promise.md) | The simulator's long absences let envelopes expire in a few seeds | fixed |
 | [E11](bug-e11-fuzzer-by-chance.md) | The fuzzer of handshakes did not play the same cases in each run | fixed |
 | [F3](bug-f3-left-out-of-ci.md) | CI was green although fault tests failed or were skipped | **open, in part** |
+| [O25](bug-o25-check-shares-ports.md) | The check from outside does not claim its ports, and reports a violation if another network takes them | **open** |
 | [F6](bug-f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
 | [K20](bug-k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
 

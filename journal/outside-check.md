@@ -24,6 +24,8 @@ Most runs prune history after 3 MiB. So 6,239 envelopes that f+1 validators call
 The last two rows are a fault of the check, [O25](bug-o25-check-shares-ports.md). The lab was running on the machine's other cores, and it draws its ports from 10096 to 31999, where we had put the check's too.
 That is the likely cause, though we did not see who held them. The later runs had ports from 32000, and none collided.
 
+Afterwards the author of some of the fixes ran eight schedules again with the same seeds, at 13cd2a1, which has that change to the clock, and on an idle machine. They were those three, and the five about clocks. All were clean.
+
 ### Every verdict
 
 A run's seed is the one above plus its number.
