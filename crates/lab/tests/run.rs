@@ -11,6 +11,9 @@ use serde_json::Value;
 
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
 
+/// Each test starts a network. One of them has only its first second to get its envelopes ordered, so it runs alone.
+static CORES: std::sync::RwLock<()> = std::sync::RwLock::new(());
+
 fn lab(folder: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tallyrun-lab"));
     command.current_dir(folder).args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -29,6 +32,7 @@ fn report(folder: &Path) -> Value {
 
 #[test]
 fn every_receipt_survives_the_killing_of_all_validators() {
+    let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
     succeeds(lab(folder.path(), &["run", SMOKE, "--out=out", "--rate=200"]).output().unwrap());
     let report = report(folder.path());
@@ -42,6 +46,7 @@ fn every_receipt_survives_the_killing_of_all_validators() {
 
 #[test]
 fn a_small_run_fails_if_its_validators_refuse_everything_and_its_report_names_the_setting() {
+    let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
     // The smallest envelope is longer than this.
     let scenario = "
@@ -58,6 +63,7 @@ fn a_small_run_fails_if_its_validators_refuse_everything_and_its_report_names_th
 
 #[test]
 fn a_trace_comes_back_from_the_chain_with_its_outcomes() {
+    let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
     let rows = [
         ("10,transfer,20,21,0,5,0", "settled"),
@@ -85,6 +91,7 @@ fn a_trace_comes_back_from_the_chain_with_its_outcomes() {
 
 #[test]
 fn the_findings_of_several_machines_merge_into_one_report() {
+    let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
     let hosts = "localhost validators=3\nlocalhost\nlocalhost validators=0 replays\n";
     fs::write(folder.path().join("hosts"), hosts).unwrap();
@@ -104,6 +111,7 @@ fn the_findings_of_several_machines_merge_into_one_report() {
 
 #[test]
 fn the_checker_follows_a_chain_that_every_validator_prunes_and_members_close_their_day() {
+    let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
     let scenario = "
         expect = [{ metric = 'certified_share', at_least = 1 }]
@@ -127,6 +135,7 @@ fn the_checker_follows_a_chain_that_every_validator_prunes_and_members_close_the
 
 #[test]
 fn the_validators_are_changed_across_machines() {
+    let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("hosts"), "localhost validators=2\n".repeat(3)).unwrap();
     let scenario = SMOKE.replace("smoke", "reconfigure");
@@ -148,6 +157,7 @@ fn the_validators_are_changed_across_machines() {
 
 #[test]
 fn with_loss_packets_are_delayed_and_lost_or_the_lab_says_what_it_lacks() {
+    let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
     let arguments = ["run", SMOKE, "--out=out", "--rate=200", "--delays=continents", "--loss=2"];
     let output = lab(folder.path(), &arguments).output().unwrap();
@@ -164,6 +174,7 @@ fn with_loss_packets_are_delayed_and_lost_or_the_lab_says_what_it_lacks() {
 
 #[test]
 fn machines_share_a_trace_between_them() {
+    let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("hosts"), "localhost validators=2\n".repeat(2)).unwrap();
     let write = ["trace", "--out=trace.csv", "--accounts=10000", "--rate=70", "--seconds=2"];
@@ -186,6 +197,7 @@ fn machines_share_a_trace_between_them() {
 /// of envelopes in the chain whose proofs it must ask for afterwards, from far away.
 #[test]
 fn after_a_long_stall_a_busy_member_gets_the_proof_of_every_envelope() {
+    let _alone = CORES.write();
     let folder = tempfile::tempdir().unwrap();
     let scenario = "
         network = { validators = 4, accounts = 10_000, delays = 'continents' }
@@ -212,6 +224,7 @@ fn after_a_long_stall_a_busy_member_gets_the_proof_of_every_envelope() {
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[test]
 fn a_step_of_the_clock_reaches_a_validator_which_then_takes_fresh_envelopes_for_expired() {
+    let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
     let scenario = "
         network = { validators = 4, accounts = 10_000 }
