@@ -1,18 +1,20 @@
 # O25: the check from outside does not claim its ports, and reports a violation if another network takes them
 
-State: open
+State: fixed
 
-This is a fault of the check. The validators behaved as they should.
+This was a fault of the check. The validators behaved as they should.
 
 **How it showed.** In `partitions -n 7 --churn` of [the check from outside](outside-check.md), with the seed 749715547. For four seconds, six validators found
 their ports in use and exited, and something on those ports refused the seventh's handshakes. The verdict was "a validator stopped by itself". Two other runs found a port of the checker in use, and were inconclusive.
 
 **Likely cause.** The lab was running on the same machine. It draws its ports at random from 10096 to 31999, and avoids only those that are bound or [claimed](../crates/node/src/devnet/ports.rs).
-The check had ports from 30000, and claims none. We did not see who held them.
+The check had ports from 30000, and claimed none. We did not see who held them.
 
-**What was tried.** The later runs had ports from 32000, and none collided. No fix has been tried, and there is no test yet.
+**Fix.** Each run [claims its ports](../tests/outside/ports.py) by the same convention, with code of its own, and holds them until it ends. It passes over ports that are claimed or in use, and keeps its own from
+becoming the source of an outgoing connection. So two checks can also run at once.
 
-## Known issue
+**Tests.** In `tests/test_outside_ports.py`: `test_the_check_leaves_a_validator_its_port_while_it_is_down`, `test_nobody_else_gets_the_ports_of_the_check_though_nothing_listens` and
+`test_a_port_of_the_check_is_kept_for_a_listener_alone`. All three fail if the check takes the port that it is given, as it used to. The first has a real development network, and also fails if the two disagree on which lock belongs to a port.
+The runs of `.ci/outside` now all begin their search at the same port.
 
-If the check from outside runs beside the lab or other tests, they can take its ports. A run is then inconclusive, or reports that a validator stopped by itself, with "already in use" in its log.
-Run it alone, or with `--port 32000`. No test shows this yet.
+**Cost.** `--port` is now where the search begins, and the ports must lie below 32768. The first line of a run's record has the port that it got. A program that binds a fixed port without claiming it can still collide.
