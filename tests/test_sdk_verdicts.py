@@ -7,6 +7,7 @@ import os
 import re
 import subprocess
 import time
+import urllib.request
 from dataclasses import replace
 
 import aiohttp
@@ -156,6 +157,76 @@ async def settled_and_expired(network: Devnet) -> t.Envelope:
             verdict = await client.submit(envelope, timeout=PATIENCE)
     await asyncio.sleep((envelope.content.expiry + 100 - now_ms()) / 1000)
     return envelope
+
+
+async def test_a_bulk_file_that_goes_on_elsewhere_does_not_believe_keys_that_it_saw_retire(
+    network, tmp_path
+):
+    """Each run has a home of its own, as in a container, and only the file's folder lasts."""
+    retired = RetiredQuorum(network.genesis, await the_change(network))
+    settled, sent = await settled_and_expired(network), set()
+    file, journal = tmp_path / "day.csv", tmp_path / "day.csv.journal"
+    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+
+    def submit(listing: os.PathLike, home: str, seconds: int = PATIENCE) -> int:
+        command = [TALLYRUN, "submit", file, "--network", listing, "--timeout", f"{seconds}s"]
+        environment = os.environ | {"XDG_STATE_HOME": str(tmp_path / home)}
+        return subprocess.run(command, env=environment, timeout=3 * PATIENCE).returncode
+
+    # The journal becomes that of a run which was killed while `settled` was on its way.
+    assert submit(network.folder, "first") == 0
+    events = [json.loads(line) for line in journal.read_text().splitlines()]
+    events = [{"signed": bytes(settled).hex()} if "signed" in it else it for it in events]
+    journal.write_text("".join(f"{json.dumps(it)}\n" for it in events if "certified" not in it))
+
+    def lie(path: str, body: bytes) -> tuple[int, bytes]:
+        if "/envelopes" not in path:
+            return 404, b""
+        sent.add(body)
+        statement = retired.statement_of_expiry(int(path[1]), settled.id, settled.content.expiry)
+        return 200, encode(statement, Fate)
+
+    with false_api(lie) as url:
+        listing = json.loads((network.folder / "network.json").read_text())
+        for nth, validator in enumerate(listing["validators"]):
+            validator["api"] = f"{url}/{nth}"
+        listing["genesis"] = str(network.folder / "genesis.json")
+        (tmp_path / "network.json").write_text(json.dumps(listing))
+        assert submit(tmp_path, "second", seconds=3) == 6
+    assert sent <= {b"", bytes(settled)} and journal.read_text().count('"signed"') == 1
+
+    # This home knows the end, and the row's first envelope is found.
+    assert submit(network.folder, "first") == 0
+    assert settled.id.hex() in (tmp_path / "day.results.csv").read_text()
+
+
+def test_a_validity_from_now_has_the_offset_although_the_assets_could_not_be_read(tmp_path):
+    def forward(path: str, _: bytes) -> tuple[int, bytes]:
+        if "/assets" not in path:
+            binary = {"Accept": "application/octet-stream"}
+            request = urllib.request.Request(own.urls[0] + path, headers=binary)
+            with contextlib.suppress(OSError), urllib.request.urlopen(request) as answer:
+                return 200, answer.read()
+        return 404, b""
+
+    hour_ms, draft = 3_600_000, tmp_path / "draft.json"
+    with Devnet(tmp_path / "net", "--validators", "1") as own, false_api(forward) as url:
+        decision = t.Propose(t.Reconfigure(t.SetClock(hour_ms)))
+        with t.BlockingClient(reader := t.Client(own.genesis, own.urls)) as client:
+            client.submit(client.sign([decision], [GOVERNOR]), timeout=PATIENCE)
+            eventually(lambda: client.account(0, timeout=PATIENCE) and reader.verifier.changes)
+        # The command must not be shown a state of the epoch before.
+        height = reader.min_height + 1
+        listing = json.loads((own.folder / "network.json").read_text())
+        listing["validators"][0]["api"] = url
+        (proxied := own.folder / "proxied.json").write_text(json.dumps(listing))
+        began = now_ms()
+        words = f"instruct deliver 1 S101 --account 100 --counterparty 1 --trade T@{began} "
+        words += f"--valid-until 1h --min-height {height} --timeout {PATIENCE}s"
+        command = [TALLYRUN, *words.split(), "--network", proxied, "--draft", draft]
+        subprocess.run(command, env={"XDG_STATE_HOME": str(tmp_path)}, check=True)
+    [entry] = json.loads(draft.read_text())["content"]["entries"]
+    assert began <= int(entry["transaction"]["instruct"]["valid_until"]) - 2 * hour_ms <= now_ms()
 
 
 async def test_two_keys_that_have_just_retired_prove_no_expiry_by_a_true_certificate(network):

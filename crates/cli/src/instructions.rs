@@ -83,18 +83,20 @@ impl Terms {
         let Self { side, ref amount, account, counterparty, trade, hold, .. } = *self;
         let a_day = Validity { until: now() + Timestamp::DAY_MS, is_from_now: true };
         let validity = self.valid_until.unwrap_or(a_day);
-        let valid_until = validity.block_time(session);
+        let suggested = validity.block_time(session);
         ensure!(
             !validity.is_from_now || trade.date().is_some(),
             "give --valid-until as a time such as {}, or agree on a trade id with a date, such as \
-             T-1@{valid_until}. Otherwise the trade would settle again if both sides ran this again later",
-            show_time(valid_until),
+             T-1@{suggested}. Otherwise the trade would settle again if both sides ran this again later",
+            show_time(suggested),
         );
         let (asset, quantity) = amount.resolve(assets)?;
         let cash = self.cash.as_deref().unwrap_or("0");
         let cash = assets.cash_for(assets.unit(&amount.asset)?).amount(cash)?;
         let read = session.account(account).await?.state.account;
         let member = read.with_context(|| format!("there is no account {account}"))?.member;
+        // That read may have been the first to show the governors' offset.
+        let valid_until = validity.block_time(session);
         Ok(Instruction {
             member,
             side,

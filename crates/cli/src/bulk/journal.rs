@@ -2,6 +2,9 @@
 //!
 //! An envelope is on disk before it is sent, and rows get a second envelope only when the first is
 //! proven to have expired. So no crash can make a row settle twice.
+//!
+//! Retired keys could forge that proof for a run that has forgotten their epoch's end, as one with another home
+//! folder has. So the journal also names the latest end that was verified.
 
 use std::{
     ffi::OsStr,
@@ -13,7 +16,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{CertifiedResult, Digest, Envelope, ExpiryStatement};
+use tallyrun_protocol::{CertifiedResult, Digest, Envelope, Epochs, ExpiryStatement};
 
 use crate::files;
 
@@ -29,6 +32,8 @@ pub(crate) enum Event {
     Expired(Vec<ExpiryStatement>),
     /// Results that call rows unsent are about to be written.
     Unsent(Results),
+    /// The id of the checkpoint that ended an epoch. It vouches for all ends before it.
+    Ended(Digest),
 }
 
 /// A file of results, and the hash of what was put there.
@@ -66,6 +71,7 @@ pub(crate) struct Journal {
     pub in_doubt: Option<Envelope>,
     /// What earlier runs wrote that sending would make untrue.
     pub unsent: Vec<Results>,
+    latest_end: Option<Digest>,
 }
 
 impl Journal {
@@ -95,6 +101,7 @@ impl Journal {
             certified,
             in_doubt: None,
             unsent,
+            latest_end: None,
         };
         for event in serde_json::Deserializer::from_slice(&bytes).into_iter() {
             let event = event.with_context(|| {
@@ -119,6 +126,21 @@ impl Journal {
         self.certified.iter().map(|certified| certified.result.outcomes.len()).sum()
     }
 
+    /// The end that an earlier run verified, if these epochs lack it.
+    pub(crate) fn end_missing_from(&self, epochs: &Epochs) -> Option<Digest> {
+        self.latest_end.filter(|&id| epochs.ends().all(|end| end.id() != id))
+    }
+
+    /// Records the latest of these ends, if it is beyond the one that is recorded.
+    pub(crate) fn remember(&mut self, epochs: &Epochs) -> Result<()> {
+        match epochs.ends().last().map(|end| end.id()) {
+            Some(id) if Some(id) != self.latest_end && self.end_missing_from(epochs).is_none() => {
+                self.record(Event::Ended(id))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn record(&mut self, event: Event) -> Result<()> {
         let line = serde_json::to_string(&event)? + "\n";
         ensure!(!self.is_torn, "cannot write the journal {} again", self.path.display());
@@ -138,6 +160,10 @@ impl Journal {
             }
             Event::Unsent(results) => {
                 self.unsent.push(results);
+                return Ok(());
+            }
+            Event::Ended(id) => {
+                self.latest_end = Some(id);
                 return Ok(());
             }
             Event::Begun { .. } | Event::Expired(_) => None,
