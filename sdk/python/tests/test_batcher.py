@@ -1,6 +1,7 @@
 """A batcher sends no envelope that has not been saved."""
 
 import asyncio
+import threading
 from concurrent.futures import Future
 
 import pytest
@@ -51,3 +52,38 @@ def test_a_save_that_is_cancelled_sends_nothing_and_says_so():
     steps = []
     assert isinstance(pay(save, steps), t.TallyrunError)
     assert steps == []
+
+
+@pytest.mark.parametrize("step", ["signing", "saving", "sending"])
+def test_a_batcher_that_is_cancelled_says_whether_the_envelope_may_have_left(step):
+    async def run() -> asyncio.Future[t.Batched]:
+        loop, reached, over = asyncio.get_running_loop(), asyncio.Event(), threading.Event()
+
+        async def stall(*_, **__) -> None:
+            reached.set()
+            await asyncio.Event().wait()
+
+        def wait_for_a_device(*_) -> None:
+            loop.call_soon_threadsafe(reached.set)
+            over.wait()
+
+        async with t.Client(GENESIS, ["http://127.0.0.1:1"]) as client:
+            client.submit = stall
+            if step == "signing":
+                client.sign = wait_for_a_device
+            batcher = t.Batcher(client, KEYS, save=stall if step == "saving" else None)
+            payment = batcher.add(t.Sweep(1, 2, 0))
+            leaving = asyncio.create_task(batcher.__aexit__())
+            await reached.wait()
+            leaving.cancel()
+            await asyncio.wait([leaving])
+            over.set()
+            assert leaving.cancelled()
+            return payment
+
+    payment = asyncio.run(run())
+    assert payment.done()
+    if step == "sending":
+        assert isinstance(payment.result().verdict, t.Unknown)
+    else:
+        assert isinstance(payment.exception(), t.TallyrunError)

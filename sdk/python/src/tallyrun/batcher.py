@@ -93,6 +93,9 @@ class Batcher:
             task = asyncio.create_task(self._send(gathered))
             self._sending.add(task)
             task.add_done_callback(self._sending.discard)
+            # A task that is cancelled may not even have begun.
+            unsent = TallyrunError("the batcher was cancelled, so the envelope was not sent")
+            task.add_done_callback(lambda _: _fail(gathered, unsent))
 
     async def _send(self, gathered: list[tuple[Entry, asyncio.Future[Batched]]]) -> None:
         try:
@@ -102,17 +105,23 @@ class Batcher:
             if self._save is not None:
                 await _finish(self._save(envelope))
         except Exception as error:
-            for _, future in gathered:
-                if not future.done():
-                    future.set_exception(error)
+            _fail(gathered, error)
             return
+        verdict: Verdict = Unknown("the batcher was cancelled while the envelope was on its way")
         try:
             verdict = await self._client.submit(envelope, timeout=self._timeout)
         except Exception as error:
             verdict = Unknown(repr(error))
-        for position, (_, future) in enumerate(gathered):
-            if not future.done():
-                future.set_result(Batched(envelope, position, verdict))
+        finally:
+            for position, (_, future) in enumerate(gathered):
+                if not future.done():
+                    future.set_result(Batched(envelope, position, verdict))
+
+
+def _fail(gathered: list[tuple[Entry, asyncio.Future[Batched]]], error: Exception) -> None:
+    for _, future in gathered:
+        if not future.done():
+            future.set_exception(error)
 
 
 async def _finish(saving: object) -> None:

@@ -45,6 +45,8 @@ public final class Outbox implements AutoCloseable {
   /** The latest call for each name that is under way. A further one waits for it. */
   private final Map<String, CompletableFuture<Verdict>> underWay = new ConcurrentHashMap<>();
 
+  private volatile boolean closed;
+
   private Outbox(Path folder, Client client, FileChannel lock) throws IOException {
     this.folder = folder;
     this.client = client;
@@ -113,10 +115,14 @@ public final class Outbox implements AutoCloseable {
     return sending.copy();
   }
 
-  /** Lets go of the folder. Calls in progress save, and so send, nothing new. */
+  /**
+   * Lets go of the folder. Calls in progress save, and so send, nothing new. They fail with an
+   * {@link IllegalStateException}, since their results could no longer be remembered.
+   */
   @Override
   public synchronized void close() throws IOException {
-    if (lock.isOpen()) {
+    if (!closed) {
+      closed = true;
       Bridge.release(memory);
       lock.close();
       OPEN_FOLDERS.remove(folder);
@@ -128,6 +134,8 @@ public final class Outbox implements AutoCloseable {
   /** Saves the height, and any end that Rust could not save at once. */
   private <T> T remembered(T value) {
     JsonNode failure = Bridge.request("save_memory_file", "id", memory);
+    // Only afterwards, because Rust saves nothing to a file that has been released.
+    requireOpen();
     if (!failure.isNull()) {
       throw new UncheckedIOException(
           new IOException("cannot save the epochs in " + folder + ": " + failure.asText()));
@@ -174,9 +182,7 @@ public final class Outbox implements AutoCloseable {
 
   /** Afterwards the file holds the whole of this envelope; after a failure, nothing has left. */
   private synchronized void save(Path file, Envelope envelope) {
-    if (!lock.isOpen()) {
-      throw new IllegalStateException("the outbox has been closed");
-    }
+    requireOpen();
     try {
       Path partial = Files.write(folder.resolve("partial"), envelope.bytes());
       sync(partial);
@@ -184,6 +190,12 @@ public final class Outbox implements AutoCloseable {
       sync(folder);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw new IllegalStateException("the outbox has been closed");
     }
   }
 

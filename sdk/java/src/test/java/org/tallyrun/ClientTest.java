@@ -224,6 +224,24 @@ class ClientTest {
     }
   }
 
+  @Test
+  void anOutboxThatWasClosedHandsOutNoResultThatItCouldNotRemember(@TempDir Path folder)
+      throws Exception {
+    Envelope envelope = client.sign(payment(138, 1), key(38)).join();
+    Files.write(folder.resolve("row.envelope"), envelope.bytes());
+    try (Client first = devnet.client().build()) {
+      Outbox outbox = Outbox.open(folder, first);
+      // With a saved envelope, this takes the same way as a call that was in progress.
+      outbox.close();
+      failure(IllegalStateException.class, outbox.send("row", payment(138, 1), key(38)));
+    }
+    try (Outbox outbox = Outbox.open(folder, client)) {
+      var paid = (Verdict.Certified) outbox.send("row", payment(138, 1), key(38)).join();
+      assertEquals(envelope.id(), paid.envelope());
+    }
+    assertEquals(1, paidOutOf(client, 138));
+  }
+
   private static Outcome instruct(Instruction instruction) {
     Signer own = SecretKey.development(instruction.member());
     Entry entry = instruction.withReference("OURS/" + instruction.trade());

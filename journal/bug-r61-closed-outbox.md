@@ -1,0 +1,13 @@
+# R61: A Java outbox that had been closed still handed out results, and remembered nothing of them
+
+State: fixed
+
+**How it showed.** A review of [R59](bug-r59-outbox-forgets-heights.md) got a certified result from an outbox after closing it. Neither that height nor an end of an epoch that came with it would have been in the folder at the next start.
+
+**Cause.** Closing releases the file of the client's memory, and saving to a released file counted as success.
+
+**Fix.** A call that ends after the outbox was closed fails with an `IllegalStateException`. As after any failure, the same name finds the result later.
+
+**Test.** `anOutboxThatWasClosedHandsOutNoResultThatItCouldNotRemember`, which failed before.
+
+**Cost.** A program must wait for its calls before it closes the outbox.
