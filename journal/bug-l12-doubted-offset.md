@@ -17,4 +17,7 @@ The patch to the simulator was not kept, since another draw would change every s
 
 **What lost.** A first attempt kept the doubt, and let the command and the clients send the undoing within it. That worked, but left payments stopped and the validators divided.
 
-**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.
+**Review.** A first one only read the change.
+A second ran seven validators under three Python payers, and set the clock to 700, 3,000 and 6,000 s ahead while it killed and restarted two, two and all of them. It then took 15 s back, with a restart,
+and decided on zero and at once on 6,010 s. Payments never paused for more than 2.2 s, and the payer was debited once for each of the 1,818 that were certified. No system clock jumped in that run.
+The fix stood. The command line could miss the offset, which is [R63](bug-r63-validity-without-offset.md).

@@ -13,4 +13,6 @@ result looked like success. The ledger had no declaration, and could get none fo
 
 **Cost.** A stranger can make the seat pay for one more declaration in each epoch.
 
-**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.
+**Review.** A first one only read the change.
+A second added an observer three times while another decision was ending the epoch, with the clock set ahead. Each was added at the first try, and twenty askers in a row got the same envelope.
+An observer's word also settled, and got it a vote, with horizons from 1.2 to 40 s. Nothing was found.

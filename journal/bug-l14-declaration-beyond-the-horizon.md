@@ -13,4 +13,5 @@ never took back its support for the next version. Nor could it have declared one
 
 **Cost.** None.
 
-**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.
+**Review.** A first one only read the change.
+A second ran four validators with horizons of 1.2, 3, 12, 20.001 and 40 s, and the clock set 3,000 s ahead. Each took back a false declaration in about a second. Nothing was found.

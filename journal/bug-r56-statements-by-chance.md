@@ -13,3 +13,4 @@ State: fixed
 **Cost.** None.
 
 **Review.** By reading: statements are kept by epoch and validator, so the first quorum is of different validators, and `are_enough` checks the shortened proof itself. Nothing was found.
+A second review looked up 200 expired envelopes at once, among five validators and two observers. Every proof had four statements, of four different validators.

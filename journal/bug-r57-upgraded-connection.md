@@ -13,4 +13,6 @@ in two seconds. That took `aiohttp` 3.13.4 with its parser in pure Python, which
 
 **Cost.** One more call for each piece that arrives.
 
-**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.
+**Review.** A first one only read the change.
+A second sent 23 kinds of answer without end, to a request and to a ping: upgrades with several statuses and protocols, interim answers with and without bodies, chunk extensions, trailers, folded headers and blank lines.
+With `aiohttp` 3.13.4 and 3.14.5, and both parsers of each, the client never grew by more than 8 MiB in the 1.5 s of a case. Some kinds keep the request open for all that time, as silence does.

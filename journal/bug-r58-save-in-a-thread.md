@@ -13,4 +13,5 @@ The envelope left before it was saved, and also if saving failed. And when what 
 
 **Cost.** None.
 
-**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.
+**Review.** A first one only read the change.
+A second cancelled the batcher itself at each step. The payments' futures still never ended if that came during the signing or the sending, which is [R62](bug-r62-cancelled-batcher.md).

@@ -13,4 +13,5 @@ So a validator that lags or lies could have shown it the balance from before the
 
 **Cost.** Two more syncs for each new height that an outbox finds when it signs or reports. The process's other Java clients with an outbox wait for those too. We did not measure that.
 
-**Review.** Somebody else read the change briefly, ran nothing against it, and found no fault.
+**Review.** A first one only read the change.
+A second found that an outbox which had been closed still handed out results, and saved no height for them. That is [R61](bug-r61-closed-outbox.md).
