@@ -1,11 +1,13 @@
 """CI's last lines name what has failed, also an expected failure that has passed."""
 
 import os
+import re
 import subprocess
 
 import pytest
 
 from devnet import ROOT
+from known_issue import KnownIssue
 
 FAILED_RUN = "echo 'smoke: 4 validators, seed 77'; echo 'VIOLATION P1: a receipt moved'; exit 1"
 
@@ -75,6 +77,14 @@ def test_one_command_runs_every_scenario_that_has_faults():
     left_out = [it.stem for it in faulty if f"scenarios/{it.name}" not in listed]
     # On one machine, that one is `quayline-crash`.
     assert left_out == ["quayline-300"]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="F3")
+def test_ci_leaves_out_no_check_on_a_machine_that_can_run_it():
+    """A `SKIPPED` that is not indented stands under no condition."""
+    scripts = "".join(path.read_text() for path in (ROOT / ".ci").iterdir() if path.is_file())
+    if always := re.findall(r'^echo "SKIPPED: ([^:]*)', scripts, re.M):
+        raise KnownIssue(f"CI never runs {'; '.join(always)}")
 
 
 def test_a_pattern_that_matches_no_scenario_is_no_success():

@@ -4,9 +4,11 @@ use std::{
     fs,
     path::Path,
     process::{Command, Stdio},
-    time::SystemTime,
+    thread::sleep,
+    time::{Duration, SystemTime},
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
@@ -219,6 +221,30 @@ fn after_a_long_stall_a_busy_member_gets_the_proof_of_every_envelope() {
     let by_second = report["timeline"]["certified"].as_array().unwrap();
     let late: u64 = by_second[4..].iter().map(|count| count.as_u64().unwrap()).sum();
     assert!(late >= 100, "certified in each second: {by_second:?}");
+}
+
+/// The members stand still for three seconds in five, as on a crowded machine. The validators never do.
+#[test]
+#[should_panic(expected = "known issue F4")]
+fn sound_validators_are_not_blamed_for_time_that_the_lab_itself_has_lost() {
+    let _shared = CORES.read();
+    let folder = tempfile::tempdir().unwrap();
+    let scenario = "
+        network = { validators = 4, accounts = 10_000 }
+        load = { rate = 50, seconds = 12 }
+        expect = [{ metric = 'worst_member_p99_ms', below = 2_000 }]";
+    fs::write(folder.path().join("calm.toml"), scenario).unwrap();
+    let mut run = lab(folder.path(), &["run", "calm.toml", "--out=out"]).spawn().unwrap();
+    while run.try_wait().unwrap().is_none() {
+        for (signal, seconds) in [(Signal::STOP, 3), (Signal::CONT, 2)] {
+            kill_process(Pid::from_child(&run), signal).ok();
+            sleep(Duration::from_secs(seconds));
+        }
+    }
+    let output = run.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(!said.contains("MISSED worst_member_p99_ms"), "known issue F4: {said}");
+    succeeds(output);
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
