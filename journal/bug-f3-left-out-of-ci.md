@@ -12,12 +12,14 @@ in `.ci/seeds`. `.ci/all-scenarios` runs the fault scenarios with their limits, 
 [Every loosened check](checks-that-can-fail.md#checks-that-had-become-weaker-since) is strict again, rightly replaced, or an expected failure.
 **Still open:** four rows of that table, which are what CI leaves out.
 
-**Tests.** `tests/test_ci.py`.
+The scenarios alone take over two hours, and CI has 90 minutes. `.ci/all-scenarios` now has a mixed gang with `costly` and `link-abuser`, as `costly-gang`.
+
+**Tests.** `tests/test_ci.py`. Its `test_ci_leaves_out_no_check_on_a_machine_that_can_run_it` is expected to fail.
 
 **Cost.** About a minute of CI.
 
 ## Known issue
 
 CI runs the fault scenarios only at their small size, without their limits on time or on what expires for impatient members, so a green run does not
-show that the full ones pass. Run `.ci/all-scenarios` on an idle machine. Nor does CI run the fuzzers, the weakened rules or `tests/worst_party.py`, and
-nothing runs the liars `costly` and `link-abuser` in a mixed gang. This is a gap in the tests, and has no test of its own.
+show that the full ones pass. Run `.ci/all-scenarios` on an idle machine. Nor does CI run the fuzzers in `fuzz/`, the weakened rules, `tests/worst_party.py`, or
+the liars `costly` and `link-abuser` in a mixed gang. This is a gap in the tests, which `test_ci_leaves_out_no_check_on_a_machine_that_can_run_it` shows.

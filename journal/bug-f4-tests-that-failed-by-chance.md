@@ -13,7 +13,7 @@ cores, and in some runs had their threads sleep at random for up to 400 ms after
 | `test_with_the_liar_as_its_own_validator_a_member_settles_once` | It asserts that a forgery was caught. But the liar may only refuse or stall, or an honest validator may answer first | It pays up to ten times, with every check each time, until one is caught | 1 of 3 | 0 of 8 |
 | The scenarios `narrow-uplink` and `narrow-one-uplink` | Their members need nearly a core. With half of one they fall many seconds behind their own load, and envelopes end without an answer. In CI they ran beside `cargo test`, and once beside [a compiler](bug-f1-builds-beside-tests.md) | `cargo test` begins when the scenarios have ended. The scenarios are unchanged | 2 of 2 on crowded cores, and 6 of 6 with half a core each | 0 of 6 with more, which include the first two seeds |
 | `no_query_is_answered_with_more_than_a_page_however_much_history_there_is` | It sent each query once. A link that has just come up can be backed up, and the validator then rightly drops a query | It asks again if the validator has counted a drop and the answer has not come. Its bounds are the same | Once in CI, and 2 of 185 | 0 of 379 |
-| `after_a_long_stall_a_busy_member_gets_the_proof_of_every_envelope` | It needs 100 envelopes ordered in its first second, before the validators notice the stall. The other nine tests of its file start their networks in that same second | It runs alone in its file. Its scenario and its assertions are the same | Once in CI, and 8 of 10 in a crowd of sixteen | 0 of 12, two at a time, with 269 to 447 envelopes |
+| `after_a_long_stall_a_busy_member_gets_the_proof_of_every_envelope` | It needs 100 envelopes ordered in its first second, before the validators notice the stall. The other nine tests of its file start their networks in that same second | It runs alone in its file. Its scenario and its assertions are the same | Once in CI, and 8 of 10 in a crowd of sixteen | 0 of 12, two at a time, with 269 to 447 envelopes. That compares two loads, and does not test the lock |
 | `test_schemathesis_finds_no_server_error_and_no_departure` | It drew a fresh seed | Its seed is fixed | 0 of 7 | 0 of 1 |
 
 None of these was a fault of the product. The scenarios' need for cores may be what failed in CI at 150b927, but that is not proven.
@@ -25,6 +25,10 @@ A wait that never ends in `crates/node/tests` now names its line.
 with 32 tests at once and a dozen other networks on the six cores. And in 1 of 7 runs of
 `the_checker_follows_a_chain_that_every_validator_prunes_and_members_close_their_day` the lab, which got a fifth of a core, fell behind
 the 2 MiB of history that the validators keep.
+
+What these have in common with the narrow lines is that a test cannot tell its own lack of time from the validators'.
+`sound_validators_are_not_blamed_for_time_that_the_lab_itself_has_lost` shows that, by stopping the lab for three seconds in five,
+and is expected to fail. A lab that excused such a run would also excuse validators that crowd it out, so we have not built that.
 
 **Runs.** They are of several commits from 5292157 on. No test failed but those above.
 
@@ -55,4 +59,4 @@ the export's tests, the accounts of `costs`, and the lab's liars. We found no te
 
 Some tests need their cores: the scenarios of narrow lines, the test of the largest block, and the lab's tests of a long stall and of a chain that is
 pruned. With half a core each or less they can fail although nothing is wrong, so run CI on a machine that does nothing else. This is a
-gap in the tests, and has no test of its own.
+gap in the tests, which `sound_validators_are_not_blamed_for_time_that_the_lab_itself_has_lost` shows.

@@ -13,6 +13,8 @@ Every such envelope must still get its result.
 
 **Tests.** All seven seeds are in `.ci/seeds`, and failed before. `an_envelope_is_excused_exactly_the_time_in_which_nothing_was_promised` shows that the check still fails after that time.
 
+**Cost.** None: only the check has changed.
+
 **Review.** The check is as strict as before wherever something is promised. Members never run with `--epochs`, so the first committee's f is the right one, and the absent machine is always a validator.
 The oldest open envelope has used the most promised time, so it is enough to look at that one. The client's own expiry is off, but the check always failed before that was reached. The excuse is wider than
 the cause in one way: it also holds while the f liars happen to let the chain go on.

@@ -13,8 +13,8 @@ than it was. A gap ends only with a block in which something was executed. Every
 been changed.
 
 **Tests.** `a_recovery_lasts_until_the_slowest_member_has_a_commit` and
-`a_gap_ends_when_any_machine_sees_a_new_block_with_transactions_or_the_load_ends`. Both use new functions, so neither could be run
-before the fix. The scenario `disk-full` shows that the validators need no excuse, and no test plants such an exit.
+`a_gap_ends_when_any_machine_sees_a_new_block_with_transactions_or_the_load_ends`. Both use new functions, so they cannot run on the old code.
+With the old measures put back into those functions, both fail. The scenario `disk-full` shows that the validators need no excuse, and no test plants such an exit.
 
 **Cost.** These figures cannot be compared with those of earlier reports, and a scenario that met its limit may now miss it.
 Findings that an earlier lab has written cannot be merged.

@@ -16,6 +16,8 @@ and not on a busy machine. False certificates among 100 were not run again.
 `floods_do_not_stop_commits_on_full_cores` are expected to fail. They slow sixteen simulated validators until a healthy network only just keeps up, which a third test checks.
 With threads 40 times slower than real ones neither kind of liar paused commits for more than 2.4 s, and at 80 times both did for over 8 s. The simulator has no packets, so its flood is one of messages.
 
+**Cost.** This page has no change of its own. The two pages named above have the costs of theirs.
+
 ## Known issue
 
 If validators have no cores to spare, as when 100 share one machine, 33 that send false certificates or flood their links can

@@ -19,6 +19,8 @@ of the third, and would leave one place to get past liars.
 
 **Test.** `test_a_java_follower_keeps_within_its_memory_without_a_limit_on_the_heap`, which is expected to fail.
 
+**Cost.** None: nothing has changed.
+
 **Review.** The expected failure does not depend on the machine's memory or cores, since it names the memory that the JVM assumes, and a collector with one thread. It took 902 MiB on five busy cores, against the limit of 512.
 
 **A second review.** No change to the library can close this. A program that only makes 2.4 GB of short-lived arrays, keeps one, and has none of our code, takes 587 MiB with the test's options for the JVM.

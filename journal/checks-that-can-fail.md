@@ -145,7 +145,7 @@ expected failure. Where a seed is named, the old limit was put back and run. The
 | CI: runs that need namespaces, TUN or root | Skipped in silence | Strict | CI ends by naming them |
 | CI: limits on time in scenarios; most crash points | Not run | **Left** | `.ci/all-scenarios` runs them, and CI says that it has not. Not every known miss has an expected failure |
 | CI: `expired` in small runs with impatient members | Not checked | **Left** | One small run of `partition-mute` had none. On a real clock a stall of the machine can still cause one |
-| CI: `costly` and `link-abuser` in mixed gangs | Left out | **Left** | Each runs only alone |
+| CI: `costly` and `link-abuser` in mixed gangs | Left out | **Left** | CI runs each only alone. `.ci/all-scenarios` has such a gang |
 | CI: the fuzzers, `worst_party.py` and the weakened rules | Not run | **Left** | The fuzzers are compiled, and the rules are checked to still apply. The check from outside does run now |
 
 The four rows that are left are [F3](bug-f3-left-out-of-ci.md). The lab's three flattering figures are [F6](bug-f6-kind-figures.md).
