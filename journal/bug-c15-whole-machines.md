@@ -8,7 +8,8 @@ If no node that knows better reaches them within a second of their start, they c
 **Cause.** Nothing that they hold or hear tells this from a restart on the day of the backup, after which they must go on. So [no rule can mend it](../docs/protocol.md#old-disks-across-epochs),
 and a review of that argument found no gap. A longer `peers.start_wait_ms` makes it rarer, and only the operator's trusted checkpoint rules it out.
 
-They stop when they hear of the true end, but not if the second chain has ended that epoch by then. Nothing then warns their operators, and they give that false end to any newcomer without a trusted checkpoint that asks them first.
+They stop when they hear of the true end. Since [C38](bug-c38-second-chain-past-its-end.md) they also do if the second chain has ended that epoch by then, but for the cases on that page, in which they only log an error.
+Until they stop, they give that false end to any newcomer without a trusted checkpoint that asks them first.
 After a snapshot they can [repeat the false chain's answers for a while](bug-c14-false-history-under-a-snapshot.md).
 
 **Tests.** The one below is expected to fail.

@@ -46,6 +46,7 @@ use crate::{
     runtime::published::Writer,
     setup::identity::Identity,
     snapshots::{SnapshotStore, writer},
+    sync::rival_ends::Judge,
     sync::{epochs, queries, snapshots::state_sync},
     upgrade::releases::Releases,
 };
@@ -98,6 +99,7 @@ pub(crate) fn deal(
         epochs: epochs::Handles {
             config: reloader.config.reader(),
             epochs: known.clone(),
+            judge: Judge::new(identity.clone(), history.clone()).into(),
             links: links.clone(),
             node_status: node_status.reader(),
             ordering: ordering.clone(),

@@ -2,12 +2,12 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use tallyrun_consensus::Message;
 use tallyrun_net::{DelayProfile, Delays};
 use tallyrun_protocol::{
-    Committee, EpochChange, EpochRecord, Epochs, Genesis, NEWEST_PROTOCOL, Seat, SeatStatus,
+    Committee, Epoch, EpochChange, EpochRecord, Epochs, Genesis, NEWEST_PROTOCOL, Seat, SeatStatus,
     ValidatorId, ValidatorKeys,
 };
 use tallyrun_store::Reader;
@@ -73,6 +73,12 @@ impl Identity {
                 );
             }
             epochs = trusted;
+        }
+        let has_forked = |&epoch: &Epoch| {
+            identity.key_epochs.has_forked(epoch) && !is_vouched_for(epoch, config, &epochs)
+        };
+        if let Some(epoch) = epochs.ends().map(|end| end.epoch).find(has_forked) {
+            return Err(second_chain(epoch, config));
         }
         if identity.find_seat(&epochs).is_none() {
             peer_epochs::learn_from_peers(config, &mut epochs)?;
@@ -188,6 +194,21 @@ impl Identity {
         let mut seats = epochs.committees().iter().flat_map(|it| it.record().occupied());
         seats.find(|(_, seat)| held.contains(&seat.identity_key)).map(|(id, _)| id)
     }
+}
+
+/// Whether the config's trusted checkpoint is the known end of this epoch, or of a later one.
+pub(crate) fn is_vouched_for(epoch: Epoch, config: &Config, known: &Epochs) -> bool {
+    known.ends().any(|end| end.epoch >= epoch && Some(end.id()) == config.trusted_checkpoint)
+}
+
+pub(crate) fn second_chain(epoch: Epoch, config: &Config) -> anyhow::Error {
+    anyhow!(
+        "this node is on a second chain, unless its key was stolen: that key has signed an earlier end \
+         of epoch {epoch}, which the node has forgotten; set `trusted_checkpoint` to the latest end that \
+         the other operators confirm, move {} and {} away, and start again",
+        config.data.display(),
+        config.key_epochs().display()
+    )
 }
 
 /// For the changes that a data folder holds.

@@ -107,6 +107,21 @@ impl KeyEpochs {
         Ok(())
     }
 
+    /// Notes that the end of this epoch which is kept here is that of a second chain. The file is empty, so it needs no room.
+    pub(crate) fn mark_forked(&self, epoch: Epoch) -> Result<()> {
+        let marked =
+            File::create(self.mark(epoch)).and_then(|_| File::open(&self.folder)?.sync_all());
+        marked.map_err(|error| self.unwritable(&error))
+    }
+
+    pub(crate) fn has_forked(&self, epoch: Epoch) -> bool {
+        self.mark(epoch).exists()
+    }
+
+    fn mark(&self, epoch: Epoch) -> PathBuf {
+        self.folder.join(format!("{}.forked-{epoch}", self.network))
+    }
+
     /// The next proof is written over this file. So a disk that fills up keeps the validator neither from
     /// starting, which may be how room is to be made, nor from entering the next epoch.
     fn set_room_aside(&self) -> io::Result<()> {

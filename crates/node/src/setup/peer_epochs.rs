@@ -138,7 +138,7 @@ async fn ask_after(config: &Config, address: &str, known: &Epochs, after: Epoch)
 }
 
 /// A node that listens on a specific address also dials from it, as its links do.
-async fn connect(own: IpAddr, address: &str) -> io::Result<TcpStream> {
+pub(crate) async fn connect(own: IpAddr, address: &str) -> io::Result<TcpStream> {
     if own.is_unspecified() {
         return TcpStream::connect(address).await;
     }

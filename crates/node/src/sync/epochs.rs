@@ -40,6 +40,7 @@ use crate::{
     runtime::published::Reader,
     setup::config::Config,
     setup::peer_epochs::{Exchange, PATIENCE, PAUSE, addresses, ask},
+    sync::rival_ends::{self, Judge},
 };
 
 /// One peer is asked in each period, and a few while nothing commits.
@@ -69,6 +70,7 @@ const LOOKUP_PERIOD: Duration = Duration::from_secs(60);
 pub(crate) struct Handles {
     pub config: Reader<Arc<Config>>,
     pub epochs: Reader<Epochs>,
+    pub judge: Arc<Judge>,
     pub links: tallyrun_net::Sender,
     pub node_status: Reader<NodeStatus>,
     pub ordering: Mailbox,
@@ -86,10 +88,12 @@ pub(crate) fn run(shared: &Handles, listener: net::TcpListener) -> Result<()> {
             () = look_up_seats(shared, &seat_hosts) => {}
             () = listen_at_the_start(shared) => {}
             () = ask_now_and_then(shared) => {}
+            () = compare_now_and_then(shared) => {}
             () = hand_to_unlinked_seats(shared) => {}
+            () = shared.judge.has_decided() => {}
             () = shared.stop.cancelled() => {}
         }
-        Ok(())
+        shared.judge.verdict(&shared.config.lock().clone())
     });
     // Looking a name up cannot be cancelled.
     runtime.shutdown_background();
@@ -112,7 +116,9 @@ async fn serve(shared: &Handles, listener: TcpListener, seat_hosts: &RefCell<BTr
         };
         // If it takes too long, the asker will try another node, or again.
         room.admit(host, places, |queues| {
-            let answer = answer(socket, shared.epochs.clone(), shared.ordering.clone(), queues);
+            let judge = (shared.judge.clone(), shared.config.lock().clone());
+            let answer =
+                answer(socket, shared.epochs.clone(), shared.ordering.clone(), judge, queues);
             tokio::spawn(timeout(PATIENCE, answer)).abort_handle()
         });
         // Those that have been let in get their turn before the next can displace them.
@@ -162,12 +168,26 @@ async fn answer(
     mut socket: TcpStream,
     epochs: Reader<Epochs>,
     ordering: Mailbox,
+    (judge, config): (Arc<Judge>, Arc<Config>),
     queues: Queues,
 ) -> io::Result<()> {
     let mut network = [0; 32];
     socket.read_exact(&mut network).await?;
     let after = Epoch(socket.read_u64_le().await?);
-    if network != epochs.lock().latest().network().0 {
+    let id = epochs.lock().latest().network();
+    if network == rival_ends::greeting(id).0 {
+        let known = epochs.lock().clone();
+        rival_ends::answer(&mut socket, known.until(after)).await?;
+        let mut ends = Vec::new();
+        (&mut socket).take(MAX_HANDED_BYTES).read_to_end(&mut ends).await?;
+        if !ends.is_empty() {
+            let _turn = (queues.host.lock().await, queues.room.lock().await);
+            sleep(CHECK_PAUSE).await;
+            let known = epochs.lock().clone();
+            judge.hear(&codec::decode::<Vec<_>>(&ends).unwrap_or_default(), &config, &known);
+        }
+        return Ok(());
+    } else if network != id.0 {
         return Ok(());
     }
     let ours = epochs.lock().latest().epoch();
@@ -236,6 +256,21 @@ async fn ask_now_and_then(shared: &Handles) {
         }
         let asked = peers.split_off(peers.len().saturating_sub(if commits { 1 } else { SOURCES }));
         join_all(asked.iter().map(|peer| exchange(shared, peer))).await;
+    }
+}
+
+/// Goes round them too, for a second chain that has ended an epoch takes no proofs of ours.
+async fn compare_now_and_then(shared: &Handles) {
+    let mut peers = Vec::new();
+    loop {
+        sleep(PERIOD).await;
+        let (config, epochs) = (shared.config.lock().clone(), shared.epochs.lock().clone());
+        if peers.is_empty() {
+            peers = addresses(&config, &epochs);
+        }
+        if let Some(peer) = peers.pop() {
+            rival_ends::compare(&config, &peer, &epochs).await;
+        }
     }
 }
 

@@ -7,4 +7,5 @@ pub(crate) mod first_start;
 pub(crate) mod queries;
 mod rationing;
 pub(crate) mod replies;
+pub(crate) mod rival_ends;
 pub(crate) mod snapshots;

@@ -6,6 +6,7 @@ use std::{
     net::TcpListener,
     sync::mpsc,
     thread,
+    time::Instant,
 };
 
 use tallyrun_node::{Hooks, Node};
@@ -30,13 +31,19 @@ async fn after_the_first_epoch() -> (Network, EpochChange, EpochChange) {
     fs::remove_dir_all(&network.config(3).data).unwrap();
 
     let mut false_end = true_end.clone();
-    let StateCertificate { checkpoint, quorum } = &mut false_end.certificate;
-    checkpoint.block = Digest::ZERO;
-    let digest = Committee::new(&network.layout.genesis).unwrap().digest(checkpoint.statement());
-    let signers = [0, 1, 2].map(ValidatorId);
-    let signature = bls::Signature::sum(&signers.map(|id| validator_keys(id).voting.sign(&digest)));
-    *quorum = Aggregate { signers: signers.into_iter().collect(), signature: signature.unwrap() };
+    let checkpoint = Checkpoint { block: Digest::ZERO, ..true_end.certificate.checkpoint };
+    false_end.certificate = signed_by(&network, [0, 1, 2], checkpoint);
     (network, true_end, false_end)
+}
+
+/// With the keys of the first epoch.
+fn signed_by(network: &Network, signers: [u16; 3], checkpoint: Checkpoint) -> StateCertificate {
+    let digest = Committee::new(&network.layout.genesis).unwrap().digest(checkpoint.statement());
+    let signers = signers.map(ValidatorId);
+    let signature = bls::Signature::sum(&signers.map(|id| validator_keys(id).voting.sign(&digest)));
+    let quorum =
+        Aggregate { signers: signers.into_iter().collect(), signature: signature.unwrap() };
+    StateCertificate { checkpoint, quorum }
 }
 
 /// Takes validator 0's place, and tells of each lie that it has told.
@@ -102,6 +109,57 @@ async fn a_node_that_was_deceived_says_so_once_it_is_given_the_true_checkpoint()
     network.config(3).trusted_checkpoint = Some(true_end.certificate.checkpoint.id());
     let refusal = Node::start(network.config(3).clone(), Hooks::default()).err().unwrap();
     assert!(refusal.to_string().contains("did not end as this node remembers"), "{refusal}");
+}
+
+/// Shows it another end of the first epoch, and returns whether it has then marked its chain as a second one.
+async fn gives_up_for(network: &mut Network, validator: usize, end: &StateCertificate) -> bool {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let id = network.layout.genesis.network();
+    let config = network.config(validator);
+    let mut question = [&Digest::of("ends", &id).0[..], &1u64.to_le_bytes()].concat();
+    question.extend(codec::encode(&vec![end]));
+    if let Ok(mut socket) = tokio::net::TcpStream::connect(config.peers.listen).await {
+        let _ = socket.write_all(&question).await.and(socket.shutdown().await);
+        // It hangs up when it has judged.
+        let _ = socket.read_to_end(&mut Vec::new()).await;
+    }
+    config.key_epochs().join(format!("{id}.forked-0")).exists()
+}
+
+#[tokio::test]
+async fn another_end_stops_only_a_validator_that_signed_it_with_its_present_key_on_another_chain() {
+    let (mut network, true_end, false_end) = after_the_first_epoch().await;
+    let end = true_end.certificate.checkpoint;
+    network.config(2).trusted_checkpoint = Some(end.id());
+    let config = network.config(0).clone();
+    let node = Node::start(config.clone(), Hooks::default()).unwrap();
+    [1, 2].into_iter().for_each(|validator| network.start(validator, Hooks::default()));
+
+    // It may have endorsed a closing block that did not commit, and a thief can add the other signatures.
+    assert!(!gives_up_for(&mut network, 0, &false_end.certificate).await);
+    // This one is dated before the chain was ending.
+    let early = Checkpoint { time: network.layout.genesis.time, ..end };
+    let (signed, mut forged) =
+        (signed_by(&network, [0, 1, 2], early), signed_by(&network, [1, 2, 3], early));
+    assert!(!gives_up_for(&mut network, 0, &forged).await, "it is not among the signers");
+    forged.quorum.signers = signed.quorum.signers.clone();
+    assert!(!gives_up_for(&mut network, 0, &forged).await, "its signature is false");
+    let no_end = signed_by(&network, [0, 1, 2], Checkpoint { next_epoch: None, ..early });
+    assert!(!gives_up_for(&mut network, 0, &no_end).await, "it has endorsed many of that time");
+    assert!(!gives_up_for(&mut network, 1, &signed).await, "it has retired that key");
+    assert!(!gives_up_for(&mut network, 2, &signed).await, "its operator vouches for its end");
+    network.until(0, |status| status.health.healthy).await;
+    network.settle(0, &network.payment(1, 100_000)).await;
+
+    let began = Instant::now();
+    while !gives_up_for(&mut network, 0, &signed).await {
+        assert!(began.elapsed() < PATIENCE, "it goes on");
+    }
+    assert!(node.stop().is_err() && Node::start(config, Hooks::default()).is_err());
+    network.config(0).trusted_checkpoint = Some(end.id());
+    network.start(0, Hooks::default());
+    network.until(0, |status| status.health.healthy).await;
 }
 
 /// The proxy closes both directions as soon as either has ended.

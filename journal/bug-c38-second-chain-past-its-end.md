@@ -1,0 +1,22 @@
+# C38: a second chain that had ended its epoch went on for ever, beside the true one
+
+State: fixed
+
+**How it showed.** A founder [began a second chain](bug-c15-whole-machines.md), and the governors' key ended the first epoch on it. The true validators then came back. The founder
+neither stopped nor warned in the minute for which the test waited.
+
+**Cause.** Nodes compared only the numbers of their epochs. And a known end is never replaced, because retired keys can sign any number of others.
+
+**Fix.** Nodes compare their ends, and log an error for another one that is well signed. A validator stops if that end bears the signature of its own present key, and is dated when its own
+chain was not yet ending. It leaves a mark beside its key, so that it does not start again. [The protocol's page](../docs/protocol.md#old-disks-across-epochs) says why retired keys alone cannot bring that about.
+
+**Tests.** `a_founder_whose_second_chain_has_ended_the_epoch_stops_for_good_once_it_is_found` and `another_end_stops_only_a_validator_that_signed_it_with_its_present_key_on_another_chain`. Both failed
+before the fix. The second also shows six ends for which nobody may stop.
+
+**Cost.** After the first epoch a node opens one more TCP connection a second, for 80 bytes. Retired keys can put one error for each epoch into its log. A thief who has a quorum of an old epoch's keys can stop a validator whose
+present key is among them, or one that was away when its key was replaced. So can one that has got a validator to endorse a false closing block before it heard of the true end, and that at any later time.
+Such a validator then needs a trusted checkpoint, which also protects it beforehand.
+
+**What is left** belongs to C15. The second chain certifies until it is found, and only logs the error if the signers of the true end have new keys on it, are no longer needed there, or have clocks that are earlier than that end.
+
+**What lost,** on paper. The own signature alone is no proof of a lost memory. A validator may endorse a closing block that never commits, and retired keys could later make a certificate of that.
