@@ -15,3 +15,6 @@ from there, as if there had been no step.
 `a_clock_that_was_set_back_and_is_right_again_is_believed_at_once` shows that the correction is not doubted.
 
 **Cost.** After a step back, a jump to at most ten minutes ahead is still believed at once, without the 3 s that a glitch must outlast.
+
+**Review.** Steps back of 2 s to an hour were run with a restart before or after the jump, which found [C29](bug-c29-restart-in-a-step-back.md). A change of the governors' offset during a step was only read.
+A clock that has been behind the chain since the machine's boot has no better time to keep to, and still believes any jump.

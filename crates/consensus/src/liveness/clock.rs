@@ -31,17 +31,17 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    /// Our offset, if the chain has roughly the same. One that it has not is not worth keeping.
+    /// The offset by which we judge a jump, if the chain has roughly the same. One that it has not is not worth keeping.
     pub(crate) fn kept(&self) -> Option<i64> {
-        self.chain
-            .filter(|chain| chain.abs_diff(self.offset) < DISBELIEF_MS / 2)
-            .and(Some(self.offset))
+        let offset = self.before_step_back.unwrap_or(self.offset);
+        self.chain.filter(|chain| chain.abs_diff(offset) < DISBELIEF_MS / 2).and(Some(offset))
     }
 
     /// Makes a restart no better evidence for a large jump than a pause is. A smaller one would be
-    /// believed in a moment anyway.
-    pub(crate) fn resume(&mut self, offset: i64, now: Now) {
-        if (now.wall.0.wrapping_sub(now.ms) as i64).abs_diff(offset) > DISBELIEF_MS {
+    /// believed in a moment anyway. A step back is believed too, but must be remembered.
+    pub(crate) fn resume(&mut self, offset: i64, now: Now, max_skew_ms: u64) {
+        let system = now.wall.0.wrapping_sub(now.ms) as i64;
+        if system.abs_diff(offset) > if system < offset { max_skew_ms } else { DISBELIEF_MS } {
             *self = Self { offset, chain: Some(offset), ..Self::default() };
         }
     }
@@ -99,5 +99,44 @@ impl Clock {
     /// Otherwise the few whose clocks were right all along would lose their turns.
     pub(crate) fn leeway_ms(&self) -> u64 {
         u64::try_from(self.doubt_ms()).ok().filter(|&ms| ms <= SMALL_JUMP_MS).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RIGHT: i64 = 1 << 40;
+    const SKEW_MS: u64 = 1_000;
+
+    fn at(offset: i64) -> Now {
+        Now { ms: 0, wall: Timestamp(offset as u64) }
+    }
+
+    /// What it makes of this system clock, after the chain has shown the right time.
+    fn believed(clock: &mut Clock, system: i64) -> i64 {
+        clock.correct(&mut at(system), SKEW_MS);
+        clock.saw_qc(at(RIGHT).wall, 0);
+        let mut now = at(system);
+        clock.correct(&mut now, SKEW_MS);
+        now.wall.0 as i64
+    }
+
+    #[test]
+    fn a_restart_after_a_step_back_is_no_evidence_for_a_jump_ahead() {
+        let wild = RIGHT + 3_600_000;
+        for back in [2_000, 200_000, 400_000, 3_600_000].map(|ms| RIGHT - ms) {
+            for at_the_start in [back, wild] {
+                let (mut before, mut after) = (Clock::default(), Clock::default());
+                believed(&mut before, RIGHT);
+                let earlier = before.kept();
+                believed(&mut before, back);
+                after.resume(before.kept().or(earlier).unwrap(), at(at_the_start), SKEW_MS);
+                let first = believed(&mut after, at_the_start);
+                assert_eq!(first, if at_the_start == back { back } else { RIGHT });
+                assert_eq!(believed(&mut after, wild), RIGHT, "{}", RIGHT - back);
+                assert_eq!(believed(&mut after, RIGHT), RIGHT);
+            }
+        }
     }
 }
