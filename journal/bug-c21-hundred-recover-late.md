@@ -70,6 +70,9 @@ But the one for rule 3 now passed even without that rule, so `rule_3_the_timeout
 **Review** of the turns. A socket that gets no step keeps its place, one that has more goes last, and one that has run dry leaves the list, so none is lost or listed twice. The order by use is as it was.
 The small scenarios `narrow-uplink` and `bad-day` pass, as does `liars` with flooders, link abusers and loss, last-moment leaders and concealers, in one run each. That shows no harm, and nothing about 100 validators.
 
+**Review** of the turns, by running. In 2,000 random runs of 2 to 100 ports, with room for one to three steps in a turn, ports ran dry, filled again and were held back. None was lost or listed twice, and none
+was passed over in more turns than there are ports. All had used the same.
+
 ## Known issue
 
 If validators have no cores to spare, as when 100 share one machine, commits can take 5 to 14 s, and in one trial 21 s, to resume after all have restarted, a partition has healed or a third were paused. Give each

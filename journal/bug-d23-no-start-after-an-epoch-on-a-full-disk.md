@@ -16,3 +16,5 @@ scenarios with full disks, it says `SKIPPED` on a machine that allows none.
 **Cost.** None. A proof that finds no room at all still stops the validator, since it must sign nothing without one.
 
 **Review.** By reading: only the room for the next proof may be missing, and each known proof must still be on disk before the validator starts. The test passed 20 times on two busy cores, and was not skipped.
+
+**Review,** by running. Two more epochs ended on that disk, which was filled again around each of three restarts. Every proof was kept, every start succeeded, and with room the validator had the right balance.

@@ -23,3 +23,5 @@ requests without an answer after 3 s.
 **Review.** The first fix was attacked with 200 held requests, and freed them all.
 The second was only read, and nothing was found. A request that finds the envelope's place on arrival never admits it, also as a
 standby, so it cannot be what got it ordered. The Rust and Python clients do not take `catching_up` to mean that an envelope is new.
+
+**Review** of the second fix, by running. The envelope was sent again with each `wait`, with and without `hold`, and with a `timeout_ms` of 0, 30 and 1,700. All 18 got `catching_up` within about 20 ms of their time, and none `unknown`.
