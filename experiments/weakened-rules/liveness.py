@@ -72,7 +72,7 @@ RULES = {
     "send a batch at once after a quiet spell": (OWN_LANE, "if quiet_ms >= self.pacemaker.round_ms() / 3", "SAME && !WEAK"),
     "share the backlog among lanes": (OWN_LANE, "room.min(share.max(", "if WEAK { return room; } SAME"),
     "non-answerers go last": (PEERS, "for &id in &line {", "SAME if WEAK { break; }"),
-    "lapses go behind the busy": (PEERS, "peer.failed_ms > now_ms", "SAME && !WEAK"),
+    "lapses go behind the busy": (PEERS, "peer.has_failed(now_ms)", "SAME && !WEAK"),
     "count a suspect's signatures": ("steps/suspects.rs", "&& self.needs_suspects()", "SAME && !WEAK"),
     "delay follows the last eight rounds": (PACEMAKER, "self.rounds_ms.into_iter().min()", "SAME.filter(|_| !WEAK)"),
     "delay grows with failed views": (PACEMAKER, "!entered_by_qc && self.turn.saw_proposal", "SAME && !WEAK"),

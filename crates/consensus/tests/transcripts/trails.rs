@@ -52,7 +52,8 @@ fn several_pages_without_qcs_are_fetched_although_every_other_answer_is_lost() {
             Message::FetchBlocks { after, .. } if to.iter().any(|it| it.0 == 1) => Some(*after),
             _ => None,
         });
-        let asked = asked.last();
+        // A request for what lies beyond the end of the chain has no answer.
+        let asked = asked.filter(|&after| after < top.height).last();
         s.transcript();
         if let Some(after) = asked.filter(|_| round % 2 == 0) {
             let rest = &blocks[(after + 1).since(first) as usize..];

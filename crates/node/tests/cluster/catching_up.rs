@@ -123,34 +123,76 @@ fn a_liar_cannot_leave_out_the_qcs_that_a_replay_needs() {
     assert!(times.iter().all(|&ms| ms <= with_all_ms * 3 / 2), "{times:?}, and not {with_all_ms}");
 }
 
-/// One of four is cut off for so long, and another as it returns. Returns the time to the next commit.
-fn with_a_laggard_ms(absence_s: u16) -> u64 {
-    let mut cluster = Cluster::of(4);
-    cluster.start(0..4);
+/// Validator 2 is cut off for so long, while the others are busy.
+fn with_a_laggard(mut cluster: Cluster, absence_s: u16) -> Cluster {
+    cluster.start(0..cluster.committee.size() as u16);
     cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
-    cluster.passes = Box::new(|from, to, _| from != 2 && to != 2);
+    cluster.passes = Box::new(|from, to, _| from != AWAY && to != AWAY);
     for tick in 0..10 * absence_s {
         cluster.give(tick % 2, Event::Submit(tick.to_string().into()));
         cluster.run(100);
     }
+    cluster
+}
+
+/// It returns as validator 3 is cut off.
+fn without_another_ms(mut cluster: Cluster) -> u64 {
     cluster.passes = Box::new(|from, to, _| from != 3 && to != 3);
+    return_ms(cluster)
+}
+
+/// The time until a new block has committed and the laggard can execute it, which a certified result needs.
+fn return_ms(mut cluster: Cluster) -> u64 {
     let stalled_at = cluster.nodes[&0].core.status().proposed.0;
-    let took_ms = cluster.until(600_000, |cluster| cluster.height(0) > stalled_at).unwrap();
-    let caught_up = |cluster: &Cluster| cluster.height(2) + 2 >= cluster.height(0);
+    let is_back = |cluster: &Cluster| cluster.height(0).min(cluster.height(AWAY)) > stalled_at;
+    let took_ms = cluster.until(600_000, is_back).expect("it never catches up");
+    let caught_up = |cluster: &Cluster| cluster.height(AWAY) + 2 >= cluster.height(0);
     assert!(cluster.until(600_000, caught_up).is_some(), "it never catches up");
+    println!("{took_ms} ms from height {stalled_at}");
     took_ms
+}
+
+fn with_a_laggard_ms(absence_s: u16) -> u64 {
+    without_another_ms(with_a_laggard(Cluster::of(4), absence_s))
 }
 
 #[test]
 fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind() {
     let times = [10, 30, 60, 90, 120].map(with_a_laggard_ms);
-    println!("ms to a commit: {times:?}");
     assert!(times.iter().all(|&ms| ms <= RECOVERY_MS), "{times:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue K6")]
 fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind() {
-    let took_ms = with_a_laggard_ms(300);
+    assert!(with_a_laggard_ms(300) <= RECOVERY_MS);
+}
+
+#[test]
+fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_has_restarted_far_behind() {
+    let mut cluster = with_a_laggard(Cluster::of(4), 300);
+    cluster.restart(AWAY);
+    assert!(without_another_ms(cluster) <= RECOVERY_MS);
+}
+
+#[test]
+fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_has_missed_the_end_of_an_epoch() {
+    let mut cluster = Cluster::of(4);
+    let next = EpochRecord { epoch: Epoch(1), ..cluster.committee.record().clone() };
+    cluster.change = Some((Height(450), next));
+    assert!(without_another_ms(with_a_laggard(cluster, 120)) <= RECOVERY_MS);
+}
+
+#[test]
+fn liars_that_answer_no_request_cannot_keep_a_validator_that_the_quorum_needs_behind() {
+    let mut cluster = with_a_laggard(Cluster::of(7), 120);
+    cluster.passes =
+        Box::new(|from, _, message| from < 5 || matches!(message, Message::Certificates(_)));
+    assert!(return_ms(cluster) <= RECOVERY_MS);
+}
+
+#[test]
+#[should_panic(expected = "known issue K6")]
+fn commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_needs() {
+    let took_ms = with_a_laggard_ms(1_200);
     assert!(took_ms <= RECOVERY_MS, "known issue K6: {took_ms} ms");
 }
