@@ -138,7 +138,7 @@ expected failure. Where a seed is named, the old limit was put back and run. The
 | A slow leader in the console | The API's answer is altered | Replaced | A lone liar is benched before it has the five views that name it. `leaders.rs` tests the timing, the test's first half the way to the page, and its second the label |
 | The promise on gaps | Not below an epoch's end | Strict | `what_is_held_below_a_gap_is_still_served_when_its_epoch_has_ended` |
 | P1 | A result may be called pending | Strict | `an_envelope_that_committed_in_a_gap_is_not_called_pending` |
-| P4 | 5 s from a laggard's catching up | Misses: K6 | `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind` |
+| P4 | 5 s from a laggard's catching up | Misses: K6 | `commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_needs` |
 | P8 | "Use up" became "spend" | Misses: K19 | `a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds` |
 | P9 | Nodes can be deceived too | Replaced | A node that has nothing but the genesis knows no more than a client. With the proofs beside its key or a trusted checkpoint it cannot be: `trusted.rs` |
 | CI: seeds that were known to fail, and the simulator's options | Not run | Strict | `.ci/seeds` and `simulator.rs` run those seeds, and some with each option |

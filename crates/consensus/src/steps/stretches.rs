@@ -43,7 +43,7 @@ impl Consensus {
         let chain = Vec::from_iter(chain.cloned());
         let mut stretch = Stretch::default();
         for (parent, block) in chain.iter().rev().zip(chain.iter().rev().skip(1)) {
-            let (lacking, work) = (self.to_ask_for(parent, block), block.work - parent.work);
+            let (lacking, work) = (self.unasked(parent, block), block.work - parent.work);
             if lacking.is_none()
                 || stretch.work + work > MESSAGE_WORK
                 || stretch.blocks.len() == BLOCKS_WANTED
@@ -62,7 +62,7 @@ impl Consensus {
 
     /// What the block lacks, unless that may be on its way. The answers wait behind each other, so
     /// we ask again only once their source has also failed us within the window.
-    fn to_ask_for(&mut self, parent: &Block, block: &Block) -> Option<Vec<BatchRange>> {
+    fn unasked(&mut self, parent: &Block, block: &Block) -> Option<Vec<BatchRange>> {
         let (node, now_ms) = (self.chain.get_mut(block.id())?, self.now.ms);
         if let Payload::Unsought = node.payload {
             let assembly = Assembly::new(parent.clone(), block.clone(), &self.lanes);
