@@ -21,7 +21,6 @@ that it votes for. That brought the receipts in time after two minutes away, but
 | Restarted as well | 3.2 | 4.1 | 4.8 | 6.1 | |
 
 That clock leaves out the processor and the lines' capacity. With real validators, in `laggard` with the seed 749715522, the first new certified result came after 3.8 s, and after 8.8 s without the second fix. The two ran side by side, beside a compiler.
-MORE
 
 **What is left.**
 
@@ -31,11 +30,11 @@ MORE
 - A validator that nobody waits for keeps the old pace, and its own lane waits for it.
 
 **Tests.** `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind` and `…_that_is_far_behind` now also wait until the laggard has the new block. Beside them are `…_that_has_restarted_far_behind`,
-`…_that_has_missed_the_end_of_an_epoch` and `liars_that_answer_no_request_cannot_keep_a_validator_that_the_quorum_needs_behind`. BEFORE
+`…_that_has_missed_the_end_of_an_epoch` and `liars_that_answer_no_request_cannot_keep_a_validator_that_the_quorum_needs_behind`. With the second fix switched off all five fail, after 9 to 23 s.
 The peer in `several_pages_without_qcs_are_fetched_although_every_other_answer_is_lost` now ignores a request for what lies beyond its chain, as a real one does.
 
 Expected to fail are `commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_needs`, after 20 minutes away;
-`on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost`, in which only the laggard's own lane is late; and `sim-6408` in `.ci/seeds`.
+`on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost`, in which only the laggard's own lane is late; and `sim-6408` in `.ci/seeds`. The second now begins with seed 277, since its two seeds no longer miss the 5 s.
 
 **Cost.** A validator that is behind may hold 2,048 more blocks, which is about 10 MB among 100, and the batches of `max_uncertified_work` and one block more. Stretches add at most 8 MiB of work, and about 4 MB for their blocks' bookkeeping among 100.
 While no results are certified, two peers each send it about a megabyte of blocks at once, and a liar that was asked may have up to eight long pages decoded, where it had one (two among 100). No format has changed.
