@@ -40,6 +40,7 @@ mod read;
 mod reply;
 mod signer;
 mod submit;
+mod turns;
 mod verifier;
 mod watcher;
 

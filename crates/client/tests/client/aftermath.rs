@@ -8,11 +8,15 @@ use tallyrun_client::{Client, Verdict};
 use tallyrun_protocol::{
     Entry, Envelope, PartyId, Timestamp, Transaction, api::Fate, codec, development,
 };
-use tokio::{io::DuplexStream, sync::Mutex, time::sleep};
+use tokio::{
+    io::DuplexStream,
+    sync::Mutex,
+    time::{Instant, sleep},
+};
 
 use crate::{
     chain::Chain,
-    simulated::{self, client},
+    simulated::{self, Answer, client},
     stage::{AMPLE, envelope, expired},
 };
 
@@ -70,7 +74,6 @@ fn long_expired(client: &Client) -> Envelope {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K21")]
 async fn a_new_envelope_does_not_wait_behind_the_inquiries_about_expired_ones() {
     let genesis = development::genesis(VALIDATORS as _, 100, Timestamp(0));
     let new = envelope(&client(&genesis, simulated::over(VALIDATORS, |_, _| ())));
@@ -83,14 +86,76 @@ async fn a_new_envelope_does_not_wait_behind_the_inquiries_about_expired_ones() 
     assert!(matches!(client.submit(&long_expired(&client), AMPLE).await, Verdict::Expired(_)));
 
     let backlog = Vec::from_iter((0..50).map(|_| long_expired(&client)));
-    let inquiries = join_all(backlog.iter().map(|old| client.submit(old, AMPLE)));
+    let mut inquiries = join_all(backlog.iter().map(|old| client.submit(old, AMPLE)));
     let delivery = async {
         sleep(PROMISED / 4).await;
         client.submit(&new, PROMISED).await
     };
     let verdict = tokio::select! {
         verdict = delivery => verdict,
-        _ = inquiries => panic!("the processor is too slow for that"),
+        _ = &mut inquiries => panic!("the processor is too slow for that"),
     };
-    assert!(matches!(verdict, Verdict::Certified(_)), "known issue K21");
+    assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
+    assert!(inquiries.await.iter().all(|verdict| matches!(verdict, Verdict::Expired(_))));
+}
+
+/// How long 100 verdicts take, if each validator's answers take as long as `delay_ms` says.
+async fn time_for_a_backlog(delay_ms: fn(usize) -> u64) -> Duration {
+    let genesis = development::genesis(VALIDATORS as _, 100, Timestamp(0));
+    let chain = Arc::new(Chain::new(&genesis));
+    let serve = move |chain: Arc<Chain>, validator, socket: DuplexStream| async move {
+        let mut connection = h2::server::handshake(socket).await.unwrap();
+        while let Some(Ok((request, mut respond))) = connection.accept().await {
+            let fate = statement(&chain, validator, &request.uri().to_string());
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(delay_ms(validator))).await;
+                let mut stream = respond.send_response(Response::new(()), false).ok()?;
+                stream.send_data(codec::encode(&fate).into(), true).ok()
+            });
+        }
+    };
+    let accept = move |validator, socket| _ = tokio::spawn(serve(chain.clone(), validator, socket));
+    let client = client(&genesis, simulated::over(VALIDATORS, accept));
+    let (backlog, began) =
+        (Vec::from_iter((0..100).map(|_| long_expired(&client))), Instant::now());
+    let verdicts = join_all(backlog.iter().map(|old| client.lookup(old, 10 * AMPLE))).await;
+    assert!(verdicts.iter().all(|verdict| matches!(verdict, Verdict::Expired(_))));
+    began.elapsed()
+}
+
+fn statement(chain: &Chain, validator: usize, path: &str) -> Fate {
+    let (_, id) = path.split_once('?').unwrap().0.rsplit_once('/').unwrap();
+    let expiry = Timestamp(simulated::asked(path, "expiry"));
+    expired(chain, validator as u16, id.parse().unwrap(), expiry)
+}
+
+/// A round takes eleven answers at most, one after the other. At the slowest pace there are 25 in a row.
+#[tokio::test(start_paused = true)]
+async fn slow_liars_do_not_hold_down_the_pace_of_inquiries() {
+    let took = time_for_a_backlog(|validator| if validator < 5 { 60_000 } else { 100 }).await;
+    assert!(took < Duration::from_millis(6 * 1_100), "{took:?}");
+}
+
+/// A round takes two answers in a row, and no backlog of this size more than 32 rounds.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_gets_its_verdicts_although_no_answer_is_prompt() {
+    let took = time_for_a_backlog(|_| 500).await;
+    assert!(took < Duration::from_secs(32), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_does_not_wait_behind_expiries_that_a_stalled_chain_cannot_prove() {
+    let genesis = development::genesis(4, 100, Timestamp(0));
+    let settled = long_expired(&client(&genesis, simulated::over(4, |_, _| ())));
+    let (id, result) = (settled.id().to_string(), Chain::new(&genesis).commit(&settled));
+    let config = simulated::config(4, move |_, path| match path {
+        _ if path.contains(&id) => Answer::of(&Fate::Certified(result.clone().into())),
+        _ if path.contains("wait=none") => Answer::of(&Fate::Unknown),
+        _ => Answer::Never,
+    });
+    let client = client(&genesis, config);
+    let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
+    let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, PROMISED)));
+    let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&settled, PROMISED));
+    assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
 }

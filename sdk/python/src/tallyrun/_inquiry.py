@@ -1,17 +1,20 @@
 """Finds out what became of an envelope, without sending it."""
 
 import asyncio
+import contextlib
 import random
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
-from ._link import describe
+from ._link import clock_ms, describe
+from ._pace import PROMPT_MS, Pace
+from ._roster import Roster
 from .errors import RefusedError
 from .proofs import Certified, ExpiryStatement, Fate
 from .verdicts import Expired, Unknown, Verdict
 from .verifier import Verifier
 
-# The least time between two questions to one validator.
+# The least time between two rounds.
 _PERIOD_S = 1.0
 # How long one validator may keep others from being asked.
 _TURN_S = 2.0
@@ -37,60 +40,119 @@ class Inquest:
 
 
 class Inquiry:
-    """Asks every validator in turn, f+1 at a time. ``ask_fate`` verifies its answer."""
+    """Asks every validator in turn, f+1 at a time, and then again.
+
+    ``ask_fate`` verifies its answer, and so does ``glance``, which asks for a result without
+    waiting and never raises. Once ``has_expired``, each round waits for its turn at the ``pace``.
+    """
 
     def __init__(
-        self, verifier: Verifier, ask_fate: Callable[[int], Coroutine[Any, Any, Fate]]
+        self,
+        verifier: Verifier,
+        roster: Roster,
+        pace: Pace,
+        ask_fate: Callable[[int], Coroutine[Any, Any, Fate]],
+        glance: Callable[[], Coroutine[Any, Any, Fate | None]],
+        has_expired: Callable[[], bool],
     ) -> None:
         self._verifier = verifier
-        self._inquest = Inquest()
+        self._roster = roster
+        self._pace = pace
         self._ask_fate = ask_fate
-        self._turns = asyncio.Semaphore(verifier.max_faulty + 1)
+        self._glance = glance
+        self._has_expired = has_expired
+        self._inquest = Inquest()
+        self._verdict: asyncio.Future[Verdict] = asyncio.get_running_loop().create_future()
+        self._willing = set(range(len(roster)))
+        """Those that have not refused for good."""
+        self._have_stated: set[int] = set()
+        self._questions: dict[int, asyncio.Task[None]] = {}
+        self._lacks = 0
+        """The prompt answers that the open round lacks, if it has had to wait for its turn."""
         self._last_failure: str | None = None
 
-    async def run(self, validators: int, shared: asyncio.Semaphore, timeout: float) -> Verdict:
+    async def run(self, shared: asyncio.Semaphore, timeout: float) -> Verdict:
         """``shared`` bounds the questions of all a client's inquiries."""
-        order = random.sample(range(validators), validators)
-        askers = [asyncio.create_task(self._keep_asking(it, shared)) for it in order]
+        glance = asyncio.create_task(self._glance_meanwhile())
+        rounds = asyncio.create_task(self._keep_asking(shared, glance))
         try:
-            for asker in asyncio.as_completed(askers, timeout=timeout):
-                if verdict := await asker:
-                    return verdict
-            return Unknown(self._last_failure)
-        except TimeoutError:
+            await asyncio.wait([self._verdict], timeout=timeout)
+            if self._verdict.done():
+                return self._verdict.result()
             cause = self._last_failure or "none"
             return Unknown(f"no proof in {timeout} s (last failure: {cause})")
         finally:
-            for task in askers:
+            for task in (rounds, glance, *self._questions.values()):
                 task.cancel()
 
-    async def _keep_asking(self, validator: int, shared: asyncio.Semaphore) -> Verdict | None:
-        """Gives ``None`` if the validator refuses for good."""
-        while True:
-            question = None
-            try:
-                async with self._turns, shared:
-                    question = asyncio.create_task(self._hear(validator))
-                    await asyncio.wait([question], timeout=_TURN_S)
-                if verdict := await question:
-                    return verdict
-            except Exception as failure:
-                self._last_failure = describe(validator, failure)
-                if isinstance(failure, RefusedError) and failure.problem.retry_after_ms is None:
-                    return None
-            finally:
-                if question and not question.cancel() and not question.cancelled():
-                    # It failed just as the inquiry ended, which is of no interest.
-                    question.exception()
-            await asyncio.sleep(_PERIOD_S)
+    async def _glance_meanwhile(self) -> None:
+        """While the chain stands still turns are rare, but a result that exists can be had."""
+        await asyncio.sleep(_PERIOD_S)
+        async with self._pace.glance:
+            if isinstance(fate := await self._glance(), Certified):
+                self._conclude(fate)
 
-    async def _hear(self, validator: int) -> Verdict | None:
-        fate, inquest, verifier = await self._ask_fate(validator), self._inquest, self._verifier
-        if not isinstance(fate, ExpiryStatement):
-            return fate if isinstance(fate, Certified) else None
-        inquest.stated(fate)
-        proof = inquest.proof(verifier.record.epoch, verifier.record.quorum)
-        if proof and verifier.are_enough(proof):
-            return Expired(proof)
-        self._last_failure = _TOO_FEW
-        return None
+    async def _keep_asking(self, shared: asyncio.Semaphore, glance: asyncio.Task[None]) -> None:
+        while True:
+            # Until the expiry validators wait for the envelope, which says nothing of their load.
+            is_paced, at_once = self._has_expired(), self._verifier.max_faulty + 1
+            async with self._pace.turn() if is_paced else contextlib.nullcontext():
+                glance.cancel()
+                began_ms = clock_ms()
+                self._lacks = min(at_once, len(self._roster)) if is_paced else 0
+                # Those that have stated the expiry go last. They may yet tell of a later epoch.
+                order = random.sample(list(self._willing), len(self._willing))
+                unasked = iter(sorted(order, key=self._have_stated.__contains__))
+                await asyncio.gather(*(self._ask_each(unasked, shared) for _ in range(at_once)))
+                self._end_round()
+            await asyncio.sleep(_PERIOD_S - (clock_ms() - began_ms) / 1e3)
+
+    async def _ask_each(self, validators: Iterator[int], shared: asyncio.Semaphore) -> None:
+        for validator in validators:
+            async with shared:
+                # A question stays open beyond its turn, and the verdict may have come meanwhile.
+                is_free = validator in self._willing and validator not in self._questions
+                if is_free and not self._verdict.done():
+                    question = asyncio.create_task(self._ask(validator))
+                    self._questions[validator] = question
+                    await asyncio.wait([question], timeout=_TURN_S)
+
+    async def _ask(self, validator: int) -> None:
+        due_ms = clock_ms() + self._roster.round_trip_ms(validator) + PROMPT_MS
+        try:
+            fate = await self._ask_fate(validator)
+            if self._lacks and clock_ms() <= due_ms:
+                self._lacks = 0 if isinstance(fate, Certified) else self._lacks - 1
+                if not self._lacks:
+                    self._pace.prompt()
+            self._hear(validator, fate)
+        except Exception as failure:
+            self._last_failure = describe(validator, failure)
+            if isinstance(failure, RefusedError) and failure.problem.retry_after_ms is None:
+                self._willing.discard(validator)
+                if not self._willing:
+                    self._conclude(Unknown(self._last_failure))
+        finally:
+            del self._questions[validator]
+
+    def _hear(self, validator: int, fate: Fate) -> None:
+        inquest, verifier = self._inquest, self._verifier
+        if isinstance(fate, Certified):
+            self._conclude(fate)
+        elif isinstance(fate, ExpiryStatement):
+            inquest.stated(fate)
+            self._have_stated.add(validator)
+            self._last_failure = _TOO_FEW
+            proof = inquest.proof(verifier.record.epoch, verifier.record.quorum)
+            if proof and verifier.are_enough(proof):
+                self._end_round()
+                self._conclude(Expired(proof))
+
+    def _end_round(self) -> None:
+        if self._lacks:
+            self._pace.slow()
+        self._lacks = 0
+
+    def _conclude(self, verdict: Verdict) -> None:
+        if not self._verdict.done():
+            self._verdict.set_result(verdict)
