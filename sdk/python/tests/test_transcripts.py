@@ -201,3 +201,15 @@ def test_a_proof_of_expiry_is_a_quorum_however_many_statements_came_together():
     for validator in range(4):
         inquest.stated(ExpiryStatement(0, validator, bytes(32), 60_000, bytes(64)))
     assert [it.validator for it in inquest.proof(0, 3)] == [0, 1, 2]
+
+
+def test_an_envelope_that_is_submitted_again_keeps_its_place_in_line():
+    roster, terms = Roster(0, [0]), Terms(500, 0, 0, 30_000)
+    old = Delivery(roster, terms, 0, b"old")
+    old.replied(old.poll(0)[0], "failed", 1_950)
+    young = Delivery(roster, terms, 1_960, b"young")
+    assert not young.poll(1_960), "the validator's window is closed"
+    old.close()
+    old = Delivery(roster, terms, 2_000, b"old")
+    assert len(old.poll(2_500)) == 1
+    assert not young.poll(2_500)

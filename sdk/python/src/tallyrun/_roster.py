@@ -9,6 +9,7 @@ any clock that does not go back.
 import bisect
 import logging
 import math
+from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Literal
@@ -28,6 +29,7 @@ _RESULTS_PER_ROUND = 8
 _MOST_ROUNDS = 64
 _PAUSE_MS = 200
 _LONGEST_REST_MS = 30_000
+_MOST_PLACES = 65_536
 
 Fault = Literal["failed", "overtaken", "false alarm", "slow"]
 
@@ -70,6 +72,8 @@ class Roster:
         """Whether a lead has ever sat on an envelope. Its neighbours may be its accomplices."""
         self._deliveries = 0
         self._line: list[int] = []
+        self._places: OrderedDict[bytes, tuple[int, int]] = OrderedDict()
+        """For each envelope without a result, the number of its first delivery, and its expiry."""
         self._saved_results = _MOST_ROUNDS * _RESULTS_PER_ROUND
         self._last_round = 0
         self._sort()
@@ -204,6 +208,16 @@ class Roster:
     def next_number(self) -> int:
         self._deliveries += 1
         return self._deliveries
+
+    def keep_place(self, envelope: bytes, number: int, expires: int, now: int) -> int:
+        """The number of the envelope's first delivery, which may be this one."""
+        places = self._places
+        while places and (len(places) >= _MOST_PLACES or next(iter(places.values()))[1] < now):
+            places.popitem(last=False)
+        return places.setdefault(envelope, (number, expires))[0]
+
+    def forget_place(self, envelope: bytes) -> None:
+        self._places.pop(envelope, None)
 
     def ahead_of(self, delivery: int) -> int:
         """How many older deliveries wait for a lead."""
