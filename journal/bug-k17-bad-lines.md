@@ -9,7 +9,7 @@ with 25 million accounts, which takes 6.9 s to load them.
 **Cause.** In part [E10](bug-e10-line-that-grows-again.md): the links are slow to use a line that has grown again. The rest is not
 known.
 
-**Fix.** None of its own. Both scenarios were run once at 88f05d6, on 16 cores each, and both still fail. `bad-day` certified
+**Fix.** Only for the place in line, which is described below. Before that, both scenarios were run once at 88f05d6, on 16 cores each, and both still fail. `bad-day` certified
 everything, but its p99 in a calm was 5,344 ms against a limit of 2,000. `narrow-uplink` had a gap of 3,828 ms against 3,000, and
 a p99 of 2,448 ms afterwards against 2,000. **It let 11,743 of 2.6 million transactions expire, which is worse than before.** The
 lab's members now go on sending an envelope unless everybody that they reached has refused it, so some that counted as refused may
@@ -18,15 +18,19 @@ Seeds 0 to 7,999 of `sim` pass too.
 
 **Where the expiries come from.** We traced them in a smaller `narrow-uplink`, with 10,000 transactions a second on lines of 2 Mbit/s. That proved harsher, and nothing committed while it lasted.
 Of 9,342 envelopes that expired, 4,441 had never been called pending. Their connections had broken on the full line, so their fate was unknown, and the member submitted them again and again. At 732dbe8 it
-would have given them up as refused. Each call begins at the back of the client's line, and its patience can end before it reaches the front. This was not traced at the full size.
+would have given them up as refused. Each call began at the back of the client's line, and its patience could end before it reached the front. This was not traced at the full size.
 A line in the order of expiries would mend it, but would put envelopes with long lives behind all others, so it is not in.
+
+In Rust and Python a client now remembers the place of each envelope that has no result, until that expires, and a later call takes it up. That costs a few megabytes at most, for 65,536
+envelopes; beyond those the oldest are forgotten. Under overload a new envelope now also waits behind older ones that are submitted again. The place is lost with the process.
+`narrow-uplink` has not been run since, so we do not know how many of its expiries remain.
 
 Eight seconds of loss, up to 60%, or of jitter, up to 1.5 s, did not bring about `bad-day`'s slow results among sixteen validators on the simulated clock. Ten seconds later the worst member's p99 was at most 1,204 ms.
 
-**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` is expected to fail, and so is E10's test. The slow results after bad weather and the time to load a large state have none.
+**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` failed before, and Python has it too. E10's test is expected to fail. The slow results after bad weather and the time to load a large state have none.
 
 ## Known issue
 
 When every line is too small for the load, commits can pause for 4 s and envelopes that were taken can expire. After bad weather,
 results can take 5 s although the network is sound again. A restart of all with 25 million accounts takes about 7 s. Sign an
-expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size; in CI, `an_envelope_that_is_submitted_again_keeps_its_place_in_line` and E10's test show parts.
+expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size; in CI, E10's test shows a part.

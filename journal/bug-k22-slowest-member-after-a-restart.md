@@ -1,22 +1,40 @@
 # K22: after a second restart of all, the slowest member waits over 5 s for its first commit
 
-State: open
+State: fixed
 
 **How it showed.** In `restart-all` with 16 validators, on 32 idle cores at 997a10b, with the seeds 3911019060, 1194076612 and
 1658433081. After the first restart the slowest member had a commit within 2.8 s. After the second, 25 s later, it took 5,199,
 6,066 and 5,203 ms. Nothing was lost and no answer was wrong.
 
-**Cause.** Not established. The lab used to report [the first member](bug-f6-kind-figures.md), which at 732dbe8 took 2.5 s after
-the second restart. The worst member's p99 was 5.8 to 6.0 s then, and is 6.0 to 6.5 s now. So most of the wait seems to be old,
-and only newly measured. There are two leads. The validators have more blocks to replay the second time. And a client avoids a
-validator for twice as long after each failure within two minutes.
+**Cause.** It was in the validators. We traced every answer that the members got. For about three seconds after the validators had caught up, they
+refused most leads with `backlog`, "execution lags", although they had little left to execute.
 
-**Fix.** None has been tried.
+A validator takes execution to be short for 5 s after a committed block has waited 250 ms, and then lets its lane take only about twice what it
+has lately had results for ([the room](../docs/architecture.md#the-room)). The blocks that it replays at a start counted too. So any replay of over 250 ms began
+such a time, just when the lane had no recent results and the members had seconds of envelopes to send. Those go oldest first, so the new ones of the heaviest
+members came last. The second restart has 35 s of blocks to replay, and the first only 10.
 
-**Tests.** It has none in CI. The scenario shows it, at its default size.
+We had suspected the client's doubling penalties. They are not the cause: a client that avoids all validators still sends to the nearest that has room, and
+in the trace the slowest member went on asking throughout. So no client has changed.
 
-## Known issue
+**Fix.** A block's wait counts towards that judgement only from the moment at which the validator has first caught up (`judge_lag` in `admission/rules.rs`).
+The bounds of the backlog, `max_lag_work` and `max_lag_ms`, count the whole wait as before.
 
-If all validators restart twice within a minute, some members have waited 5 to 6 s for their first commit after the second time.
-They get it without doing anything. `tallyrun-lab run scenarios/restart-all.toml` shows it on an idle machine; it has no test in
-CI yet.
+These are single runs of `restart-all` with the seed 3911019060, on six cores of a busy machine, and so at lower rates than the scenario's. The traced runs also paid for their trace.
+
+| Validators | tx/s | Code | Recovery from the first restart, ms | From the second, ms |
+|---|---|---|---|---|
+| 7 | 600 | before, traced | 6,688 | 5,257 |
+| 7 | 600 | before | 2,470 | 4,591 |
+| 7 | 600 | after | 3,184 | 2,977 |
+| 16 | 1,200 | before, traced | 5,579 | 8,084 |
+| 16 | 1,200 | after | 4,017 | 4,798 |
+
+In the last run the slowest validator took 4,751 ms to answer at all. That is the replay on full cores, which is [C21](bug-c21-hundred-recover-late.md).
+The scenario has not been run again at its default size on idle cores.
+
+**Tests.** `the_replay_at_a_start_does_not_hold_back_what_members_have_waited_to_send` fails without the fix.
+`execution_that_is_slow_after_the_replay_is_short_all_the_same` shows that the judgement then goes on as it did.
+
+**Cost.** If execution really is short after a restart, the window closes 250 ms after the first block that has to wait, and not at once. Until then the lane and the
+backlog's bounds are the only limits, as when a partition heals. No format changes.
