@@ -12,6 +12,7 @@ chain was not yet ending. It leaves a mark beside its key, so that it does not s
 
 **Tests.** `a_founder_whose_second_chain_has_ended_the_epoch_stops_for_good_once_it_is_found` and `another_end_stops_only_a_validator_that_signed_it_with_its_present_key_on_another_chain`. Both failed
 before the fix. The second also shows six ends for which nobody may stop.
+In one trial that was not kept, three founders of ten went back to epoch 1 and ended ten epochs, more than the true chain had. Two had stopped 2 s after the other seven started, and the third within 12 s more. The true chain went on.
 
 **Cost.** After the first epoch a node opens one more TCP connection a second, for 80 bytes. Retired keys can put one error for each epoch into its log. A thief who has a quorum of an old epoch's keys can stop a validator whose
 present key is among them, or one that was away when its key was replaced. So can one that has got a validator to endorse a false closing block before it heard of the true end, and that at any later time.
