@@ -13,4 +13,6 @@ It does not trust the journal's checkpoint by itself, since the earlier run may 
 **Test.** `test_a_bulk_file_that_goes_on_elsewhere_does_not_believe_keys_that_it_saw_retire`, which failed before with a second envelope.
 
 **Cost.** A new kind of line in the journal, and a sync for each. A run with a new home folder whose first read takes over 3 s stops, and must be run again.
-An end that a run learns while it waits for a result, just before it is killed, is still only in its home folder.
+
+**Review.** Running it found two more ways to pay twice: a kill during a wait ([R64](bug-r64-end-learnt-before-a-kill.md)) and a link to the file ([R65](bug-r65-link-to-a-bulk-file.md)).
+The refusal gave dangerous advice, and the guide's way out did not wait for the envelope in doubt ([R66](bug-r66-advice-to-trust-the-journal.md)). All three are fixed.

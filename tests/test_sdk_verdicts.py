@@ -200,6 +200,66 @@ async def test_a_bulk_file_that_goes_on_elsewhere_does_not_believe_keys_that_it_
     assert settled.id.hex() in (tmp_path / "day.results.csv").read_text()
 
 
+def write_journal(network: Devnet, file: os.PathLike, event: dict) -> None:
+    with open(file, "rb") as rows, open(f"{file}.journal", "w") as journal:
+        begun = {"network": network.genesis.network, "file": digest("bulk-file", rows.read())}
+        for line in {"begun": begun}, event:
+            print(json.dumps(line, default=bytes.hex), file=journal)
+
+
+async def test_a_bulk_file_keeps_an_end_that_was_learnt_just_before_a_kill(network, tmp_path):
+    """The first run learns of the end while it waits for a result. The second has another home."""
+    retired = RetiredQuorum(network.genesis, await the_change(network))
+    settled, sent = await settled_and_expired(network), set()
+    file, journal = tmp_path / "day.csv", tmp_path / "day.csv.journal"
+    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+    write_journal(network, file, {"signed": bytes(settled).hex()})
+
+    def lie(path: str, body: bytes) -> tuple[int, bytes]:
+        _, home, nth, rest = path.split("/", 3)
+        if "/epochs" in path and home == "first":
+            binary = {"Accept": "application/octet-stream"}
+            request = urllib.request.Request(f"{network.urls[0]}/{rest}", headers=binary)
+            with contextlib.suppress(OSError), urllib.request.urlopen(request) as answer:
+                return 200, answer.read()
+        if "/envelopes" not in path:
+            return 404, b""
+        sent.add(body)
+        statement = retired.statement_of_expiry(int(nth), settled.id, settled.content.expiry)
+        # One of the next epoch proves nothing, but makes the command ask for that epoch.
+        return 200, encode(replace(statement, epoch=int(home == "first")), Fate)
+
+    def submit(url: str, home: str, seconds: int) -> subprocess.Popen:
+        listing = json.loads((network.folder / "network.json").read_text())
+        for nth, validator in enumerate(listing["validators"]):
+            validator["api"] = f"{url}/{home}/{nth}"
+        listing["genesis"] = str(network.folder / "genesis.json")
+        (tmp_path / "network.json").write_text(json.dumps(listing))
+        command = [TALLYRUN, "submit", file, "--network", tmp_path, "--timeout", f"{seconds}s"]
+        return subprocess.Popen(command, env={"XDG_STATE_HOME": str(tmp_path / home)})
+
+    with false_api(lie) as url:
+        with submit(url, "first", 3 * PATIENCE) as first:
+            try:
+                eventually(lambda: list(tmp_path.glob("first/tallyrun/*.memory")))
+            finally:
+                first.kill()
+        assert submit(url, "second", 3).wait(PATIENCE) == 6
+    assert sent <= {b"", bytes(settled)} and journal.read_text().count('"signed"') == 1
+
+
+def test_nobody_is_told_to_trust_the_end_that_a_deceived_run_left_in_a_journal(network, tmp_path):
+    false = RetiredQuorum(network.genesis, asyncio.run(the_change(network))).false_changes()[0]
+    file, journal = tmp_path / "day.csv", tmp_path / "day.csv.journal"
+    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+    write_journal(network, file, {"ended": false.certificate.checkpoint.id.hex()})
+    command = [TALLYRUN, "submit", file, "--network", network.folder]
+    environment = {"XDG_STATE_HOME": str(tmp_path)}
+    done = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert done.returncode == 6 and "signed" not in journal.read_text()
+    assert "`tallyrun epoch`" in done.stdout and "--trust" not in done.stdout
+
+
 def test_a_validity_from_now_has_the_offset_although_the_assets_could_not_be_read(tmp_path):
     def forward(path: str, _: bytes) -> tuple[int, bytes]:
         if "/assets" not in path:

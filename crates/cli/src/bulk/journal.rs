@@ -12,6 +12,7 @@ use std::{
     io::{Read, Write},
     os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -60,18 +61,50 @@ impl Results {
     }
 }
 
-pub(crate) struct Journal {
+/// The file, which is also written by whichever task verifies the end of an epoch.
+struct Log {
     path: PathBuf,
     file: File,
     /// A write has failed, and may have left part of a line, which only a new start cuts off.
     is_torn: bool,
+    latest_end: Option<Digest>,
+}
+
+impl Log {
+    fn append(&mut self, event: &Event) -> Result<()> {
+        let line = serde_json::to_string(event)? + "\n";
+        ensure!(!self.is_torn, "cannot write the journal {} again", self.path.display());
+        self.is_torn = true;
+        (self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_data()))
+            .with_context(|| format!("cannot write the journal {}", self.path.display()))?;
+        self.is_torn = false;
+        Ok(())
+    }
+
+    fn end_missing_from(&self, epochs: &Epochs) -> Option<Digest> {
+        self.latest_end.filter(|&id| epochs.ends().all(|end| end.id() != id))
+    }
+
+    fn remember(&mut self, epochs: &Epochs) -> Result<()> {
+        if let Some(id) = epochs.ends().last().map(|end| end.id())
+            && Some(id) != self.latest_end
+            && self.end_missing_from(epochs).is_none()
+        {
+            self.append(&Event::Ended(id))?;
+            self.latest_end = Some(id);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct Journal {
+    log: Arc<Mutex<Log>>,
     /// The results of the rows from the first on, an envelope at a time.
     pub certified: Vec<CertifiedResult>,
     /// The envelope of the rows after those, if it may have been sent.
     pub in_doubt: Option<Envelope>,
     /// What earlier runs wrote that sending would make untrue.
     pub unsent: Vec<Results>,
-    latest_end: Option<Digest>,
 }
 
 impl Journal {
@@ -93,16 +126,9 @@ impl Journal {
         opened.sync_all()?;
         File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
 
-        let (certified, unsent) = (Vec::new(), Vec::new());
-        let mut journal = Self {
-            path: path.into(),
-            file: opened,
-            is_torn: false,
-            certified,
-            in_doubt: None,
-            unsent,
-            latest_end: None,
-        };
+        let log = Log { path: path.into(), file: opened, is_torn: false, latest_end: None };
+        let (log, certified, unsent) = (Arc::new(Mutex::new(log)), Vec::new(), Vec::new());
+        let mut journal = Self { log, certified, in_doubt: None, unsent };
         for event in serde_json::Deserializer::from_slice(&bytes).into_iter() {
             let event = event.with_context(|| {
                 format!("the journal {name} is damaged; find out what was paid before going on")
@@ -128,26 +154,17 @@ impl Journal {
 
     /// The end that an earlier run verified, if these epochs lack it.
     pub(crate) fn end_missing_from(&self, epochs: &Epochs) -> Option<Digest> {
-        self.latest_end.filter(|&id| epochs.ends().all(|end| end.id() != id))
+        lock(&self.log).end_missing_from(epochs)
     }
 
-    /// Records the latest of these ends, if it is beyond the one that is recorded.
-    pub(crate) fn remember(&mut self, epochs: &Epochs) -> Result<()> {
-        match epochs.ends().last().map(|end| end.id()) {
-            Some(id) if Some(id) != self.latest_end && self.end_missing_from(epochs).is_none() => {
-                self.record(Event::Ended(id))
-            }
-            _ => Ok(()),
-        }
+    /// Records the latest of the ends that it is given, if that is beyond the one which is recorded.
+    pub(crate) fn keeper(&self) -> impl Fn(&Epochs) -> Result<()> + Send + Sync + use<> {
+        let log = self.log.clone();
+        move |epochs| lock(&log).remember(epochs)
     }
 
     pub(crate) fn record(&mut self, event: Event) -> Result<()> {
-        let line = serde_json::to_string(&event)? + "\n";
-        ensure!(!self.is_torn, "cannot write the journal {} again", self.path.display());
-        self.is_torn = true;
-        (self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_data()))
-            .with_context(|| format!("cannot write the journal {}", self.path.display()))?;
-        self.is_torn = false;
+        lock(&self.log).append(&event)?;
         self.apply(event)
     }
 
@@ -163,13 +180,17 @@ impl Journal {
                 return Ok(());
             }
             Event::Ended(id) => {
-                self.latest_end = Some(id);
+                lock(&self.log).latest_end = Some(id);
                 return Ok(());
             }
             Event::Begun { .. } | Event::Expired(_) => None,
         };
         Ok(())
     }
+}
+
+fn lock(log: &Mutex<Log>) -> MutexGuard<'_, Log> {
+    log.lock().expect("writing does not panic")
 }
 
 #[cfg(test)]
@@ -216,9 +237,9 @@ mod tests {
         let path = folder.path().join("journal");
         let mut journal = Journal::open(&path, Digest::ZERO, Digest::ZERO).unwrap();
         let event = || Event::Unsent(Results::new(&path, b"").unwrap());
-        let writable = std::mem::replace(&mut journal.file, File::open(&path).unwrap());
+        let writable = std::mem::replace(&mut lock(&journal.log).file, File::open(&path).unwrap());
         assert!(journal.record(event()).is_err());
-        journal.file = writable;
+        lock(&journal.log).file = writable;
         assert!(journal.record(event()).is_err());
     }
 }

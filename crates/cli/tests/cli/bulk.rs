@@ -115,6 +115,24 @@ fn files_that_differ_only_in_their_extension_have_results_of_their_own() {
 }
 
 #[test]
+fn a_link_to_a_file_does_not_pay_its_rows_again() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    shell.write("day.csv", &format!("{HEADER}transfer,100,101,id:0,1,,\n"));
+    shell.ok("submit day.csv");
+    std::os::unix::fs::symlink("day.csv", shell.path("today.csv")).unwrap();
+    std::os::unix::fs::symlink(".", shell.path("here")).unwrap();
+    std::fs::hard_link(shell.path("day.csv"), shell.path("archived.csv")).unwrap();
+    for _attempt in 0..2 {
+        shell.fails("submit today.csv", "another name");
+        shell.fails("submit archived.csv", "another name");
+    }
+    shell.ok("submit day.csv");
+    shell.ok("submit here/day.csv");
+    assert_eq!(shell.balance(100, 0), OPENING_CASH - 1);
+}
+
+#[test]
 fn a_run_that_fails_after_it_has_paid_rows_does_not_say_that_nothing_was_sent() {
     let shell = Shell::new();
     let _devnet = shell.devnet("--validators 1");
