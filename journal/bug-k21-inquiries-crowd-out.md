@@ -1,6 +1,6 @@
 # K21: after a long outage on full cores, the inquiries about expired envelopes crowd out new ones
 
-State: fixed
+State: open, in part
 
 **How it showed.** `partition-long` ran at efd3870 on six cores, with seed 2236166276. The chain committed within 1.3 s of the healing, but members went on giving up envelopes for 19 s, and the slowest had its first commit
 after 21.5 s. Both limits on time were missed. Nothing was lost and no answer was wrong.
@@ -43,15 +43,24 @@ What counts as a proof has not changed. These are single runs with the same cut 
 | 16 | 1,200 | after | 3,624 | 1,744 | 0 |
 | 16 | 5,000 | after | 17,633 | infinite | 0 |
 | 16 | 5,000 | after | 23,263 | infinite | 0 |
+| 16 | 5,000 | inquiries put off until the load has ended | 6,643 | 7,168 | 0 |
 
-At 5,000 the cores did not carry the load even before the cut: the median wait was 3 s and 2 s from the start. So those runs show only that every envelope gets its verdict.
+At 5,000 these cores miss the limits even without inquiries. The two runs with the fix also had a busier machine: their median wait before the cut was 3 s and 2 s, against 1.2 s in the last row.
+So we cannot say how much of the difference the inquiries make, but they seem to make some. **What is left** is the least number of rounds, which grows with the backlog. It is what gives every envelope
+its verdict soon, and one round at a time failed to do that.
 The whole scenario, with its five minutes, has not been run again.
 
 **Tests.** `a_new_envelope_does_not_wait_behind_the_inquiries_about_expired_ones` failed before. Sixteen scripted validators share one processor on a simulated clock, and it now also demands every verdict.
 In Python `test_validators_that_are_busy_are_asked_about_few_expired_envelopes_at_once` fails without the fix. Three more guard against what a pace could break:
 `slow_liars_do_not_hold_down_the_pace_of_inquiries`, `a_backlog_gets_its_verdicts_although_no_answer_is_prompt` and `a_result_does_not_wait_behind_expiries_that_a_stalled_chain_cannot_prove`.
-Python's `test_aftermath.py` checks the same.
+Python's `test_aftermath.py` checks the same. `a_new_envelope_does_not_wait_behind_a_very_long_backlog_either` is expected to fail.
 
 **Cost.** Verdicts on a backlog come later. With prompt validators that is a few round trips. If no answer is prompt, as on full cores or behind a slow proxy, it is up to 32 rounds in
 place of one or two: 100 envelopes take 25 s if each answer takes 500 ms. While the chain stands still and a backlog waits, an expired envelope that had settled gets its result a second later,
 or only with its turn if the validator that is asked denies it. No format changes.
+
+## Known issue
+
+If validators have no cores to spare even for the ordinary load, or a member has many hundreds of expired envelopes, new ones can still be slow or be
+given up for 20 s after a long outage, while clients collect the proofs of expiry. Nothing is lost: submit the same envelope again, and give each
+validator [its cores](../docs/operating.md). Test: `a_new_envelope_does_not_wait_behind_a_very_long_backlog_either`.

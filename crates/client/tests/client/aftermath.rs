@@ -75,6 +75,21 @@ fn long_expired(client: &Client) -> Envelope {
 
 #[tokio::test(start_paused = true)]
 async fn a_new_envelope_does_not_wait_behind_the_inquiries_about_expired_ones() {
+    let (new, backlog) = beside_a_backlog(50).await;
+    assert!(matches!(new, Verdict::Certified(_)), "{new:?}");
+    assert!(backlog.iter().all(|verdict| matches!(verdict, Verdict::Expired(_))));
+}
+
+/// The longer the backlog, the more rounds are open whatever the answers are like.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K21")]
+async fn a_new_envelope_does_not_wait_behind_a_very_long_backlog_either() {
+    let (new, _) = beside_a_backlog(1_000).await;
+    assert!(matches!(new, Verdict::Certified(_)), "known issue K21");
+}
+
+/// The verdicts on a new envelope, and on so many that have expired.
+async fn beside_a_backlog(length: usize) -> (Verdict, Vec<Verdict>) {
     let genesis = development::genesis(VALIDATORS as _, 100, Timestamp(0));
     let new = envelope(&client(&genesis, simulated::over(VALIDATORS, |_, _| ())));
     let mut chain = Chain::new(&genesis);
@@ -85,7 +100,7 @@ async fn a_new_envelope_does_not_wait_behind_the_inquiries_about_expired_ones() 
     assert!(matches!(client.submit(&new, PROMISED).await, Verdict::Certified(_)));
     assert!(matches!(client.submit(&long_expired(&client), AMPLE).await, Verdict::Expired(_)));
 
-    let backlog = Vec::from_iter((0..50).map(|_| long_expired(&client)));
+    let backlog = Vec::from_iter((0..length).map(|_| long_expired(&client)));
     let mut inquiries = join_all(backlog.iter().map(|old| client.submit(old, AMPLE)));
     let delivery = async {
         sleep(PROMISED / 4).await;
@@ -95,8 +110,7 @@ async fn a_new_envelope_does_not_wait_behind_the_inquiries_about_expired_ones() 
         verdict = delivery => verdict,
         _ = &mut inquiries => panic!("the processor is too slow for that"),
     };
-    assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
-    assert!(inquiries.await.iter().all(|verdict| matches!(verdict, Verdict::Expired(_))));
+    (verdict, inquiries.await)
 }
 
 /// How long 100 verdicts take, if each validator's answers take as long as `delay_ms` says.
