@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::process::CommandExt,
     path::Path,
     process::{Command, Stdio},
     thread::sleep,
@@ -234,7 +235,9 @@ fn sound_validators_are_not_blamed_for_time_that_the_lab_itself_has_lost() {
         load = { rate = 50, seconds = 12 }
         expect = [{ metric = 'worst_member_p99_ms', below = 2_000 }]";
     fs::write(folder.path().join("calm.toml"), scenario).unwrap();
-    let mut run = lab(folder.path(), &["run", "calm.toml", "--out=out"]).spawn().unwrap();
+    // In our own group of processes, a stopped one would be hung up on if whatever started the tests ended.
+    let mut run = lab(folder.path(), &["run", "calm.toml", "--out=out"]);
+    let mut run = run.process_group(0).spawn().unwrap();
     while run.try_wait().unwrap().is_none() {
         for (signal, seconds) in [(Signal::STOP, 3), (Signal::CONT, 2)] {
             kill_process(Pid::from_child(&run), signal).ok();
