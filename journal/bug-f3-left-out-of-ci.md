@@ -18,6 +18,9 @@ The scenarios alone take over two hours, and CI has 90 minutes. `.ci/all-scenari
 
 **Cost.** About a minute of CI.
 
+**Review.** `test_ci_leaves_out_no_check_on_a_machine_that_can_run_it` fails for its reason, and names both things that CI always leaves out. It only reads the scripts, so it cannot fail by chance.
+It would also pass if those two lines were merely deleted or indented.
+
 ## Known issue
 
 CI runs the fault scenarios only at their small size, without their limits on time or on what expires for impatient members, so a green run does not

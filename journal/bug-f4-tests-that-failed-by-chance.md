@@ -55,6 +55,10 @@ the export's tests, the accounts of `costs`, and the lab's liars. We found no te
 
 **Cost.** None: the scenarios and the Rust tests together take about half as long as the stage `product`.
 
+**Review.** The expected failure fails for its reason: the slowest member's p99 was 3.5 s or more against a limit of 2 s, with sound validators. But 5 of its first 20 runs failed otherwise, all at one moment.
+The shell that had started them ended while their labs were stopped, and the system hangs up on the stopped processes of such a group. Doing that on purpose failed it again. The lab now has a group of its own, and the test
+survives the same treatment. It then passed 20 of 20 runs, five at once on two cores. Its whole file passed twice on two cores.
+
 ## Known issue
 
 Some tests need their cores: the scenarios of narrow lines, the test of the largest block, and the lab's tests of a long stall and of a chain that is

@@ -18,3 +18,6 @@ becoming the source of an outgoing connection. So two checks can also run at onc
 The runs of `.ci/outside` now all begin their search at the same port.
 
 **Cost.** `--port` is now where the search begins, and the ports must lie below 32768. The first line of a run's record has the port that it got. A program that binds a fixed port without claiming it can still collide.
+
+**Review.** Ten processes claimed 60 ports from the same start at once, ten times over, and were killed each time. No two ranges overlapped. Two short runs that were started together with the same `--port` got
+ranges of their own, and both were clean. The locks agree with the product's, and all lie below the first port. No way to collide was found but the one named above.

@@ -11,3 +11,6 @@ State: fixed
 **Test.** `anOutboxThatWasClosedHandsOutNoResultThatItCouldNotRemember`, which failed before.
 
 **Cost.** A program must wait for its calls before it closes the outbox.
+
+**Review.** Forty calls were each overtaken by a `close` after 0 to 190 ms, and repeated at once through a link to the folder. Fourteen failed, all with the promised exception,
+and exactly forty payments were made. The test passed 20 times, four at once on two cores.

@@ -11,3 +11,5 @@ State: fixed
 **Test.** `test_a_batcher_that_is_cancelled_says_whether_the_envelope_may_have_left`, whose cases `signing` and `sending` failed before.
 
 **Cost.** None.
+
+**Review.** 500 batchers were cancelled once or twice at random moments, with several envelopes under way. Every future ended, and had an exception exactly if its payment had not been sent.

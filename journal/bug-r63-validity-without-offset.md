@@ -12,3 +12,6 @@ Its envelope was dated rightly, so the ledger would have taken it. After the off
 **Test.** `test_a_validity_from_now_has_the_offset_although_the_assets_could_not_be_read`, which failed before.
 
 **Cost.** None.
+
+**Review.** Run with the clock an hour ahead and no list of assets. The default validity of a day has the offset too. A mandate's draft lacks it in both its end and its expiry, as said above,
+so it has expired before it is sent. Bulk files take only absolute times. Nothing new was found.

@@ -172,3 +172,15 @@ which changes no limit.
 | Votes as evidence for a jump of the clock; a suspect's good block; the quorum for a new protocol; an instruction's quota | The rule changed, and the new test pins the new one as exactly |
 | Damage in an old segment | It is mended now, and no longer an error. Three tests in `disks.rs` cover the audit, a start, and damage that no peer can mend |
 | The routers' marks; packets that grow with the path; fines for false votes; the window on a full line | They went with their rules. The last three have tests for what took their place |
+
+## A second reading of the lab's checker and the check from outside
+
+Somebody who wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| 150b927: the checker forgets what it has paired up | As strict, but for the next row and one corner. A repeat after its expiry is reported as an expired envelope, and a read that comes too late fails the run. Each planted fault is now tried with the record before and after the chain. The corner: if block time also ran backwards, a repeat in which everything failed could pass |
+| 150b927: a scenario with changes excused any change of validators | Weaker, and restored by 7a7c052, with a test. Only a run on several machines that has changes still excuses them all, since a machine does not know what the others sent |
+| 29e9259 | As strict: a field that no longer exists left a test's instruction |
+| `empty` became `filled` ([F6](bug-f6-kind-figures.md)) | Stricter: a block that was not read ends no gap, so a gap can only grow. The test keeps its four assertions, and has two more |
+| b426633, in `tests/outside` | As strict: no rule, limit or schedule changed. Every honest validator is still stopped within 20 s and audited. With over 12, validators now have a lower priority than the checker, which cannot help them |
