@@ -78,7 +78,7 @@ impl Identity {
             identity.key_epochs.has_forked(epoch) && !is_vouched_for(epoch, config, &epochs)
         };
         if let Some(epoch) = epochs.ends().map(|end| end.epoch).find(has_forked) {
-            return Err(second_chain(epoch, config));
+            return Err(second_chain(epoch));
         }
         if identity.find_seat(&epochs).is_none() {
             peer_epochs::learn_from_peers(config, &mut epochs)?;
@@ -201,13 +201,12 @@ pub(crate) fn is_vouched_for(epoch: Epoch, config: &Config, known: &Epochs) -> b
     known.ends().any(|end| end.epoch >= epoch && Some(end.id()) == config.trusted_checkpoint)
 }
 
-pub(crate) fn second_chain(epoch: Epoch, config: &Config) -> anyhow::Error {
+/// Its data may be sound. Only a start with a trusted checkpoint can tell, and says what to move if it is not.
+pub(crate) fn second_chain(epoch: Epoch) -> anyhow::Error {
     anyhow!(
         "this node is on a second chain, unless its key was stolen: that key has signed an earlier end \
          of epoch {epoch}, which the node has forgotten; set `trusted_checkpoint` to the latest end that \
-         the other operators confirm, move {} and {} away, and start again",
-        config.data.display(),
-        config.key_epochs().display()
+         the other operators confirm, and start again; if it then runs, replace its key"
     )
 }
 

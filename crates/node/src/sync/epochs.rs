@@ -93,7 +93,7 @@ pub(crate) fn run(shared: &Handles, listener: net::TcpListener) -> Result<()> {
             () = shared.judge.has_decided() => {}
             () = shared.stop.cancelled() => {}
         }
-        shared.judge.verdict(&shared.config.lock().clone())
+        shared.judge.verdict()
     });
     // Looking a name up cannot be cancelled.
     runtime.shutdown_background();

@@ -118,8 +118,8 @@ impl Judge {
         self.forked.wait().await;
     }
 
-    pub(super) fn verdict(&self, config: &Config) -> Result<()> {
-        self.forked.get().map_or(Ok(()), |&epoch| Err(identity::second_chain(epoch, config)))
+    pub(super) fn verdict(&self) -> Result<()> {
+        self.forked.get().map_or(Ok(()), |&epoch| Err(identity::second_chain(epoch)))
     }
 
     /// A thief who has that key makes this node one of the f anyway.

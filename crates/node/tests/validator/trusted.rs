@@ -133,11 +133,23 @@ async fn another_end_stops_only_a_validator_that_signed_it_with_its_present_key_
     let end = true_end.certificate.checkpoint;
     network.config(2).trusted_checkpoint = Some(end.id());
     let config = network.config(0).clone();
+    let first_ending = {
+        let id = network.layout.genesis.network();
+        let history = tallyrun_store::Reader::inspect(&config.data, id).unwrap();
+        let mut held = (1..=end.height.0).filter_map(|it| history.checkpoint(Height(it)).unwrap());
+        held.find(|it| it.ending).unwrap()
+    };
     let node = Node::start(config.clone(), Hooks::default()).unwrap();
     [1, 2].into_iter().for_each(|validator| network.start(validator, Hooks::default()));
 
     // It may have endorsed a closing block that did not commit, and a thief can add the other signatures.
     assert!(!gives_up_for(&mut network, 0, &false_end.certificate).await);
+    let soonest = signed_by(&network, [0, 1, 2], Checkpoint { time: first_ending.time + 1, ..end });
+    assert!(!gives_up_for(&mut network, 0, &soonest).await, "a closing block can be that early");
+    for signers in [[0, 1, 2], [0, 2, 3]] {
+        let same = signed_by(&network, signers, end);
+        assert!(!gives_up_for(&mut network, 0, &same).await, "it is the true end");
+    }
     // This one is dated before the chain was ending.
     let early = Checkpoint { time: network.layout.genesis.time, ..end };
     let (signed, mut forged) =
@@ -156,7 +168,10 @@ async fn another_end_stops_only_a_validator_that_signed_it_with_its_present_key_
     while !gives_up_for(&mut network, 0, &signed).await {
         assert!(began.elapsed() < PATIENCE, "it goes on");
     }
-    assert!(node.stop().is_err() && Node::start(config, Hooks::default()).is_err());
+    // Its key was stolen, and its data is sound.
+    let advice = node.stop().unwrap_err().to_string();
+    assert!(!advice.contains(config.data.to_str().unwrap()), "{advice}");
+    assert!(Node::start(config, Hooks::default()).is_err());
     network.config(0).trusted_checkpoint = Some(end.id());
     network.start(0, Hooks::default());
     network.until(0, |status| status.health.healthy).await;
