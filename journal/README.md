@@ -21,6 +21,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C1](bug-c1-second-chain.md) | Founders that came back with old or empty disks started a second chain in a network that had grown | fixed |
 | [O5](bug-o5-false-expiries.md) | Founders on a second chain went on answering, and signed false expiries for the present epoch | fixed |
 | [C15](bug-c15-whole-machines.md) | Founders whose whole machines go back to an earlier epoch start a second chain, if nobody tells them in time | **open** |
+| [C38](bug-c38-second-chain-past-its-end.md) | A second chain that had ended its epoch went on for ever, beside the true one | fixed |
 | [C14](bug-c14-false-history-under-a-snapshot.md) | A snapshot took a validator off a false chain, and it went on to answer from both | fixed |
 | [O13](bug-o13-proofs-came-too-late.md) | Founders whose whole machines were rolled back forked the chain before the newcomers told them | fixed |
 | [K3](bug-k3-first-end-believed.md) | A validator with an empty disk believed whoever first showed it an end of an old epoch | fixed |
@@ -43,6 +44,10 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [K10](bug-k10-another-expiry.md) | Validators signed a statement of expiry for any expiry that the asker named | fixed |
 | [R7](bug-r7-forgotten-end.md) | A command that had verified the end of an epoch forgot it, and the next one paid a row twice | fixed |
 | [R45](bug-r45-outbox-forgets-ends.md) | Java's outbox forgot the ends of epochs at a restart, and paid again on the word of retired keys | fixed |
+| [R60](bug-r60-bulk-file-forgets-ends.md) | A bulk file that went on with another home folder signed a paid row again, on the word of retired keys | fixed |
+| [R64](bug-r64-end-learnt-before-a-kill.md) | A bulk file's journal lacked an end of an epoch that was learnt just before a kill | fixed |
+| [R65](bug-r65-link-to-a-bulk-file.md) | A link to a bulk file that had been paid was paid again | fixed |
+| [R66](bug-r66-advice-to-trust-the-journal.md) | `tallyrun submit` told its user to trust the checkpoint that a deceived run had left | fixed |
 | [L10](bug-l10-settled-twice.md) | A trade settled twice if both members sent it again with a later `send_by` | fixed |
 | [R8](bug-r8-two-retired-keys.md) | F+1 retired keys could make a new client call a settled payment expired | fixed |
 | [R46](bug-r46-just-retired-keys.md) | F+1 retired keys could still have a settled payment called expired, just after their epoch or offline | fixed |
@@ -63,8 +68,10 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R6](bug-r6-submit-raises.md) | Python's `submit` raised while the payment settled | fixed |
 | [R55](bug-r55-save-not-awaited.md) | Python's `Batcher` sent envelopes without saving them, if `save` was `async` | fixed |
 | [R58](bug-r58-save-in-a-thread.md) | Python's `Batcher` did not wait for a `save` in another thread, and hung if a `save` was cancelled | fixed |
+| [R62](bug-r62-cancelled-batcher.md) | When Python's `Batcher` was cancelled, its payments' futures never ended | fixed |
 | [R9](bug-r9-forgotten-height.md) | A command that was interrupted forgot the height that it had verified | fixed |
 | [R59](bug-r59-outbox-forgets-heights.md) | After a restart, a Java program could read a state from before a payment that its outbox had reported | fixed |
+| [R61](bug-r61-closed-outbox.md) | A Java outbox that had been closed still handed out results, and remembered nothing of them | fixed |
 | [K11](bug-k11-receipts-and-lists.md) | A read could be older than a receipt, and the lists stated no height | fixed |
 | [R47](bug-r47-receipts-and-few-addresses.md) | A client that lacked some validators' addresses could read from below a true receipt | fixed |
 | [K1](bug-k1-pending-in-a-gap.md) | A validator with a gap in its history called a settled envelope pending | fixed |
@@ -92,6 +99,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C3](bug-c3-restarts-in-a-jump.md) | Restarts during a jump of all clocks stop payments for as long as the jump was | fixed |
 | [L12](bug-l12-doubted-offset.md) | Validators doubted the governors' own setting of the clock, and stopped payments for ten minutes | fixed |
 | [C28](bug-c28-back-and-then-ahead.md) | After a step back of its clock, a validator believed any jump ahead at once | fixed |
+| [C29](bug-c29-restart-in-a-step-back.md) | A restart made a validator forget that its clock had been set back, and believe a jump ahead | fixed |
 | [O20](bug-o20-damaged-clock-file.md) | A damaged file of the time was believed | fixed |
 | [K4 = O7](bug-k4-fast-clocks-in-an-outage.md) | Fast clocks during an outage of four seconds stopped all payments for an hour | fixed |
 | [L4](bug-l4-wide-skew.md) | A skew that the ledger called sound let one clock expire every envelope | fixed |
@@ -103,6 +111,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C13](bug-c13-vote-before-catching-up.md) | The governors can give a vote to an observer that has never caught up | fixed |
 | [L13](bug-l13-same-declaration.md) | An observer handed out a declaration that had settled already, after an epoch's end had wiped it | fixed |
 | [L14](bug-l14-declaration-beyond-the-horizon.md) | With a horizon of 20 s or less, a validator could never declare its protocol version | fixed |
+| [R63](bug-r63-validity-without-offset.md) | `tallyrun instruct` could reckon a validity from now without the governors' offset | fixed |
 | [K14](bug-k14-flooding-liars.md) | Liars that flooded their links stopped commits for 20 s, and false certificates overwhelm one machine | **open, in part** |
 | [C2](bug-c2-dead-forks.md) | One liar could fill every disk with the batches of blocks that never commit | fixed |
 | [L1](bug-l1-hollow-trees.md) | One member could fill every validator's memory with empty trees | fixed |
@@ -141,8 +150,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C35](bug-c35-brief-returns.md) | A validator that had been back for a moment no longer shortened the timers when it came back for good | **open, in part** |
 | [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
 | [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
-| [K21](bug-k21-inquiries-crowd-out.md) | After a long outage on full cores, the inquiries about expired envelopes crowd out new ones | **open** |
-| [K22](bug-k22-slowest-member-after-a-restart.md) | After a second restart of all, the slowest member waits over 5 s for its first commit | **open** |
+| [K21](bug-k21-inquiries-crowd-out.md) | After a long outage on full cores, the inquiries about expired envelopes crowd out new ones | **open, in part** |
+| [K22](bug-k22-slowest-member-after-a-restart.md) | After a second restart of all, the slowest member waits over 5 s for its first commit | fixed |
 | [O22](bug-o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | fixed |
 | [E3 = O9](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
 | [E8](bug-e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
@@ -178,7 +187,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [F5](bug-f5-absence-beyond-the-promise.md) | The simulator's long absences let envelopes expire in a few seeds | fixed |
 | [E11](bug-e11-fuzzer-by-chance.md) | The fuzzer of handshakes did not play the same cases in each run | fixed |
 | [F3](bug-f3-left-out-of-ci.md) | CI was green although fault tests failed or were skipped | **open, in part** |
-| [O25](bug-o25-check-shares-ports.md) | The check from outside does not claim its ports, and reports a violation if another network takes them | **open** |
+| [O25](bug-o25-check-shares-ports.md) | The check from outside does not claim its ports, and reports a violation if another network takes them | fixed |
 | [F6](bug-f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
 | [K20](bug-k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
 
@@ -262,6 +271,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [The promises that had given way](weakened-promises.md) | What has become of the 28 places in which the documents had been weakened. |
 | [Checks that can fail](checks-that-can-fail.md) | A small run must get its load through. The lab had lost the proofs that members "never got", and four tests are strict again. |
 | [The check from outside](outside-check.md) | Each run of the check of promises, with its seed and its verdict. |
+| [A last search of the validator](last-search-validator.md) | What a reader who had seen none of the fixes tried, found and left out. |
+| [A last search of the clients and the ledger](last-search-clients.md) | The same. It found a way to pay a bulk file's row twice. |
 | [The fault scenarios with their limits](all-scenarios.md) | Each run at its default size, with the misses, and the simulator's long runs. |
 | [What the fixes cost](cost-of-the-fixes.md) | Little where validators have cores to spare, and seconds where they have none. |
 | [Crash points](crash-points.md) | Kill a validator before each system call, because random kills miss the bad moments. |
