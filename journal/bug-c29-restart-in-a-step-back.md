@@ -12,3 +12,6 @@ code was run. If it happened to a quorum, no payment would settle until the gove
 **Tests.** `a_restart_after_a_step_back_is_no_evidence_for_a_jump_ahead`, which failed before the fix.
 
 **Cost.** None that we know of. A reboot still forgets the time, as it always has.
+
+**Review.** The clock's own code was run through all sequences of five steps among eight times, from an hour behind to a day ahead, each with and without a restart. In none of those 1,048,576 did it believe
+a jump of an hour or more, or doubt a step back or its correction. The chain kept the right time throughout. A restart across a change of the governors' offset was only read.

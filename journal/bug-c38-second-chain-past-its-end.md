@@ -21,3 +21,8 @@ Such a validator then needs a trusted checkpoint, which also protects it beforeh
 **What is left** belongs to C15. The second chain certifies until it is found, and only logs the error if the signers of the true end have new keys on it, are no longer needed there, or have clocks that are earlier than that end.
 
 **What lost,** on paper. The own signature alone is no proof of a lost memory. A validator may endorse a closing block that never commits, and retired keys could later make a certificate of that.
+
+**Review.** It found no way to stop a validator beyond those under "Cost", and one flaw in the advice after a stop, [C39](bug-c39-advice-to-discard-sound-data.md). The true end with other signers stops nobody, nor does
+a closing block with the earliest date that one can have. Both are now in the second test, and the first now takes the way out with a trusted checkpoint.
+Sixty strangers sent garbage, or up to 500 well-signed false ends at a time, for 5 s each. They got at most 83 questions a second through, which took about a fifth of a core and no further memory to speak of, and a payment settled within 50 ms.
+Twins, offsets of the clock, snapshots, 100 validators and older nodes, which take the question for another network's and hang up, were only read.
