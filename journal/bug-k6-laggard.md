@@ -21,6 +21,8 @@ that it votes for. That brought the receipts in time after two minutes away, but
 | Restarted as well | 3.2 | 4.1 | 4.8 | 6.1 | |
 
 That clock leaves out the processor and the lines' capacity. With real validators, in `laggard` with the seed 749715522, the first new certified result came after 3.8 s, and after 8.8 s without the second fix. The two ran side by side, beside a compiler.
+**But `laggard` is not yet clean.** With the seeds 1046167449 and 539099905, in which about 800 blocks are missed, it took 5.6 and 5.4 s, with both runs sharing five cores. The check called the first inconclusive, on a saturated machine,
+and the second a violation. Beside a compiler they took 5.9 and 6.7 s. They have not been run on cores of their own, nor without the second fix.
 
 **What is left.**
 
@@ -44,6 +46,6 @@ On the simulated clock the laggard, another validator, or all three were restart
 
 ## Known issue
 
-If the quorum needs a validator that has missed more than it can fetch and execute in about three seconds, commits and certified results resume only as it catches up. Under a light load two minutes away are within that; a heavy load,
-or epochs that have ended meanwhile, make it less. Let a validator catch up before another is stopped. Test:
+If the quorum needs a validator that has missed more than it can fetch and execute in about three seconds, commits and certified results resume only as it catches up. Under a light load two minutes away are the edge, and took 3.8 to 6.7 s; a heavy load,
+or epochs that have ended meanwhile, make it worse. Let a validator catch up before another is stopped. Test:
 `commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_needs`.
