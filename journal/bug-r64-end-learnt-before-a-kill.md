@@ -12,3 +12,5 @@ and signed and sent a paid row again.
 **Test.** `test_a_bulk_file_keeps_an_end_that_was_learnt_just_before_a_kill`, which failed before with a second envelope.
 
 **Cost.** A sync of the journal for each end that is learnt.
+
+**Review.** We read the order of the two writes, ran the test again, and found no way to lose an end. But a journal that was finished was never compared ([R68](bug-r68-deceived-run-called-done.md)).

@@ -14,3 +14,5 @@ Java's outbox is not affected: through a link to its folder it finds the same en
 **Test.** `a_link_to_a_file_does_not_pay_its_rows_again`, which failed before.
 
 **Cost.** Whoever submits new files through links must give the file itself, or a copy.
+
+**Review.** By reading, we found no further name under which a file is paid again, beyond the copy and the renaming that the guide names. A new file that a backup has hard-linked is refused, and a copy of it goes through.

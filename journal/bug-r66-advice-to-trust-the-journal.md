@@ -12,3 +12,6 @@ That command replaces what the home folder knows, so with one holder of those ke
 **Test.** `test_nobody_is_told_to_trust_the_end_that_a_deceived_run_left_in_a_journal`, which failed before.
 
 **Cost.** None.
+
+**Review.** A test now runs the guide's second step from a deceived home folder, and it lets a sound journal go on. The third could still pay twice, as an envelope may live far longer than a minute ([R67](bug-r67-envelope-of-a-false-clock.md)).
+The first step, and the search of the export, were not run.

@@ -17,7 +17,7 @@ from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 import tallyrun as t
 from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
 from false_api import false_api
-from readers import JARS
+from readers import JARS, Changes
 from retired_quorum import RetiredQuorum, _seed, _statement, _voting_secret, certify
 from tallyrun import _bls, _hedged_read
 from tallyrun._codec import U64, decode_as, encode
@@ -258,6 +258,64 @@ def test_nobody_is_told_to_trust_the_end_that_a_deceived_run_left_in_a_journal(n
     done = subprocess.run(command, env=environment, capture_output=True, text=True)
     assert done.returncode == 6 and "signed" not in journal.read_text()
     assert "`tallyrun epoch`" in done.stdout and "--trust" not in done.stdout
+
+
+def test_a_bulk_file_is_not_called_done_on_the_word_of_a_deceived_run(network, tmp_path):
+    false = RetiredQuorum(network.genesis, asyncio.run(the_change(network))).false_changes()[0]
+    file = tmp_path / "day.csv"
+    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+    command = [TALLYRUN, "submit", file, "--network", network.folder, f"--timeout={PATIENCE}s"]
+    environment = {"XDG_STATE_HOME": str(tmp_path)}
+    assert [subprocess.call(command, env=environment) for _ in range(2)] == [0, 0]
+    with open(tmp_path / "day.csv.journal", "a") as journal:
+        print(json.dumps({"ended": false.certificate.checkpoint.id.hex()}), file=journal)
+    assert subprocess.call(command, env=environment) == 6
+
+
+def test_a_bulk_file_that_cannot_go_on_says_how_long_its_envelopes_can_settle(network, tmp_path):
+    """The guide's last two steps, after a false epoch whose clock is a day ahead."""
+    true = asyncio.run(the_change(network))
+    record = replace(true.next, clock_ahead_ms=86_400_000)
+    last = replace(true.certificate.checkpoint, next_epoch=record.id)
+    false = t.EpochChange(certify(network.genesis, last, range(3)), record)
+
+    def lie(path: str, _: bytes) -> tuple[int, bytes]:
+        if "/epochs" in path:
+            return 200, encode((false,) if "after=0" in path else (), Changes)
+        return 404, b""
+
+    def run(*words: object, folder=network.folder) -> subprocess.CompletedProcess:
+        command = [TALLYRUN, *words, "--network", folder]
+        environment = {"XDG_STATE_HOME": str(tmp_path / "home")}
+        return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+    def signed() -> list[t.Envelope]:
+        events = map(json.loads, (tmp_path / "spoilt.csv.journal").read_text().splitlines())
+        return [t.Envelope.parse(bytes.fromhex(it["signed"])) for it in events if "signed" in it]
+
+    sound, spoilt = tmp_path / "sound.csv", tmp_path / "spoilt.csv"
+    for file in sound, spoilt:
+        file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+    patience, end = f"--timeout={PATIENCE}s", true.certificate.checkpoint.id.hex()
+    with false_api(lie) as url:
+        listing = json.loads((network.folder / "network.json").read_text())
+        for validator in listing["validators"]:
+            validator["api"] = url
+        listing["genesis"] = str(network.folder / "genesis.json")
+        (tmp_path / "network.json").write_text(json.dumps(listing))
+        assert run("epoch", patience, folder=tmp_path).returncode == 0
+        assert run("submit", spoilt, "--timeout=1s", folder=tmp_path).returncode == 6
+    [envelope] = signed()
+    assert envelope.content.expiry > now_ms() + record.clock_ahead_ms // 2
+
+    write_journal(network, sound, {"ended": end})
+    assert run("submit", sound).returncode == 6
+    assert run("epoch", "--trust", end, patience).returncode == 0
+    assert run("submit", sound, patience).returncode == 0
+
+    done = run("submit", spoilt)
+    assert done.returncode == 6 and signed() == [envelope]
+    assert f"until block time {envelope.content.expiry} " in done.stdout
 
 
 def test_a_validity_from_now_has_the_offset_although_the_assets_could_not_be_read(tmp_path):

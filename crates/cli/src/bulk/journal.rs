@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{CertifiedResult, Digest, Envelope, Epochs, ExpiryStatement};
+use tallyrun_protocol::{CertifiedResult, Digest, Envelope, Epochs, ExpiryStatement, Timestamp};
 
 use crate::files;
 
@@ -105,6 +105,8 @@ pub(crate) struct Journal {
     pub in_doubt: Option<Envelope>,
     /// What earlier runs wrote that sending would make untrue.
     pub unsent: Vec<Results>,
+    /// Of all that was signed. A false epoch's clock can put it far ahead, and its fate may be false too.
+    pub latest_expiry: Option<Timestamp>,
 }
 
 impl Journal {
@@ -128,7 +130,7 @@ impl Journal {
 
         let log = Log { path: path.into(), file: opened, is_torn: false, latest_end: None };
         let (log, certified, unsent) = (Arc::new(Mutex::new(log)), Vec::new(), Vec::new());
-        let mut journal = Self { log, certified, in_doubt: None, unsent };
+        let mut journal = Self { log, certified, in_doubt: None, unsent, latest_expiry: None };
         for event in serde_json::Deserializer::from_slice(&bytes).into_iter() {
             let event = event.with_context(|| {
                 format!("the journal {name} is damaged; find out what was paid before going on")
@@ -170,7 +172,11 @@ impl Journal {
 
     fn apply(&mut self, event: Event) -> Result<()> {
         self.in_doubt = match event {
-            Event::Signed(bytes) => Some(Envelope::parse(bytes.into())?),
+            Event::Signed(bytes) => {
+                let envelope = Envelope::parse(bytes.into())?;
+                self.latest_expiry = self.latest_expiry.max(Some(envelope.content().expiry));
+                Some(envelope)
+            }
             Event::Certified(result) => {
                 self.certified.push(*result);
                 None
@@ -197,7 +203,7 @@ fn lock(log: &Mutex<Log>) -> MutexGuard<'_, Log> {
 mod tests {
     use std::fs;
 
-    use tallyrun_protocol::{Entry, PartyId, Timestamp, Transaction, development};
+    use tallyrun_protocol::{Entry, PartyId, Transaction, development};
 
     use super::*;
 

@@ -1,0 +1,14 @@
+# R67: The guide's way out of a deceived bulk run could pay rows twice
+
+State: fixed
+
+**How it showed.** Retired keys showed `tallyrun submit` a false epoch whose clock was a day ahead, and it signed an envelope that expired a day later. Whoever kept that envelope could have it settled then.
+The guide said that an envelope lives for a minute, and to pay the unpaid rows from a new file after that. Nothing showed the true expiry. We saw the envelope signed, and did not wait the day.
+
+**Cause.** An expiry goes by the clock of the latest epoch that the client believes. The guide also looked at the last envelope alone, although a deceived run's earlier ones may be alive too.
+
+**Fix.** The refusal names the latest expiry in the journal, and [the guide](../docs/integrating.md#bulk-files) says to wait for that.
+
+**Test.** `test_a_bulk_file_that_cannot_go_on_says_how_long_its_envelopes_can_settle`, which failed before.
+
+**Cost.** None.
