@@ -44,6 +44,13 @@ While no results are certified, two peers each send it about a megabyte of block
 **Review** of the first fix. A vote from behind passes through the same checks as any other. It vouches for its own block's batches alone, and each ancestor has a QC, whose honest voters synced that ancestor's.
 On the simulated clock the laggard, another validator, or all three were restarted at six moments of a catch-up, and the epoch was ended at eighteen. The chain always went on.
 
+**Review** of the second fix. With the old way of dropping a block computed beside the new one, the simulator's tests gave the same tree every time, over 8,000 times with forks in it.
+That must be so: if the new root's parent is the only other block that is no higher, all the rest descend from the root. 1,370 fresh seeds of `sim` were run, with epochs, absences, withholders and the adversary, and none broke a promise.
+On the simulated clock, near liars that sent pages and no batches, or only some of the pages, did not delay the return beyond 3 s. With 40% of all answers lost it took 5 to 7 s after two minutes away.
+A laggard that was served no batches kept to about 75 requests a second. A restart in the middle of the catch-up asked for far too much ([C46](bug-c46-restart-while-catching-up.md)).
+By reading, a page that was not expected is dropped, and its sender is not suspected. Real validators, narrow lines, and liars that answer at the last moment were not tried.
+The changed tests are as strict or stricter, and the seeds of the expected failures give the same result each time.
+
 ## Known issue
 
 If the quorum needs a validator that has missed more than it can fetch and execute in about three seconds, commits and certified results resume only as it catches up. Under a light load two minutes away are the edge, and took 3.8 to 6.7 s; a heavy load,

@@ -1,6 +1,8 @@
 //! Catching up ends, whatever the liars do and however long the absence was.
 
-use tallyrun_consensus::{Event, Message};
+use std::{cell::Cell, rc::Rc};
+
+use tallyrun_consensus::{Event, FETCH_WINDOW, Message};
 use tallyrun_protocol::{Epoch, EpochRecord, Height};
 
 use crate::{RECOVERY_MS, cluster::Cluster};
@@ -195,4 +197,23 @@ fn liars_that_answer_no_request_cannot_keep_a_validator_that_the_quorum_needs_be
 fn commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_needs() {
     let took_ms = with_a_laggard_ms(1_200);
     assert!(took_ms <= RECOVERY_MS, "known issue K6: {took_ms} ms");
+}
+
+#[test]
+fn a_restart_while_catching_up_does_not_ask_for_the_batches_of_all_blocks_at_once() {
+    let mut cluster = with_a_laggard(Cluster::of(4), 120);
+    cluster.passes = Box::new(|from, to, _| from != 3 && to != 3);
+    cluster.run(1_020);
+    cluster.restart(AWAY);
+    assert!(cluster.nodes[&AWAY].core.status().proposed.0 > cluster.height(AWAY) + 200);
+    let requests = Rc::new(Cell::new(0));
+    let count = requests.clone();
+    cluster.passes = Box::new(move |from, to, message| {
+        count.set(count.get() + u64::from(matches!(message, Message::FetchBatches(_))));
+        from != 3 && to != 3
+    });
+    cluster.run(160);
+    // Each block's leader is asked, and one more.
+    assert!(requests.get() <= 2 * (FETCH_WINDOW + 1), "{} requests", requests.get());
+    assert!(return_ms(cluster) <= RECOVERY_MS);
 }
