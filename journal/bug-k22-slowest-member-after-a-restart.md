@@ -38,3 +38,6 @@ The scenario has not been run again at its default size on idle cores.
 
 **Cost.** If execution really is short after a restart, the window closes 250 ms after the first block that has to wait, and not at once. Until then the lane and the
 backlog's bounds are the only limits, as when a partition heals. No format changes.
+
+**Review.** Nothing was found by reading. A validator that has not caught up takes envelopes only while it has executed all that it knows to have committed, so one that never catches up cannot be overloaded unseen.
+The moment of catching up is set once, on a clock that does not go back. The node's `cluster` and `clocks` tests pass. An overload right after a restart was not run on real processes.

@@ -76,3 +76,12 @@ fn new_batches_flow_within_seconds_of_a_busy_line_that_had_shrunk_to_a_sixth() {
     let took = recovery(narrow(250e3, 200 * MS), 6 * SECOND, 10 * BATCH_BYTES);
     assert!(took <= 3 * SECOND, "known issue E10: {took:?}");
 }
+
+/// No packet is lost, and the line is as wide as ever.
+#[test]
+#[should_panic(expected = "known issue K17")]
+fn a_busy_validator_s_new_batches_flow_within_seconds_of_a_spell_of_jitter() {
+    let jitter = Conditions { jitter: SECOND, ..Conditions::default() };
+    let took = recovery(jitter, 8 * SECOND, 10 * BATCH_BYTES);
+    assert!(took <= 3 * SECOND, "known issue K17: {took:?}");
+}
