@@ -57,7 +57,11 @@ Python's `test_aftermath.py` checks the same. `a_new_envelope_does_not_wait_behi
 
 **Cost.** Verdicts on a backlog come later. With prompt validators that is a few round trips. If no answer is prompt, as on full cores or behind a slow proxy, it is up to 32 rounds in
 place of one or two: 100 envelopes take 25 s if each answer takes 500 ms. While the chain stands still and a backlog waits, an expired envelope that had settled gets its result a second later,
-or only with its turn if the validator that is asked denies it. No format changes.
+or [some seconds later](bug-k23-result-behind-a-backlog.md) if the validator that is asked denies it. No format changes.
+
+**Review.** Python's rounds were read against the old inquiry. Each answer is verified as before, and a proof is still a quorum of the latest epoch, checked against the verifier at the moment of the verdict.
+In both clients those who stated an expiry in an older epoch are asked again. No turn was lost when 100 inquiries were given up in a round, in line or in a glance (`inquiries_that_are_given_up_leave_no_turn_taken`, also in Python).
+The test that was expected to fail has the same load and limit as before. Python's three new tests passed 60 times each, with room to spare. One new bug was found and fixed, [K23](bug-k23-result-behind-a-backlog.md).
 
 ## Known issue
 

@@ -1,9 +1,17 @@
 //! Lets the inquiries about expired envelopes take turns, first come first served, at the policy's pace.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{
+    sync::{Notify, watch},
+    time::sleep,
+};
 
 use crate::policy::Pace;
+
+/// The time between two canvasses. They then make about as many requests as 64 rounds on a stalled chain.
+const CANVASS_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Turns {
@@ -13,6 +21,10 @@ pub(crate) struct Turns {
     changed: Notify,
     /// Held by the one in line that asks for its result meanwhile.
     pub glance: tokio::sync::Mutex<()>,
+    /// Whether no more than f validators had stated the expiry when the last round ended.
+    is_stalled: watch::Sender<bool>,
+    /// Held by the next to canvass.
+    canvass: tokio::sync::Mutex<()>,
 }
 
 /// One round's place in line, and then among those that are open.
@@ -36,6 +48,14 @@ impl Turns {
         turn.has_begun = true;
         turn
     }
+
+    /// Waits until one in line may ask all validators for its result. That is only while the chain seems to
+    /// stand still, since the line moves otherwise, and validators may have no time to spare.
+    pub(crate) async fn wait_to_canvass(&self) {
+        let _next = self.canvass.lock().await;
+        sleep(CANVASS_PERIOD).await;
+        self.is_stalled.subscribe().wait_for(|&is_stalled| is_stalled).await.ok();
+    }
 }
 
 impl Turn<'_> {
@@ -50,7 +70,8 @@ impl Turn<'_> {
     }
 
     /// Everybody has been asked who had to be. A round that is cut short says nothing of the pace.
-    pub(crate) fn end(self) {
+    pub(crate) fn end(self, is_stalled: bool) {
+        self.turns.is_stalled.send_replace(is_stalled);
         if self.lacks > 0 {
             self.turns.pace.lock().slow();
         }

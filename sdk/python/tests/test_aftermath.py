@@ -5,6 +5,8 @@ import selectors
 from collections import Counter
 from unittest import mock
 
+import pytest
+
 import tallyrun as t
 from tallyrun import proofs
 from tallyrun._hashing import Path
@@ -95,3 +97,46 @@ def test_a_result_does_not_wait_behind_expiries_that_a_stalled_chain_cannot_prov
     client._ask_fate = ask_fate
     verdicts, _ = simulate(main)
     assert verdicts[-1] is certified
+
+
+@pytest.mark.parametrize("home_s", [0, 600])
+def test_nor_does_it_if_the_home_denies_it_or_is_silent(home_s):
+    client, backlog = client_and_backlog(20)
+    result = proofs.EnvelopeResult(backlog[-1].id, 0, (), (), ())
+    certified = t.Certified(result, Path(0, ()), proofs.CheckpointProof((), certify(FIRST)))
+
+    async def ask_fate(validator, envelope, _expiry, query):
+        if validator == 0:
+            await asyncio.sleep(home_s)
+        elif envelope == result.envelope:
+            return certified
+        await asyncio.sleep(0 if query.get("wait") == "none" else 5)
+        return proofs.NotFound()
+
+    async def main():
+        return await asyncio.gather(*(client.lookup(it, timeout=8) for it in backlog))
+
+    client._ask_fate = ask_fate
+    verdicts, _ = simulate(main)
+    assert verdicts[-1] is certified
+
+
+def test_inquiries_that_are_given_up_leave_no_turn_taken():
+    client, (provable, *backlog) = client_and_backlog(101)
+
+    async def ask_fate(validator, envelope, expiry, _query):
+        await asyncio.sleep(0 if envelope == provable.id else 600)
+        return t.ExpiryStatement(GENESIS.epoch, validator, envelope, expiry, bytes(64))
+
+    async def give_up(nth, envelope):
+        seconds = nth * 37 % 100 / 10
+        if nth % 2:
+            return await client.lookup(envelope, timeout=seconds)
+        return await asyncio.wait_for(client.lookup(envelope, timeout=600), seconds)
+
+    async def main():
+        await asyncio.gather(*(give_up(*it) for it in enumerate(backlog)), return_exceptions=True)
+        return await client.lookup(provable, timeout=0.1)
+
+    client._ask_fate = ask_fate
+    assert isinstance(simulate(main)[0], t.Expired)

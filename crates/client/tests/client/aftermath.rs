@@ -173,3 +173,43 @@ async fn a_result_does_not_wait_behind_expiries_that_a_stalled_chain_cannot_prov
     let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&settled, PROMISED));
     assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
 }
+
+/// The first round takes 4 s to show that the chain stands still. All twenty in a row would take 80 s.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_if_the_home_denies_it_or_is_silent() {
+    for is_silent in [false, true] {
+        let genesis = development::genesis(4, 100, Timestamp(0));
+        let settled = long_expired(&client(&genesis, simulated::over(4, |_, _| ())));
+        let (id, result) = (settled.id().to_string(), Chain::new(&genesis).commit(&settled));
+        let config = simulated::config(4, move |validator, path| match path {
+            _ if validator == 0 && is_silent => Answer::Never,
+            _ if validator != 0 && path.contains(&id) => {
+                Answer::of(&Fate::Certified(result.clone().into()))
+            }
+            _ if path.contains("wait=none") => Answer::of(&Fate::Unknown),
+            _ => Answer::Never,
+        });
+        let (client, within) = (client(&genesis, config), 4 * PROMISED);
+        let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
+        let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, AMPLE)));
+        let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&settled, within));
+        assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn inquiries_that_are_given_up_leave_no_turn_taken() {
+    let genesis = development::genesis(4, 100, Timestamp(0));
+    let provable = long_expired(&client(&genesis, simulated::over(4, |_, _| ())));
+    let (id, chain) = (provable.id().to_string(), Chain::new(&genesis));
+    let config = simulated::config(4, move |validator, path| match path {
+        _ if path.contains(&id) => Answer::of(&statement(&chain, validator, path)),
+        _ => Answer::Never,
+    });
+    let client = client(&genesis, config);
+    // They end in a round, at the front of the line, behind it, and in a glance.
+    let backlog = Vec::from_iter((0..100).map(|nth| (long_expired(&client), nth * 37 % 100)));
+    let after = |tenths: u64| Duration::from_millis(100 * tenths);
+    join_all(backlog.iter().map(|(old, tenths)| client.lookup(old, after(*tenths)))).await;
+    assert!(matches!(client.lookup(&provable, after(1)).await, Verdict::Expired(_)));
+}

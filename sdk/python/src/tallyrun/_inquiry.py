@@ -43,7 +43,8 @@ class Inquiry:
     """Asks every validator in turn, f+1 at a time, and then again.
 
     ``ask_fate`` verifies its answer, and so does ``glance``, which asks for a result without
-    waiting and never raises. Once ``has_expired``, each round waits for its turn at the ``pace``.
+    waiting and never raises. It asks the validator that is named, or else the best. Once
+    ``has_expired``, each round waits for its turn at the ``pace``.
     """
 
     def __init__(
@@ -52,7 +53,7 @@ class Inquiry:
         roster: Roster,
         pace: Pace,
         ask_fate: Callable[[int], Coroutine[Any, Any, Fate]],
-        glance: Callable[[], Coroutine[Any, Any, Fate | None]],
+        glance: Callable[[int | None], Coroutine[Any, Any, Fate | None]],
         has_expired: Callable[[], bool],
     ) -> None:
         self._verifier = verifier
@@ -88,9 +89,20 @@ class Inquiry:
     async def _glance_meanwhile(self) -> None:
         """While the chain stands still turns are rare, but a result that exists can be had."""
         await asyncio.sleep(_PERIOD_S)
+        await asyncio.gather(self._glance_at_one(), self._canvass())
+
+    async def _glance_at_one(self) -> None:
         async with self._pace.glance:
-            if isinstance(fate := await self._glance(), Certified):
-                self._conclude(fate)
+            await self._glance_at(None)
+
+    async def _canvass(self) -> None:
+        """The one validator may deny the result."""
+        await self._pace.wait_to_canvass()
+        await asyncio.gather(*map(self._glance_at, range(len(self._roster))))
+
+    async def _glance_at(self, validator: int | None) -> None:
+        if isinstance(fate := await self._glance(validator), Certified):
+            self._conclude(fate)
 
     async def _keep_asking(self, shared: asyncio.Semaphore, glance: asyncio.Task[None]) -> None:
         while True:
@@ -105,6 +117,8 @@ class Inquiry:
                 unasked = iter(sorted(order, key=self._have_stated.__contains__))
                 await asyncio.gather(*(self._ask_each(unasked, shared) for _ in range(at_once)))
                 self._end_round()
+                if is_paced and len(self._have_stated) < at_once and not self._verdict.done():
+                    self._pace.stalled.set()
             await asyncio.sleep(_PERIOD_S - (clock_ms() - began_ms) / 1e3)
 
     async def _ask_each(self, validators: Iterator[int], shared: asyncio.Semaphore) -> None:
@@ -151,6 +165,8 @@ class Inquiry:
     def _end_round(self) -> None:
         if self._lacks:
             self._pace.slow()
+        if len(self._have_stated) > self._verifier.max_faulty:
+            self._pace.stalled.clear()
         self._lacks = 0
 
     def _conclude(self, verdict: Verdict) -> None:

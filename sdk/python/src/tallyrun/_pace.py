@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator
 PROMPT_MS = 100
 _MOST_ROUNDS = 64
 _BACKLOG_PER_ROUND = 32
+_CANVASS_PERIOD_S = 0.1
 
 
 class Pace:
@@ -19,6 +20,9 @@ class Pace:
     def __init__(self) -> None:
         self.glance = asyncio.Lock()
         """Held by the one in line that asks for its result meanwhile."""
+        self.stalled = asyncio.Event()
+        """Set if no more than f validators had stated the expiry when the last round ended."""
+        self._canvass = asyncio.Lock()
         self._door = asyncio.Lock()
         self._changed = asyncio.Event()
         self._backlog = self._longest = self._open = self._earned = 0
@@ -42,6 +46,12 @@ class Pace:
             if self._backlog == 0:
                 self._longest = self._earned = 0
             self._changed.set()
+
+    async def wait_to_canvass(self) -> None:
+        """Waits until one in line may ask all validators for its result."""
+        async with self._canvass:
+            await asyncio.sleep(_CANVASS_PERIOD_S)
+            await self.stalled.wait()
 
     def prompt(self) -> None:
         self._earned += self._allowed() < min(self._backlog, _MOST_ROUNDS)
