@@ -22,6 +22,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [O5](bug-o5-false-expiries.md) | Founders on a second chain went on answering, and signed false expiries for the present epoch | fixed |
 | [C15](bug-c15-whole-machines.md) | Founders whose whole machines go back to an earlier epoch start a second chain, if nobody tells them in time | **open** |
 | [C38](bug-c38-second-chain-past-its-end.md) | A second chain that had ended its epoch went on for ever, beside the true one | fixed |
+| [C39](bug-c39-advice-to-discard-sound-data.md) | A validator that a thief had stopped told its operator to move its sound data away | fixed |
 | [C14](bug-c14-false-history-under-a-snapshot.md) | A snapshot took a validator off a false chain, and it went on to answer from both | fixed |
 | [O13](bug-o13-proofs-came-too-late.md) | Founders whose whole machines were rolled back forked the chain before the newcomers told them | fixed |
 | [K3](bug-k3-first-end-believed.md) | A validator with an empty disk believed whoever first showed it an end of an old epoch | fixed |
@@ -46,6 +47,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R45](bug-r45-outbox-forgets-ends.md) | Java's outbox forgot the ends of epochs at a restart, and paid again on the word of retired keys | fixed |
 | [R60](bug-r60-bulk-file-forgets-ends.md) | A bulk file that went on with another home folder signed a paid row again, on the word of retired keys | fixed |
 | [R64](bug-r64-end-learnt-before-a-kill.md) | A bulk file's journal lacked an end of an epoch that was learnt just before a kill | fixed |
+| [R67](bug-r67-envelope-of-a-false-clock.md) | The guide's way out of a deceived bulk run could pay rows twice | fixed |
+| [R68](bug-r68-deceived-run-called-done.md) | A bulk file was called done on the word of a deceived run | fixed |
 | [R65](bug-r65-link-to-a-bulk-file.md) | A link to a bulk file that had been paid was paid again | fixed |
 | [R66](bug-r66-advice-to-trust-the-journal.md) | `tallyrun submit` told its user to trust the checkpoint that a deceived run had left | fixed |
 | [L10](bug-l10-settled-twice.md) | A trade settled twice if both members sent it again with a later `send_by` | fixed |
@@ -149,8 +152,10 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C10](bug-c10-long-timers.md) | After a validator that could not vote returned, the next commit could take a minute | fixed |
 | [C35](bug-c35-brief-returns.md) | A validator that had been back for a moment no longer shortened the timers when it came back for good | **open, in part** |
 | [K6 = O10](bug-k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
+| [C46](bug-c46-restart-while-catching-up.md) | A validator that restarted while catching up asked for the batches of all its blocks at once | fixed |
 | [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
 | [K21](bug-k21-inquiries-crowd-out.md) | After a long outage on full cores, the inquiries about expired envelopes crowd out new ones | **open, in part** |
+| [K23](bug-k23-result-behind-a-backlog.md) | While the chain stands still, one validator can keep a result from its member for minutes | fixed |
 | [K22](bug-k22-slowest-member-after-a-restart.md) | After a second restart of all, the slowest member waits over 5 s for its first commit | fixed |
 | [O22](bug-o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | fixed |
 | [E3 = O9](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
