@@ -27,7 +27,7 @@ These passed: `partition`, `partition-mute`, `disk-full`, `backfill`, `reconfigu
 
 Only the first was traced to its cause. The last column is otherwise a judgement from the reports.
 
-On 32 idle cores `restart-all` still misses its limit, by less: [K22](bug-k22-slowest-member-after-a-restart.md).
+On 32 idle cores `restart-all` missed its limit too, by less. That was [K22](bug-k22-slowest-member-after-a-restart.md), and it [passes there now](cost-of-the-fixes.md).
 
 **Not run:** the scenarios of 10,000 tx/s or more, each kind of liar alone, the runs with `--matched` or `--loss 1`, the whole of the crash points, and all with 100 validators.
 [C21's page](bug-c21-hundred-recover-late.md) has seven of those from an earlier commit.
@@ -39,3 +39,9 @@ On 32 idle cores `restart-all` still misses its limit, by less: [K22](bug-k22-sl
 | `--fast-clocks` | 300 to 19,999 | 7bdf160 | 16, all late. That found [C27](bug-c27-doubted-way-back.md) |
 | `--fast-clocks` | 0 to 19,999 | with C27's fix | 15909, late |
 | `--epochs --growth` | 200 to 11,999 | 7bdf160 | 10498, late after an epoch's end, as in [C12](bug-c12-slow-epoch-ends.md). None forked |
+| `--epochs` | 0 to 19,999 | 0f85c6a | 6408, which is [K6](bug-k6-laggard.md), and 11467, with slow leaders as in C12. None forked |
+| `--epochs --growth` | 0 to 19,999 | 0f85c6a | 10498 again, and 19039, which has no liars. There the quorum needs founders that come back from old disks, six epochs behind, as in K6. None forked |
+
+## The fuzzers
+
+Each of the ten targets in `fuzz/` ran for five minutes on one core, with the product of f30f2c2, and none found a fault. That was between 12,820 runs of `consensus` and 15 million of `decoders`.

@@ -14,6 +14,8 @@ After a snapshot they can [repeat the false chain's answers for a while](bug-c14
 
 **Tests.** The one below is expected to fail.
 
+**Cost.** None of its own. The part that could be mended has [its page](bug-c38-second-chain-past-its-end.md).
+
 ## Known issue
 
 If a quorum of an earlier epoch's validators come back from old backups of their whole machines, with the proofs beside their keys, and no newer validator reaches them within a second, they start a second chain. It deceives

@@ -17,3 +17,6 @@ last case of the clients' shared `refusals.txt`.
 **Cost.** A key that really is unknown or suspended is reported two or three blocks later. A used-up quota is not waited for, since it meets many envelopes at once. Five codes have gained a `retry_after_ms`.
 
 **Review.** The first test fails without the wait, and the second if a refusal for the date lasts without a certified block. No other attack was run.
+
+**The first reproduction** no longer fits the formats. A copy in which any verdict but a certified one counts as the bug was run
+at aca8d14, and the bug did not show.

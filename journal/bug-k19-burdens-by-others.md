@@ -27,6 +27,8 @@ A waster owes nothing at first either, so it can use any room that is kept for n
 `one_member_cannot_push_anothers_instruction_off_the_first_page_of_those_that_wait` and `copies_of_others_envelopes_leave_room_for_a_party_without_a_pass`, for the other two ways.
 And a party that wastes a lane's credit can keep another's largest envelope out of that lane: `a_party_that_wastes_all_it_can_leaves_room_for_the_largest_envelope`.
 
+**Cost.** None: no attempt was kept.
+
 ## Known issue
 
 Anybody can add a share to a member's holding, which then stays on its quota until it [sweeps it out](../docs/ledger.md#holdings), or

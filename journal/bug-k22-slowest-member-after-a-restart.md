@@ -36,6 +36,8 @@ The scenario has not been run again at its default size on idle cores.
 **Tests.** `the_replay_at_a_start_does_not_hold_back_what_members_have_waited_to_send` fails without the fix.
 `execution_that_is_slow_after_the_replay_is_short_all_the_same` shows that the judgement then goes on as it did.
 
+On 32 idle cores the scenario [then passed three times of three](cost-of-the-fixes.md) at its default size, with fresh seeds and at most 3,104 ms.
+
 **Cost.** If execution really is short after a restart, the window closes 250 ms after the first block that has to wait, and not at once. Until then the lane and the
 backlog's bounds are the only limits, as when a partition heals. No format changes.
 

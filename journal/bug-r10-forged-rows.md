@@ -15,3 +15,6 @@ connection that holds the lock on `progress`. On a shard's connection, an export
 **Cost.** An interrupted run is written again. The format is 9, so older databases, which may hold such rows, must be exported anew.
 
 **Review.** We traced two exporters by reading, and ran none. A late shard of one that has lost the lock either commits before the deletion, or moves the shard's height, so that the other starts again and deletes its rows.
+
+**The first reproduction** no longer fits the formats. A copy with the new form of an ending was run at aca8d14, and the bug did
+not show.

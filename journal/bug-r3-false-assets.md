@@ -13,3 +13,6 @@ State: fixed
 **Cost.** Each payment from the command line waits for one more certificate, and `/v1/assets` has a new form.
 
 **Review.** By reading: every symbol comes from the genesis or the proven list, and nothing is signed without one of those.
+
+**The first reproduction** no longer fits the formats. A copy with the list of assets in its proven form was run at aca8d14, and
+the bug did not show.

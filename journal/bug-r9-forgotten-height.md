@@ -16,3 +16,6 @@ contradict what another has saved meanwhile, which used to print its own.
 **Cost.** The file is rewritten and synced for each new height, which for the export is each page. A user who has no folder to write to must set `XDG_STATE_HOME`.
 
 **Review.** By reading: every way in which the verifier learns something ends in the keeper before an answer is returned.
+
+**The first reproduction** no longer fits the formats. A copy with a dated trade id and the memory's new file was run at aca8d14,
+and the bug did not show.

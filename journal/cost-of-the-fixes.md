@@ -28,6 +28,20 @@ The same comparison was made again at 997a10b, without a warm-up, and with the w
 | | 997a10b | 5,984; 6,464; 6,144 | 58.1; 57.0; 57.7 |
 
 This time every run of `quayline-local` was slower than every one at 732dbe8, so on full cores the fixes do cost something: the median is 13.1 s against 8.1. We have not found which of them does.
-`restart-all` misses its limit on recovery, which is now the slowest member's: [K22](bug-k22-slowest-member-after-a-restart.md).
+`restart-all` missed its limit on recovery, which is now the slowest member's: [K22](bug-k22-slowest-member-after-a-restart.md).
+
+And once more at 1888d9f, in the same way.
+
+| Scenario | Commit | Worst member's p99, ms | Busiest validator, µs for each transaction |
+|---|---|---|---|
+| `regional` | 732dbe8 | 1,032; 1,016; 1,040 | 14.1; 13.0; 13.4 |
+| | 1888d9f | 1,072; 1,032; 1,032 | 10.9; 11.8; 11.5 |
+| `quayline-local` | 732dbe8 | 19,456; 13,120; 11,008 | 8.9; 7.1; 7.5 |
+| | 1888d9f | 12,608; 16,768; 15,808 | 6.9; 7.1; 7.1 |
+| `restart-all` | 732dbe8 | 5,664; 5,952; 5,504 | 73.4; 72.1; 69.7 |
+| | 1888d9f | 5,056; 5,184; 5,088 | 61.1; 62.4; 60.4 |
+
+`quayline-local`'s median is 15.8 s against 13.1, and this time the ranges overlap. In all three comparisons the newer commit's median was the higher.
+`restart-all` now passes: after the second restart the slowest member had a commit within 2,813, 3,071 and 2,879 ms.
 
 With 100 validators on one machine, three fault scenarios that passed at 732dbe8 now miss the 5 s, by 73 to 734 ms: [C21](bug-c21-hundred-recover-late.md).
