@@ -13,3 +13,7 @@ and the proofs away. An operator who did so would have made it a validator with 
 `a_founder_whose_second_chain_has_ended_the_epoch_stops_for_good_once_it_is_found` now takes the way out that the message gives.
 
 **Cost.** The operator of a second chain starts the node once more.
+
+**Review.** Both ways out were run. A validator that a thief had stopped ran with the trusted checkpoint, did not stop when it was shown the false end again, replaced its keys, and started with a later checkpoint.
+Without any it still refuses, even with new keys, as the guide says. A founder on a second chain was refused again if only its data or only its proofs had been moved.
+But it starts if it is given its own false end to trust, which a fellow founder on that chain would confirm. The guide now says whom to ask. The message has not changed.

@@ -12,3 +12,6 @@ The guide said that an envelope lives for a minute, and to pay the unpaid rows f
 **Test.** `test_a_bulk_file_that_cannot_go_on_says_how_long_its_envelopes_can_settle`, which failed before.
 
 **Cost.** None.
+
+**Review.** The test was run again, and so were the guide's steps up to the new file. A row could still be paid twice, by a run that took the old file up again ([R69](bug-r69-old-file-goes-on.md)).
+By reading, a replaced key can be put back, the export may lag, and a row's reference is by default only its number. The guide now says all three. The search of the export was not run.

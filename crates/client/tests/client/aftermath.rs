@@ -10,7 +10,7 @@ use tallyrun_protocol::{
 };
 use tokio::{
     io::DuplexStream,
-    sync::Mutex,
+    sync::{Mutex, watch},
     time::{Instant, sleep},
 };
 
@@ -75,7 +75,7 @@ fn long_expired(client: &Client) -> Envelope {
 
 #[tokio::test(start_paused = true)]
 async fn a_new_envelope_does_not_wait_behind_the_inquiries_about_expired_ones() {
-    let (new, backlog) = beside_a_backlog(50).await;
+    let (new, backlog) = beside_a_backlog(50, Duration::ZERO).await;
     assert!(matches!(new, Verdict::Certified(_)), "{new:?}");
     assert!(backlog.iter().all(|verdict| matches!(verdict, Verdict::Expired(_))));
 }
@@ -84,18 +84,28 @@ async fn a_new_envelope_does_not_wait_behind_the_inquiries_about_expired_ones() 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue K21")]
 async fn a_new_envelope_does_not_wait_behind_a_very_long_backlog_either() {
-    let (new, _) = beside_a_backlog(1_000).await;
+    let (new, _) = beside_a_backlog(1_000, Duration::ZERO).await;
     assert!(matches!(new, Verdict::Certified(_)), "known issue K21");
 }
 
-/// The verdicts on a new envelope, and on so many that have expired.
-async fn beside_a_backlog(length: usize) -> (Verdict, Vec<Verdict>) {
+/// The first rounds end without a statement after 6 s, and then all validators are asked about the rest.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K24")]
+async fn an_overload_that_passes_for_a_stalled_chain_is_not_prolonged() {
+    let (new, _) = beside_a_backlog(60, Duration::from_secs(7)).await;
+    assert!(matches!(new, Verdict::Certified(_)), "known issue K24");
+}
+
+/// The verdicts on a new envelope, and on so many that have expired. Before the new one is sent, the processor
+/// is `busy` with other things.
+async fn beside_a_backlog(length: usize, busy: Duration) -> (Verdict, Vec<Verdict>) {
     let genesis = development::genesis(VALIDATORS as _, 100, Timestamp(0));
     let new = envelope(&client(&genesis, simulated::over(VALIDATORS, |_, _| ())));
     let mut chain = Chain::new(&genesis);
     chain.commit(&new);
     let machine = Arc::new(Machine { processor: Mutex::new(()), chain, new: new.clone() });
-    let serve = move |validator, socket| _ = tokio::spawn(machine.clone().serve(validator, socket));
+    let shared = machine.clone();
+    let serve = move |validator, socket| _ = tokio::spawn(shared.clone().serve(validator, socket));
     let client = client(&genesis, simulated::over(VALIDATORS, serve));
     assert!(matches!(client.submit(&new, PROMISED).await, Verdict::Certified(_)));
     assert!(matches!(client.submit(&long_expired(&client), AMPLE).await, Verdict::Expired(_)));
@@ -103,6 +113,10 @@ async fn beside_a_backlog(length: usize) -> (Verdict, Vec<Verdict>) {
     let backlog = Vec::from_iter((0..length).map(|_| long_expired(&client)));
     let mut inquiries = join_all(backlog.iter().map(|old| client.submit(old, AMPLE)));
     let delivery = async {
+        if !busy.is_zero() {
+            let _all_of_it = machine.processor.lock().await;
+            sleep(busy).await;
+        }
         sleep(PROMISED / 4).await;
         client.submit(&new, PROMISED).await
     };
@@ -212,4 +226,69 @@ async fn inquiries_that_are_given_up_leave_no_turn_taken() {
     let after = |tenths: u64| Duration::from_millis(100 * tenths);
     join_all(backlog.iter().map(|(old, tenths)| client.lookup(old, after(*tenths)))).await;
     assert!(matches!(client.lookup(&provable, after(1)).await, Verdict::Expired(_)));
+}
+
+/// Only validator 1 and the home can be reached. Both state the backlog's expiries, after half a second. The
+/// home also states that of the envelope which has settled.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K25")]
+async fn a_result_does_not_wait_behind_expiries_that_too_few_can_state() {
+    let genesis = development::genesis(4, 100, Timestamp(0));
+    let settled = long_expired(&client(&genesis, simulated::over(4, |_, _| ())));
+    let mut chain = Chain::new(&genesis);
+    chain.commit(&settled);
+    let (id, chain) = (settled.id(), Arc::new(chain));
+    let serve = move |chain: Arc<Chain>, validator, socket: DuplexStream| async move {
+        let mut connection = h2::server::handshake(socket).await.unwrap();
+        while let Some(Ok((request, mut respond))) = connection.accept().await {
+            let path = request.uri().to_string();
+            let fate = match validator == 1 && path.contains(&id.to_string()) {
+                true => Fate::Certified(chain.result(id).unwrap().into()),
+                false => statement(&chain, validator, &path),
+            };
+            tokio::spawn(async move {
+                sleep(if validator < 2 { PROMISED / 4 } else { AMPLE }).await;
+                let mut stream = respond.send_response(Response::new(()), false).ok()?;
+                stream.send_data(codec::encode(&fate).into(), true).ok()
+            });
+        }
+    };
+    let accept = move |validator, socket| _ = tokio::spawn(serve(chain.clone(), validator, socket));
+    let (client, within) = (client(&genesis, simulated::over(4, accept)), 10 * PROMISED);
+    let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
+    let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, 2 * within)));
+    let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&settled, within));
+    assert!(!matches!(verdict, Verdict::Expired(_)), "{verdict:?}");
+    assert!(matches!(client.lookup(&settled, within).await, Verdict::Certified(_)));
+    assert!(matches!(verdict, Verdict::Certified(_)), "known issue K25");
+}
+
+/// The answers are another envelope's result, a result that was changed, and statements of expiry, which
+/// nobody has asked for.
+#[tokio::test(start_paused = true)]
+async fn lies_give_no_verdict_to_one_who_asks_all_validators_from_its_place_in_line() {
+    let genesis = development::genesis(4, 100, Timestamp(0));
+    let signer = client(&genesis, simulated::over(4, |_, _| ()));
+    let (lost, mut chain) = (long_expired(&signer), Chain::new(&genesis));
+    let (id, other) = (lost.id(), chain.commit(&long_expired(&signer)));
+    let (asked, who) = watch::channel([false; 4]);
+    let config = simulated::config(4, move |validator, path| {
+        if !path.contains("wait=none") || !path.contains(&id.to_string()) {
+            return Answer::Never;
+        }
+        asked.send_modify(|asked| asked[validator] = true);
+        let mut result = other.clone();
+        match validator {
+            0 => {}
+            1 => result.result.envelope = id,
+            _ => return Answer::of(&statement(&chain, validator, path)),
+        }
+        Answer::of(&Fate::Certified(result.into()))
+    });
+    let (client, within) = (client(&genesis, config), 5 * PROMISED);
+    let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
+    let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, 2 * within)));
+    let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&lost, within));
+    assert_eq!(*who.borrow(), [true; 4]);
+    assert!(matches!(verdict, Verdict::Unknown { .. }), "{verdict:?}");
 }
