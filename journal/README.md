@@ -49,6 +49,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R64](bug-r64-end-learnt-before-a-kill.md) | A bulk file's journal lacked an end of an epoch that was learnt just before a kill | fixed |
 | [R67](bug-r67-envelope-of-a-false-clock.md) | The guide's way out of a deceived bulk run could pay rows twice | fixed |
 | [R68](bug-r68-deceived-run-called-done.md) | A bulk file was called done on the word of a deceived run | fixed |
+| [R69](bug-r69-old-file-goes-on.md) | The guide's way out of a deceived bulk run left the old file where a script could go on with it | fixed |
+| [R70](bug-r70-journal-repeats-false-results.md) | A bulk run that knew better repeated the results that retired keys had given an earlier one | fixed |
 | [R65](bug-r65-link-to-a-bulk-file.md) | A link to a bulk file that had been paid was paid again | fixed |
 | [R66](bug-r66-advice-to-trust-the-journal.md) | `tallyrun submit` told its user to trust the checkpoint that a deceived run had left | fixed |
 | [L10](bug-l10-settled-twice.md) | A trade settled twice if both members sent it again with a later `send_by` | fixed |
@@ -156,6 +158,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [C21](bug-c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
 | [K21](bug-k21-inquiries-crowd-out.md) | After a long outage on full cores, the inquiries about expired envelopes crowd out new ones | **open, in part** |
 | [K23](bug-k23-result-behind-a-backlog.md) | While the chain stands still, one validator can keep a result from its member for minutes | fixed |
+| [K24](bug-k24-overload-passes-for-a-stall.md) | A client takes severe overload for a stalled chain, and prolongs it | **open** |
+| [K25](bug-k25-stall-that-is-not-seen.md) | A result still waits behind expiries that more than f validators state, but no quorum | **open** |
 | [K22](bug-k22-slowest-member-after-a-restart.md) | After a second restart of all, the slowest member waits over 5 s for its first commit | fixed |
 | [O22](bug-o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | fixed |
 | [E3 = O9](bug-e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |

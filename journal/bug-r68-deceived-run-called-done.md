@@ -6,12 +6,11 @@ State: fixed
 
 **Cause.** The journal's end was compared only while rows were left to send.
 
-**Fix.** It is compared first, and the run exits with 6. The results file still repeats the journal, and the guide says not to go by it then.
+**Fix.** It is compared first, and the run exits with 6.
 
 **Test.** `test_a_bulk_file_is_not_called_done_on_the_word_of_a_deceived_run`, which failed before.
 
 **Cost.** With a new home folder, a file that is done exits with 6 until the run has learnt of the journal's end.
 
-**Review.** The test was run again. The fix covers only a deceit that showed a false end: the results in a journal are not verified again. With a journal that was edited to name no end, and to have its result from the
-ended epoch, a run that knew the true end exited with 0. So a run that retired keys deceive within their own epoch is repeated by later ones. That such a run can be deceived is a stated limit of
-[the promises](../docs/promises.md), and the guide now says that later runs do not notice.
+**Review.** The test was run again. The fix covered only a deceit that showed a false end: the results in a journal were not verified again. With a journal that was edited to name no end, and to have its result from the
+ended epoch, a run that knew the true end exited with 0. That is [R70](bug-r70-journal-repeats-false-results.md).

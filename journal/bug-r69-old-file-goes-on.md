@@ -9,6 +9,8 @@ It signed the same row, the liar passed that envelope on, and it settled too.
 
 **Fix.** [The guide](../docs/integrating.md#bulk-files) says to end whatever could repeat the command before reading how long its envelopes can settle, and then to move the file away. The command has not changed.
 
+The sound run could close the journal instead. But a deceived run would then close sound journals in the same way, and send their owners down this manual path, so that was not built.
+
 **Test.** None, since only the guide has changed. In the same trial, the deceived home folder sent nothing while the file was away.
 
 **Cost.** None.

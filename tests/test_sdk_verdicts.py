@@ -21,10 +21,10 @@ from readers import JARS, Changes
 from retired_quorum import RetiredQuorum, _seed, _statement, _voting_secret, certify
 from tallyrun import _bls, _hedged_read
 from tallyrun._codec import U64, decode_as, encode
-from tallyrun._hashing import Path, digest
+from tallyrun._hashing import Path, digest, tree_root
 from tallyrun.accounts import StateSummary
 from tallyrun.genesis import Validator
-from tallyrun.proofs import Checkpoint, CheckpointProof, ExpiryStatement, Fate
+from tallyrun.proofs import Checkpoint, CheckpointProof, EnvelopeResult, ExpiryStatement, Fate
 
 GOVERNOR = t.SecretKey(digest("development-governor", b""))
 PAYMENT, MEMBER = t.Transfer(100, 101, t.CASH, 777), t.SecretKey.development(0)
@@ -270,6 +270,59 @@ def test_a_bulk_file_is_not_called_done_on_the_word_of_a_deceived_run(network, t
     with open(tmp_path / "day.csv.journal", "a") as journal:
         print(json.dumps({"ended": false.certificate.checkpoint.id.hex()}), file=journal)
     assert subprocess.call(command, env=environment) == 6
+
+
+def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network, tmp_path):
+    """They show a new home no end of an epoch at all, and call a row settled that nobody paid."""
+    end = asyncio.run(the_change(network)).certificate.checkpoint
+    file, results = tmp_path / "day.csv", tmp_path / "day.results.csv"
+    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+
+    def lie(path: str, body: bytes) -> tuple[int, bytes]:
+        if "/envelopes" not in path or not body:
+            return 404, b""
+        result = EnvelopeResult(t.Envelope.parse(body).id, 0, (t.Outcome.SETTLED,), (), ())
+        root = tree_root(t.CertifiedBlock((encode(result),), (), (), None).leaves)
+        false = replace(end, results_root=root, time=now_ms(), ending=False, next_epoch=None)
+        proof = CheckpointProof((), certify(network.genesis, false, range(3)))
+        return 200, encode(t.Certified(result, Path(0, ()), proof), Fate)
+
+    def submit(listing: os.PathLike, home: str) -> int:
+        command = [TALLYRUN, "submit", file, "--network", listing, f"--timeout={PATIENCE}s"]
+        return subprocess.call(command, env={"XDG_STATE_HOME": str(tmp_path / home)})
+
+    with false_api(lie) as url:
+        listing = json.loads((network.folder / "network.json").read_text())
+        for validator in listing["validators"]:
+            validator["api"] = url
+        listing["genesis"] = str(network.folder / "genesis.json")
+        (tmp_path / "network.json").write_text(json.dumps(listing))
+        assert submit(tmp_path, "deceived") == 0
+    command = [TALLYRUN, "epoch", "--trust", end.id.hex(), "--network", network.folder]
+    subprocess.check_call(command, env={"XDG_STATE_HOME": str(tmp_path / "sound")})
+    assert submit(network.folder, "sound") == 6
+    assert ",unknown," in results.read_text()
+
+
+def test_a_bulk_file_keeps_its_true_results_when_their_epoch_has_ended(tmp_path):
+    file, results = tmp_path / "day.csv", tmp_path / "day.results.csv"
+    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+    with Devnet(tmp_path / "own", "--accounts", "300") as own:
+
+        def run(*words: object) -> None:
+            command = [TALLYRUN, *words, "--network", own.folder, f"--timeout={PATIENCE}s"]
+            subprocess.check_call(command, env={"XDG_STATE_HOME": str(tmp_path)})
+
+        run("submit", file)
+        first = results.read_text()
+        parameters = own.genesis.parameters
+        parameters = replace(parameters, max_skew_ms=parameters.max_skew_ms - 1)
+        decision = t.Propose(t.Reconfigure(t.SetParameters(parameters)))
+        with t.BlockingClient(t.Client(own.genesis, own.urls)) as client:
+            client.submit(client.sign([decision], [GOVERNOR]), timeout=PATIENCE)
+        run("epoch", "--wait-for", "1")
+        run("submit", file)
+    assert results.read_text() == first and ",settled," in first
 
 
 def test_a_bulk_file_that_cannot_go_on_says_how_long_its_envelopes_can_settle(network, tmp_path):

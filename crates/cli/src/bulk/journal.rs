@@ -101,6 +101,8 @@ pub(crate) struct Journal {
     log: Arc<Mutex<Log>>,
     /// The results of the rows from the first on, an envelope at a time.
     pub certified: Vec<CertifiedResult>,
+    /// How many of those this run has verified itself.
+    pub confirmed: usize,
     /// The envelope of the rows after those, if it may have been sent.
     pub in_doubt: Option<Envelope>,
     /// What earlier runs wrote that sending would make untrue.
@@ -130,7 +132,8 @@ impl Journal {
 
         let log = Log { path: path.into(), file: opened, is_torn: false, latest_end: None };
         let (log, certified, unsent) = (Arc::new(Mutex::new(log)), Vec::new(), Vec::new());
-        let mut journal = Self { log, certified, in_doubt: None, unsent, latest_expiry: None };
+        let mut journal =
+            Self { log, certified, confirmed: 0, in_doubt: None, unsent, latest_expiry: None };
         for event in serde_json::Deserializer::from_slice(&bytes).into_iter() {
             let event = event.with_context(|| {
                 format!("the journal {name} is damaged; find out what was paid before going on")

@@ -1,0 +1,21 @@
+# R70: A bulk run that knew better repeated the results that retired keys had given an earlier one
+
+State: fixed
+
+**How it showed.** A review of [R68](bug-r68-deceived-run-called-done.md) found it. Retired keys showed a run with a new home
+folder no end of an epoch, and certified a row that nobody had paid. That much is a stated limit. But a later run that had been
+given a trusted checkpoint still called the row settled, and exited with 0.
+
+**Cause.** The results in a journal were never verified again, although `tallyrun verify` refuses the same proofs once their epoch
+has ended.
+
+**Fix.** Before it goes on, a run verifies each result by the epochs that it knows, and renews the proof if that fails. If the
+chain does not bear a result out, or no proof comes, the run sends nothing more and exits with 6. That row and the later ones in
+the journal are `unknown`.
+
+**Tests.** `test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for`, which failed before.
+`test_a_bulk_file_keeps_its_true_results_when_their_epoch_has_ended` holds the other side.
+
+**Cost.** One more check of a signature for each envelope. After the end of an epoch, each run reads one proof for each of the
+journal's envelopes from before it. A file cannot go on if no validator holds those heights any more, and its rest must then be
+paid from a new one.
