@@ -11,7 +11,7 @@ has ended.
 
 **Fix.** Before it goes on, a run verifies each result by the epochs that it knows, and renews the proof if that fails. If the
 chain does not bear a result out, or no proof comes, the run sends nothing more and exits with 6. That row and the later ones in
-the journal are `unknown`.
+the journal are `unknown`. A run that learns of an end halfway begins that check again.
 
 **Tests.** `test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for`, which failed before.
 `test_a_bulk_file_keeps_its_true_results_when_their_epoch_has_ended` holds the other side.

@@ -303,6 +303,26 @@ def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network,
     assert submit(network.folder, "sound") == 6
     assert ",unknown," in results.read_text()
 
+    def all_but_assets(path: str, body: bytes) -> tuple[int, bytes]:
+        if "/assets" not in path:
+            binary = dict.fromkeys(["Accept", "Content-Type"], "application/octet-stream")
+            request = urllib.request.Request(network.urls[0] + path, body or None, binary)
+            with contextlib.suppress(OSError), urllib.request.urlopen(request) as answer:
+                return 200, answer.read()
+        return 404, b""
+
+    # With a second row to pay, the deceived home learns of the end after it has checked the first.
+    events = map(json.loads, (tmp_path / "day.csv.journal").read_text().splitlines())
+    [false_result] = (it for it in events if "certified" in it)
+    file.write_text(file.read_text() + "transfer,100,101,id:0,778\n")
+    write_journal(network, file, false_result)
+    with false_api(all_but_assets) as url:
+        for validator in listing["validators"]:
+            validator["api"] = url
+        (tmp_path / "network.json").write_text(json.dumps(listing))
+        assert submit(tmp_path, "deceived") == 6
+    assert ",settled," not in results.read_text()
+
 
 def test_a_bulk_file_keeps_its_true_results_when_their_epoch_has_ended(tmp_path):
     file, results = tmp_path / "day.csv", tmp_path / "day.results.csv"

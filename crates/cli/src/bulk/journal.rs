@@ -17,7 +17,9 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{CertifiedResult, Digest, Envelope, Epochs, ExpiryStatement, Timestamp};
+use tallyrun_protocol::{
+    CertifiedResult, Digest, Envelope, Epoch, Epochs, ExpiryStatement, Timestamp,
+};
 
 use crate::files;
 
@@ -103,6 +105,8 @@ pub(crate) struct Journal {
     pub certified: Vec<CertifiedResult>,
     /// How many of those this run has verified itself.
     pub confirmed: usize,
+    /// The latest epoch that was known when it did.
+    confirmed_in: Option<Epoch>,
     /// The envelope of the rows after those, if it may have been sent.
     pub in_doubt: Option<Envelope>,
     /// What earlier runs wrote that sending would make untrue.
@@ -132,8 +136,15 @@ impl Journal {
 
         let log = Log { path: path.into(), file: opened, is_torn: false, latest_end: None };
         let (log, certified, unsent) = (Arc::new(Mutex::new(log)), Vec::new(), Vec::new());
-        let mut journal =
-            Self { log, certified, confirmed: 0, in_doubt: None, unsent, latest_expiry: None };
+        let mut journal = Self {
+            log,
+            certified,
+            confirmed: 0,
+            confirmed_in: None,
+            in_doubt: None,
+            unsent,
+            latest_expiry: None,
+        };
         for event in serde_json::Deserializer::from_slice(&bytes).into_iter() {
             let event = event.with_context(|| {
                 format!("the journal {name} is damaged; find out what was paid before going on")
@@ -155,6 +166,14 @@ impl Journal {
 
     pub(crate) fn rows_done(&self) -> usize {
         self.certified.iter().map(|certified| certified.result.outcomes.len()).sum()
+    }
+
+    /// A run may learn only halfway that the keys which it has believed so far are retired.
+    pub(crate) fn doubt_if_an_epoch_has_ended(&mut self, epochs: &Epochs) {
+        let latest = epochs.latest().epoch();
+        if self.confirmed_in.replace(latest) != Some(latest) {
+            self.confirmed = 0;
+        }
     }
 
     /// The end that an earlier run verified, if these epochs lack it.
