@@ -19,3 +19,15 @@ the journal are `unknown`. A run that learns of an end halfway begins that check
 **Cost.** One more check of a signature for each envelope. After the end of an epoch, each run reads one proof for each of the
 journal's envelopes from before it. A file cannot go on if no validator holds those heights any more, and its rest must then be
 paid from a new one.
+
+**Review.** It found one more way in. A deceived home folder whose first read failed checked the false result by the old keys, learnt
+of the end while it paid the next row, and still exited with 0. Now the check begins again whenever the run learns of an end. The
+first test has that case too, and failed on it before. So a run that is under way when an epoch ends also pays the cost above.
+
+Tried with 70,000 rows in 20 envelopes, on a ledger that is closed to strangers: an epoch that ended halfway, a second run, a home that
+answers with garbage, and an interrupt while no proof came. The results were true, and each row was paid once. The interrupted run
+exited with 6 and called all rows `unknown`, although its summary still says that an earlier run has done them. Pruned history was not tried.
+By their code, Java's outbox and drafts save no results, but ask for them each time.
+
+The outside check, with debug builds, first verdicts: `bulk` and `java --churn` were clean at seed 8141 before the review's change
+(8cbb6f9), and `bulk` was clean at seed 15854 after it (b72049e). `tests/test_kills.py` passed twice before and twice after.
