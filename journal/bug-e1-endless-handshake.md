@@ -17,7 +17,7 @@ the first hangs, and the second does at its case 731. `a_handshake_that_hangs_is
 that name is now `a_dial_that_got_no_answer_does_not_hold_up_the_next`.
 
 **The long run.** In a release build, 30 minutes on one core tried 378,250 diallers and 528,511 answers, and found nothing. In a debug build, the answer of case 1125395 trips a `debug_assert` in quinn's
-timer for probes. By its code, a release build then sends one needless probe.
+timer for probes. By its code, a release build then sends one needless probe. Case 5085397 trips the same assertion in a debug build, and passes in a release build.
 
 **Cost.** None measured. The loop has not been reported to quinn.
 

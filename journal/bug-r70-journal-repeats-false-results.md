@@ -26,7 +26,7 @@ first test has that case too, and failed on it before. So a run that is under wa
 
 Tried with 70,000 rows in 20 envelopes, on a ledger that is closed to strangers: an epoch that ended halfway, a second run, a home that
 answers with garbage, and an interrupt while no proof came. The results were true, and each row was paid once. The interrupted run
-exited with 6 and called all rows `unknown`, although its summary still says that an earlier run has done them. Pruned history was not tried.
+exited with 6 and called all rows `unknown`, but its summary still said that an earlier run had done them. It now counts only confirmed rows, and the first test demands that. Pruned history was not tried.
 By their code, Java's outbox and drafts save no results, but ask for them each time.
 
 The outside check, with debug builds, first verdicts: `bulk` and `java --churn` were clean at seed 8141 before the review's change

@@ -272,7 +272,7 @@ def test_a_bulk_file_is_not_called_done_on_the_word_of_a_deceived_run(network, t
     assert subprocess.call(command, env=environment) == 6
 
 
-def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network, tmp_path):
+def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network, tmp_path, capfd):
     """They show a new home no end of an epoch at all, and call a row settled that nobody paid."""
     end = asyncio.run(the_change(network)).certificate.checkpoint
     file, results = tmp_path / "day.csv", tmp_path / "day.results.csv"
@@ -302,6 +302,7 @@ def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network,
     subprocess.check_call(command, env={"XDG_STATE_HOME": str(tmp_path / "sound")})
     assert submit(network.folder, "sound") == 6
     assert ",unknown," in results.read_text()
+    assert "done by an earlier run" not in capfd.readouterr().out
 
     def all_but_assets(path: str, body: bytes) -> tuple[int, bytes]:
         if "/assets" not in path:
