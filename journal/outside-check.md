@@ -1,28 +1,24 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) has been run seven times. This page has the seventh run, and [the earlier ones](#the-earlier-runs) in brief.
+[The check](../tests/outside/README.md) has been run nine times. This page has the last two runs, and [the earlier ones](#the-earlier-runs) in brief.
 
-## The seventh run
+## The eighth and ninth runs
 
-It was on the release build of f30f2c2, with the fresh seed 970932513. A run's seed is that plus its place in `RUNS`, counted from 0. The check had the fix of [O25](bug-o25-check-shares-ports.md), and no ports collided.
-About five runs went at a time, and shared 12 cores, which were 76% busy on average and 96% at times. It took 33 minutes, while the machine's other cores compiled and tested. This run says nothing about later commits.
+They were on the release build and the jars that CI had made of 1888d9f, with two fresh seeds. A run's seed is that plus its place in `RUNS`, counted from 0.
+The runs of both went in one queue, about 15 at a time, and shared 32 cores, which were mostly 60 to 90% busy and 96% at times. All but one control had ended after 24 minutes.
 
-Of the 67 runs, **63 were clean, 4 broke a rule, and none was inconclusive.** Both controls were caught, and so were all 65 faults that `selftest` planted. These are first verdicts, and nothing was repeated.
-In none, the controls apart, did the chain fork, a receipt or result move, an envelope apply twice, or an outcome or a proven read differ from the serial ledger.
+| Seed | Runs | Clean | Broke a rule | Inconclusive | Requests | Envelopes | Transactions replayed | Faults |
+|---|---|---|---|---|---|---|---|---|
+| 558437795 | 67 | **67** | 0 | 0 | 4,763,862 | 973,017 | 7,537,989 | 4,627 |
+| 902911241 | 67 | **67** | 0 | 0 | 4,723,871 | 972,311 | 7,690,323 | 4,403 |
 
-Without the controls, there were 4,134,402 requests, 849,703 envelopes, 6,916,479 transactions replayed and 4,055 faults.
-Most runs prune history after 3 MiB. So 6,637 envelopes that f+1 validators called expired got no quorum's word, and their fate stays unknown.
+These are first verdicts, and nothing was repeated. With each seed both controls were caught, and so were all 65 faults that `selftest` planted. The last four columns leave out the controls.
+`sabotage_sync` took 320 and 469 s, because validators that had lost synced data refused to start, and the check waited for them.
 
-### What it found
+With a sound quorum, the longest wait for a new certified result was 4.2 s, in `narrow`. In `laggard` it was 3.7 and 2.3 s. That does not close [K6](bug-k6-laggard.md): other seeds have missed the 5 s since its second fix, and a longer absence still does.
+Most runs prune history after 3 MiB. So the fate of 79,144 envelopes stays unknown, which the check counts and does not fail (W27 in [the list](../tests/outside/PROMISES.md)). Of those, f+1 validators had called 12,260 expired, but no quorum.
 
-| Run, and its seed | Rule | What the record shows |
-|---|---|---|
-| `laggard`, 970932564 | P4 nothing new was certified for over 5 s | [K6](bug-k6-laggard.md). After two minutes away, a new envelope had its receipt 3.6 s after the healing, and its certified result after 10.0 s. The cores were 85% busy |
-| `twins -n 7 --churn`, 970932550 | P5 refused an envelope that it had taken | Once, by a process whose key was running twice. At that instant it answered another waiting submission with *unknown*, as it does when its twin's batch has taken the place of its own. The envelope then committed once, through another validator. P5 is promised only of honest validators, so we take this for [a fault of the rule](#the-checks-own-faults) |
-| `healing_epoch -n 7`, 970932525 | P5 a healthy validator left a request without an answer | Two questions were given up after 2.0 and 2.2 s, just after a pause and an epoch's end. The cores were 96% busy and the checker 1.1 s late, but the note of that came too late for the judge |
-| `healing_bare -n 10`, 970932528 | The same | One submission was given up after 3.6 s, just after a pause of all and a power cut of three. The cores were 89% busy and the checker 0.9 s late, each just short of making it inconclusive. That validator answered dozens of others meanwhile |
-
-The last two fit a checker that was starved by the runs beside it. We have not proved that.
+These runs say nothing about later commits. The payer of bulk files has changed since, for [R70](bug-r70-journal-repeats-false-results.md).
 
 ## Larger networks
 
@@ -38,6 +34,17 @@ No rule of safety was broken, but **two limits on time were.**
 | P5 a healthy validator left a request without an answer | Eight requests, and 16 more that were inconclusive, all while dozens of validators were starting or catching up. The checker was 1.1 to 2.5 s late then, and for the eight the judge had no note of the load |
 
 Since then the validators of a large network run at a lower priority than the checker. With that, `crowd -n 13` (seed 833612633) was clean on the same build.
+
+On 1888d9f, `crowd -n 100` (seed 769671594) ran for 261 s on 32 cores, with only the idle end of one control beside it. It made 116,689 requests and 237 faults, and replayed 116,022 transactions.
+Again no rule of safety was broken, but **the verdict is a violation.**
+
+| Rule | What the record shows |
+|---|---|
+| P4 nothing new was certified for over 5 s | All lost power, and exactly 67 came back, and had a new result after 3.7 s. Then the other 33 started, and nothing new committed for 8.1 s. The cores were 88% busy by the judge's mean, and 94 to 100% for nearly all of the gap. Seven views timed out: four whose leaders were not up yet, and then three whose leaders were running. The logs have about 500 lines of links that were taken for dead |
+| Inconclusive: P5 a healthy validator left a request without an answer | Three submissions to one validator were given up after 3 s, in that same gap, with the cores 98 to 99% busy. Its log is empty for 2.7 s just then, and the others took it for a silent leader |
+
+Both fit [C21](bug-c21-hundred-recover-late.md), in which the machine has no time for the work that follows an outage. Here, though, commits had already resumed, and stopped again as the last third returned.
+We have not proved that it would not happen with more cores.
 
 ## Not tried
 
@@ -66,12 +73,17 @@ Somebody who did not write that change has read it.
 | Fourth | f46814a | 926303556 | 41 | 37 | 3 | 1 | 3,016,270 | 2,800 |
 | Fifth | 87363c8 | 1046167415 | 65 | 62 | 3 | 0 | 4,222,554 | 4,092 |
 | Sixth | 997a10b | 749715522 | 67 | 63 | 2 | 2 | 4,391,784 | 4,413 |
+| Seventh | f30f2c2 | 970932513 | 67 | 63 | 4 | 0 | 4,134,402 | 4,055 |
 
 The third left out `witness -n 10` and `narrow`, and ran two schedules twice. The fourth had no time for numbers 0, 1, 4, 33 to 35, 40 to 42, 44 to 46, 48, 50, 51, 53 to 55, 57 and 60 to 64.
 From the second on, these were all that were not clean at first:
 
 | Run | Schedule | Verdict |
 |---|---|---|
+| Seventh | `laggard` | [K6](bug-k6-laggard.md), before its second fix: a receipt after 3.6 s, and a certified result after 10.0 s. The cores were 85% busy |
+| | `twins -n 7 --churn` | "P5 refused an envelope that it had taken", once, with the seed 970932550, by a process whose key was running twice. At that instant it answered another waiting submission with *unknown*, as it does when its twin's batch has taken the place of its own. The envelope then committed once, through another validator. P5 is promised only of honest validators, so we take this for [a fault of the rule](#the-checks-own-faults) |
+| | `healing_epoch -n 7` | "P5 a healthy validator left a request without an answer", with the seed 970932525. Two questions were given up after 2.0 and 2.2 s, just after a pause and an epoch's end. The cores were 96% busy and the checker 1.1 s late, but the note of that came too late for the judge |
+| | `healing_bare -n 10` | The same rule, with the seed 970932528. One submission was given up after 3.6 s, just after a pause of all and a power cut of three. The cores were 89% busy and the checker 0.9 s late. That validator answered dozens of others meanwhile |
 | Sixth | `laggard` | [K6](bug-k6-laggard.md): a receipt after 3.1 s, and a certified result after 7.6 s |
 | | `partitions -n 7 --churn`; inconclusive, `healing_epoch` with 4 and with 7 | [O25](bug-o25-check-shares-ports.md), a fault of the check. The author of some of the fixes ran these and the five about clocks again with the same seeds, at 13cd2a1 and on an idle machine. All eight were clean |
 | Fifth | `standbys --churn --closed` | [O23](bug-o23-unknown-after-a-long-catch-up.md), with the seed 1046167449. On efd3870, which has the first fix, that seed broke "P5 a healthy validator left a request without an answer". It was clean on 7bdf160, with the second fix |
@@ -93,6 +105,8 @@ From the second on, these were all that were not clean at first:
 | | `pauses`, `weather -n 7`, `healing_bare -n 10` | Two reads and a submission unanswered, and 5.2 s to a result, with the checker 0.8 to 1.0 s late. Each was clean with its seed on 5292157, with more cores |
 | | `sabotage` | Inconclusive, [O14](bug-o14-only-signers-are-asked.md); then caught |
 | | `laggard` | Inconclusive; then a violation, with 5.6 s, which is K6, and O16 |
+
+The seventh run had 12 cores, beside compilers. Its last two fit a checker that was starved by the runs beside it, but we have not proved that.
 
 The fourth run's four all fall in the same ten seconds, just after eight runs had begun together, when each noted its cores as 97 to 100% busy. So they fit a machine that was short of processor time, but we have not proved that.
 [O22](bug-o22-slow-return-of-a-bare-quorum.md) has more. The same schedules were clean in the fifth run, with other seeds.
