@@ -18,7 +18,7 @@ These are first verdicts, and nothing was repeated. With each seed both controls
 With a sound quorum, the longest wait for a new certified result was 4.2 s, in `narrow`. In `laggard` it was 3.7 and 2.3 s. That does not close [K6](bug-k6-laggard.md): other seeds have missed the 5 s since its second fix, and a longer absence still does.
 Most runs prune history after 3 MiB. So the fate of 79,144 envelopes stays unknown, which the check counts and does not fail (W27 in [the list](../tests/outside/PROMISES.md)). Of those, f+1 validators had called 12,260 expired, but no quorum.
 
-These runs say nothing about later commits. The payer of bulk files has changed since, for [R70](bug-r70-journal-repeats-false-results.md).
+These runs say nothing about later commits. The payer of bulk files has changed since, for [R70](bug-r70-journal-repeats-false-results.md). So `bulk` alone ran once more, on 227c772 with the seed 253998672, and was clean.
 
 ## Larger networks
 
