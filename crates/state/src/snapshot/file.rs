@@ -195,7 +195,7 @@ impl SnapshotFile {
         let damaged = |error: ChunkError| self.source.damaged(error);
         let rebuild =
             Rebuild::new(genesis, self.checkpoint(), &self.read_chunk(0)?).map_err(damaged)?;
-        let builders = crate::builders(rebuild.manifest.accounts);
+        let builders = crate::builders(rebuild.manifest.accounts.count);
         let add = |index| rebuild.add(index, &self.read_chunk(index)?).map_err(damaged);
         builders
             .team(self.chunk_count())

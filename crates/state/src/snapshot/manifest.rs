@@ -1,0 +1,83 @@
+//! Chunk 0 of a snapshot, which ties the digests of all other chunks to a checkpoint.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyrun_ledger::Registry;
+use tallyrun_protocol::{Checkpoint, RegistryOutline, StateSummary, codec, skip_list::Ancestry};
+
+use super::parts::{accounts, instructions, seen};
+use crate::State;
+
+/// Room in a manifest for the digests of all the segments that there can be, which take 8 MiB, and
+/// of pages with 800 million seen ids, which would take 32 GB of memory. A page of instructions
+/// takes more memory for its digest than a page of ids does.
+const MAX_DIGEST_BYTES: u64 = 32 << 20;
+
+/// The first few bytes of the manifest, which prove how long the rest can be.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Preface {
+    summary: StateSummary,
+    registry: RegistryOutline,
+}
+
+impl Preface {
+    fn is_of(&self, checkpoint: &Checkpoint) -> bool {
+        self.summary.root() == checkpoint.state_root
+            && self.registry.digest() == self.summary.registry
+    }
+}
+
+/// Its fields are the bytes of snapshot version 3. The digests of a further part must follow them,
+/// and take no byte while that part is empty.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    preface: Preface,
+    pub accounts: accounts::Digests,
+    pub seen: seen::Digests,
+    pub instructions: instructions::Digests,
+    pub registry: Arc<Registry>,
+    /// It is not under the state root: the checkpoint vouches for it directly.
+    pub ancestry: Ancestry,
+}
+
+impl Manifest {
+    pub(super) fn of(state: &State) -> Self {
+        Self {
+            preface: Preface { summary: state.summary, registry: state.registry.outline() },
+            accounts: accounts::Digests::of(state),
+            seen: seen::Digests::of(state),
+            instructions: instructions::Digests::of(state),
+            registry: state.registry.clone(),
+            ancestry: state.ancestry.clone(),
+        }
+    }
+
+    pub(super) fn to_bytes(&self) -> Vec<u8> {
+        codec::encode(self)
+    }
+
+    /// The manifest in these bytes, if it is that of the checkpoint's state.
+    pub(super) fn check(checkpoint: &Checkpoint, bytes: &[u8]) -> Option<Self> {
+        let manifest: Self = codec::decode(bytes).ok()?;
+        let summary = StateSummary {
+            accounts: manifest.accounts.count,
+            accounts_root: manifest.accounts.root()?,
+            registry: manifest.registry.digest(),
+            instructions: manifest.instructions.root(),
+            seen: manifest.seen.root(),
+        };
+        let is_true = summary.root() == checkpoint.state_root
+            && manifest.preface.is_of(checkpoint)
+            && manifest.ancestry.is_of(checkpoint);
+        is_true.then_some(manifest)
+    }
+
+    /// Whether these bytes, which go on, can be the beginning of that manifest.
+    pub(super) fn vet(checkpoint: &Checkpoint, start: &[u8]) -> bool {
+        postcard::from_bytes::<Preface>(start).is_ok_and(|preface| {
+            preface.is_of(checkpoint)
+                && start.len() as u64 <= preface.registry.max_bytes + MAX_DIGEST_BYTES
+        })
+    }
+}
