@@ -4,6 +4,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from devnet import PATIENCE, Devnet
+from outside import ports
 
 expect.set_options(timeout=PATIENCE * 1000)
 
@@ -22,6 +23,14 @@ def pytest_configure(config):
 def pytest_collection_modifyitems(config, items):
     if not config.getoption("--full-size"):
         items[:] = [item for item in items if not item.get_closest_marker("benchmark")]
+
+
+@pytest.fixture(scope="session", autouse=True)
+def postgres_port():
+    """`pg_virtualenv` picks a port well before it listens there, so two could pick the same."""
+    with ports.claim(1, least=30_000) as port, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PGPORT", str(port))
+        yield
 
 
 @pytest.fixture

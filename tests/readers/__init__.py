@@ -217,9 +217,10 @@ def place(proof: dict) -> list[int]:
 class Postgres:
     """A server of its own, on which ``tallyrun export`` gets a database for each reading."""
 
-    def __init__(self) -> None:
+    def __init__(self, *settings: str) -> None:
         script = 'echo "url postgresql://$PGUSER:$PGPASSWORD@$PGHOST:$PGPORT"; cat'
-        command = ["pg_virtualenv", "-t", "-o", "fsync=off", "sh", "-c", script]
+        options = [word for setting in ["fsync=off", *settings] for word in ["-o", setting]]
+        command = ["pg_virtualenv", "-t", *options, "sh", "-c", script]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         self._process = subprocess.Popen(command, **pipes)
         self._url = next(it for it in self._process.stdout if it.startswith("url ")).split()[1]

@@ -1,56 +1,64 @@
 //! Connecting to PostgreSQL, and loading rows into it in bulk.
 
-use std::{error::Error as _, fmt::Write, pin::pin, str::FromStr, sync::Arc, time::Duration};
+mod protection;
+
+use std::{error::Error as _, fmt::Write, pin::pin, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use futures::SinkExt;
-use tokio_postgres::{Client, Config, Transaction, config::SslMode};
+use tokio_postgres::{Client, Config, Transaction};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::Error;
 
 const COPY_CHUNK_BYTES: usize = 256 << 10;
 const NETWORK_TIMEOUT: Duration = Duration::from_secs(10);
-/// An exporter that has frozen inside a transaction must not lock its successor out for ever.
-const SETTINGS: &str =
-    "SET idle_in_transaction_session_timeout = '5min'; SET work_mem = '64MB'; SET jit = off";
+/// The locks rely on seeing what others have committed, and a bulk load outlasts a timeout that is meant for
+/// queries. An exporter that has frozen inside a transaction must not lock its successor out for ever.
+const SETTINGS: &str = "
+    SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+    SET LOCAL statement_timeout = 0;
+    SET LOCAL idle_in_transaction_session_timeout = '5min';
+    SET LOCAL work_mem = '64MB';
+    SET LOCAL jit = off";
 
 /// Where the database is: a `postgresql://` URL, or `key=value` pairs.
-pub struct Database(Config);
+pub struct Database {
+    config: Config,
+    tls: MakeRustlsConnect,
+}
 
 impl FromStr for Database {
     type Err = Error;
 
     fn from_str(url: &str) -> Result<Self, Error> {
         let mut config: Config = url.parse().map_err(Error::Url)?;
-        // TLS that falls back to nothing protects nothing, and most servers' certificates are their
-        // own, which the check would refuse.
-        if config.get_ssl_mode() == SslMode::Prefer {
-            config.ssl_mode(SslMode::Disable);
-        }
+        let tls = protection::decide(&mut config)?;
         config.application_name("tallyrun export").connect_timeout(NETWORK_TIMEOUT);
         config.keepalives_idle(NETWORK_TIMEOUT).keepalives_interval(NETWORK_TIMEOUT);
-        Ok(Self(config))
+        Ok(Self { config, tls })
     }
 }
 
 impl Database {
-    pub(crate) async fn connect(&self) -> Result<Client, tokio_postgres::Error> {
-        let mut roots = rustls::RootCertStore::empty();
-        if self.0.get_ssl_mode() != SslMode::Disable {
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        }
-        #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls = rustls::ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .expect("ring has the default versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        let (client, connection) = self.0.connect(MakeRustlsConnect::new(tls)).await?;
+    pub(crate) async fn connect(&self) -> Result<Connection, tokio_postgres::Error> {
+        let (client, connection) = self.config.connect(self.tls.clone()).await?;
         tokio::spawn(connection);
-        client.batch_execute(SETTINGS).await?;
-        Ok(client)
+        Ok(Connection(client))
+    }
+}
+
+/// Runs nothing outside a transaction, because a pooler may lend the session to another program between two.
+///
+/// For the same reason a setting is made with `SET LOCAL`, and a row is dropped before its transaction ends,
+/// since it keeps its statement prepared.
+pub(crate) struct Connection(Client);
+
+impl Connection {
+    pub(crate) async fn transaction(&mut self) -> Result<Transaction<'_>, Error> {
+        let sql = self.0.transaction().await?;
+        sql.batch_execute(SETTINGS).await?;
+        Ok(sql)
     }
 }
 

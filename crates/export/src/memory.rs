@@ -7,14 +7,13 @@ use std::sync::Arc;
 
 use tallyrun_client::Verifier;
 use tallyrun_protocol::Epochs;
-use tokio_postgres::Client;
 
-use crate::Error;
+use crate::{Error, database::Connection};
 
 /// Has the verifier and the database each learn what the other knows, and returns the epochs that
 /// are then stored. If they differ on an end, one of them was deceived by retired keys.
 pub(crate) async fn reconcile(
-    connection: &mut Client,
+    connection: &mut Connection,
     verifier: &Verifier,
 ) -> Result<Arc<Epochs>, Error> {
     let sql = connection.transaction().await?;

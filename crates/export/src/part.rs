@@ -8,12 +8,11 @@ use std::collections::HashSet;
 use tallyrun_protocol::{
     AccountId, CertifiedBlock, End, Outcome, PartyId, PublicKey, TradeId, Transaction,
 };
-use tokio_postgres::Client;
 
 use crate::{
     Error,
     batch::{Kept, Row},
-    database::bigint,
+    database::{Connection, bigint},
 };
 
 const UNANSWERED: &str = "
@@ -37,7 +36,14 @@ pub(crate) struct Part {
 impl Part {
     /// Reads what the database holds at `progress.height`. If another exporter has moved that on
     /// since this one looked, this one finds out before it writes.
-    pub(crate) async fn load(sql: &Client, member: PartyId) -> Result<Self, Error> {
+    pub(crate) async fn load(connection: &mut Connection, member: PartyId) -> Result<Self, Error> {
+        let sql = connection.transaction().await?;
+        let part = Self::read(&sql, member).await?;
+        sql.commit().await?;
+        Ok(part)
+    }
+
+    async fn read(sql: &tokio_postgres::Transaction<'_>, member: PartyId) -> Result<Self, Error> {
         let accounts = sql.query("SELECT id FROM accounts", &[]).await?;
         let accounts = accounts.iter().map(|row| AccountId(row.get::<_, i64>(0).cast_unsigned()));
         let keys = sql.query("SELECT key FROM keys WHERE party = $1", &[&bigint(member.0)]).await?;

@@ -1,0 +1,192 @@
+"""The export shares a database with other programs, and protects its connections as it is told."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+import trustme
+
+from devnet import PATIENCE, TALLYRUN, Devnet, eventually
+from outside import ports
+from readers import Postgres, ask
+
+POOL = 12
+OWN_SESSIONS = (
+    "FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE datname = current_database() \
+    AND application_name = 'tallyrun export'"
+)
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    with Devnet(tmp_path_factory.mktemp("network"), "--accounts", "300") as network:
+        yield network
+
+
+@pytest.fixture(scope="module")
+def server_files():
+    """A folder of the user that PostgreSQL runs as, with a certificate from `authority.pem`."""
+    with tempfile.TemporaryDirectory() as name:
+        folder, authority = Path(name), trustme.CA()
+        authority.cert_pem.write_to_path(folder / "authority.pem")
+        trustme.CA().cert_pem.write_to_path(folder / "stranger.pem")
+        own = authority.issue_cert("localhost").private_key_and_cert_chain_pem
+        own.write_to_path(folder / "server.pem")
+        (folder / "server.pem").chmod(0o600)
+        for path in [folder, folder / "server.pem"] if os.geteuid() == 0 else []:
+            shutil.chown(path, "postgres")
+        yield folder
+
+
+@pytest.fixture(scope="module")
+def postgres(server_files):
+    own = server_files / "server.pem"
+    settings = ["ssl=on", f"ssl_cert_file={own}", f"ssl_key_file={own}"]
+    with contextlib.closing(Postgres(*settings)) as postgres:
+        yield postgres
+
+
+@pytest.fixture
+def books(postgres):
+    return postgres.create()
+
+
+@pytest.fixture
+def pooled(books, server_files):
+    """The URL of `books` behind a pooler that lends a session for one transaction at a time."""
+    server = urlsplit(books)
+    with ports.claim(1, least=30_000) as port:
+        config = server_files / "pooler.ini"
+        config.write_text(
+            f"[databases]\nbooks = host={server.hostname} port={server.port} "
+            f"dbname={server.path[1:]} user={server.username} password={server.password}\n"
+            f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\n"
+            f"auth_type = any\npool_mode = transaction\ndefault_pool_size = {POOL}\n"
+        )
+        user = ["-u", "postgres"] if os.geteuid() == 0 else []
+        program = shutil.which("pgbouncer") or "/usr/sbin/pgbouncer"
+        url = f"postgresql://anybody@127.0.0.1:{port}/books"
+        with subprocess.Popen([program, "-q", *user, config]) as pooler:
+            try:
+                eventually(lambda: subprocess.run(["pg_isready", "-qd", url]).returncode == 0)
+                yield url
+            finally:
+                pooler.kill()
+
+
+def export(network, database, *words, **variables):
+    environment = {name: it for name, it in os.environ.items() if not name.startswith("PG")}
+    environment |= {name: str(it) for name, it in variables.items()}
+    environment["XDG_STATE_HOME"] = str(network.folder / "state")
+    command = [TALLYRUN, "export", "--network", network.folder, "--postgres", database, *words]
+    return subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True)
+
+
+def export_once(network, database, *words, **variables):
+    """The exit status, and the errors."""
+    with export(network, database, "--once", *words, **variables) as exporter:
+        try:
+            errors = exporter.communicate(timeout=PATIENCE)[1]
+        finally:
+            exporter.kill()
+    return exporter.returncode, errors
+
+
+def every_session(pooled):
+    """What each session of the pool has set or prepared. Each is held until all are taken."""
+    wait = f"""DO $$ BEGIN
+        WHILE (SELECT last_value FROM arrivals) % {POOL} <> 0 LOOP PERFORM pg_sleep(0.01); END LOOP;
+        END $$"""
+    left = """SELECT concat_ws(' ', 'left:',
+        (SELECT string_agg(name, ' ') FROM pg_settings
+         WHERE source = 'session' AND setting <> reset_val AND name <> 'application_name'),
+        (SELECT string_agg(statement, ' ') FROM pg_prepared_statements))"""
+    ask(pooled, "CREATE SEQUENCE IF NOT EXISTS arrivals")
+    script = f"SELECT nextval('arrivals'); {wait}; {left}"
+    with ThreadPoolExecutor(POOL) as threads:
+        return {it.splitlines()[-1] for it in threads.map(ask, [pooled] * POOL, [script] * POOL)}
+
+
+@pytest.mark.parametrize("part", [[], ["--member", "0"]], ids=["whole", "part"])
+def test_the_export_leaves_nothing_in_the_sessions_of_a_pool(network, pooled, part):
+    for _ in range(3):
+        status, errors = export_once(network, pooled, *part)
+        assert every_session(pooled) == {"left:"}
+        assert status == 0, errors
+    assert int(ask(pooled, "SELECT height FROM progress")) > 0
+
+
+def test_the_export_does_not_inherit_rules_that_are_meant_for_queries(network, books):
+    assert export_once(network, books)[0] == 0
+    check = """CREATE FUNCTION check_rules() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        ASSERT current_setting('transaction_isolation') = 'read committed', 'isolation';
+        ASSERT current_setting('statement_timeout') = '0', 'timeout';
+        RETURN NULL; END $$"""
+    ask(
+        books,
+        f"{check}; CREATE TRIGGER rules AFTER UPDATE ON shards EXECUTE FUNCTION check_rules()",
+    )
+    for rule in ["default_transaction_isolation = 'serializable'", "statement_timeout = '1min'"]:
+        ask(books, f"ALTER DATABASE {urlsplit(books).path[1:]} SET {rule}")
+    status, errors = export_once(network, books)
+    assert status == 0, errors
+
+
+@pytest.mark.parametrize(
+    ("variables", "option", "has_tls"),
+    [
+        ({"PGSSLMODE": "require"}, "", True),
+        ({"PGSSLMODE": "verify-ca"}, "", True),
+        ({"PGSSLMODE": "verify-full"}, "?sslmode=prefer", True),
+        ({"PGREQUIRESSL": "1"}, "", True),
+        ({"PGSSLMODE": "disable"}, "?sslmode=require", True),
+        ({"PGSSLMODE": "require"}, "?sslmode=disable", False),
+        ({}, "", False),
+    ],
+)
+def test_every_connection_has_tls_if_the_environment_demands_it(
+    network, books, server_files, variables, option, has_tls
+):
+    trusted = server_files / "authority.pem"
+    with export(network, books + option, SSL_CERT_FILE=trusted, **variables) as exporter:
+        try:
+            eventually(lambda: ask(books, f"SELECT count(*) {OWN_SESSIONS}") == "17")
+            assert ask(books, f"SELECT DISTINCT ssl {OWN_SESSIONS}") == ("t" if has_tls else "f")
+        finally:
+            exporter.kill()
+
+
+def test_the_authority_that_is_named_is_the_only_one(network, books, server_files):
+    true, false = server_files / "authority.pem", server_files / "stranger.pem"
+    url = f"{books}?sslmode=require"
+    status, errors = export_once(network, url, SSL_CERT_FILE=true, PGSSLROOTCERT=false)
+    assert status == 1 and "certificate" in errors
+    assert export_once(network, url, SSL_CERT_FILE=false, PGSSLROOTCERT=true)[0] == 0
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "option"),
+    [
+        ("PGSSLMODE", "requird", ""),
+        ("PGSERVICE", "books", ""),
+        ("PGGSSENCMODE", "require", ""),
+        ("PGREQUIREAUTH", "scram-sha-256", ""),
+        ("PGSSLCRL", "revoked.pem", "?sslmode=require"),
+        ("PGSSLROOTCERT", "missing.pem", "?sslmode=require"),
+    ],
+)
+def test_a_demand_that_cannot_be_met_is_refused_by_name(network, books, name, value, option):
+    status, errors = export_once(network, books + option, **{name: value})
+    assert status == 1 and name in errors
+    assert ask(books, "SELECT to_regclass('progress') IS NULL") == "t"
+
+
+def test_channel_binding_that_is_demanded_is_not_passed_over(network, books):
+    status, errors = export_once(network, books, PGCHANNELBINDING="require")
+    assert status == 1 and "channel binding" in errors
