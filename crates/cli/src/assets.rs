@@ -138,21 +138,56 @@ impl Assets {
     }
 }
 
+/// What stands before and after the point.
+pub(crate) fn digits(text: &str) -> Result<(&str, &str)> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let is_number = whole.chars().chain(fraction.chars()).all(|digit| digit.is_ascii_digit());
+    ensure!(is_number && !whole.is_empty(), "`{text}` is not an amount such as 12 or 12.50");
+    Ok((whole, fraction))
+}
+
+pub(crate) fn is_free(cash: &str) -> bool {
+    cash.eq_ignore_ascii_case("free")
+}
+
 impl Unit {
-    /// Never rounds.
+    /// Never rounds. Even zeros beyond the asset's decimals are refused, since `1.000` is a thousand to many.
     pub(crate) fn amount(self, text: &str) -> Result<u64> {
-        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-        let is_number = whole.chars().chain(fraction.chars()).all(|digit| digit.is_ascii_digit());
-        ensure!(is_number && !whole.is_empty(), "`{text}` is not an amount such as 12 or 12.50");
+        let value = self.value(text)?;
+        self.check_decimals(text, digits(text)?.1)?;
+        Ok(value)
+    }
+
+    /// The cash of an instruction, which can be `free`.
+    pub(crate) fn payment(self, text: &str) -> Result<u64> {
+        if is_free(text) { Ok(0) } else { self.amount(text) }
+    }
+
+    /// Whether no longer amount begins with this one.
+    pub(crate) fn has_all_decimals(self, text: &str) -> bool {
+        let written = digits(text).map_or(0, |(_, fraction)| fraction.len());
+        written > 0 && self.decimals.map(usize::from) == Some(written)
+    }
+
+    fn check_decimals(self, text: &str, fraction: &str) -> Result<()> {
+        let decimals = self.decimals.unwrap_or(0);
+        ensure!(
+            fraction.len() <= decimals.into(),
+            "`{text}` has more than the asset's {decimals} decimals; write no more than those, and \
+             nothing between thousands"
+        );
+        Ok(())
+    }
+
+    /// Like [`Self::amount`], but it takes any number of zeros at the end.
+    pub(crate) fn value(self, text: &str) -> Result<u64> {
+        let (whole, fraction) = digits(text)?;
         ensure!(
             self.decimals.is_some() || fraction.is_empty(),
             "`{text}` has decimals, so name the asset by its symbol; an id takes the smallest units"
         );
         let (fraction, decimals) = (fraction.trim_end_matches('0'), self.decimals.unwrap_or(0));
-        ensure!(
-            fraction.len() <= decimals.into(),
-            "`{text}` has more than the asset's {decimals} decimals"
-        );
+        self.check_decimals(text, fraction)?;
         let units = format!("{whole}{fraction:0<0$}", usize::from(decimals)).parse();
         units.ok().with_context(|| format!("`{text}` is more than any account can hold"))
     }
@@ -189,7 +224,9 @@ mod tests {
         let amount = |text, name| assets.unit(name).unwrap().amount(text).ok();
         assert_eq!(amount("12.5", "USD"), Some(1250));
         assert_eq!(amount("12", "usd"), Some(1200));
-        assert_eq!(amount("0.010", "USD"), Some(1));
+        assert_eq!(amount("0.01", "USD"), Some(1));
+        assert_eq!(amount("1.200", "USD"), None);
+        assert_eq!(amount("1.000", "S1"), None);
         assert_eq!(amount("12", "id:0"), Some(12));
         assert_eq!(amount("184467440737095516.15", "USD"), Some(u64::MAX));
         for wrong in ["184467440737095516.16", "0.001", "-1", "+1", "1e3", "1,5", "1.2.3", ""] {

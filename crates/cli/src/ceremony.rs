@@ -118,6 +118,7 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
     let mut descriptors = descriptors.collect::<Result<Vec<_>>>()?;
     descriptors.sort_by(|a, b| a.validator.name.cmp(&b.validator.name));
     let parties = Parties::read(&args.parties, &args.name)?;
+    parties.check_balances_are_whole(&args.balances)?;
     let majority = (parties.governors.len() / 2 + 1).try_into()?;
     let genesis = Genesis {
         name: args.name.clone(),

@@ -66,16 +66,21 @@ fn sync_folder_of(path: &Path) -> io::Result<()> {
 }
 
 /// Turns each row of `bytes`, which came from `path`, into a value. The header names the fields.
+///
+/// If the file stops in its last cell with no line end, `convert` gets that cell's column with the last row.
 pub(crate) fn parse_csv<Row: DeserializeOwned, T>(
     path: &Path,
     bytes: &[u8],
-    mut convert: impl FnMut(Row) -> Result<T>,
+    mut convert: impl FnMut(Row, Option<&str>) -> Result<T>,
 ) -> Result<Vec<T>> {
     let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(bytes);
     let named = || path.display().to_string();
     let header = reader.headers().with_context(named)?.clone();
-    let rows = reader.records().map(|record| {
-        let record = record.with_context(named)?;
+    let unended = header.iter().next_back().filter(|_| !bytes.last().is_some_and(ends_a_cell));
+    let mut record = csv::StringRecord::new();
+    let mut rows = Vec::new();
+    while reader.read_record(&mut record).with_context(named)? {
+        let is_last = reader.position().byte() == bytes.len() as u64;
         let row = record.deserialize(Some(&header)).map_err(|error| match error.kind() {
             csv::ErrorKind::Deserialize { err, .. } => match err.field() {
                 Some(column) => anyhow!("{}: {}", &header[column as usize], err.kind()),
@@ -83,10 +88,23 @@ pub(crate) fn parse_csv<Row: DeserializeOwned, T>(
             },
             _ => error.into(),
         });
-        let line = record.position().map_or(0, csv::Position::line);
-        row.and_then(&mut convert).with_context(|| format!("{}, line {line}", named()))
-    });
-    rows.collect()
+        let row = row.and_then(|row| convert(row, unended.filter(|_| is_last)));
+        rows.push(row.with_context(|| format!("{}, line {}", named(), line_of(&record, bytes)))?);
+    }
+    Ok(rows)
+}
+
+/// Whether a CSV file with this last byte has all of its last cell.
+pub(crate) fn ends_a_cell(byte: &u8) -> bool {
+    b"\n\r\"".contains(byte)
+}
+
+/// A record's position is where the one before it ended, which is before any empty lines and the `\n` of a `\r\n`.
+fn line_of(record: &csv::StringRecord, bytes: &[u8]) -> u64 {
+    let Some(position) = record.position() else { return 0 };
+    let skipped =
+        bytes[position.byte() as usize..].iter().take_while(|byte| b"\r\n".contains(byte));
+    position.line() + skipped.filter(|&&byte| byte == b'\n').count() as u64
 }
 
 #[cfg(test)]

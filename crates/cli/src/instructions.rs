@@ -29,7 +29,7 @@ pub(crate) struct Terms {
     side: Side,
     #[command(flatten)]
     amount: Amount,
-    /// What the receiver pays in all. Leave it out for a delivery free of payment
+    /// What the receiver pays in all. Say `free`, or leave it out, for a delivery free of payment
     #[arg(long, value_name = "AMOUNT")]
     cash: Option<String>,
     /// Your own account
@@ -92,7 +92,7 @@ impl Terms {
         );
         let (asset, quantity) = amount.resolve(assets)?;
         let cash = self.cash.as_deref().unwrap_or("0");
-        let cash = assets.cash_for(assets.unit(&amount.asset)?).amount(cash)?;
+        let cash = assets.cash_for(assets.unit(&amount.asset)?).payment(cash)?;
         let read = session.account(account).await?.state.account;
         let member = read.with_context(|| format!("there is no account {account}"))?.member;
         // That read may have been the first to show the governors' offset.

@@ -14,6 +14,7 @@ mod files;
 mod govern;
 mod instructions;
 mod keys;
+mod linked;
 mod memory;
 mod network;
 mod output;

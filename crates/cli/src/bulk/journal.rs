@@ -8,8 +8,9 @@
 
 use std::{
     ffi::OsStr,
+    fmt,
     fs::{File, TryLockError},
-    io::{Read, Write},
+    io::{BufRead, BufReader, ErrorKind, Read, Write},
     os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
@@ -22,6 +23,48 @@ use tallyrun_protocol::{
 };
 
 use crate::files;
+
+pub(crate) const EXTENSION: &str = "journal";
+
+pub(crate) fn beside(file: &Path) -> PathBuf {
+    file.with_added_extension(EXTENSION)
+}
+
+/// Whether the journal has its first line, which names its file for good.
+pub(crate) fn has_begun(path: &Path) -> Result<bool> {
+    let mut line = Vec::new();
+    match File::open(path).and_then(|file| BufReader::new(file).read_until(b'\n', &mut line)) {
+        Err(error) if error.kind() != ErrorKind::NotFound => {
+            Err(error).with_context(|| format!("cannot open the journal {}", path.display()))
+        }
+        _ => Ok(line.ends_with(b"\n")),
+    }
+}
+
+/// False only if no run has signed any row of `file`. It also answers for a journal that is held or damaged.
+pub(crate) fn may_have_paid(file: &Path) -> bool {
+    let path = beside(file);
+    let Ok(journal) = File::open(&path) else { return path.exists() };
+    let mut events = serde_json::Deserializer::from_reader(BufReader::new(journal)).into_iter();
+    events
+        .any(|event| !matches!(event, Ok(Event::Begun { .. } | Event::Ended(_) | Event::Unsent(_))))
+}
+
+/// The error for a journal that was begun for other bytes, or in another network.
+#[derive(Debug)]
+pub(crate) struct OtherFile(PathBuf);
+
+impl fmt::Display for OtherFile {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            formatter,
+            "the journal {} is of other rows or another network, and those may have been paid; put the \
+             file back as it was and finish it, and put only rows that it lacks or that failed in a new \
+             file. Under another name, or without the journal, every row is paid again",
+            self.0.display()
+        )
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -150,11 +193,7 @@ impl Journal {
                 format!("the journal {name} is damaged; find out what was paid before going on")
             })?;
             if let Event::Begun { network: theirs, file: begun } = event {
-                ensure!(
-                    (theirs, begun) == (network, file),
-                    "the journal {name} is of other rows or another network; put the file back as \
-                     it was, and new rows in a new file"
-                );
+                ensure!((theirs, begun) == (network, file), OtherFile(path.into()));
             }
             journal.apply(event)?;
         }
@@ -162,6 +201,10 @@ impl Journal {
             journal.record(Event::Begun { network, file })?;
         }
         Ok(journal)
+    }
+
+    pub(crate) fn has_signed(&self) -> bool {
+        self.latest_expiry.is_some()
     }
 
     pub(crate) fn rows_done(&self) -> usize {

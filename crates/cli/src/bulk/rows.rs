@@ -2,14 +2,21 @@
 
 use std::{ops::Range, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, de::IgnoredAny};
 use tallyrun_protocol::{
     AccountId, AssetId, Cancellation, Entry, Envelope, Instruction, Malformed, PartyId, Reference,
     Side, TradeId, Transaction,
 };
 
-use crate::{assets::Assets, files, instructions};
+use super::{
+    doubts::{self, Amounts},
+    totals::{Sum, Totals},
+};
+use crate::{
+    assets::{self, Assets, Unit},
+    files, instructions, linked,
+};
 
 /// What an envelope has for entries beside the most signers, each with a key and a signature.
 const ENVELOPE_WORK: usize = Envelope::MAX_BYTES - 100 * Envelope::MAX_SIGNERS;
@@ -49,10 +56,19 @@ enum Kind {
     Cancel,
 }
 
-/// Checks every row, so that a mistake in the last one is found before the first is paid.
-pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<Entry>> {
+/// Checks every row, so that a mistake in the last one is found before the first is paid. A file is new until
+/// its journal has begun, and only then are [`doubts`] raised.
+pub(crate) fn parse(
+    path: &Path,
+    bytes: &[u8],
+    assets: &Assets,
+    totals: Totals,
+    is_new: bool,
+) -> Result<Vec<Entry>> {
     let (mut number, mut group_rows, mut group_work) = (0, 0, 0);
-    let entries = files::parse_csv(path, bytes, |row: Row| {
+    let mut group = linked::Group::default();
+    let mut total = Sum::default();
+    let entries = files::parse_csv(path, bytes, |mut row: Row, unended| {
         number += 1;
         let entry = Entry {
             reference: row.reference.unwrap_or(number.into()),
@@ -60,6 +76,19 @@ pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<En
             linked: row.linked.unwrap_or(false),
             transaction: row.transaction(assets)?,
         };
+        let amounts = row.written_amounts(assets)?;
+        if is_new {
+            doubts::check_amounts(&entry.transaction, &amounts)?;
+            group.add(&entry.transaction).context("linked")?;
+            if let Some(column) = unended.filter(|_| !totals.vouch_for_the_end()) {
+                doubts::check_end(column, &entry.transaction, &amounts)?;
+            }
+        }
+        for (text, _) in [amounts.quantity, amounts.cash].into_iter().flatten() {
+            if totals.total.is_some() && !assets::is_free(text) {
+                total.add(text.parse()?);
+            }
+        }
         (group_rows, group_work) = (group_rows + 1, group_work + entry.most_work() as usize);
         ensure!(
             group_rows <= ENVELOPE_ROWS && group_work <= ENVELOPE_WORK,
@@ -67,11 +96,19 @@ pub(crate) fn parse(path: &Path, bytes: &[u8], assets: &Assets) -> Result<Vec<En
         );
         if !entry.linked {
             (group_rows, group_work) = (0, 0);
+            group = linked::Group::default();
         }
         Ok(entry)
     })?;
     ensure!(group_rows == 0, "{}: {}", path.display(), Malformed::OpenLink);
     ensure!(!entries.is_empty(), "{} has no rows below its header", path.display());
+    let remedy = if is_new {
+        "get the whole file, or correct that option"
+    } else {
+        "this file has begun, so do not replace it: correct that option, or leave it out"
+    };
+    let checked = totals.check(entries.len(), total);
+    checked.map_err(|error| anyhow!("{}: {error}; {remedy}", path.display()))?;
     Ok(entries)
 }
 
@@ -93,7 +130,7 @@ fn given<T>(value: Option<T>, column: &str) -> Result<T> {
 
 impl Row {
     /// A column that the kind does not use must be empty, lest its author believe that it counts.
-    fn transaction(mut self, assets: &Assets) -> Result<Transaction> {
+    fn transaction(&mut self, assets: &Assets) -> Result<Transaction> {
         let transaction = match self.kind {
             Kind::Transfer | Kind::Trade | Kind::Sweep => self.payment(assets)?,
             Kind::Deliver | Kind::Receive => {
@@ -127,7 +164,14 @@ impl Row {
         let (from, to) = (given(self.from.take(), "from")?, given(self.to.take(), "to")?);
         let (asset, quantity, cash) = self.amounts(assets)?;
         Ok(match self.kind {
-            Kind::Trade => Transaction::Trade { from, to, asset, quantity, cash },
+            Kind::Trade => {
+                ensure!(
+                    cash > 0,
+                    "cash: a trade needs an amount above zero; give it, or for a delivery free of \
+                     payment the kind `transfer`"
+                );
+                Transaction::Trade { from, to, asset, quantity, cash }
+            }
             Kind::Transfer => {
                 ensure!(cash == 0, "a transfer has no cash leg; its amount is the quantity");
                 Transaction::Transfer { from, to, asset, quantity }
@@ -164,11 +208,27 @@ impl Row {
         })
     }
 
-    fn amounts(&self, assets: &Assets) -> Result<(AssetId, u64, u64)> {
+    fn unit(&self, assets: &Assets) -> Result<Unit> {
         let prefix = if self.at_us.is_some() { "id:" } else { "" };
-        let unit = assets.unit(&format!("{prefix}{}", given(self.asset.as_ref(), "asset")?))?;
-        let quantity = unit.amount(self.quantity.as_deref().unwrap_or("0"))?;
-        let cash = assets.cash_for(unit).amount(self.cash.as_deref().unwrap_or("0"))?;
+        assets.unit(&format!("{prefix}{}", given(self.asset.as_ref(), "asset")?))
+    }
+
+    fn written_amounts(&self, assets: &Assets) -> Result<Amounts<'_>> {
+        if self.kind == Kind::Cancel {
+            return Ok(Amounts::default());
+        }
+        let unit = self.unit(assets)?;
+        Ok(Amounts {
+            quantity: self.quantity.as_deref().map(|text| (text, unit)),
+            cash: self.cash.as_deref().map(|text| (text, assets.cash_for(unit))),
+        })
+    }
+
+    fn amounts(&self, assets: &Assets) -> Result<(AssetId, u64, u64)> {
+        let unit = self.unit(assets)?;
+        let quantity = unit.value(self.quantity.as_deref().unwrap_or("0")).context("quantity")?;
+        let cash = self.cash.as_deref().filter(|text| !assets::is_free(text));
+        let cash = assets.cash_for(unit).value(cash.unwrap_or("0")).context("cash")?;
         Ok((unit.asset, quantity, cash))
     }
 }
@@ -179,9 +239,121 @@ mod tests {
 
     use super::*;
 
-    fn rows(text: &str) -> Result<Vec<Entry>> {
+    fn read(text: &str, totals: Totals, is_new: bool) -> Result<Vec<Entry>> {
         let assets = Assets::of_genesis(&development::genesis(1, 100, Timestamp(0)));
-        parse(Path::new("rows.csv"), text.as_bytes(), &assets)
+        parse(Path::new("rows.csv"), text.as_bytes(), &assets, totals, is_new)
+    }
+
+    fn rows(text: &str) -> Result<Vec<Entry>> {
+        read(text, Totals::default(), true)
+    }
+
+    /// A new file is refused with words that begin so, and one that has begun is read.
+    #[track_caller]
+    fn is_doubted(text: &str, words: &str) {
+        let error = format!("{:#}", rows(text).unwrap_err());
+        assert!(error.starts_with(&format!("rows.csv, {words}")), "{error}");
+        read(text, Totals::default(), false).unwrap();
+    }
+
+    const PAYMENTS: &str = "kind,from,to,asset,quantity";
+    const INSTRUCTIONS: &str = "kind,member,account,counterparty,trade,valid_until,asset,quantity";
+    const TERMS: &str = "0,100,1,T,2027-03-01T16:00:00Z,S1,5";
+
+    #[test]
+    fn a_delivery_is_free_only_if_it_says_so() {
+        let trade = rows(&format!("{PAYMENTS},cash\ntrade,1,2,S1,5,\n")).unwrap_err();
+        assert!(format!("{trade:#}").contains("line 2: cash: a trade needs an amount"));
+        for side in ["deliver", "receive"] {
+            let (header, row) = (INSTRUCTIONS, format!("{side},{TERMS}"));
+            let with = |cash| format!("{header},cash\n{row},{cash}\n");
+            is_doubted(&format!("{header}\n{row}\n"), "line 2: cash: it is empty");
+            is_doubted(&with(""), "line 2: cash: it is empty");
+            let begun = read(&with(""), Totals::default(), false).unwrap();
+            for free in ["0", "0.00", "free", "FREE"] {
+                assert_eq!(rows(&with(free)).unwrap(), begun);
+            }
+        }
+    }
+
+    #[test]
+    fn a_point_between_thousands_is_not_taken_for_decimals() {
+        let trade = |amounts| format!("{PAYMENTS},cash\ntrade,1,2,S1,{amounts}\n");
+        is_doubted(&trade("1.000,5"), "line 2: quantity: `1.000` has more");
+        is_doubted(&trade("1,231.500"), "line 2: cash: `231.500` has more");
+        let begun = read(&trade("1.000,231.500"), Totals::default(), false).unwrap();
+        assert_eq!(begun, rows(&trade("1,231.50")).unwrap());
+    }
+
+    #[test]
+    fn a_file_that_is_cut_anywhere_is_refused_or_has_only_true_rows() {
+        let cells = [
+            ("kind", "trade"),
+            ("from", "123"),
+            ("to", "456"),
+            ("asset", "S101"),
+            ("quantity", "1250"),
+            ("cash", "12500.75"),
+        ];
+        for last in 0..cells.len() {
+            let mut cells = cells;
+            cells.swap(last, 5);
+            let row = cells.map(|(_, cell)| cell).join(",");
+            let whole = format!("{}\r\n{row}\r\n{row}\r\n", cells.map(|(name, _)| name).join(","));
+            let meant = rows(&whole).unwrap();
+            for read in (0..whole.len()).filter_map(|kept| rows(&whole[..kept]).ok()) {
+                assert!(meant.starts_with(&read), "{whole}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_last_line_without_its_end_is_refused_only_where_it_could_go_on() {
+        for row in ["transfer,1,2,USD,12.50", "transfer,1,2,S1,\"12\"", "sweep,1,2,USD,"] {
+            rows(&format!("{PAYMENTS}\n{row}")).unwrap();
+        }
+        for row in ["transfer,1,2,S1,12,", "transfer,1,2,S1,12,0"] {
+            rows(&format!("{PAYMENTS},cash\n{row}")).unwrap();
+        }
+        rows(&format!("{INSTRUCTIONS},cash\ndeliver,{TERMS},free")).unwrap();
+        rows(&format!("{PAYMENTS},reference\ntransfer,1,2,S1,12,INV-1")).unwrap();
+        for cells in ["USD,12", "USD,12.5", "USD,\"12", "S1,12", "id:0,12"] {
+            let text = format!("{PAYMENTS}\r\n\r\ntransfer,1,2,{cells}");
+            is_doubted(&text, "line 3: quantity: the file stops");
+        }
+        is_doubted("kind,member,counterparty,trade\ncancel,0,1,T-1", "line 2: trade: the file");
+    }
+
+    #[test]
+    fn totals_vouch_for_the_end_and_are_checked_whenever_they_are_given() {
+        let text = format!("{PAYMENTS},cash\ntransfer,1,2,S1,3,free\ntrade,1,2,S1,10,12.5");
+        let totals = |rows, total: Option<&str>| Totals {
+            rows,
+            total: total.map(|total| total.parse().unwrap()),
+        };
+        assert!(read(&text, totals(Some(2), None), true).is_err());
+        for is_new in [true, false] {
+            for text in [text.clone(), format!("{text}\n")] {
+                assert!(read(&text, totals(Some(2), Some("25.50")), is_new).is_ok());
+                assert!(read(&text, totals(Some(3), Some("25.50")), is_new).is_err());
+                assert!(read(&text, totals(Some(2), Some("25.55")), is_new).is_err());
+            }
+        }
+    }
+
+    #[test]
+    fn no_instruction_is_linked_to_anything_else_that_moves_assets() {
+        let instruct = format!("deliver,{TERMS},9,,");
+        let transfer = "transfer,,,,,,USD,1,,1,2";
+        let cancel = "cancel,0,,1,U,,,,,,";
+        let group = |rows: &[&str]| {
+            format!("{INSTRUCTIONS},cash,from,to,linked\n{},\n", rows.join(",true\n"))
+        };
+        is_doubted(&group(&[&instruct, &instruct]), "line 3: linked: ");
+        is_doubted(&group(&[&instruct, transfer]), "line 3: linked: ");
+        is_doubted(&group(&[transfer, cancel, &instruct]), "line 4: linked: ");
+        rows(&format!("{}{transfer},\n", group(&[cancel, &instruct]))).unwrap();
+        rows(&format!("{}{instruct},\n", group(&[transfer, transfer]))).unwrap();
     }
 
     #[test]
@@ -201,13 +373,15 @@ mod tests {
 
     #[test]
     fn a_column_that_the_kind_lacks_or_does_not_use_is_named() {
-        let header = "kind,member,account,counterparty,trade,asset,quantity,valid_until,to";
+        let header = "kind,member,account,counterparty,trade,asset,quantity,cash,valid_until,to";
         let parse = |row| rows(&format!("{header}\n{row}\n")).map_err(|error| format!("{error:#}"));
-        assert!(parse("deliver,0,100,1,007,S1,5,2027-03-01T16:00:00Z,").is_ok());
-        assert!(parse("deliver,0,100,1,007,S1,5,,").unwrap_err().ends_with("needs `valid_until`"));
-        assert!(parse("cancel,0,,1,007,,,,101").unwrap_err().ends_with("has no `to`"));
-        assert!(parse("cancel,0,,1,007,,,,").is_ok());
-        assert!(parse("cancel,0,,1,007,,2,,").unwrap_err().ends_with("has no `quantity`"));
+        assert!(parse("deliver,0,100,1,007,S1,5,0,2027-03-01T16:00:00Z,").is_ok());
+        assert!(
+            parse("deliver,0,100,1,007,S1,5,0,,").unwrap_err().ends_with("needs `valid_until`")
+        );
+        assert!(parse("cancel,0,,1,007,,,,,101").unwrap_err().ends_with("has no `to`"));
+        assert!(parse("cancel,0,,1,007,,,,,").is_ok());
+        assert!(parse("cancel,0,,1,007,,2,,,").unwrap_err().ends_with("has no `quantity`"));
     }
 
     #[test]

@@ -1,13 +1,16 @@
 //! The CSV files of parties and assets. They name parties; the genesis numbers them.
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashMap, fs::File, os::unix::fs::FileExt, path::Path};
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use serde::Deserialize;
 use tallyrun_protocol::{Asset, Mandate, Party, PartyId, PublicKey, Role, Signature, Symbol};
 
 use super::enrolment::{self, FounderRole};
 use crate::files;
+
+const MAY_BE_CUT: &str = "the file stops in this cell with no line end, so it may have been cut off; \
+                          get the whole file, or if this is all of it, end the line on every machine";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,7 +42,7 @@ pub(crate) struct Parties {
 impl Parties {
     pub(crate) fn read(path: &Path, network_name: &str) -> Result<Self> {
         let (mut all, bytes) = (Self::default(), files::read(path)?);
-        files::parse_csv(path, &bytes, |row: PartyRow| {
+        files::parse_csv(path, &bytes, |row: PartyRow, _| {
             let signed = enrolment::digest(network_name, &row.name, row.role, row.key, &row.venues);
             ensure!(
                 row.key.is_sound() && row.key.verifies(&signed, &row.proof),
@@ -49,7 +52,7 @@ impl Parties {
             all.add(row)
         })?;
         // A second pass, because a member may stand above its venue.
-        files::parse_csv(path, &bytes, |row: PartyRow| {
+        files::parse_csv(path, &bytes, |row: PartyRow, _| {
             for venue in row.venues.split_whitespace() {
                 let member = all.find(&row.name, Role::Member)?;
                 let (venue, limits) = enrolment::mandate(venue)?;
@@ -61,9 +64,38 @@ impl Parties {
     }
 
     pub(crate) fn read_assets(&self, path: &Path) -> Result<Vec<Asset>> {
-        files::parse_csv(path, &files::read(path)?, |AssetRow { symbol, decimals, issuer }| {
+        files::parse_csv(path, &files::read(path)?, |row: AssetRow, unended| {
+            let AssetRow { symbol, decimals, issuer } = row;
+            let is_longer = |name: &String| *name != issuer && name.starts_with(&issuer);
+            let could_go_on =
+                |column: &&str| *column != "issuer" || self.by_name.keys().any(is_longer);
+            if let Some(column) = unended.filter(could_go_on) {
+                bail!("{column}: {MAY_BE_CUT}");
+            }
             Ok(Asset { symbol, decimals, issuer: self.find(&issuer, Role::Issuer)? })
         })
+    }
+
+    /// For a new genesis only: a validator must go on reading whatever file its genesis names.
+    pub(crate) fn check_balances_are_whole(&self, path: &Path) -> Result<()> {
+        let name = path.display();
+        let unreadable = || format!("cannot read {name}");
+        let file = File::open(path).with_context(unreadable)?;
+        let mut reader = csv::Reader::from_reader(&file);
+        let has_rows = reader.byte_records().next().is_some();
+        ensure!(
+            has_rows || self.parties.iter().all(|party| party.role != Role::Member),
+            "{name} has no rows below its header, so no member would have an account; get the whole \
+             file, or give an empty account a row with the amount 0"
+        );
+        if has_rows {
+            let column = reader.headers().with_context(unreadable)?.iter().next_back();
+            let mut last = [0];
+            file.read_exact_at(&mut last, file.metadata()?.len() - 1).with_context(unreadable)?;
+            let column = column.unwrap_or_default();
+            ensure!(files::ends_a_cell(&last[0]), "{name}, last line: {column}: {MAY_BE_CUT}");
+        }
+        Ok(())
     }
 
     fn add(&mut self, PartyRow { name, role, key, .. }: PartyRow) -> Result<()> {

@@ -142,3 +142,86 @@ fn a_run_that_fails_after_it_has_paid_rows_does_not_say_that_nothing_was_sent() 
     assert!(told.contains("cannot write"), "{told}");
     assert_eq!(shell.balance(100, 0), OPENING_CASH - 1);
 }
+
+/// As release 0.3.0 began one, which took an empty `cash`, `1.000` and any last line.
+fn begin_journal(shell: &Shell, name: &str) {
+    let network = shell.json("status")["network"].take();
+    let file = Digest::of_bytes("bulk-file", shell.read(name).as_bytes());
+    let begun = serde_json::json!({ "begun": { "network": network, "file": file } });
+    shell.write(&format!("{name}.journal"), &format!("{begun}\n"));
+}
+
+#[test]
+fn a_file_that_was_cut_off_pays_nothing_and_the_whole_one_can_take_its_place() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    let whole =
+        "kind,from,to,asset,quantity\ntransfer,100,101,USD,1.00\ntransfer,100,101,USD,12500";
+    let totals = "--rows 2 --total 12501.00";
+    shell.write("day.csv", &whole[..whole.len() - 3]);
+    shell.fails("submit day.csv", "day.csv, line 3: quantity: the file stops");
+    shell.fails(&format!("submit day.csv {totals}"), "add up to 13, and --total says 12501");
+    assert_eq!(shell.balance(100, 0), OPENING_CASH);
+
+    shell.write("day.csv", whole);
+    shell.ok(&format!("submit day.csv {totals}"));
+    assert_eq!(shell.json("submit day.csv")["earlier"], 2);
+    let told = shell.expect(6, "submit day.csv --rows 3");
+    assert!(told.contains("do not replace it") && told.contains("may have been paid"), "{told}");
+    assert_eq!(shell.balance(100, 0), OPENING_CASH - 1_250_100);
+}
+
+#[test]
+fn nobody_is_told_to_mend_a_file_whose_journal_has_begun() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    let rows = "kind,from,to,asset,quantity\ntransfer,100,101,S101,1.000\ntransfer,100,101,USD,12";
+    shell.write("day.csv", rows);
+    shell.fails("submit day.csv", "line 2: quantity");
+    begin_journal(&shell, "day.csv");
+    shell.ok("submit day.csv");
+    assert_eq!(shell.json("submit day.csv")["earlier"], 2);
+
+    std::os::unix::fs::symlink("day.csv", shell.path("today.csv")).unwrap();
+    shell.fails("submit today.csv", "another name");
+    shell.write("day.csv", &rows.replace("1.000", "1000"));
+    shell.fails("submit day.csv", "every row is paid again");
+    assert_eq!((shell.balance(100, 0), shell.balance(101, 101)), (OPENING_CASH - 1_200, 1));
+}
+
+#[test]
+fn files_whose_results_have_the_same_usual_name_never_replace_each_others() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    for (first, second, usual) in [("a", "a.csv", "a.results.csv"), ("b.csv", "b", "b.results.csv")]
+    {
+        shell.write(first, &format!("{HEADER}transfer,100,101,USD,1,,\n"));
+        shell.write(second, &format!("{HEADER}transfer,100,101,USD,9999999,,\n"));
+        shell.ok(&format!("submit {first}"));
+        shell.fails(&format!("submit {second}"), "give --results");
+        for precious in [first.to_owned(), format!("{first}.journal")] {
+            shell.fails(&format!("submit {second} --results {precious}"), "another file");
+        }
+        begin_journal(&shell, second);
+        shell.expect(3, &format!("submit {second}"));
+        assert!(shell.read(&format!("{second}.results")).contains("insufficient_cash"));
+        assert!(shell.read(usual).contains("settled"));
+        assert_eq!(shell.json(&format!("submit {first}"))["results"], usual);
+    }
+}
+
+#[test]
+fn a_later_run_that_fails_does_not_say_that_nothing_of_the_file_was_sent() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    shell.write("day.csv", &format!("{HEADER}transfer,100,101,USD,1,,\n"));
+    shell.fails("submit day.csv --key lost.key", "lost.key");
+    shell.ok("submit day.csv");
+    assert!(shell.expect(6, "submit day.csv --key lost.key").contains("may have been paid"));
+    let held = std::fs::File::open(shell.path("day.csv.journal")).unwrap();
+    held.lock().unwrap();
+    assert!(shell.expect(6, "submit day.csv").contains("another process"));
+    shell.write("day.csv.journal", "damaged\n");
+    drop(held);
+    assert!(shell.expect(6, "submit day.csv").contains("is damaged"));
+}

@@ -153,6 +153,7 @@ fn a_bad_input_is_named() {
     let with_known_key = format!("venues\n{}", shell.ok(enrol));
     let parties = shell.read("parties.csv");
     let venue = parties.lines().find(|line| line.starts_with("venue,")).unwrap();
+    let [assets, balances] = ["assets.csv", "balances.csv"].map(|name| shell.read(name));
     let faults = [
         ("alder.json", "http://127.0.0.1", "http://127.0.0.2", "changed after it was signed"),
         ("parties.csv", venue, "", "parties.csv, line 3: no venue is named `venue`"),
@@ -161,6 +162,10 @@ fn a_bad_input_is_named() {
         ("parties.csv", "venues\n", &with_known_key, "holds a development key"),
         ("assets.csv", "ACME,0", "ACME,x", "assets.csv, line 3: decimals"),
         ("balances.csv", "1,1,0", "1,2,0", "not a member"),
+        ("balances.csv", "0,0,1,500\n1,1,0,1000000\n", "", "balances.csv has no rows"),
+        ("balances.csv", &balances, "", "balances.csv has no rows"),
+        ("balances.csv", "1000000\n", "100", "balances.csv, last line: amount: the file stops"),
+        ("assets.csv", &assets, "issuer,symbol,decimals\nbank,EUR,1", "line 2: decimals: the file"),
     ];
     for (file, right, wrong, reason) in faults {
         let text = shell.read(file);
@@ -170,6 +175,7 @@ fn a_bad_input_is_named() {
     }
     shell.fails(&assemble.replace("harbour", "other"), "for the network `harbour`");
     shell.fails(&format!("{assemble} alder.json"), "shares its name");
+    shell.write("assets.csv", assets.trim_end());
     shell.ok(&assemble);
 }
 

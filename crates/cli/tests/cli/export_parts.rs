@@ -136,9 +136,9 @@ fn nobody_can_put_an_instruction_into_another_members_books() {
     shell.ok(&side("deliver", "A", "--reference ORDER-1"));
     shell.write(
         "forged.csv",
-        "kind,member,account,counterparty,trade,asset,quantity,valid_until,reference\n\
-         deliver,1,101,2,A,S102,10,2999-01-01T00:00:00Z,ORDER-1\n\
-         deliver,1,777777,2,A,S102,10,2999-01-01T00:00:00Z,ORDER-1\n",
+        "kind,member,account,counterparty,trade,asset,quantity,cash,valid_until,reference\n\
+         deliver,1,101,2,A,S102,10,free,2999-01-01T00:00:00Z,ORDER-1\n\
+         deliver,1,777777,2,A,S102,10,free,2999-01-01T00:00:00Z,ORDER-1\n",
     );
     shell.ok("keys new stranger.key --development 3");
     shell.expect(3, "submit forged.csv --key stranger.key");

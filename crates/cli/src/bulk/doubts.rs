@@ -1,0 +1,62 @@
+//! Rows that can be read, but may not say what their author meant.
+//!
+//! These rules only refuse, and never change what a row means. So they are for a new file alone. One whose
+//! journal has begun has passed the rules of its day, byte for byte. If it were refused now, its user would
+//! mend it, and pay its rows again.
+
+use anyhow::{Context, Result, ensure};
+use tallyrun_protocol::Transaction;
+
+use crate::assets::{self, Unit};
+
+/// A row's amounts as they are written, and how they are read.
+#[derive(Default)]
+pub(super) struct Amounts<'a> {
+    pub quantity: Option<(&'a str, Unit)>,
+    pub cash: Option<(&'a str, Unit)>,
+}
+
+pub(super) fn check_amounts(transaction: &Transaction, amounts: &Amounts) -> Result<()> {
+    ensure!(
+        amounts.cash.is_some() || !has_cash_leg(transaction),
+        "cash: it is empty or missing; give the amount, or `0` or `free` for a delivery free of payment"
+    );
+    if let Some((text, unit)) = amounts.quantity {
+        unit.amount(text).context("quantity")?;
+    }
+    if let Some((text, unit)) = amounts.cash {
+        unit.payment(text).context("cash")?;
+    }
+    Ok(())
+}
+
+/// For the last row of a file that stops in `column`, with no line end. Many programs write files so, but so
+/// does a copy that breaks off.
+pub(super) fn check_end(column: &str, transaction: &Transaction, amounts: &Amounts) -> Result<()> {
+    let could_go_on = |amount: Option<(&str, Unit)>| {
+        amount.is_some_and(|(text, unit)| !assets::is_free(text) && !unit.has_all_decimals(text))
+    };
+    let is_cancel = matches!(transaction, Transaction::Cancel(_));
+    let is_instruction = matches!(transaction, Transaction::Instruct(_));
+    let may_be_cut = match column {
+        "quantity" => {
+            !matches!(transaction, Transaction::Sweep { .. }) && could_go_on(amounts.quantity)
+        }
+        "cash" => has_cash_leg(transaction) && could_go_on(amounts.cash),
+        "asset" => !is_cancel,
+        "from" | "to" => !is_cancel && !is_instruction,
+        "account" => is_instruction,
+        "member" | "counterparty" | "trade" => is_cancel || is_instruction,
+        _ => false,
+    };
+    ensure!(
+        !may_be_cut,
+        "{column}: the file stops in this cell with no line end, so it may have been cut off; get the \
+         whole file, or if this is all of it, end the line or give --rows and --total"
+    );
+    Ok(())
+}
+
+fn has_cash_leg(transaction: &Transaction) -> bool {
+    matches!(transaction, Transaction::Trade { .. } | Transaction::Instruct(_))
+}

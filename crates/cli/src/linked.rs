@@ -1,0 +1,54 @@
+//! Linked groups that could settle by half.
+//!
+//! A link only promises that no transaction of its group fails. One that becomes `pending` has not failed, so the
+//! others settle without it.
+
+use anyhow::{Result, ensure};
+use tallyrun_protocol::Transaction;
+
+/// The transactions of one linked group, as far as they have been seen.
+#[derive(Default)]
+pub(crate) struct Group {
+    has_waiter: bool,
+    has_mover: bool,
+}
+
+impl Group {
+    pub(crate) fn add(&mut self, transaction: &Transaction) -> Result<()> {
+        let (may_wait, moves) = (may_wait(transaction), moves_assets(transaction));
+        ensure!(
+            !(may_wait && self.has_mover || moves && self.has_waiter),
+            "this group ties an instruction or a motion, which may stay pending, to something else that \
+             moves assets, so it could settle by half; link only trades and transfers, or leave them unlinked"
+        );
+        self.has_waiter |= may_wait;
+        self.has_mover |= moves;
+        Ok(())
+    }
+}
+
+/// There is no `_` here or below, so that whoever adds a kind of transaction has to decide.
+fn may_wait(transaction: &Transaction) -> bool {
+    use Transaction::*;
+    match transaction {
+        Instruct(_) | Propose { .. } | Approve { .. } => true,
+        Transfer { .. } | Trade { .. } | Sweep { .. } | Issue { .. } | Redeem { .. } => false,
+        Cancel(_) | OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } => false,
+        CreateAsset { .. } | RotateKey { .. } | SetRecoveryKey { .. } => false,
+        GrantMandate { .. } | RevokeMandate { .. } | Withdraw { .. } => false,
+        ReplaceCredentials { .. } | DeclareProtocol { .. } => false,
+    }
+}
+
+fn moves_assets(transaction: &Transaction) -> bool {
+    use Transaction::*;
+    match transaction {
+        Transfer { .. } | Trade { .. } | Sweep { .. } | Issue { .. } | Redeem { .. } => true,
+        Instruct(_) => true,
+        Cancel(_) | OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } => false,
+        CreateAsset { .. } | RotateKey { .. } | SetRecoveryKey { .. } => false,
+        GrantMandate { .. } | RevokeMandate { .. } => false,
+        Propose { .. } | Approve { .. } | Withdraw { .. } => false,
+        ReplaceCredentials { .. } | DeclareProtocol { .. } => false,
+    }
+}
