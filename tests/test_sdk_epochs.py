@@ -70,7 +70,7 @@ async def test_results_and_expiries_are_proven_after_changes_of_validators(netwo
     offline = t.Verifier(network.genesis)
     with pytest.raises(t.UnknownEpochError):
         offline.result(new, envelope.id)
-    swapped = replace(changes[0], next=replace(changes[0].next, protocol=2))
+    swapped = replace(changes[0], next=replace(changes[0].next, protocol=1))
     last = replace(changes[0].certificate.checkpoint, next_epoch=swapped.next.id)
     unsigned = replace(swapped, certificate=replace(swapped.certificate, checkpoint=last))
     for forged in swapped, unsigned, changes[1]:

@@ -11,12 +11,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use clap::Subcommand;
+use clap::{Subcommand, builder::RangedI64ValueParser};
 use serde_json::json;
 use tallyrun_node::genesis_file;
 use tallyrun_protocol::{
-    AccountId, AssetId, Digest, Epoch, Genesis, Governors, Opening, Parameters, Quotas, Role,
-    Timestamp,
+    AccountId, AssetId, Digest, Epoch, FIRST_PROTOCOL, Genesis, Governors, NEWEST_PROTOCOL,
+    Opening, Parameters, Quotas, RELEASED_PROTOCOL, Role, Timestamp,
 };
 use tallyrun_state::State;
 
@@ -80,6 +80,9 @@ pub(crate) struct Assemble {
     /// How many governors it takes to decide anything [default: more than half]
     #[arg(long, value_name = "N")]
     threshold: Option<u16>,
+    /// The protocol version to begin with. Clients of release 0.3.0 can read only a genesis of 1
+    #[arg(long, value_name = "N", default_value_t = RELEASED_PROTOCOL, value_parser = protocol_version())]
+    protocol: u32,
     /// How many accounts a member may have, until the governors decide otherwise
     #[arg(long, value_name = "N", default_value_t = Quotas::STANDARD.accounts, help_heading = "Quotas")]
     max_accounts: u64,
@@ -98,6 +101,11 @@ pub(crate) struct Assemble {
     /// The folder to write to
     #[arg(long, default_value = ".", value_name = "DIR")]
     out: PathBuf,
+}
+
+/// Takes a version that this software has.
+pub(crate) fn protocol_version() -> RangedI64ValueParser<u32> {
+    clap::value_parser!(u32).range(i64::from(FIRST_PROTOCOL)..=i64::from(NEWEST_PROTOCOL))
 }
 
 pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
@@ -141,6 +149,7 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
         parties: parties.parties,
         mandates: parties.mandates,
         opening: Opening::File { digest: hash(&args.balances)? },
+        protocol: args.protocol,
     };
     let (value, text) = review(&genesis, Some(&args.balances))?;
     let network = Network {
@@ -180,6 +189,7 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
     rows.extend([
         ["governors".into(), format!("any {} of {}", governors.threshold, governors.keys.len())],
         ["parties".into(), format!("members {members}, venues {venues}, issuers {issuers}")],
+        ["protocol".into(), genesis.protocol.to_string()],
         ["quotas".into(), quotas.to_string()],
         ["assets".into(), assets.len().to_string()],
         ["accounts".into(), accounts.map_or("give --balances".into(), |count| count.to_string())],
@@ -189,6 +199,7 @@ fn review(genesis: &Genesis, balances: Option<&Path>) -> Result<(serde_json::Val
         "network": genesis.network(), "name": name, "time": time,
         "development": genesis.is_development(), "validators": validators, "governors": governors,
         "quotas": quotas, "parties": parties.len(), "assets": assets.len(), "accounts": accounts,
+        "protocol": genesis.protocol,
     });
     Ok((value, table(&rows)))
 }

@@ -28,7 +28,8 @@ use tallyrun_node::{
     devnet::{self, Layout, Plan},
 };
 use tallyrun_protocol::{
-    BatchBody, Committee, Digest, Epoch, Height, Statement, Tip, ValidatorId, View, development,
+    BatchBody, Committee, Digest, Epoch, Height, RELEASED_PROTOCOL, Statement, Tip, ValidatorId,
+    View, development,
 };
 use tokio::{
     sync::Barrier,
@@ -48,8 +49,13 @@ fn main() -> ExitCode {
         Duration::from_secs(args.next().map_or(10, |text| text.parse().expect("give seconds")));
     let only = args.next().unwrap_or_default();
     let folder = tempfile::tempdir().expect("there is room for a network");
-    let plan =
-        Plan { validators: 100, accounts: 1_000, delays: DelayProfile::None, first_port: None };
+    let plan = Plan {
+        validators: 100,
+        accounts: 1_000,
+        protocol: RELEASED_PROTOCOL,
+        delays: DelayProfile::None,
+        first_port: None,
+    };
     let layout = devnet::lay_out(folder.path(), &plan).expect("there is room for a network");
     let committee = Committee::new(&layout.genesis).expect("development keys are valid");
     let makers = cases::frame_lengths().map(|frame_bytes| Maker {

@@ -13,10 +13,13 @@ use crate::{
     ValidatorId, bls, json::Count,
 };
 
-/// The version of the protocol with which a network begins.
+/// The oldest version of the protocol, which is that of a genesis that names none.
 pub const FIRST_PROTOCOL: u32 = 1;
-/// The highest version that this software can take part in.
-pub const NEWEST_PROTOCOL: u32 = if cfg!(feature = "next-protocol") { 2 } else { 1 };
+/// The highest version that a release has. A new network begins with it.
+pub const RELEASED_PROTOCOL: u32 = 2;
+/// The highest version that this software can take part in. A build for rehearsals makes one up.
+pub const NEWEST_PROTOCOL: u32 =
+    if cfg!(feature = "next-protocol") { RELEASED_PROTOCOL + 1 } else { RELEASED_PROTOCOL };
 
 /// All that is fixed for the length of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -134,14 +137,8 @@ impl EpochRecord {
             address: None,
             status: SeatStatus::Voting,
         });
-        let Genesis { epoch, parameters, .. } = *genesis;
-        Self {
-            epoch,
-            protocol: FIRST_PROTOCOL,
-            parameters,
-            seats: seats.collect(),
-            clock_ahead_ms: 0,
-        }
+        let Genesis { epoch, protocol, parameters, .. } = *genesis;
+        Self { epoch, protocol, parameters, seats: seats.collect(), clock_ahead_ms: 0 }
     }
 
     /// The time that this epoch's blocks are meant to bear while a true clock shows `wall`.

@@ -79,6 +79,7 @@ fn vectors() -> Value {
     json!({
         "genesis": genesis,
         "network": genesis.network(),
+        "network_with_protocol_2": Genesis { protocol: 2, ..genesis.clone() }.network(),
         "envelopes": Vec::from_iter(envelopes[..2].iter().map(envelope)),
         "results": results[..2],
         "fates": {
@@ -106,7 +107,7 @@ fn genesis() -> Genesis {
     genesis.mandates.truncate(1);
     genesis.mandates[0].limits = LIMITS;
     genesis.assets.truncate(2);
-    Genesis { opening: Opening::File { digest: Digest([7; 32]) }, ..genesis }
+    Genesis { opening: Opening::File { digest: Digest([7; 32]) }, protocol: 1, ..genesis }
 }
 
 /// A trade, then one transaction of every kind, then enough trades for a tree of two levels.

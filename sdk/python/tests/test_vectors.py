@@ -89,6 +89,8 @@ def survivors(text: str, check: Callable[[bytes], object]) -> list:
 
 def test_the_genesis_gives_the_network_id():
     assert GENESIS.network.hex() == VECTORS["network"]
+    later = t.Genesis.from_json(VECTORS["genesis"] | {"protocol": 2})
+    assert later.network.hex() == VECTORS["network_with_protocol_2"]
 
 
 @pytest.mark.parametrize("vector", VECTORS["envelopes"])

@@ -453,7 +453,7 @@ impl Kind {
             }),
             Self::SetClock => reconfigured(Reconfiguration::SetClock { ahead_ms: 0 }),
             Self::RaiseProtocol => {
-                let raise = Reconfiguration::RaiseProtocol { protocol: 2 };
+                let raise = Reconfiguration::RaiseProtocol { protocol: bench.genesis.protocol + 1 };
                 let propose = Transaction::Propose {
                     decision: Decision::Reconfigure { change: raise }.into(),
                 };

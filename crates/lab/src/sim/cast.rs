@@ -9,7 +9,7 @@ use std::{
 use rand::RngExt;
 use tallyrun_consensus::{Bls, Config, Keyring, SignatureScheme};
 use tallyrun_protocol::{
-    Committee, Epoch, Genesis, Parameters, ValidatorId, ValidatorKeys, development,
+    Committee, Epoch, FIRST_PROTOCOL, Genesis, Parameters, ValidatorId, ValidatorKeys, development,
 };
 
 use super::{
@@ -141,6 +141,9 @@ fn founders(validators: u16) -> Founders {
     let make = || {
         let genesis = development::genesis(validators, 0, START);
         let keys = (0..validators).map(ValidatorId).map(development::validator_keys).collect();
+        // No ledger runs here, and the network's id draws the leaders: a seed must keep its schedule
+        // when new networks begin with another version.
+        let genesis = Genesis { protocol: FIRST_PROTOCOL, ..genesis };
         (Genesis { parties: vec![], mandates: vec![], assets: vec![], ..genesis }, keys)
     };
     MADE.lock()

@@ -250,7 +250,7 @@ mod tests {
         ];
         assert_eq!(hex(&sample().0), records.concat());
         assert_eq!(hex(&parcel[17..]), "1110");
-        assert_eq!(crate::WIRE_VERSION, 5);
+        assert_eq!(crate::WIRE_VERSION, 6);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use quinn_proto::ConnectionId;
 use tallyrun_protocol::{Digest, ValidatorId};
 
 /// Peers that speak another version are refused in the handshake.
-pub const WIRE_VERSION: u16 = 5;
+pub const WIRE_VERSION: u16 = 6;
 const MAGIC: [u8; 4] = *b"tlly";
 
 #[derive(Debug, PartialEq, thiserror::Error)]

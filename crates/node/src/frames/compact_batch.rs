@@ -1,15 +1,13 @@
-//! Protocol version 2, which no release has yet: a batch names its network once.
+//! The made-up protocol version of rehearsals, which no release has: a batch names its network once.
 //!
-//! Every envelope begins with the same 32 bytes, the network's id. In an epoch of version 2, an author
-//! leaves them out when it sends a new batch to its peers, and they put them back. Software that knows
-//! only version 1 cannot read such a frame, so none may be sent before the network has been raised.
+//! Every envelope begins with the same 32 bytes, the network's id. In an epoch of that version, an author
+//! leaves them out when it sends a new batch to its peers, and they put them back. Software that lacks
+//! the version cannot read such a frame, so none may be sent before the network has been raised.
 
 use std::sync::Once;
 
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Batch, BatchBody, Committee, Digest};
-
-const SINCE_PROTOCOL: u32 = 2;
+use tallyrun_protocol::{Batch, BatchBody, Committee, Digest, RELEASED_PROTOCOL};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactBatch {
@@ -22,7 +20,7 @@ impl CompactBatch {
     /// Absent if the committee's epoch is of an older version, or the batch holds something else.
     pub fn of(batch: &Batch, committee: &Committee) -> Option<Self> {
         let network = committee.network();
-        let fits = committee.record().protocol >= SINCE_PROTOCOL
+        let fits = committee.record().protocol > RELEASED_PROTOCOL
             && batch.envelopes.iter().all(|envelope| envelope.starts_with(&network.0));
         fits.then(|| {
             let envelopes = batch.envelopes.iter().map(|it| it.slice(network.0.len()..)).collect();

@@ -25,7 +25,7 @@ pub enum PeerMessage {
     BackfillRequest(backfill::Request),
     BackfillReply(backfill::Reply),
     Release(Release),
-    /// In place of [`Message::Batch`], from protocol version 2 on. A new kind goes above this one.
+    /// In place of [`Message::Batch`], in the made-up protocol version. A new kind goes above this one.
     #[cfg(feature = "next-protocol")]
     CompactBatch(Epoch, Box<crate::frames::compact_batch::CompactBatch>),
 }

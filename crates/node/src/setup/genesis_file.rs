@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use anyhow::{Result, anyhow, ensure};
-use tallyrun_protocol::{Genesis, PartyId, PublicKey, ValidatorId, development};
+use tallyrun_protocol::{Genesis, GenesisError, PartyId, PublicKey, ValidatorId, development};
 
 /// Takes the file on trust; [`check`] is for whoever is about to depend on it.
 pub fn read(path: &Path) -> Result<Genesis> {
@@ -25,9 +25,10 @@ pub fn write(genesis: &Genesis, path: &Path) -> Result<()> {
 
 /// [`Genesis::check`], and that no development key has found its way into a real network.
 pub fn check(genesis: &Genesis) -> Result<()> {
-    genesis
-        .check()
-        .map_err(|error| anyhow!("the genesis is unsound: {error}; assemble it anew"))?;
+    genesis.check().map_err(|error| match error {
+        GenesisError::LaterProtocol(_) => anyhow!(error),
+        _ => anyhow!("the genesis is unsound: {error}; assemble it anew"),
+    })?;
     if genesis.is_development() {
         return Ok(());
     }

@@ -1270,7 +1270,8 @@ fn found(dice: &mut Dice, template: &Genesis, file: &std::path::Path) -> (Genesi
         ..template.clone()
     };
     model.epoch = Some(EpochRecord::first(&genesis).into());
-    model.tenants = vec![Tenant { protocol: 1, ..Tenant::default() }; genesis.validators.len()];
+    model.tenants =
+        vec![Tenant { protocol: genesis.protocol, ..Tenant::default() }; genesis.validators.len()];
     (genesis, model)
 }
 

@@ -12,7 +12,6 @@ from .genesis import Genesis
 from .proofs import Checkpoint, StateCertificate
 from .reconfiguration import Parameters
 
-_FIRST_PROTOCOL = 1
 # This bit of a record's ``protocol`` says that a ``clock_ahead_ms`` follows the seats.
 _IS_AHEAD = 1 << 31
 
@@ -68,7 +67,7 @@ class EpochRecord:
             Seat(it.name, it.identity_key, it.voting_key, None, SeatStatus.VOTING)
             for it in genesis.validators
         )
-        return cls(genesis.epoch, _FIRST_PROTOCOL, genesis.parameters, seats)
+        return cls(genesis.epoch, genesis.protocol, genesis.parameters, seats)
 
     @property
     def id(self) -> bytes:

@@ -7,11 +7,13 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Self
 
-from ._codec import U8, U16, U64, Bytes32, Bytes96, encode
+from ._codec import U8, U16, U32, U64, Bytes32, Bytes96, encode
 from ._hashing import digest
 from .errors import MalformedError
 from .parties import MandateLimits, Quotas, Role
 from .reconfiguration import Parameters
+
+_FIRST_PROTOCOL = 1
 
 
 @dataclass(frozen=True)
@@ -72,6 +74,8 @@ class Genesis:
     mandates: tuple[Mandate, ...]
     assets: tuple[Asset, ...]
     opening: FileOpening | DevelopmentOpening
+    protocol: U32 = _FIRST_PROTOCOL
+    """The protocol version of the first epoch."""
 
     @classmethod
     def read(cls, path: str | os.PathLike[str]) -> Self:
@@ -105,12 +109,16 @@ class Genesis:
             FileOpening(unhex(opening["file"]["digest"]))
             if "file" in opening
             else DevelopmentOpening(**opening["development"]),
+            fields.get("protocol", _FIRST_PROTOCOL),
         )
 
     @cached_property
     def network(self) -> bytes:
         """The network's id, which every signature in it covers."""
-        return digest("genesis", encode(self))
+        encoded = encode(self)
+        if self.protocol == _FIRST_PROTOCOL:
+            encoded = encoded.removesuffix(encode(_FIRST_PROTOCOL, U32))
+        return digest("genesis", encoded)
 
 
 def _mandate(fields: dict[str, Any]) -> Mandate:
