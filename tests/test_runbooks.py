@@ -178,7 +178,7 @@ def test_upgrading_going_back_and_raising_the_protocol(machines):
     alder.run(upgrade)
     status_says("protocol 2; not ready for 3: dogwood")
     assert "unsupported_protocol" in desk.fails(propose.strip(), 3)
-    remove = "tallyrun govern change-validators --remove 3"
+    remove = "tallyrun govern change-validators --remove 3 --allow-lower-f"
     motion = re.search(r"new id (\d+)", desk.run(f"{remove} --key chair.key")).group(1)
     desk.run(f"{remove} --motion {motion} --key clerk.key")
     motion = re.search(r"new id (\d+)", desk.run(propose)).group(1)

@@ -13,12 +13,12 @@ use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
 use tallyrun_client::{Failure, Verdict};
 use tallyrun_protocol::{
-    AccountId, Credentials, Decision, Genesis, MotionId, Parameters, PartyId, PartyName, ProvenKey,
-    PublicKey, Quotas, Reconfiguration, Role, Timestamp, Transaction, ValidatorId,
+    AccountId, Credentials, Decision, Envelope, Genesis, MotionId, Parameters, PartyId, PartyName,
+    ProvenKey, PublicKey, Quotas, Reconfiguration, Role, Timestamp, Transaction, ValidatorId,
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{assets::Assets, files, session::Session};
+use crate::{assets::Assets, files, session::Session, tolerance::Consent};
 
 /// Between questions to an observer that is still catching up.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -30,6 +30,8 @@ pub(crate) struct Args {
     /// Approve this open motion, instead of proposing a new one
     #[arg(long, global = true, value_name = "ID")]
     motion: Option<MotionId>,
+    #[command(flatten)]
+    pub consent: Consent,
 }
 
 #[derive(Clone, Subcommand)]
@@ -149,11 +151,12 @@ pub(crate) fn role() -> impl TypedValueParser<Value = Role> {
 }
 
 impl Args {
-    /// Asks each observer that is to get a vote whether it has caught up, and brings its word to the ledger.
-    pub(crate) async fn hear_newcomers(&self, session: &Session) -> Result<()> {
+    /// Asks each observer that is to get a vote whether it has caught up. Returns the declarations that the ledger lacks.
+    pub(crate) async fn hear_newcomers(&self, session: &Session) -> Result<Vec<Envelope>> {
         let Action::ChangeValidators { add, unchecked: false, .. } = &self.action else {
-            return Ok(());
+            return Ok(Vec::new());
         };
+        let mut declarations = Vec::new();
         let Session { client, timeout, .. } = session;
         for seat in add {
             let not_ready = || format!("observer {seat} has not shown that it has caught up");
@@ -166,13 +169,9 @@ impl Args {
                     word => break word.with_context(not_ready)?,
                 }
             };
-            if let Some(envelope) = word {
-                let verdict = client.submit(&envelope, *timeout).await;
-                let is_in = matches!(verdict, Verdict::Certified(_));
-                ensure!(is_in, "{}: its declaration did not commit; try again", not_ready());
-            }
+            declarations.extend(word);
         }
-        Ok(())
+        Ok(declarations)
     }
 
     pub(crate) fn transaction(&self, genesis: &Genesis) -> Result<Transaction> {
@@ -234,6 +233,18 @@ impl Args {
             None => Transaction::Propose { decision },
         })
     }
+}
+
+/// Brings the observers' word to the ledger.
+pub(crate) async fn declare(declarations: &[Envelope], session: &Session) -> Result<()> {
+    for envelope in declarations {
+        let verdict = session.client.submit(envelope, session.timeout).await;
+        ensure!(
+            matches!(verdict, Verdict::Certified(_)),
+            "an observer's declaration is not known to have committed, so the decision was not sent; try again"
+        );
+    }
+    Ok(())
 }
 
 /// How far past the latest block the governors may set the clock. While block time stands still and they

@@ -4,7 +4,15 @@
 //! others settle without it.
 
 use anyhow::{Result, ensure};
-use tallyrun_protocol::Transaction;
+use tallyrun_protocol::{Entry, Transaction};
+
+pub(crate) fn check(entries: &[Entry]) -> Result<()> {
+    for entries in entries.split_inclusive(|entry| !entry.linked) {
+        let mut group = Group::default();
+        entries.iter().try_for_each(|entry| group.add(&entry.transaction))?;
+    }
+    Ok(())
+}
 
 /// The transactions of one linked group, as far as they have been seen.
 #[derive(Default)]
@@ -18,7 +26,7 @@ impl Group {
         let (may_wait, moves) = (may_wait(transaction), moves_assets(transaction));
         ensure!(
             !(may_wait && self.has_mover || moves && self.has_waiter),
-            "this group ties an instruction or a motion, which may stay pending, to something else that \
+            "a linked group ties an instruction or a motion, which may stay pending, to something else that \
              moves assets, so it could settle by half; link only trades and transfers, or leave them unlinked"
         );
         self.has_waiter |= may_wait;

@@ -26,13 +26,14 @@ mod review;
 mod send;
 mod session;
 mod signers;
+mod tolerance;
 mod transact;
 mod validator;
 mod verify;
 
 use std::{process::ExitCode, sync::LazyLock};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use clap::{CommandFactory, Parser, Subcommand};
 use tallyrun_protocol::Release;
 
@@ -96,11 +97,36 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { json, command } = Cli::parse();
     let output = Output { json };
-    let exit = run(command, output).unwrap_or_else(|error| {
+    let tells_a_fate = command.tells_a_fate();
+    let mut exit = run(command, output).unwrap_or_else(|error| {
         output.error(&error);
         Exit::Error
     });
+    if let Some(error) = output::failed_write() {
+        output.error(&anyhow!("cannot write to the standard output: {error}"));
+        exit = if tells_a_fate { Exit::NotKnown } else { Exit::Error };
+        if tells_a_fate {
+            output::note(
+                "It may have settled, so do not pay again. Ask with `tallyrun result`, or run `submit`, \
+                 `sign` or `ending` again.",
+            );
+        }
+    }
     ExitCode::from(exit as u8)
+}
+
+impl Command {
+    /// Whether what it prints says what became of something that may have been sent.
+    fn tells_a_fate(&self) -> bool {
+        use query::Command::{Ending, Result};
+        matches!(
+            self,
+            Self::Transact(_)
+                | Self::Submit(_)
+                | Self::Sign(_)
+                | Self::Query(Result { .. } | Ending { .. })
+        )
+    }
 }
 
 fn run(command: Command, output: Output) -> Result<Exit> {

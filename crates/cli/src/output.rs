@@ -3,13 +3,20 @@
 //! Much of it was written by validators or parties that may lie. So everything is printed through
 //! this module, which escapes whatever could steer a terminal, and a lint keeps it so.
 
-use std::{fmt::Display, io::Write};
+use std::{
+    fmt::Display,
+    io::{self, ErrorKind, Write},
+    sync::OnceLock,
+};
 
 use serde::Serialize;
 use tallyrun_protocol::{CheckpointProof, printable};
 
 /// A longer cell sticks out of its column, rather than widening every row.
 const MAX_COLUMN_WIDTH: usize = 128;
+
+/// Why the first result that could not be printed is lost.
+static FAILED_WRITE: OnceLock<io::Error> = OnceLock::new();
 
 /// Clap takes 2 for bad usage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,14 +53,23 @@ impl Output {
     }
 }
 
-/// Unlike `println!`, lets a reader such as `head` stop reading.
+/// Lets a reader such as `head` stop reading. Any other failure is kept for [`failed_write`].
 pub(crate) fn line(text: impl Display) {
-    writeln!(std::io::stdout(), "{}", printable_lines(text)).ok();
+    let mut stdout = io::stdout();
+    if let Err(error) = writeln!(stdout, "{}", printable_lines(text)).and_then(|()| stdout.flush())
+        && error.kind() != ErrorKind::BrokenPipe
+    {
+        FAILED_WRITE.set(error).ok();
+    }
 }
 
-/// The same for stderr.
+pub(crate) fn failed_write() -> Option<&'static io::Error> {
+    FAILED_WRITE.get()
+}
+
+/// Writes to stderr, where a failure can be told to nobody.
 pub(crate) fn note(text: impl Display) {
-    writeln!(std::io::stderr(), "{}", printable_lines(text)).ok();
+    writeln!(io::stderr(), "{}", printable_lines(text)).ok();
 }
 
 fn printable_lines(text: impl Display) -> String {

@@ -91,8 +91,8 @@ fn four_strangers_found_a_network_and_settle_on_it() {
     assert!(shell.expect(3, trade).starts_with("unauthorized"));
     let buyer = shell.ok("keys show buyer.key");
     shell.ok(&format!("{trade} --cosigner {buyer} --draft trade.json"));
-    assert!(shell.ok("sign trade.json").contains("waiting for"));
-    let id = shell.json("sign trade.json")["id"].take();
+    assert!(shell.expect(6, "sign trade.json").contains("waiting for"));
+    let id = shell.json_with(6, "sign trade.json")["id"].take();
     shell.ok(&format!("sign trade.json --id {} --key buyer.key", id.as_str().unwrap()));
     assert!(shell.ok("account 1").contains("9476.50 EUR\n  10 ACME"));
 

@@ -44,7 +44,7 @@ fn a_draft_that_changes_after_it_was_read_is_not_signed() {
     let _devnet = shell.devnet("--validators 1");
     shell.ok("keys new victim.key --development 20");
     let mut draft = swap(&shell, true);
-    let read = shell.json("sign swap.json")["id"].take();
+    let read = shell.json_with(6, "sign swap.json")["id"].take();
     draft["content"]["entries"][0]["linked"] = json!(false);
     shell.write("swap.json", &draft.to_string());
 
@@ -107,7 +107,8 @@ fn a_draft_that_has_settled_is_not_said_to_wait_for_a_signer() {
     let mut draft: Value = serde_json::from_str(&shell.read("paid.json")).unwrap();
     draft["signatures"] = json!([null]);
     shell.write("ours.json", &draft.to_string());
-    wait_for(|| shell.json("sign ours.json")["fate"] == "certified");
+    wait_for(|| shell.run("sign ours.json").status.success());
+    assert_eq!(shell.json("sign ours.json")["fate"], "certified");
 }
 
 /// A link to nothing is a name that is taken although no file exists, as it is for the loser of a race.
@@ -117,4 +118,36 @@ fn a_draft_never_takes_a_name_that_is_taken() {
     let _devnet = shell.devnet("--validators 1");
     std::os::unix::fs::symlink("elsewhere.json", shell.path("pay.json")).unwrap();
     shell.fails("transfer 1 USD --from 100 --to 101 --draft pay.json", "may hold a payment");
+}
+
+#[test]
+fn a_signature_that_leaves_a_draft_unfinished_is_saved_and_is_no_success() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    swap(&shell, true);
+    let id = shell.json_with(6, "sign swap.json")["id"].take();
+    for (party, status) in [(20, 6), (21, 0)] {
+        shell.ok(&format!("keys new {party}.key --development {party}"));
+        shell.expect(
+            status,
+            &format!("sign swap.json --id {} --key {party}.key", id.as_str().unwrap()),
+        );
+    }
+}
+
+#[test]
+fn a_swap_that_could_settle_by_half_is_not_signed() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    shell.ok("keys new victim.key --development 20");
+    let mut draft = swap(&shell, true);
+    draft["content"]["entries"][1]["transaction"] = json!({ "instruct": {
+        "member": 21, "side": "deliver", "account": 21, "counterparty": 20, "asset": 22,
+        "quantity": "1000", "cash": "0", "trade": "T", "valid_until": now() + 60_000, "hold": true,
+    } });
+    shell.write("swap.json", &draft.to_string());
+    let id = shell.json_with(6, "sign swap.json")["id"].take();
+    let sign = format!("sign swap.json --key victim.key --id {}", id.as_str().unwrap());
+    assert!(shell.expect(1, &sign).contains("could settle by half"));
+    assert_eq!(shell.read("swap.json"), draft.to_string());
 }

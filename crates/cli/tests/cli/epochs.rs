@@ -38,7 +38,7 @@ fn a_new_key_on_an_empty_disk_waits_for_peers_that_are_down() {
 fn an_observer_gets_a_vote_only_once_it_has_said_that_it_has_caught_up() {
     let shell = Shell::new();
     let _devnet = shell.devnet("");
-    shell.ok("govern change-validators --remove 3");
+    shell.ok("govern change-validators --remove 3 --allow-lower-f");
     shell.ok("epoch --wait-for 1");
     rustix::process::kill_process(shell.pids()[3], Signal::KILL).unwrap();
     let add = "govern change-validators --add 3";
@@ -54,6 +54,27 @@ fn an_observer_gets_a_vote_only_once_it_has_said_that_it_has_caught_up() {
     wait_for(|| {
         String::from_utf8_lossy(&shell.run("status").stdout).contains("4 of 4 are healthy")
     });
+}
+
+#[test]
+fn a_declaration_that_was_sent_in_vain_is_not_called_nothing() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    shell.ok("govern change-validators --remove 3 --allow-lower-f");
+    shell.ok("epoch --wait-for 1");
+    let mut away: Value = serde_json::from_str(&shell.read("net/network.json")).unwrap();
+    for seat in 0..3 {
+        away["validators"][seat]["api"] = "http://127.0.0.1:1".into();
+    }
+    shell.write("net/away.json", &away.to_string());
+    let mut status = None;
+    wait_for(|| {
+        let done =
+            shell.run("govern change-validators --add 3 --network net/away.json --timeout 1s");
+        status = done.status.code();
+        String::from_utf8_lossy(&done.stderr).contains("the decision was not sent")
+    });
+    assert_eq!(status, Some(6));
 }
 
 /// A package's service reads its key as a member of the file's group.

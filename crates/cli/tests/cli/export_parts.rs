@@ -213,7 +213,7 @@ fn an_export_crosses_a_change_of_epoch_and_a_restarted_one_begins_from_it() {
     let _devnet = shell.devnet("");
     let query = |sql| postgres.query(sql).unwrap();
     let exporter = shell.spawn(&format!("export --postgres {}", postgres.url()));
-    shell.ok("govern change-validators --remove 3");
+    shell.ok("govern change-validators --remove 3 --allow-lower-f");
     wait_for(|| {
         shell.json("transfer 1 USD --from 100 --to 101")["certified"]["proof"]["certificate"]["checkpoint"]
             ["epoch"]

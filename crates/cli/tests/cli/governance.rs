@@ -1,4 +1,5 @@
 use serde_json::json;
+use tallyrun_protocol::development;
 
 use crate::shell::Shell;
 
@@ -38,4 +39,34 @@ fn a_member_comes_back_from_a_theft_with_its_recovery_key() {
     shell.ok("govern reinstate 50");
     assert!(shell.expect(6, &format!("{pay} thief.key")).contains("refuse it"));
     shell.ok(&format!("{pay} next.key"));
+}
+
+#[test]
+fn a_change_that_lowers_f_says_so_and_needs_a_flag() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 5");
+    // Four tolerate as many as five. The next command has yet to learn that only four are left.
+    shell.ok("govern change-validators --remove 4");
+    let elsewhere =
+        shell.command("epoch --wait-for 1").env("XDG_STATE_HOME", shell.path("other")).output();
+    assert!(elsewhere.unwrap().status.success());
+    let fall = "lowers f from 1 (of 4 validators) to 0 (of 3 validators)";
+    for decision in
+        ["change-validators --remove 3", "expel 3", "expel 3 --motion 7", "expel 3 --draft d"]
+    {
+        shell.fails(&format!("govern {decision}"), fall);
+    }
+    shell.ok("govern expel 4");
+
+    let governor = development::governor_key().public();
+    shell.ok("keys new clerk.key --development 0");
+    let draft =
+        format!("govern expel 3 --allow-lower-f --key clerk.key --cosigner {governor} --draft d");
+    let id = shell.json(&draft)["id"].take();
+    let sign = format!("sign d --id {} --key clerk.key", id.as_str().unwrap());
+    assert!(shell.expect(1, &sign).contains(fall));
+    shell.expect(6, &format!("{sign} --allow-lower-f"));
+
+    let done = shell.run("govern change-validators --remove 3 --allow-lower-f");
+    assert!(done.status.success() && String::from_utf8(done.stderr).unwrap().contains(fall));
 }

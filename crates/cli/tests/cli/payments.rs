@@ -138,3 +138,25 @@ fn saved_answers_verify_offline_and_altered_ones_do_not() {
         shell.fails("verify saved.json", "does not verify");
     }
 }
+
+#[test]
+fn a_receipt_that_was_lost_is_no_success_and_can_be_had_again() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    let run = |line, stdout: std::process::Stdio| {
+        let done = shell.command(line).stdout(stdout).output().unwrap();
+        (done.status.code().unwrap(), String::from_utf8(done.stderr).unwrap())
+    };
+    let full = || std::fs::File::create("/dev/full").unwrap().into();
+    let pay = "transfer 1 USD --from 100 --to 101 --json";
+    let (status, told) = run(pay, full());
+    assert!(status == 6 && told.contains("No space"), "{told}");
+    let ask = format!("result {}", told.lines().next().unwrap().rsplit(' ').next().unwrap());
+    assert!(shell.json(&ask)["envelope"].is_object());
+    assert_eq!(run(&ask, full()).0, 6);
+    assert_eq!(run("account 100", full()).0, 1);
+
+    let (reader, closed) = std::io::pipe().unwrap();
+    drop(reader);
+    assert_eq!(run(pay, closed.into()).0, 0);
+}

@@ -41,7 +41,7 @@ impl Shell {
         fs::write(self.path(name), text).unwrap();
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tallyrun"));
         command.args(line.split_whitespace()).current_dir(&self.0).env_clear();
         command.env("XDG_STATE_HOME", self.path("state")).env("TALLYRUN_NETWORK", "net");
@@ -68,7 +68,12 @@ impl Shell {
 
     #[track_caller]
     pub(crate) fn json(&self, line: &str) -> Value {
-        serde_json::from_str(&self.ok(&format!("{line} --json"))).unwrap()
+        self.json_with(0, line)
+    }
+
+    #[track_caller]
+    pub(crate) fn json_with(&self, status: i32, line: &str) -> Value {
+        serde_json::from_str(&self.expect(status, &format!("{line} --json"))).unwrap()
     }
 
     /// The command fails with one line, which contains `reason`.

@@ -26,9 +26,20 @@ public record Asset(AssetId id, String symbol, int decimals, PartyId issuer) {
     return new Amount(units.toBigIntegerExact());
   }
 
-  /** The same from text, such as {@code "523.00"}. */
+  /**
+   * The same from text, such as {@code "523.00"}.
+   *
+   * @throws IllegalArgumentException also if it has zeros beyond this asset's decimals, since
+   *     {@code "1.000"} is a thousand to many
+   */
   public Amount amount(String whole) {
-    return amount(new BigDecimal(whole));
+    BigDecimal number = new BigDecimal(whole);
+    if (number.scale() > decimals) {
+      throw new IllegalArgumentException(
+          "%s has more than the %d decimals of %s; write nothing between thousands"
+              .formatted(whole, decimals, symbol));
+    }
+    return amount(number);
   }
 
   /** The amount in whole units, with exactly this asset's decimals. */

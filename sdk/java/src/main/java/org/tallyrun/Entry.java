@@ -10,7 +10,7 @@ import java.util.Objects;
  *
  * @param reference the sender's own, of up to 35 printable ASCII characters
  * @param toReference the receiving side's own in a trade or a transfer, or null
- * @param linked whether this entry and the next settle together or not at all
+ * @param linked whether a failure of this entry or the next undoes both
  */
 public record Entry(Transaction transaction, String reference, String toReference, boolean linked) {
   private static final String INSTRUCT = "instruct";
@@ -21,7 +21,10 @@ public record Entry(Transaction transaction, String reference, String toReferenc
     Objects.requireNonNull(reference, "reference");
   }
 
-  /** This entry, tied to the one after it. */
+  /**
+   * This entry, tied to the one after it. An instruction that stays pending has not failed, so do
+   * not tie one to anything else that moves assets.
+   */
   public Entry linkedToNext() {
     return new Entry(transaction, reference, toReference, true);
   }

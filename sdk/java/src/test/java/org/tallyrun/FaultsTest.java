@@ -113,7 +113,9 @@ class FaultsTest {
   void aChangeOfTheCommitteeIsFollowedAndCarriedOverARestart() throws Exception {
     byte[] saved;
     try (Client client = devnet.client().build()) {
-      Object[] removal = {"govern", "change-validators", "--remove", 3, "--network", devnet.folder};
+      Object[] removal = {
+        "govern", "change-validators", "--remove", 3, "--allow-lower-f", "--network", devnet.folder
+      };
       assertEquals(0, devnet.start("tallyrun", removal).waitFor());
       // A memory begins with the number of its changes.
       while (client.memory()[0] == 0) {

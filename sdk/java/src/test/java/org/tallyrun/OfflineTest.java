@@ -75,9 +75,10 @@ class OfflineTest {
   @Test
   void anAmountIsNeverRoundedOrNegative() {
     Asset cash = network.cash();
-    assertEquals(Amount.of(52_300), cash.amount("523.000"));
+    assertEquals(Amount.of(52_300), cash.amount("523.0"));
+    assertEquals(Amount.of(52_300), cash.amount(new BigDecimal("523.000")));
     assertEquals(new BigDecimal("523.00"), cash.inWholeUnits(Amount.of(52_300)));
-    for (String wrong : List.of("0.001", "-1", "184467440737095516.16")) {
+    for (String wrong : List.of("0.001", "1.200", "-1", "184467440737095516.16")) {
       assertThrows(IllegalArgumentException.class, () -> cash.amount(wrong));
     }
   }

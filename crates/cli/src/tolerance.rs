@@ -1,0 +1,82 @@
+//! Decisions that lower f, the number of validators that may fail or lie.
+//!
+//! If those who lose their votes are honest, the liars keep theirs, and more than the new f can fork the chain.
+
+use anyhow::{Result, ensure};
+use tallyrun_protocol::{
+    AccountId, Decision, EpochRecord, Reconfiguration, SeatStatus, Transaction, ValidatorId,
+};
+
+use crate::{output, session::Session};
+
+#[derive(clap::Args)]
+pub(crate) struct Consent {
+    /// Agree to a change of validators after which fewer of them may fail or lie
+    #[arg(long, global = true)]
+    allow_lower_f: bool,
+}
+
+impl Consent {
+    /// To be called before the transactions are signed.
+    pub(crate) async fn check<'a>(
+        &self,
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+        session: &Session,
+    ) -> Result<()> {
+        let each = transactions.into_iter().map(changes_of_seats);
+        let changes = Vec::from_iter(each.filter(|changes| could_shrink(changes)).flatten());
+        if changes.is_empty() {
+            return Ok(());
+        }
+        // A proven read brings the present epoch, which may have fewer validators than the remembered one.
+        if let Err(error) = session.account(AccountId(0)).await {
+            let unknown = "this may lower f, and the present validators are not known";
+            ensure!(self.allow_lower_f, "{unknown} ({error:#}); try again, or add --allow-lower-f");
+            output::note(unknown);
+            return Ok(());
+        }
+        let committee = session.client.committee();
+        let before = committee.record();
+        let mut after = before.clone();
+        for (id, status) in changes {
+            if let Some(seat) = after.seats.get_mut(id.index()) {
+                seat.status = status;
+            }
+        }
+        if after.max_faulty() < before.max_faulty() {
+            let fall = format!("this lowers f from {} to {}", describe(before), describe(&after));
+            ensure!(
+                self.allow_lower_f,
+                "{fall}, and more liars than f can fork the chain; add a validator in the same \
+                 change or before it, or add --allow-lower-f"
+            );
+            output::note(fall);
+        }
+        Ok(())
+    }
+}
+
+/// One that does not is left out, also of a draft, since it could fail while the others pass.
+fn could_shrink(changes: &[(ValidatorId, SeatStatus)]) -> bool {
+    let added = changes.iter().filter(|(_, status)| *status == SeatStatus::Voting).count();
+    added < changes.len() - added
+}
+
+fn describe(record: &EpochRecord) -> String {
+    format!("{} (of {} validators)", record.max_faulty(), record.validators().count())
+}
+
+fn changes_of_seats(transaction: &Transaction) -> Vec<(ValidatorId, SeatStatus)> {
+    use Reconfiguration::*;
+    let Some(Decision::Reconfigure { change }) = transaction.decision() else { return Vec::new() };
+    match change {
+        ChangeValidators { add, remove } => {
+            let added = add.iter().map(|&id| (id, SeatStatus::Voting));
+            added.chain(remove.iter().map(|&id| (id, SeatStatus::Observing))).collect()
+        }
+        Expel { validator } => vec![(*validator, SeatStatus::Vacant)],
+        AdmitObserver { .. } | SetParameters { .. } | RaiseProtocol { .. } | SetClock { .. } => {
+            Vec::new()
+        }
+    }
+}
