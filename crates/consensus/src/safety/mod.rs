@@ -2,6 +2,7 @@
 //! other modules of this folder.
 
 pub(crate) mod block_tree;
+pub(crate) mod doubt;
 pub(crate) mod outbox;
 pub mod rules;
 pub(crate) mod scheme;

@@ -1,0 +1,99 @@
+//! Rule 12: whether a disk may be a backup from before the network went on without it.
+//!
+//! The driver judges this at a start, and again for as long as the doubt lasts. A doubt that has ended
+//! does not come back: such a node is like one that has run ever since.
+
+use strum::{IntoStaticStr, VariantNames};
+use tallyrun_protocol::{Block, Epochs, Genesis, Timestamp};
+
+use crate::Recovered;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub enum Doubt {
+    Empty,
+    Copy,
+    /// Its last block is this much older than the time that the node keeps.
+    Old {
+        ms: u64,
+    },
+    /// Its last block is this much ahead of that time, which says as little as an old one.
+    Ahead {
+        ms: u64,
+    },
+}
+
+/// What is known of a disk. Its times are those of a system clock, without the governors' offset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Provenance {
+    /// Of the last committed block, or else of the genesis. A disk that was lost has none.
+    pub last_block: Option<Timestamp>,
+    pub is_copy: bool,
+    /// When its operator last said that the network has not gone on without it.
+    pub confirmed: Option<Timestamp>,
+}
+
+impl Provenance {
+    /// `kept` is the time that the node keeps, which is behind `system` while it disbelieves a jump.
+    pub fn doubt(&self, system: Timestamp, kept: Timestamp, max_absence_ms: u64) -> Option<Doubt> {
+        if self.confirmed.is_some_and(|time| time.0.abs_diff(system.0) <= max_absence_ms) {
+            return None;
+        }
+        match self.last_block {
+            None => Some(Doubt::Empty),
+            Some(_) if self.is_copy => Some(Doubt::Copy),
+            Some(time) if time.0.abs_diff(kept.0) <= max_absence_ms => None,
+            Some(time) if time < kept => Some(Doubt::Old { ms: kept.since(time) }),
+            Some(time) => Some(Doubt::Ahead { ms: time.since(kept) }),
+        }
+    }
+
+    /// What a disk gives for [`Self::last_block`].
+    pub fn last_block_of(
+        disk: &Recovered,
+        genesis: &Genesis,
+        epochs: &Epochs,
+    ) -> Option<Timestamp> {
+        let time = disk.root.as_ref().map_or(genesis.time, |root| Self::date(root, epochs));
+        disk.safety.is_some().then_some(time)
+    }
+
+    /// What a system clock showed when the block was made. A later epoch's offset does not change that.
+    pub fn date(block: &Block, epochs: &Epochs) -> Timestamp {
+        let committee = epochs.committee(block.epoch);
+        let ahead_ms = committee.map_or(0, |committee| committee.record().clock_ahead_ms);
+        Timestamp(block.time.0.saturating_sub(ahead_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: u64 = 1_000;
+    const LIMIT: u64 = 100;
+
+    fn doubt(last_block: Option<u64>, is_copy: bool, confirmed: Option<u64>) -> Option<Doubt> {
+        let (last_block, confirmed) = (last_block.map(Timestamp), confirmed.map(Timestamp));
+        Provenance { last_block, is_copy, confirmed }.doubt(Timestamp(NOW), Timestamp(NOW), LIMIT)
+    }
+
+    #[test]
+    fn only_an_original_with_a_recent_block_is_beyond_doubt() {
+        assert_eq!(doubt(Some(900), false, None), None);
+        assert_eq!(doubt(Some(1_100), false, None), None);
+        assert_eq!(doubt(Some(899), false, None), Some(Doubt::Old { ms: 101 }));
+        assert_eq!(doubt(Some(1_101), false, None), Some(Doubt::Ahead { ms: 101 }));
+        assert_eq!(doubt(Some(NOW), true, None), Some(Doubt::Copy));
+        assert_eq!(doubt(None, false, None), Some(Doubt::Empty));
+    }
+
+    #[test]
+    fn the_word_of_an_operator_ages_as_a_block_does() {
+        for last_block in [None, Some(0)] {
+            let ends_it = [899, 900, 1_100, 1_101]
+                .map(|confirmed| doubt(last_block, false, Some(confirmed)).is_none());
+            assert_eq!(ends_it, [false, true, true, false]);
+        }
+    }
+}

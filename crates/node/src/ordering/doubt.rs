@@ -1,0 +1,150 @@
+//! Rule 12 in a real validator: judging its data folder, and saying what its operator is to do.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use tallyrun_consensus::{Doubt, Now, Provenance};
+use tallyrun_protocol::Timestamp;
+
+use crate::{
+    ordering::time_file::TimeFile,
+    setup::{
+        config::Config,
+        origin::{Note, Origin},
+    },
+};
+
+/// The system clock, and by how much the core takes it to be fast.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    pub now: Now,
+    pub fast_ms: i64,
+}
+
+impl Reading {
+    fn kept(self) -> Timestamp {
+        Timestamp(self.now.wall.0.saturating_sub_signed(self.fast_ms))
+    }
+
+    /// It changes only when a jump is believed.
+    fn offset(self) -> i64 {
+        self.kept().0.wrapping_sub(self.now.ms).cast_signed()
+    }
+}
+
+pub(crate) struct Judge {
+    config: Arc<Config>,
+    /// What the folder held at the start. Blocks that come later may be a second chain's.
+    first_block: Option<Timestamp>,
+    doubt: Option<Doubt>,
+    offset: i64,
+}
+
+impl Judge {
+    pub(crate) fn new(config: Arc<Config>, last_block: Option<Timestamp>, clock: Reading) -> Self {
+        let doubt = judge(&config, last_block, clock);
+        if let Some(doubt) = doubt {
+            tracing::warn!("{}. {}", describe(doubt), remedy(&config));
+        }
+        Self { config, first_block: last_block, doubt, offset: clock.offset() }
+    }
+
+    pub(crate) fn doubt(&self) -> Option<Doubt> {
+        self.doubt
+    }
+
+    /// The clock may yet be put right, and the operator may yet confirm the folder.
+    pub(crate) fn review(&mut self, clock: Reading) {
+        if self.doubt.is_some() {
+            self.doubt = judge(&self.config, self.first_block, clock);
+            if self.doubt.is_none() {
+                tracing::info!(
+                    "no longer in doubt: the folder is confirmed, or the clock is right"
+                );
+            }
+        }
+    }
+
+    /// Whether [`Self::adopt`] has anything to write.
+    pub(crate) fn is_noted(&self) -> bool {
+        matches!(Origin::read(&self.config.data), Origin::Original(note) if note != Note::ClockJumped)
+    }
+
+    /// Rule 6 is met, so the doubt is over.
+    pub(crate) fn joined(&mut self) {
+        if self.doubt.take().is_some() {
+            tracing::info!("no longer in doubt: enough others have answered");
+        }
+    }
+
+    /// Makes a copy the original, once it holds what the quorum has said. If that fails, the next start
+    /// is judged as this one was.
+    pub(crate) fn adopt(&self) {
+        if let Err(error) = Note::Joined.write(&self.config.data) {
+            tracing::warn!("{error:#}");
+        }
+    }
+
+    /// Fails if the core has just believed a jump ahead that a start would doubt. Either the clock is wrong, or
+    /// this machine has been asleep or rolled back. Call it before anything that the core asks for is done.
+    pub(crate) fn follow(&mut self, clock: Reading, last_block: Timestamp) -> Result<()> {
+        let before = std::mem::replace(&mut self.offset, clock.offset());
+        let jump_ms = u64::try_from(self.offset.saturating_sub(before)).unwrap_or(0);
+        if jump_ms <= self.config.peers.max_absence_ms || self.doubt.is_some() {
+            return Ok(());
+        }
+        let Some(Doubt::Old { .. } | Doubt::Copy) = judge(&self.config, Some(last_block), clock)
+        else {
+            return Ok(());
+        };
+        // The next start keeps to the old time too. Otherwise validators that exit one by one would vouch
+        // for each other, and in the end all have the false time.
+        if Note::ClockJumped.write(&self.config.data).is_err() {
+            TimeFile::forget(&self.config.data);
+        }
+        bail!(
+            "the system clock has jumped ahead by {} s, which is more than `peers.max_absence_ms`, so this \
+             validator exits instead of believing it. Put the clock right, and start it again. If the new \
+             time is the right one, first run `{}`",
+            jump_ms / 1_000,
+            command(&self.config)
+        )
+    }
+}
+
+fn judge(config: &Config, last_block: Option<Timestamp>, clock: Reading) -> Option<Doubt> {
+    let mut provenance = Provenance { last_block, ..Provenance::default() };
+    let mut kept = clock.kept();
+    match Origin::read(&config.data) {
+        Origin::Unknown | Origin::Original(Note::Joined) => {}
+        Origin::Copy => provenance.is_copy = true,
+        Origin::Original(Note::Confirmed(time)) => provenance.confirmed = Some(time),
+        Origin::Original(Note::ClockJumped) => kept = clock.now.wall,
+    }
+    provenance.doubt(clock.now.wall, kept, config.peers.max_absence_ms)
+}
+
+pub(crate) fn describe(doubt: Doubt) -> String {
+    let reason = match doubt {
+        Doubt::Empty => "is empty".into(),
+        Doubt::Copy => "is a copy".into(),
+        Doubt::Old { ms } => {
+            format!("ends with a block that is {} s old by this clock", ms / 1_000)
+        }
+        Doubt::Ahead { ms } => format!("ends with a block {} s ahead of this clock", ms / 1_000),
+    };
+    format!("in doubt: the data folder {reason}, so this validator waits for others that are not")
+}
+
+pub(crate) fn remedy(config: &Config) -> String {
+    format!(
+        "If too few of them can come, check the clock, and ask the other operators. Only if the network \
+         has not gone on and nobody has a later disk, run `{}`",
+        command(config)
+    )
+}
+
+fn command(config: &Config) -> String {
+    let file = config.file.to_string_lossy();
+    format!("tallyrun confirm --config {}", shlex::try_quote(&file).unwrap_or(file.clone()))
+}
