@@ -355,3 +355,12 @@ fn a_snapshot_of_another_history_is_refused() {
     shell.fails(&export, "not the state that was certified");
     assert_eq!(postgres.query("SELECT to_regclass('progress') IS NULL").unwrap(), "t");
 }
+
+#[test]
+fn a_snapshot_of_an_unknown_version_is_refused_and_not_called_damaged() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("--validators 1");
+    shell.write("snapshot", "tallyrun-state-9, with a layout of its own");
+    let export = format!("export --postgres {} --once --snapshot snapshot", postgres.url());
+    shell.fails(&export, "is of version 9, and this software reads only version 3");
+}

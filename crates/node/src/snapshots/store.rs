@@ -55,15 +55,19 @@ impl SnapshotStore {
     /// The state from the newest snapshot that is sound. Deletes drafts, and moves aside the snapshots
     /// that it finds damaged. Those that it keeps are durable.
     pub(crate) fn load(&self, genesis: &Genesis) -> Result<Option<(State, Seal)>> {
-        let (mut loaded, mut kept) = (None, Vec::new());
-        for path in self.paths()?.iter().rev() {
-            if path.file_stem().is_some_and(|it| it == OWN_DRAFT || it == FETCHED_DRAFT) {
-                fs::remove_file(path).with_context(|| self.unusable())?;
-            }
-            if !is_finished(path) {
-                continue;
-            }
-            if let Some(file) = unless_damaged(SnapshotFile::open(path))?
+        let paths = self.paths()?;
+        // All are opened first, so that nothing is changed in the folder of a later release.
+        let mut opened = Vec::new();
+        for path in paths.iter().rev().filter(|path| is_finished(path)) {
+            opened.push((path, unless_damaged(SnapshotFile::open(path))?));
+        }
+        for draft in paths.iter().filter(|path| is_draft(path)) {
+            fs::remove_file(draft).with_context(|| self.unusable())?;
+        }
+        let mut loaded = None;
+        let mut kept = Vec::new();
+        for (path, file) in opened {
+            if let Some(file) = file
                 && let Some(seal) = file.seal()
             {
                 if loaded.is_none() {
@@ -90,11 +94,15 @@ impl SnapshotStore {
         first: Height,
         genesis: &Genesis,
     ) -> Result<Option<State>> {
-        let finished = self.paths()?.into_iter().filter(|path| is_finished(path));
-        // A running validator may delete one at any moment.
-        let mut files = finished.filter_map(|path| SnapshotFile::open(&path).ok());
-        let file = files.find(|file| height(file) + 1 >= first);
-        Ok(file.map(|file| file.load(genesis)).transpose()?)
+        for path in self.paths()?.iter().filter(|path| is_finished(path)) {
+            match SnapshotFile::open(path) {
+                Ok(file) if height(&file) + 1 >= first => return Ok(Some(file.load(genesis)?)),
+                Err(error @ SnapshotError::UnknownVersion { .. }) => return Err(error.into()),
+                // A running validator may delete one at any moment.
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     /// Deletes all snapshots but the newest, and says where to write the draft of the next.
@@ -206,14 +214,19 @@ impl SnapshotStore {
     }
 }
 
-/// A file that cannot be read now may still be sound, so that stops the start.
+/// A file that cannot be read now, or not by this release, may still be sound, so that stops the start.
 fn unless_damaged<T>(read: Result<T, SnapshotError>) -> Result<Option<T>> {
     match read {
         Err(error @ SnapshotError::Io { .. }) => {
             anyhow::bail!("{error}; check the disk and the permissions, or move that file aside")
         }
+        Err(error @ SnapshotError::UnknownVersion { .. }) => Err(error.into()),
         read => Ok(read.map_err(|error| tracing::warn!("{error}")).ok()),
     }
+}
+
+fn is_draft(path: &Path) -> bool {
+    path.file_stem().is_some_and(|stem| stem == OWN_DRAFT || stem == FETCHED_DRAFT)
 }
 
 fn is_finished(path: &Path) -> bool {

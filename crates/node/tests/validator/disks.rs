@@ -1,6 +1,7 @@
 //! Disks that are damaged, fail, fill up or are replaced lose no history, and hide no loss.
 
 use std::{
+    collections::BTreeSet,
     env, fs,
     io::{self, Write},
     os::unix::fs::symlink,
@@ -150,12 +151,7 @@ async fn every_disk_is_replaced_as_the_runbook_says_while_payments_go_on() {
 
 #[tokio::test]
 async fn a_snapshot_that_cannot_be_read_stops_the_start_and_is_still_there_for_the_next() {
-    let mut network = Network::lay_out(1);
-    network.config(0).history = History { retention_mib: Some(0), ..frequent() };
-    network.start_the_rest().await;
-    let height = network.settle(0, &network.payment(25, 100_000)).await.height();
-    pruned_past(&network, 0, height).await;
-    network.stop(0);
+    let mut network = pruned_and_stopped().await;
     // They are on a volume that is not there at first.
     let data = network.config(0).data.clone();
     let (volume, unmounted) = (data.join("volume"), data.join("unmounted"));
@@ -171,6 +167,67 @@ async fn a_snapshot_that_cannot_be_read_stops_the_start_and_is_still_there_for_t
     fs::rename(unmounted, volume).unwrap();
     network.start_the_rest().await;
     assert_eq!(cash(&network, 0).await, OPENING_CASH - 25);
+}
+
+/// A stopped validator that cannot do without its snapshots, after one payment of 25.
+async fn pruned_and_stopped() -> Network {
+    let mut network = Network::lay_out(1);
+    network.config(0).history = History { retention_mib: Some(0), ..frequent() };
+    network.start_the_rest().await;
+    let height = network.settle(0, &network.payment(25, 100_000)).await.height();
+    pruned_past(&network, 0, height).await;
+    network.stop(0);
+    network
+}
+
+fn set_version(snapshot: &Path, version: u8) {
+    let mut bytes = fs::read(snapshot).unwrap();
+    bytes["tallyrun-state-".len()] = version;
+    fs::write(snapshot, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_snapshot_of_an_unknown_version_stops_the_start_and_the_audit_and_nothing_is_moved() {
+    let mut network = pruned_and_stopped().await;
+    let data = network.config(0).data.clone();
+    snapshots(&data).iter().for_each(|(_, path)| set_version(path, b'9'));
+    // The later release may have a use for what looks like a draft or damage to this one.
+    let folder = data.join("snapshots");
+    fs::write(folder.join("own-draft"), "").unwrap();
+    fs::write(folder.join("999999999999.snapshot"), "").unwrap();
+    let names =
+        || BTreeSet::from_iter(fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path()));
+    let before = names();
+
+    let of_audit = format!("{:#}", audit(network.config(0), None, |_| {}).unwrap_err());
+    let node = Node::start(network.config(0).clone(), Hooks::default()).unwrap();
+    let of_start = failure(&mut network, 0, node).await;
+    for error in [of_audit, of_start] {
+        assert!(error.contains("version 9") && error.contains("newer release"), "{error}");
+        assert!(!error.contains("damaged"), "{error}");
+    }
+    assert_eq!(names(), before);
+
+    fs::remove_file(folder.join("999999999999.snapshot")).unwrap();
+    snapshots(&data).iter().for_each(|(_, path)| set_version(path, b'3'));
+    network.start_the_rest().await;
+    assert_eq!(cash(&network, 0).await, OPENING_CASH - 25);
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_version_of_a_snapshot_costs_only_time() {
+    let mut network = Network::lay_out(1);
+    network.config(0).history = frequent();
+    network.start_the_rest().await;
+    let height = network.settle(0, &network.payment(25, 100_000)).await.height();
+    snapshot_above(&mut network, 0, height).await;
+    network.stop(0);
+    let (_, newest) = snapshots(&network.config(0).data).pop().unwrap();
+    set_version(&newest, b'3' ^ 4);
+
+    network.start_the_rest().await;
+    assert_eq!(cash(&network, 0).await, OPENING_CASH - 25);
+    assert!(newest.with_added_extension("damaged").exists());
 }
 
 #[tokio::test]

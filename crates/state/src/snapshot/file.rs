@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 use tallyrun_executor::Engine;
 use tallyrun_protocol::{Checkpoint, Digest, Genesis, codec};
 
-use super::{ChunkError, Rebuild, Seal, Snapshot};
+use super::{ChunkError, Manifest, Rebuild, Seal, Snapshot};
 use crate::State;
 
-/// Ends in the format's version. Raise that of the data folder with it: a validator deletes a snapshot
-/// that it cannot read, but refuses a folder that it does not know.
-const MAGIC: &[u8] = b"tallyrun-state-3";
+/// Ends in the format's version, which is one digit.
+const MAGIC: &[u8; 16] = b"tallyrun-state-3";
+const VERSION: u8 = MAGIC[MAGIC.len() - 1];
 const TRAILER_LEN: u64 = 32 + 8;
 /// Syncing as it goes keeps a snapshot from holding up the log's syncs with one large flush.
 const SYNC_EVERY_BYTES: u64 = 4 << 20;
@@ -25,8 +25,15 @@ const SYNC_EVERY_BYTES: u64 = 4 << 20;
 pub enum SnapshotError {
     #[error("cannot use the snapshot {}: {error}", path.display())]
     Io { path: PathBuf, error: io::Error },
-    #[error("{} is not a snapshot in a format that this version knows", .0.display())]
+    #[error("{} is not a snapshot, or its beginning is damaged", .0.display())]
     Format(PathBuf),
+    #[error(
+        "the snapshot {} is of version {found}, and this software reads only version {}; use the \
+         release that wrote it, or a newer release",
+        path.display(),
+        char::from(VERSION)
+    )]
+    UnknownVersion { path: PathBuf, found: char },
     #[error("the snapshot {} is damaged: {reason}", path.display())]
     Damaged { path: PathBuf, reason: String },
     #[error("the snapshot {} belongs to another network", .0.display())]
@@ -118,20 +125,8 @@ impl SnapshotFile {
         let file = File::open(path).map_err(unusable)?;
         let source =
             Source { len: file.metadata().map_err(unusable)?.len(), file, path: path.into() };
-        if source.read_before(MAGIC.len() as u64, MAGIC.len() as u64)? != MAGIC {
-            return Err(SnapshotError::Format(path.into()));
-        }
-        let trailer = source.read_before(source.len, TRAILER_LEN)?;
-        let (digest, len) = trailer.split_last_chunk().expect("the trailer ends in a length");
-        let bytes = source.read_before(source.len - TRAILER_LEN, u64::from_le_bytes(*len))?;
-        let index = (codec::decode::<Index>(&bytes).ok())
-            .filter(|index| {
-                index_digest(&bytes).0 == digest
-                    && index.bounds.len() > 1
-                    && index.bounds.is_sorted()
-            })
-            .ok_or_else(|| source.damaged("its index does not match its hash"))?;
-        Ok(Self { source, index })
+        source.check_magic()?;
+        Ok(Self { index: source.read_index()?, source })
     }
 
     /// Adds the seal to a saved snapshot, durably. An interruption leaves the file damaged, so do
@@ -213,6 +208,45 @@ struct Source {
 }
 
 impl Source {
+    fn check_magic(&self) -> Result<(), SnapshotError> {
+        let magic = self.read_before(MAGIC.len() as u64, MAGIC.len() as u64)?;
+        let (&version, name) = magic.split_last().expect("the magic is not empty");
+        if !MAGIC.starts_with(name) || !version.is_ascii_digit() {
+            return Err(SnapshotError::Format(self.path.clone()));
+        }
+        match (version ^ VERSION).count_ones() {
+            0 => Ok(()),
+            // No hash covers the magic, so only the rest can show that this is a flipped bit.
+            1 if self.has_sound_manifest() => Err(self.damaged("a bit of its version is flipped")),
+            _ => Err(SnapshotError::UnknownVersion {
+                path: self.path.clone(),
+                found: version.into(),
+            }),
+        }
+    }
+
+    /// Whether the index and the manifest are whole, and laid out as in this version.
+    fn has_sound_manifest(&self) -> bool {
+        self.read_index().is_ok_and(|index| {
+            let end = index.bounds[1];
+            let bytes = self.read_before(end, end.saturating_sub(MAGIC.len() as u64));
+            bytes.is_ok_and(|bytes| Manifest::check(&index.checkpoint, &bytes).is_some())
+        })
+    }
+
+    fn read_index(&self) -> Result<Index, SnapshotError> {
+        let trailer = self.read_before(self.len, TRAILER_LEN)?;
+        let (digest, len) = trailer.split_last_chunk().expect("the trailer ends in a length");
+        let bytes = self.read_before(self.len - TRAILER_LEN, u64::from_le_bytes(*len))?;
+        (codec::decode::<Index>(&bytes).ok())
+            .filter(|index| {
+                index_digest(&bytes).0 == digest
+                    && index.bounds.len() > 1
+                    && index.bounds.is_sorted()
+            })
+            .ok_or_else(|| self.damaged("its index does not match its hash"))
+    }
+
     fn read_before(&self, end: u64, len: u64) -> Result<Vec<u8>, SnapshotError> {
         let start = end
             .checked_sub(len)

@@ -101,3 +101,30 @@ fn damage_anywhere_in_a_file_is_detected() {
         }
     }
 }
+
+#[test]
+fn an_unknown_version_is_told_from_a_flipped_bit_in_the_magic() {
+    let (mut chain, folder) = (Chain::new(20, 1), tempfile::tempdir().unwrap());
+    let path = folder.path().join("snapshot");
+    chain.state.snapshot().unwrap().save(&path).unwrap();
+    let good = fs::read(&path).unwrap();
+    let (magic, rest) = good.split_at(b"tallyrun-state-3".len());
+    let refusal = |magic: &[u8], rest: &[u8]| {
+        fs::write(&path, [magic, rest].concat()).unwrap();
+        State::load(&chain.genesis, &path).err().unwrap().to_string()
+    };
+
+    for bit in 0..8 * magic.len() {
+        let mut flipped = magic.to_vec();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        let error = refusal(&flipped, rest);
+        assert!(error.contains("damaged"), "bit {bit}: {error}");
+    }
+    // A 7 is one bit from a 3, so only what follows it can show that it is meant.
+    let other_manifest = [&[!rest[0]], &rest[1..]].concat();
+    for (version, rest) in [(4, rest), (4, b""), (7, b"another layout"), (7, &other_manifest)] {
+        let error = refusal(format!("tallyrun-state-{version}").as_bytes(), rest);
+        assert!(error.contains(&format!("version {version}")), "{error}");
+        assert!(error.contains("newer release") && !error.contains("damaged"), "{error}");
+    }
+}
