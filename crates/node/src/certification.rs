@@ -11,12 +11,10 @@ use prometheus_client::metrics::histogram::Histogram;
 use tallyrun_protocol::{
     BlockResults, CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Digest,
     EnvelopeResult, Height, Notice, PartyId, StateCertificate, Timestamp, api::Receipt, merkle,
-    skip_list,
+    skip_list, timing::KEPT_BLOCKS,
 };
 use tokio::sync::{SetOnce, watch};
 
-/// How many certified blocks stay in memory, for clients that ask again.
-const KEPT_BLOCKS: usize = 32;
 /// How many certificates may wait for execution to reach them.
 const MAX_AHEAD: usize = 1024;
 

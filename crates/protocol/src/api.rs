@@ -46,10 +46,6 @@ pub const PAGE_SIZE: usize = 4 << 20;
 /// The same for a page of notices, by their bytes.
 pub const NOTICES_PAGE_BYTES: usize = 1 << 20;
 
-/// A standby admits no envelope that it has held for less than this. So a client can tell from the
-/// certified time of an envelope's block whether a standby can have been needed.
-pub const SHORTEST_HOLD_MS: u64 = 600;
-
 /// How far a request waits for an envelope to get. When its time is up, the answer is how far the
 /// envelope has got.
 #[derive(

@@ -14,10 +14,8 @@
 //!
 //! Every constant here decides whether a block is valid, so all validators must have the same.
 
-use crate::{BatchBody, BlockBody, Height, Parameters, StateCertificate};
+use crate::{BatchBody, BlockBody, Height, Parameters, StateCertificate, timing::PROMPT_BLOCKS};
 
-/// While execution keeps up, a block's certificate is for one of the last so many blocks.
-const PROMPT_BLOCKS: u64 = 4;
 /// While it does, heavy work may be this many times the light work more than even lanes would make it.
 /// That is about how uneven a market is in which the k-th member sends a k-th of what the first does.
 const UNEVENNESS: u64 = 3;

@@ -7,19 +7,14 @@
 use serde::Serialize;
 use strum::{IntoStaticStr, VariantNames};
 
-use crate::{Block, Committee, Digest, Schedule, Signers, ValidatorId, View};
+use crate::{
+    Block, Committee, Digest, Schedule, Signers, ValidatorId, View,
+    timing::{ABSENT_AFTER_BLOCKS, PARDON_EVERY_BLOCKS, SHUFFLE_EVERY_VIEWS},
+};
 
-/// A validator is absent once this many blocks in a row say so, or f+1 if that is fewer. With a third
-/// lying, all of them are by liars less than once in 10,000 views.
-pub const ABSENT_AFTER_BLOCKS: usize = 8;
-/// The validator that has been benched longest gets a new chance at every such height, so in the long
-/// run liars can make one view in this many fail.
-pub const PARDON_EVERY_BLOCKS: u64 = 1_024;
 /// Whoever is late for a new network gets turns until enough blocks have called it absent, which takes fewer
 /// than this many. Up to here, a turn that it misses does not bench it.
 pub const STARTING_BLOCKS: u64 = 2 * ABSENT_AFTER_BLOCKS as u64;
-/// The order is drawn anew this often, so that corrupting neighbours in it brings no lasting gain.
-pub const SHUFFLE_EVERY_VIEWS: u64 = 1_024;
 /// After this many views without a block everybody leads, whatever chain a validator believes in.
 const HISTORY_LASTS_VIEWS: u64 = 12;
 

@@ -16,8 +16,9 @@ use tallyrun_client::{Client, Config, Failure, Observation, Question, Verifier, 
 use tallyrun_protocol::{
     AccountId, CertifiedAccount, CertifiedBlock, CertifiedResult, Digest, Entry, Envelope,
     ExpiryStatement, Genesis, Height, PartyId, Timestamp, Transaction, ValidatorId, View,
-    api::{Code, Fate, Health, Problem, Receipt, SHORTEST_HOLD_MS, Status},
+    api::{Code, Fate, Health, Problem, Receipt, Status},
     codec, development,
+    timing::SHORTEST_HOLD_MS,
 };
 use tokio::{net::TcpListener, time::sleep};
 

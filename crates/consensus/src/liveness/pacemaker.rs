@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_protocol::{Digest, ValidatorId, View};
+use tallyrun_protocol::{Digest, ValidatorId, View, timing::LEADER_PAUSE_MS};
 
 use crate::{TimeoutReason, safety::block_tree::Payload};
 
@@ -13,9 +13,6 @@ use crate::{TimeoutReason, safety::block_tree::Payload};
 const ROUNDS: usize = 8;
 /// Liars and lost messages explain this many failed views in a row better than slowness does.
 const FREE_FAILURES: u64 = 3;
-/// A leader waits this long after the last block, so that a fast network does not spend its time on
-/// certificates. The timers allow for it.
-pub(crate) const PAUSE_MS: u64 = 25;
 /// No route on Earth is nearly this slow, and after a longer Δ a network would seem dead for minutes.
 const MAX_DELAY_MS: u64 = 15_000;
 
@@ -168,7 +165,7 @@ impl Pacemaker {
         let answered_ms =
             self.turn.voted_ms.filter(|_| outlook.is_short_of_votes).map(|voted_ms| {
                 let asked_ms = voted_ms.max(started_ms) + self.grace_ms();
-                asked_ms.max(self.turn.stirred_ms) + self.round_trip_ms() + PAUSE_MS
+                asked_ms.max(self.turn.stirred_ms) + self.round_trip_ms() + LEADER_PAUSE_MS
             });
         // After a TC, a leader may wait for a round trip before it replaces its early block.
         if leader == Leader::HasProposed && !self.turn.entered_by_qc {
@@ -185,7 +182,7 @@ impl Pacemaker {
             Some(Payload::Invalid) => (0, TimeoutReason::InvalidBatches),
             _ if leader == Leader::Silent => (0, TimeoutReason::LeaderSilent),
             _ if leader == Leader::HasGivenUp => (0, TimeoutReason::NoProposal),
-            _ => (started_ms + self.round_trip_ms() + PAUSE_MS, TimeoutReason::NoProposal),
+            _ => (started_ms + self.round_trip_ms() + LEADER_PAUSE_MS, TimeoutReason::NoProposal),
         })
     }
 
@@ -249,7 +246,7 @@ impl Pacemaker {
     /// The limit on a view: a round trip for the proposal, the grace and a round trip for its
     /// batches, and a delay for the votes.
     pub(crate) fn timeout_ms(&self) -> u64 {
-        PAUSE_MS + 2 * self.round_trip_ms() + self.grace_ms() + self.delay_ms()
+        LEADER_PAUSE_MS + 2 * self.round_trip_ms() + self.grace_ms() + self.delay_ms()
     }
 
     /// Longer than a healthy view, so that nothing is sent twice in one. Others rely on it to tell

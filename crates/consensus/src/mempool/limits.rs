@@ -5,9 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_protocol::{Block, Height, LaneLimits, Tip, ValidatorId};
-
-use crate::votes::certifier::EXECUTION_SPREAD;
+use tallyrun_protocol::{Block, Height, LaneLimits, Tip, ValidatorId, timing::EXECUTION_SPREAD};
 
 pub(crate) struct Limits(BTreeMap<Height, LaneLimits>);
 

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_protocol::{Block, Digest, Urgency, ValidatorId};
+use tallyrun_protocol::{Block, Digest, Urgency, ValidatorId, timing::FETCH_WINDOW};
 
-use super::{Consensus, FETCH_WINDOW};
+use super::Consensus;
 use crate::{
     BatchRange, Message,
     liveness::peers::Peer,

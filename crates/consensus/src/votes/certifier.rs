@@ -2,13 +2,10 @@
 
 use std::collections::VecDeque;
 
-use tallyrun_protocol::{Checkpoint, Digest, Height, StateCertificate};
+use tallyrun_protocol::{Checkpoint, Digest, Height, StateCertificate, timing::EXECUTION_SPREAD};
 
 use crate::{safety::verifier::Verified, votes::tally::Tally};
 
-/// How many blocks apart in execution validators can be and still form a certificate. If they are further,
-/// blocks become empty until the slow ones are this close again.
-pub(crate) const EXECUTION_SPREAD: usize = 256;
 /// A leader's certificate is nearly always among our last few, and then needs no pairing.
 const REMEMBERED: usize = 8;
 

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use tallyrun_protocol::{
     Block, BlockBody, Committee, Signers, Timestamp, ValidatorId, View, development,
-    leader_election::{self, PARDON_EVERY_BLOCKS, SHUFFLE_EVERY_VIEWS, STARTING_BLOCKS},
+    leader_election::{self, STARTING_BLOCKS},
+    timing::{PARDON_EVERY_BLOCKS, SHUFFLE_EVERY_VIEWS},
     validity::genesis_block,
 };
 

@@ -2,8 +2,11 @@
 
 use std::slice::from_ref;
 
-use tallyrun_consensus::{BatchRange, CONGESTION_MS, Event, LaneAcks, Message, QUEUE_DELAYS};
-use tallyrun_protocol::{Batch, BatchBody, Signature, Tip, ValidatorId};
+use tallyrun_consensus::{BatchRange, Event, LaneAcks, Message};
+use tallyrun_protocol::{
+    Batch, BatchBody, Signature, Tip, ValidatorId,
+    timing::{CONGESTION_MS, QUEUE_DELAYS},
+};
 
 use crate::{
     stage::{DELAY_MS, Stage},

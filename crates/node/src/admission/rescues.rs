@@ -3,12 +3,10 @@
 //! If many envelopes are overdue by mistake, their copies slow the chain, which makes more of them
 //! overdue. So all validators' rescues together may add only a quarter to the chain's recent work.
 
-use tallyrun_protocol::Parameters;
+use tallyrun_protocol::{Parameters, timing::RESCUE_MEMORY_BLOCKS};
 
 use crate::admission::{asker::Asker, shares::Shares};
 
-/// Each block makes the sums forget this part of themselves, so they cover some ten seconds.
-const MEMORY_BLOCKS: u64 = 64;
 /// The budget is one in this many of the chain's work. Parties of one size stop at half of it.
 const SHARE: u64 = 2;
 /// What all validators together allow beside that, so that a chain which has just begun, or has little
@@ -35,9 +33,9 @@ impl RescueBudget {
 
     pub fn executed(&mut self, total_work: u64) {
         let before = self.executed_work.replace(total_work).unwrap_or(total_work);
-        self.recent_work -= self.recent_work.div_ceil(MEMORY_BLOCKS);
+        self.recent_work -= self.recent_work.div_ceil(RESCUE_MEMORY_BLOCKS);
         self.recent_work += total_work.saturating_sub(before);
-        self.spent.fade(MEMORY_BLOCKS);
+        self.spent.fade(RESCUE_MEMORY_BLOCKS);
     }
 
     /// The budget is shared like all room, so that a party that has everything rescued does not take

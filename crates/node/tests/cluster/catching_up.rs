@@ -2,8 +2,8 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use tallyrun_consensus::{Event, FETCH_WINDOW, Message};
-use tallyrun_protocol::{Epoch, EpochRecord, Height};
+use tallyrun_consensus::{Event, Message};
+use tallyrun_protocol::{Epoch, EpochRecord, Height, timing::FETCH_WINDOW};
 
 use crate::{RECOVERY_MS, cluster::Cluster};
 

@@ -2,8 +2,7 @@
 //! The check on ignored votes has its test beside it, in `witness.rs`.
 
 use rand::SeedableRng;
-use tallyrun_consensus::CONGESTION_MS;
-use tallyrun_protocol::{ValidatorId, View, leader_election};
+use tallyrun_protocol::{ValidatorId, View, leader_election, timing::CONGESTION_MS};
 
 use super::{Aim, Harm, Options, bounds::BATCH_REACH, catalog::CATALOG, trial::Arena};
 use crate::sim::{
