@@ -9,7 +9,6 @@ pub mod liars;
 pub mod market;
 pub mod matched;
 mod reference;
-mod rulebook;
 pub mod run;
 pub mod sim;
 pub mod trace;

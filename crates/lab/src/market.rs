@@ -128,8 +128,25 @@ impl Iterator for Market {
 
 #[cfg(test)]
 mod tests {
+    use tallyrun_protocol::{Outcome, Timestamp, development};
+    use tallyrun_rulebook::Rulebook;
+
     use super::*;
     use crate::trace::sender;
+
+    /// With so few accounts, each is as busy as the busiest in a long run on millions.
+    #[test]
+    fn the_market_workload_does_not_run_dry() {
+        let genesis = development::genesis(1, Market::MIN_ACCOUNTS, Timestamp(0));
+        let mut rulebook = Rulebook::new(&genesis);
+        let key = |id: PartyId| genesis.parties[id.0 as usize].key;
+        let transactions = Market::new(Market::MIN_ACCOUNTS, 3).unwrap().take(5_000_000);
+        let settled = transactions.filter(|transaction| {
+            let signers = [key(sender(transaction)), key(development::VENUE)];
+            rulebook.run_alone(transaction.clone(), &signers) == Outcome::Settled
+        });
+        assert!(settled.count() > 4_750_000);
+    }
 
     #[test]
     fn seven_in_ten_are_trades_and_three_in_ten_of_those_touch_the_market_account() {

@@ -26,13 +26,13 @@ use tallyrun_protocol::{
     AccountId, BlockResults, Envelope, Genesis, Governors, Outcome, SecretKey, Timestamp,
     development,
 };
+use tallyrun_rulebook::Rulebook;
 use tallyrun_state::{Divergence, Executed, Execution, State};
 
 use super::{
     replica::{BLOCK_INTERVAL_MS, Replica},
     workload::{Kind, MIN_ACCOUNTS, Packer, Workload},
 };
-use crate::rulebook::Rulebook;
 
 const ROUND_TRANSACTIONS: usize = 200_000;
 const ROUND_BLOCKS: usize = 400;

@@ -11,18 +11,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    AccountId, BlockResults, Certified, CertifiedBlock, Digest, Envelope, EnvelopeResult, Genesis,
-    Height, Notice, Outcome, PartyId, PublicKey, Timestamp, Transaction,
+    AccountId, BlockResults, Certified, CertifiedBlock, Decision, Digest, Entry, Envelope,
+    EnvelopeResult, Genesis, Height, Notice, Outcome, PartyId, PublicKey, Timestamp, Transaction,
     api::Receipt,
     development::{ISSUER, MEMBERS},
 };
+use tallyrun_rulebook::{Census, Rulebook};
 
 use self::first_commits::FirstCommits;
 use super::{
     record::{Closing, Custody, End, Read, Record, Sent, Source},
     violation::{Promise, Promise::*, Violation, Violations},
 };
-use crate::rulebook::{Census, Rulebook};
 
 /// P4's bound on the time from healing to the next commit.
 const HEALING_US: u64 = 5_000_000;
@@ -143,8 +143,15 @@ impl Checker {
         self.first_commits.since(since_us)
     }
 
+    /// Whether the envelope only concerns seats and epochs, and is signed by no party. It moves nothing.
     pub(crate) fn is_about_validators(&self, envelope: &Envelope) -> bool {
-        self.rulebook.is_about_validators(envelope)
+        let content = envelope.content();
+        let is_about = |Entry { transaction, .. }: &Entry| match transaction {
+            Transaction::ReplaceCredentials { .. } | Transaction::DeclareProtocol { .. } => true,
+            other => matches!(other.decision(), Some(Decision::Reconfigure { .. })),
+        };
+        content.entries.iter().all(is_about)
+            && !self.rulebook.parties().iter().any(|party| content.signers.contains(&party.key))
     }
 
     /// Takes more of the record. A read must come before any block that is above its floor.
@@ -225,9 +232,12 @@ impl Checker {
         let (height, time) = (block.height(), block.proof.checkpoint().time);
         let BlockResults { envelopes, notices } = self.rulebook.execute(time, &block.envelopes);
         self.census.insert(time.since(self.start) / 1_000, self.rulebook.census());
-        let judged = block.executed().filter(|(it, _)| !self.rulebook.is_about_validators(it));
+        if block.proof.checkpoint().next_epoch.is_some() && !self.rulebook.close_epoch() {
+            self.violations
+                .add(P2, format_args!("block {height} ends an epoch without a decision"));
+        }
         let mut serial = envelopes.iter();
-        for (_, result) in judged.filter(|_| are_lawful) {
+        for (_, result) in block.executed().filter(|_| are_lawful) {
             let Some(serial) = serial.next().filter(|it| it.envelope == result.envelope) else {
                 let what = format_args!("block {height} holds an envelope that the rules drop");
                 return self.violations.add(P2, what);

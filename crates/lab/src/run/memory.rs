@@ -1,7 +1,7 @@
 //! The memory that docs/operating.md tells an operator to plan for, and what a run took beside it.
 
 use super::findings::Findings;
-use crate::rulebook::Census;
+use tallyrun_rulebook::Census;
 
 const BASE_BYTES: u64 = 512 << 20;
 const ACCOUNT_BYTES: u64 = 100;

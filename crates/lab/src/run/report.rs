@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, fmt, ops::Range};
 use serde::Serialize;
 use tallyrun_net::DelayProfile;
 use tallyrun_protocol::ValidatorId;
+use tallyrun_rulebook::Census;
 
 use super::{
     breakdown::{self, Slice},
@@ -17,7 +18,7 @@ use super::{
     violation::Violation,
     window::Window,
 };
-use crate::{liars::Kind, rulebook::Census};
+use crate::liars::Kind;
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Report {

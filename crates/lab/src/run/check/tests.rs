@@ -262,14 +262,28 @@ fn p7_a_forged_payment_result_read_and_expiry() {
     });
 }
 
-#[test]
-fn p7_a_change_of_validators_that_the_lab_did_not_send() {
-    let change = Reconfiguration::Expel { validator: VALIDATOR };
+fn decision(change: Reconfiguration) -> Envelope {
     let entries = vec![Entry::new(Transaction::Propose {
         decision: Decision::Reconfigure { change }.into(),
     })];
     let key = development::governor_key();
-    let envelope = Envelope::sign(GENESIS.network(), Timestamp(0), 0, entries, &[&key]).unwrap();
+    Envelope::sign(GENESIS.network(), Timestamp(0), 0, entries, &[&key]).unwrap()
+}
+
+#[test]
+fn p2_a_change_of_validators_that_the_rules_refuse() {
+    let envelope = decision(Reconfiguration::Expel { validator: ValidatorId(0) });
+    for (outcome, broken) in [(Outcome::TooManyChanges, &[][..]), (Outcome::Settled, &[P2])] {
+        let mut history = History::honest();
+        history.closing.changes.push(envelope.id());
+        history.commit(envelope.clone(), outcome);
+        assert_eq!(history.broken(Depth::Replay), broken);
+    }
+}
+
+#[test]
+fn p7_a_change_of_validators_that_the_lab_did_not_send() {
+    let envelope = decision(Reconfiguration::SetClock { ahead_ms: 1 });
     let mut history = History::honest();
     history.closing.changes.push(Digest::ZERO);
     history.commit(envelope.clone(), Outcome::Settled);

@@ -13,7 +13,7 @@ use tallyrun_protocol::{
     PartyId, PublicKey, Reference, Role, Side, Timestamp, TradeId,
 };
 
-use super::{Place, Rulebook, need};
+use crate::{Place, Rulebook, need};
 
 /// A member, its counterparty and their trade.
 type Key = (PartyId, PartyId, TradeId);
@@ -46,7 +46,7 @@ impl Kept {
 }
 
 #[derive(Default)]
-pub(super) struct Instructions {
+pub(crate) struct Instructions {
     kept: HashMap<Key, Arc<Kept>>,
     /// These four follow from what is kept.
     queue: BTreeMap<(bool, Timestamp, (Height, u32)), Arc<Kept>>,
@@ -62,11 +62,11 @@ pub(super) struct Instructions {
 }
 
 impl Instructions {
-    pub(super) fn savepoint(&self) -> (usize, usize) {
+    pub(crate) fn savepoint(&self) -> (usize, usize) {
         (self.log.len(), self.endings.len())
     }
 
-    pub(super) fn roll_back(&mut self, (log, endings): (usize, usize)) {
+    pub(crate) fn roll_back(&mut self, (log, endings): (usize, usize)) {
         self.endings.truncate(endings);
         for (key, before) in self.log.split_off(log).into_iter().rev() {
             self.replace(key, before);
@@ -74,15 +74,15 @@ impl Instructions {
     }
 
     /// How many are kept, and how many of those are pending.
-    pub(super) fn counts(&self) -> (u64, u64) {
+    pub(crate) fn counts(&self) -> (u64, u64) {
         (self.kept.len() as u64, self.pending)
     }
 
-    pub(super) fn held(&self, place: Place) -> u64 {
+    pub(crate) fn held(&self, place: Place) -> u64 {
         self.held.get(&place).copied().unwrap_or(0)
     }
 
-    pub(super) fn add_held(&mut self, place: Place, amount: u64) {
+    pub(crate) fn add_held(&mut self, place: Place, amount: u64) {
         match self.held(place).wrapping_add(amount) {
             0 => self.held.remove(&place),
             sum => self.held.insert(place, sum),
@@ -130,7 +130,7 @@ fn key_of(it: &Instruction) -> Key {
 }
 
 /// Where the instruction's own leg comes from, and how much it is.
-pub(super) fn leg(it: &Instruction) -> (Place, u64) {
+pub(crate) fn leg(it: &Instruction) -> (Place, u64) {
     match it.side {
         Side::Deliver => ((it.account, it.asset), it.quantity),
         Side::Receive => ((it.account, AssetId::CASH), it.cash),
@@ -139,7 +139,7 @@ pub(super) fn leg(it: &Instruction) -> (Place, u64) {
 
 impl Rulebook {
     /// Begins a block.
-    pub(super) fn open_instructions(&mut self) {
+    pub(crate) fn open_instructions(&mut self) {
         self.instructions.touched.clear();
         self.expire(16_384);
         self.instructions.log.clear();
@@ -167,7 +167,7 @@ impl Rulebook {
         self.party_mut(member).used.instructions = self.instructions.fifths[&member].div_ceil(5);
     }
 
-    pub(super) fn instruct(
+    pub(crate) fn instruct(
         &mut self,
         own: Instruction,
         reference: Reference,
@@ -230,7 +230,7 @@ impl Rulebook {
         self.credit((seller.account, AssetId::CASH), first.cash, seller.member, None)
     }
 
-    pub(super) fn cancel(
+    pub(crate) fn cancel(
         &mut self,
         it: Cancellation,
         signers: &[PublicKey],
@@ -255,7 +255,7 @@ impl Rulebook {
     }
 
     /// Ends a block.
-    pub(super) fn close_instructions(&mut self, left_pending: usize) -> Vec<Notice> {
+    pub(crate) fn close_instructions(&mut self, left_pending: usize) -> Vec<Notice> {
         for ((member, ..), _) in std::mem::take(&mut self.instructions.log) {
             self.recount(member);
         }
@@ -278,10 +278,7 @@ impl Rulebook {
 
     /// The first balance on which the last block took or released a hold, and that differs in what can
     /// be spent or in what is held.
-    pub(crate) fn first_wrong_hold(
-        &self,
-        account: impl Fn(Place) -> Option<Account>,
-    ) -> Option<Place> {
+    pub fn first_wrong_hold(&self, account: impl Fn(Place) -> Option<Account>) -> Option<Place> {
         let mut accounts = HashMap::default();
         let is_wrong = |&place: &Place| {
             let (id, asset) = place;
@@ -293,7 +290,7 @@ impl Rulebook {
     }
 
     /// In the order of their members, and then of their arrival.
-    pub(crate) fn pending_instructions(&self) -> Vec<Instruction> {
+    pub fn pending_instructions(&self) -> Vec<Instruction> {
         let mut pending = Vec::from_iter(self.instructions.kept.values().filter(|it| it.pending));
         pending.sort_by_key(|it| (it.instruction.member, it.arrival));
         pending.into_iter().map(|it| it.instruction).collect()

@@ -5,10 +5,10 @@
 
 use tallyrun_protocol::{AccountId, AssetId, CertifiedBlock, End, Outcome, Transaction};
 
-use super::{Place, Rulebook, instructions::leg, packed};
+use crate::{Place, Rulebook, balances::packed, instructions::leg};
 
 impl Rulebook {
-    pub(crate) fn book(&mut self, block: &CertifiedBlock, is_watched: impl Fn(AccountId) -> bool) {
+    pub fn book(&mut self, block: &CertifiedBlock, is_watched: impl Fn(AccountId) -> bool) {
         let mut pay = |from, to, asset, amount| {
             if is_watched(from) || is_watched(to) {
                 self.add((from, asset), u64::wrapping_neg(amount));

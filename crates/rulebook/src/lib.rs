@@ -1,0 +1,243 @@
+//! A reading of `docs/ledger.md`, `governors.md` and `epochs.md`: every rule, one transaction at a time.
+//!
+//! Serial and parallel execution share the ledger's code, and so do all validators, so comparing them
+//! cannot find a wrong rule. This shares none of it. The state's tests, the soak and the checker of runs all
+//! hold the ledger to it, and no validator contains it.
+
+mod authority;
+mod balances;
+mod booking;
+mod governance;
+mod instructions;
+mod opening;
+mod registry;
+mod seats;
+mod transactions;
+mod work;
+
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
+use tallyrun_protocol::{
+    Account, AccountId, Asset, AssetId, BlockResults, Digest, Entry, Envelope, EnvelopeResult,
+    Governors, Height, Holding, Motion, MotionId,
+    Outcome::{self, *},
+    PartyId, PublicKey, Quotas, Timestamp, Transaction,
+    api::PartyStatus,
+};
+
+use self::{balances::packed, instructions::Instructions, registry::Registry};
+pub use self::{opening::OpeningAccount, registry::Holder, seats::Seats};
+
+type Place = (AccountId, AssetId);
+
+pub struct Rulebook {
+    network: Digest,
+    /// What a new party gets.
+    default_quotas: Quotas,
+    /// How many accounts a development genesis has made. Their members and balances follow from their ids.
+    generated_accounts: u64,
+    /// The ids of the envelopes that could still come again, by their expiry.
+    seen: BTreeSet<(Timestamp, Digest)>,
+    /// What can be spent, where that is not as it was generated.
+    balances: HashMap<(u32, u32), u64>,
+    registry: Registry,
+    instructions: Instructions,
+    /// Of the transaction that is running.
+    now: (Timestamp, Height, u32),
+    /// What the settled sweeps of the running envelope moved.
+    swept: Vec<u64>,
+    /// Which parties began the block without room for holdings.
+    full: Vec<bool>,
+    /// Every change to a balance in this block: the place, what it held, and who sent it unasked.
+    log: Vec<(Place, u64, Option<PartyId>)>,
+    /// The balances of securities that were empty at some moment of this block.
+    empty: HashSet<Place>,
+    /// The ids of the pending instructions whose holds were only [booked](Self::book).
+    booked_holds: HashSet<Digest>,
+}
+
+/// How many there are of the things that take a validator's memory.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Census {
+    pub accounts: u64,
+    pub holdings: u64,
+    pub pending_instructions: u64,
+    pub ended_instructions: u64,
+}
+
+fn need(condition: bool, otherwise: Outcome) -> Result<(), Outcome> {
+    condition.then_some(()).ok_or(otherwise)
+}
+
+impl Rulebook {
+    /// That of the last block.
+    pub fn time(&self) -> Timestamp {
+        self.now.0
+    }
+
+    pub fn parties(&self) -> &[PartyStatus] {
+        &self.registry.parties
+    }
+
+    /// For a test that plants a difference from the ledger.
+    pub fn parties_mut(&mut self) -> &mut [PartyStatus] {
+        &mut self.registry.parties
+    }
+
+    /// Each with its supply.
+    pub fn assets(&self) -> &[(Asset, u64)] {
+        &self.registry.assets
+    }
+
+    pub fn governors(&self) -> &Governors {
+        &self.registry.governors
+    }
+
+    /// The open ones, by their ids.
+    pub fn motions(&self) -> impl Iterator<Item = &Motion> {
+        self.registry.motions.values()
+    }
+
+    pub fn next_motion(&self) -> MotionId {
+        MotionId(self.registry.next_motion)
+    }
+
+    pub fn seats(&self) -> &Seats {
+        &self.registry.seats
+    }
+
+    /// Everybody who has this key, which should be one at most.
+    pub fn holders(&self, key: PublicKey) -> BTreeSet<Holder> {
+        self.registry.holders(key).collect()
+    }
+
+    pub fn account(&self, id: AccountId) -> Option<Account> {
+        let member = self.member(id).ok()?;
+        let (mut holdings, mut held) = (Vec::new(), Vec::new());
+        for asset in (0..self.registry.assets.len() as u64).map(AssetId) {
+            let on_hold = self.instructions.held((id, asset));
+            let amount = self.balance((id, asset)).wrapping_add(on_hold);
+            holdings.extend((amount > 0).then_some(Holding { asset, amount }));
+            held.extend((on_hold > 0).then_some(Holding { asset, amount: on_hold }));
+        }
+        Some(Account { member, frozen: self.registry.frozen.contains(&id), holdings, held })
+    }
+
+    pub fn accounts(&self) -> u64 {
+        self.generated_accounts + self.registry.opened.len() as u64
+    }
+
+    pub fn census(&self) -> Census {
+        let used = || self.parties().iter().map(|party| party.used);
+        let (kept, pending) = self.instructions.counts();
+        Census {
+            accounts: used().map(|used| used.accounts).sum(),
+            holdings: used().map(|used| used.holdings).sum(),
+            pending_instructions: pending,
+            ended_instructions: kept - pending,
+        }
+    }
+
+    /// Runs the next block. If that closes its epoch, call [`Self::close_epoch`] afterwards.
+    pub fn execute(&mut self, time: Timestamp, envelopes: &[Envelope]) -> BlockResults {
+        self.begin_days(time.day() - self.now.0.day());
+        self.now = (time, self.now.1 + 1, 0);
+        self.seen = self.seen.split_off(&(time, Digest::ZERO));
+        self.full =
+            self.parties().iter().map(|it| it.used.holdings >= it.quotas.holdings).collect();
+        let payments = Vec::from_iter(envelopes.iter().map(|envelope| self.pay(envelope)));
+        self.end_mandates();
+        self.registry.motions.retain(|_, motion| time <= motion.expiry);
+        self.open_instructions();
+        let (mut results, mut first_index, mut left_pending) = (Vec::new(), 0, 0);
+        for (envelope, payment) in envelopes.iter().zip(payments) {
+            let (mut outcomes, mut created, content) = (Vec::new(), Vec::new(), envelope.content());
+            let Some(within_quota) = payment else { continue };
+            for group in content.entries.split_inclusive(|entry| !entry.linked) {
+                self.now.2 = first_index + outcomes.len() as u32;
+                if within_quota {
+                    self.run(group, &content.signers, &mut outcomes, &mut created);
+                } else {
+                    outcomes.extend(group.iter().map(|_| WorkQuota));
+                }
+            }
+            let is_left_pending = |(entry, outcome): &(&Entry, &Outcome)| {
+                **outcome == Pending && matches!(entry.transaction, Transaction::Instruct(_))
+            };
+            left_pending += content.entries.iter().zip(&outcomes).filter(is_left_pending).count();
+            let swept = std::mem::take(&mut self.swept);
+            results.push(EnvelopeResult {
+                envelope: envelope.id(),
+                first_index,
+                outcomes,
+                created,
+                swept,
+            });
+            first_index += content.entries.len() as u32;
+        }
+        let notices = self.close_instructions(left_pending);
+        self.count_holdings();
+        BlockResults { envelopes: results, notices }
+    }
+
+    /// Runs one transaction outside any block, so without quotas of work and without counting holdings.
+    pub fn run_alone(&mut self, transaction: Transaction, signers: &[PublicKey]) -> Outcome {
+        let mut outcomes = Vec::new();
+        self.run(&[Entry::new(transaction)], signers, &mut outcomes, &mut Vec::new());
+        self.log.clear();
+        outcomes[0]
+    }
+
+    /// Begins the epoch that was drafted, and says whether there was one.
+    pub fn close_epoch(&mut self) -> bool {
+        self.registry.seats.close_epoch()
+    }
+
+    fn run(
+        &mut self,
+        group: &[Entry],
+        signers: &[PublicKey],
+        outcomes: &mut Vec<Outcome>,
+        created: &mut Vec<u64>,
+    ) {
+        use Transaction::{Cancel, Instruct, Sweep, Trade, Transfer};
+        // One of these changes the registry only once it can no longer fail.
+        let is_simple = matches!(
+            group,
+            [Entry {
+                transaction: Transfer { .. }
+                    | Trade { .. }
+                    | Sweep { .. }
+                    | Instruct(_)
+                    | Cancel(_),
+                ..
+            }]
+        );
+        let before = ((!is_simple).then(|| self.registry.clone()), self.log.len(), created.len());
+        let (savepoint, swept) = (self.instructions.savepoint(), self.swept.len());
+        let start = outcomes.len();
+        for (position, entry) in group.iter().enumerate() {
+            match self.apply(entry, signers, created) {
+                Ok(outcome) => outcomes.push(outcome),
+                Err(outcome) => {
+                    before.0.into_iter().for_each(|registry| self.registry = registry);
+                    for (place, held, _) in self.log.drain(before.1..).rev() {
+                        self.balances.insert(packed(place), held);
+                    }
+                    created.truncate(before.2);
+                    self.swept.truncate(swept);
+                    self.instructions.roll_back(savepoint);
+                    outcomes.truncate(start);
+                    outcomes.resize(start + group.len(), LinkedFailure);
+                    outcomes[start + position] = outcome;
+                    break;
+                }
+            }
+            self.now.2 += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,88 @@
+//! Who pays for an envelope, and what it counts against that quota, by the table in docs/ledger.md.
+
+use tallyrun_protocol::{Decision, Envelope, Transaction};
+
+use crate::{Holder, Rulebook};
+
+/// The quota of a governor, a recovery key or a seat.
+const SMALL_QUOTA: u64 = 4 << 20;
+
+impl Rulebook {
+    /// What the holder has used of today's work, with its debts, and its quota.
+    pub fn work_of(&self, holder: Holder) -> (u64, u64) {
+        if let Holder::Party(party) = holder {
+            let party = self.party(party);
+            return (party.used.work_per_day, party.quotas.work_per_day);
+        }
+        (self.registry.small_meters.get(&holder).copied().unwrap_or(0), SMALL_QUOTA)
+    }
+
+    /// Each day's quota of work pays off so much of what was used before.
+    pub(crate) fn begin_days(&mut self, days: u64) {
+        let paid_off = |used: u64, quota: u64| used.saturating_sub(quota.saturating_mul(days));
+        for party in self.registry.parties.iter_mut().filter(|_| days > 0) {
+            party.used.work_per_day = paid_off(party.used.work_per_day, party.quotas.work_per_day);
+            for mandate in &mut party.mandates {
+                (mandate.cash_today, mandate.units_today) = (0, 0);
+            }
+        }
+        self.registry
+            .small_meters
+            .values_mut()
+            .for_each(|used| *used = paid_off(*used, SMALL_QUOTA));
+    }
+
+    /// Nothing if the envelope is dropped, and otherwise whether it is within its payer's quota.
+    pub(crate) fn pay(&mut self, envelope: &Envelope) -> Option<bool> {
+        let content = envelope.content();
+        let parameters = self.seats().epoch().parameters;
+        let seen = (content.expiry, envelope.id());
+        let live = (self.time()..=self.time() + parameters.horizon_ms).contains(&content.expiry);
+        if !live || content.network != self.network || self.seen.contains(&seen) {
+            return None;
+        }
+        let payer = self.registry.holders(content.signers[0]).next()?;
+        let (used, quota) = self.work_of(payer);
+        let lanes = parameters.max_lane_work * self.seats().validators();
+        let total = used + charged_for(envelope);
+        if total.saturating_sub(quota) > lanes.saturating_add(parameters.max_uncertified_work) {
+            return None;
+        }
+        match payer {
+            Holder::Party(party) => self.party_mut(party).used.work_per_day = total,
+            other => drop(self.registry.small_meters.insert(other, total)),
+        }
+        self.seen.insert(seen);
+        Some(total <= quota)
+    }
+}
+
+fn charged_for(envelope: &Envelope) -> u64 {
+    use Transaction::*;
+    let signers = envelope.content().signers.len() as u64;
+    let time = |transaction: &Transaction| match transaction {
+        Transfer { .. } | Sweep { .. } => 16,
+        Trade { .. } => 16 + (signers - 1) / 2,
+        Instruct(_) => 40,
+        Cancel(_) => 48,
+        OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } => 32,
+        GrantMandate { .. } | RevokeMandate { .. } => 32,
+        CreateAsset { .. } | Issue { .. } | Redeem { .. } => 96,
+        RotateKey { .. } | SetRecoveryKey { .. } => 224,
+        Withdraw { .. } | DeclareProtocol { .. } => 1_024,
+        Propose { decision } | Approve { decision, .. } => match **decision {
+            Decision::AdmitParty { .. } => 1_216,
+            Decision::SetQuotas { .. } | Decision::Suspend { .. } | Decision::Reinstate { .. } => {
+                1_024
+            }
+            // The rules give only a range for these.
+            Decision::Reconfigure { .. } | Decision::ChangeGovernors { .. } => transaction.work(1),
+        },
+        ReplaceCredentials { .. } => 24_576,
+    };
+    let entries = envelope.content().entries.iter();
+    let time = 96 * signers + entries.map(|entry| time(&entry.transaction)).sum::<u64>();
+    let entries = envelope.content().entries.iter();
+    let instructions = entries.filter(|entry| matches!(entry.transaction, Instruct(_))).count();
+    32 + time.max((envelope.bytes().len() + 16 * instructions) as u64)
+}
