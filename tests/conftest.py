@@ -20,9 +20,22 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "benchmark: measures speed, and runs only with --full-size")
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
     if not config.getoption("--full-size"):
         items[:] = [item for item in items if not item.get_closest_marker("benchmark")]
+    for item in items:
+        if group := sharing_group(item):
+            item.add_marker(pytest.mark.xdist_group(group))
+
+
+def sharing_group(item):
+    """Tests that share a fixture, such as a network, run in one process and in their order."""
+    fixtures = item._fixtureinfo.name2fixturedefs
+    shared = [name for name, definitions in fixtures.items() if definitions[-1].scope == "module"]
+    chosen = item.callspec.params if hasattr(item, "callspec") else {}
+    variants = [str(chosen[name]) for name in shared if name in chosen]
+    return "-".join([item.path.stem, *variants]) if shared else None
 
 
 @pytest.fixture(scope="session", autouse=True)
