@@ -78,9 +78,7 @@ class RetiredQuorum:
         return tuple(changes)
 
     def statement_of_expiry(self, validator: int, envelope: bytes, expiry: int) -> ExpiryStatement:
-        key = t.SecretKey(digest("identity-key", _seed(validator)))
-        signature = key.sign(_statement(self._genesis, 0, b"\1" + envelope + encode(expiry, U64)))
-        return ExpiryStatement(0, validator, envelope, expiry, signature)
+        return statement_of_expiry(self._genesis, validator, envelope, expiry)
 
     def _in_the_old_epoch(self, true: Checkpoint) -> Checkpoint:
         height, time = min(true.height, self._end.height - 1), min(true.time, self._end.time) - 1
@@ -96,6 +94,14 @@ def certify(genesis: t.Genesis, checkpoint: Checkpoint, signers: range) -> State
     signature = G1Point.hash_to_curve(signed, _bls.SIGNATURE) * Scalar.from_be_bytes(secret)
     bits = sum(1 << signer for signer in signers).to_bytes(max(signers) // 8 + 1, "little")
     return StateCertificate(checkpoint, bits, bytes(signature.to_xy_bytes_be()))
+
+
+def statement_of_expiry(
+    genesis: t.Genesis, validator: int, envelope: bytes, expiry: int
+) -> ExpiryStatement:
+    key = t.SecretKey(digest("identity-key", _seed(validator)))
+    signature = key.sign(_statement(genesis, 0, b"\1" + envelope + encode(expiry, U64)))
+    return ExpiryStatement(0, validator, envelope, expiry, signature)
 
 
 def _statement(genesis: t.Genesis, epoch: int, statement: bytes) -> bytes:

@@ -1,12 +1,19 @@
 """No status or file of the command line tells a script of something that did not happen."""
 
+import json
 import os
+import shutil
 import subprocess
 
 import pytest
 
 import tallyrun as t
 from devnet import TALLYRUN, Devnet
+from false_api import false_api
+from retired_quorum import statement_of_expiry
+from tallyrun._codec import encode
+from tallyrun._hashing import digest
+from tallyrun.proofs import Fate
 
 
 @pytest.fixture
@@ -51,3 +58,51 @@ def test_two_bulk_files_do_not_share_their_results(network):
         (network.folder / name).write_text(rows)
         cli(network, "submit", network.folder / name)
     assert "settled" in (network.folder / "pay.results.csv").read_text()
+
+
+@pytest.fixture
+def hasty_network(tmp_path):
+    """Its envelopes expire after some seconds."""
+    folder = tmp_path / "net"
+    with Devnet(folder, "--validators", "1", "--accounts", "1000"):
+        genesis = json.loads((folder / "genesis.json").read_text())
+    genesis["parameters"] |= {"horizon_ms": 8_000, "max_skew_ms": 500}
+    (folder / "genesis.json").write_text(json.dumps(genesis))
+    for name in "data", "validator.key.epochs":
+        shutil.rmtree(folder / "validator-0" / name)
+    subprocess.run([TALLYRUN, "init", "--config", folder / "validator-0/config.toml"], check=True)
+    with Devnet(folder) as network:
+        yield network
+
+
+def test_a_file_that_is_partly_paid_is_not_called_expired(hasty_network):
+    """The second run meets an API that orders nothing, and states the expiry as its validator."""
+    network = hasty_network
+    row, file = "transfer,100,101,USD,1\n", network.folder / "day.csv"
+    file.write_text("kind,from,to,asset,quantity\n" + row)
+    assert cli(network, "submit", file).returncode == 0
+    # The journal becomes that of two rows, of which the first is paid.
+    journal, before = network.folder / "day.csv.journal", digest("bulk-file", file.read_bytes())
+    file.write_text(file.read_text() + row)
+    after = digest("bulk-file", file.read_bytes())
+    journal.write_text(journal.read_text().replace(before.hex(), after.hex()))
+
+    def expire(path, _):
+        if "/envelopes" not in path:
+            return 404, b""
+        events = map(json.loads, journal.read_text().splitlines())
+        *_, last = (
+            t.Envelope.parse(bytes.fromhex(it["signed"])) for it in events if "signed" in it
+        )
+        statement = statement_of_expiry(network.genesis, 0, last.id, last.content.expiry)
+        return 200, encode(statement, Fate)
+
+    with false_api(expire) as url:
+        listing = json.loads((network.folder / "network.json").read_text())
+        listing["validators"][0]["api"] = url
+        (false := network.folder / "false.json").write_text(json.dumps(listing))
+        environment = os.environ | {"XDG_STATE_HOME": str(network.folder / "state")}
+        command = [TALLYRUN, "submit", file, "--network", false]
+        done = subprocess.run(command, env=environment, text=True, capture_output=True, check=False)
+    assert "1 settled" in done.stdout and "an envelope expired" in done.stdout
+    assert done.returncode == 6, "status 5 means that it is safe to sign all of it again"
