@@ -33,5 +33,5 @@ So the journal comes first. A file that is refused still gets none, so that the 
 | A last row with totals | Changes every file, and spreadsheets sort it into the middle |
 | **Refuse where the last cell could go on, and take totals as options** | Chosen |
 
-The first idea was that either option vouches. But a cut inside the last amount leaves the number of rows right, so `--rows` alone does not.
+The first idea was that either option vouches. But a cut inside the last amount leaves the number of rows right, so `--rows` alone does not. And a cut inside the last row's account or asset leaves both right, so nothing vouches for an id.
 `--total` adds the numbers as they are written, whatever their assets, as the control sum of an ISO 20022 payment file does. A spreadsheet can compute that without knowing any asset's decimals.

@@ -9,6 +9,9 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use serde::{Serialize, de::DeserializeOwned};
 
+pub(crate) const MAY_BE_CUT: &str = "the file stops in this cell with no line end, so it may have been \
+                                     cut off; get the whole file, or if this is all of it, end the line";
+
 pub(crate) fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path)
         .map_err(|error| anyhow!("cannot read {}: {error}; check the path", path.display()))

@@ -7,7 +7,11 @@
 use anyhow::{Context, Result, ensure};
 use tallyrun_protocol::Transaction;
 
-use crate::assets::{self, Unit};
+use super::totals::Totals;
+use crate::{
+    assets::{self, Unit},
+    files::MAY_BE_CUT,
+};
 
 /// A row's amounts as they are written, and how they are read.
 #[derive(Default)]
@@ -32,28 +36,37 @@ pub(super) fn check_amounts(transaction: &Transaction, amounts: &Amounts) -> Res
 
 /// For the last row of a file that stops in `column`, with no line end. Many programs write files so, but so
 /// does a copy that breaks off.
-pub(super) fn check_end(column: &str, transaction: &Transaction, amounts: &Amounts) -> Result<()> {
+pub(super) fn check_end(
+    column: &str,
+    transaction: &Transaction,
+    amounts: &Amounts,
+    totals: Totals,
+) -> Result<()> {
     let could_go_on = |amount: Option<(&str, Unit)>| {
         amount.is_some_and(|(text, unit)| !assets::is_free(text) && !unit.has_all_decimals(text))
     };
-    let is_cancel = matches!(transaction, Transaction::Cancel(_));
-    let is_instruction = matches!(transaction, Transaction::Instruct(_));
-    let may_be_cut = match column {
+    let is_open_amount = match column {
         "quantity" => {
             !matches!(transaction, Transaction::Sweep { .. }) && could_go_on(amounts.quantity)
         }
         "cash" => has_cash_leg(transaction) && could_go_on(amounts.cash),
+        _ => false,
+    };
+    // A cut in the last row leaves the number of rows as it was, and one in an id the total too.
+    ensure!(
+        !is_open_amount || totals.total.is_some(),
+        "{column}: {MAY_BE_CUT}, or give --rows and --total"
+    );
+    let is_cancel = matches!(transaction, Transaction::Cancel(_));
+    let is_instruction = matches!(transaction, Transaction::Instruct(_));
+    let is_id = match column {
         "asset" => !is_cancel,
         "from" | "to" => !is_cancel && !is_instruction,
         "account" => is_instruction,
         "member" | "counterparty" | "trade" => is_cancel || is_instruction,
         _ => false,
     };
-    ensure!(
-        !may_be_cut,
-        "{column}: the file stops in this cell with no line end, so it may have been cut off; get the \
-         whole file, or if this is all of it, end the line or give --rows and --total"
-    );
+    ensure!(!is_id, "{column}: {MAY_BE_CUT}");
     Ok(())
 }
 

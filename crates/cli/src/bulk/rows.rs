@@ -80,8 +80,8 @@ pub(crate) fn parse(
         if is_new {
             doubts::check_amounts(&entry.transaction, &amounts)?;
             group.add(&entry.transaction).context("linked")?;
-            if let Some(column) = unended.filter(|_| !totals.vouch_for_the_end()) {
-                doubts::check_end(column, &entry.transaction, &amounts)?;
+            if let Some(column) = unended {
+                doubts::check_end(column, &entry.transaction, &amounts, totals)?;
             }
         }
         for (text, _) in [amounts.quantity, amounts.cash].into_iter().flatten() {
@@ -301,8 +301,14 @@ mod tests {
             let row = cells.map(|(_, cell)| cell).join(",");
             let whole = format!("{}\r\n{row}\r\n{row}\r\n", cells.map(|(name, _)| name).join(","));
             let meant = rows(&whole).unwrap();
-            for read in (0..whole.len()).filter_map(|kept| rows(&whole[..kept]).ok()) {
-                assert!(meant.starts_with(&read), "{whole}");
+            let stated = Totals { rows: Some(2), total: Some("27501.50".parse().unwrap()) };
+            assert_eq!(read(&whole, stated, true).unwrap(), meant);
+            for cut in (0..whole.len()).map(|kept| &whole[..kept]) {
+                assert!(rows(cut).ok().is_none_or(|entries| meant.starts_with(&entries)), "{cut}");
+                assert!(
+                    read(cut, stated, true).ok().is_none_or(|entries| entries == meant),
+                    "{cut}"
+                );
             }
         }
     }

@@ -21,11 +21,6 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
-    /// A cut in the last row leaves the number of rows as it was.
-    pub(crate) fn vouch_for_the_end(self) -> bool {
-        self.total.is_some()
-    }
-
     pub(crate) fn check(self, rows: usize, total: Sum) -> Result<()> {
         if let Some(given) = self.rows {
             ensure!(given == rows, "it has {rows} rows, and --rows says {given}");

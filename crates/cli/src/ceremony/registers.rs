@@ -7,10 +7,7 @@ use serde::Deserialize;
 use tallyrun_protocol::{Asset, Mandate, Party, PartyId, PublicKey, Role, Signature, Symbol};
 
 use super::enrolment::{self, FounderRole};
-use crate::files;
-
-const MAY_BE_CUT: &str = "the file stops in this cell with no line end, so it may have been cut off; \
-                          get the whole file, or if this is all of it, end the line on every machine";
+use crate::files::{self, MAY_BE_CUT};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
