@@ -7,7 +7,7 @@ use tallyrun_ledger::Registry;
 use tallyrun_protocol::{Checkpoint, RegistryOutline, StateSummary, codec, skip_list::Ancestry};
 
 use super::parts::{accounts, instructions, seen};
-use crate::State;
+use crate::{State, sections::Sections};
 
 /// Room in a manifest for the digests of all the segments that there can be, which take 8 MiB, and
 /// of pages with 800 million seen ids, which would take 32 GB of memory. A page of instructions
@@ -64,7 +64,7 @@ impl Manifest {
             accounts: manifest.accounts.count,
             accounts_root: manifest.accounts.root()?,
             registry: manifest.registry.digest(),
-            instructions: manifest.instructions.root(),
+            instructions: Sections {}.fold_into(manifest.instructions.root()),
             seen: manifest.seen.root(),
         };
         let is_true = summary.root() == checkpoint.state_root
