@@ -190,3 +190,55 @@ fn a_decision_reaches_the_parties_only_with_its_last_approval() {
         "propose|0|pending\npropose|1|pending\nwithdraw|0|settled\napprove|1|settled\npropose||settled"
     );
 }
+
+#[tokio::main]
+async fn migrate_beyond(postgres: &Postgres, later: &[&str]) -> Result<(), tallyrun_export::Error> {
+    postgres.url().parse::<tallyrun_export::Database>()?.migrate_beyond(later).await
+}
+
+#[test]
+fn a_database_migrates_in_place_and_at_once_and_an_older_exporter_then_asks_for_an_upgrade() {
+    let (shell, postgres) = (Shell::new(), Postgres::new());
+    let _devnet = shell.devnet("");
+    shell.write("rows.csv", &random_rows(200));
+    shell.run("submit rows.csv");
+    export_all(&shell, &postgres, "");
+    let query = |sql| postgres.query(sql).unwrap();
+    let format = || query("SELECT format FROM progress").parse::<i32>().unwrap();
+    let books = || query("SELECT * FROM statement ORDER BY height, index, account, asset");
+    let present = format();
+    let before = books();
+    assert!(!before.is_empty());
+
+    // None can run twice, nor before the one above it.
+    let steps = [
+        "CREATE TABLE later (step integer); INSERT INTO later VALUES (1)",
+        "ALTER TABLE later ADD second integer DEFAULT 2; ALTER TABLE written_transactions ADD x int",
+        "ALTER TABLE later RENAME second TO third",
+    ];
+    migrate_beyond(&postgres, &[steps[0], "SELECT 1 / 0"]).unwrap_err();
+    assert_eq!(format(), present);
+    assert_eq!(query("SELECT to_regclass('later') IS NULL"), "t");
+
+    let export = format!("export --postgres {}", postgres.url());
+    let height = || query("SELECT height FROM progress");
+    let idle_at = height();
+    let mut older = shell.spawn(&export);
+    wait_for(|| height() != idle_at);
+    migrate_beyond(&postgres, &steps[..2]).unwrap();
+    let migrated_at = height();
+    wait_for(|| older.0.try_wait().unwrap().is_some());
+    assert_eq!(older.0.wait().unwrap().code(), Some(1));
+    assert_eq!(height(), migrated_at, "the older exporter went on writing");
+
+    for _ in 0..2 {
+        migrate_beyond(&postgres, &steps).unwrap();
+        assert_eq!(format(), present + 3);
+        assert_eq!(query("SELECT step, third FROM later"), "1|2");
+    }
+    shell.fails(&export, "upgrade this exporter");
+    assert!(books() == before, "the migration changed the books");
+
+    query("UPDATE progress SET format = 9");
+    shell.fails(&export, "before release 0.3.0");
+}

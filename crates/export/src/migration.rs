@@ -1,0 +1,71 @@
+//! Brings a database of an earlier release to this one's format, in place.
+//!
+//! Validators prune their history, so an export may be the only copy of it, and cannot be made anew.
+
+use tokio_postgres::Transaction;
+
+use crate::{Database, Error};
+
+/// That of release 0.3.0.
+const OLDEST_FORMAT: i32 = 10;
+/// The SQL that leads from each format to the next, from the oldest on. `schema.sql` and `views.sql` are
+/// always of the newest, so a change to them needs a step here. A step that was released never changes.
+pub(crate) const STEPS: &[&str] = &[];
+pub(crate) const FORMAT: i32 = OLDEST_FORMAT + STEPS.len() as i32;
+
+/// Keeps two exporters from both finding the database empty, or old.
+pub(crate) const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('tallyrun export'))";
+
+/// Those of `steps` that the database has not had. The caller holds the [`LOCK`].
+pub(crate) async fn pending<'a>(
+    sql: &Transaction<'_>,
+    steps: &'a [&'a str],
+) -> Result<&'a [&'a str], Error> {
+    let format: i32 = sql.query_one("SELECT format FROM progress", &[]).await?.try_get(0)?;
+    if format < OLDEST_FORMAT {
+        return Err(Error::WithdrawnFormat(format));
+    }
+    steps.get((format - OLDEST_FORMAT) as usize..).ok_or(Error::LaterFormat(format))
+}
+
+/// In the caller's transaction, so that a crash or a failed step leaves the database as it was.
+pub(crate) async fn apply(sql: &Transaction<'_>, pending: &[&str]) -> Result<(), Error> {
+    for step in pending {
+        // This comes first: it waits for a run that is being written, and its writer can begin no other.
+        sql.batch_execute("UPDATE progress SET format = format + 1").await?;
+        sql.batch_execute(step).await?;
+    }
+    Ok(())
+}
+
+impl Database {
+    /// Migrates as a later release would, whose steps are this one's and then `later`. It is for tests.
+    #[doc(hidden)]
+    pub async fn migrate_beyond(&self, later: &[&str]) -> Result<(), Error> {
+        let mut connection = self.connect().await?;
+        let sql = connection.transaction().await?;
+        sql.batch_execute(LOCK).await?;
+        apply(&sql, pending(&sql, &[STEPS, later].concat()).await?).await?;
+        Ok(sql.commit().await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::Digest;
+
+    use super::*;
+
+    #[test]
+    fn the_tables_and_views_change_only_with_the_format() {
+        let lines = [include_str!("schema.sql"), include_str!("views.sql")].map(str::lines);
+        let statements = lines.into_iter().flatten().filter(|line| !line.trim().starts_with("--"));
+        let words = Vec::from_iter(statements.flat_map(str::split_whitespace));
+        let digest = Digest::of("export-format", &words).to_string();
+        assert_eq!(
+            (FORMAT, &digest[..16]),
+            (10, "33e2b0442b22d219"),
+            "add a step, and then pin both anew"
+        );
+    }
+}
