@@ -3,10 +3,12 @@
 //! A block proves all its transactions together, and nothing proves that a given selection of them
 //! is complete. So the exporter fetches and verifies whole blocks, and selects for itself.
 
+#![deny(clippy::wildcard_enum_match_arm)]
+
 use std::collections::HashSet;
 
 use tallyrun_protocol::{
-    AccountId, CertifiedBlock, End, Outcome, PartyId, PublicKey, TradeId, Transaction,
+    AccountId, CertifiedBlock, End, Legs, Outcome, PartyId, PublicKey, TradeId, Transaction,
 };
 
 use crate::{
@@ -95,7 +97,14 @@ impl Part {
                 *member == self.member
             }
             // Assets, keys and governance.
-            _ => true,
+            CreateAsset { .. }
+            | Propose { .. }
+            | RotateKey { .. }
+            | Approve { .. }
+            | Withdraw { .. }
+            | SetRecoveryKey { .. }
+            | ReplaceCredentials { .. }
+            | DeclareProtocol { .. } => true,
         }
     }
 
@@ -103,7 +112,7 @@ impl Part {
     /// it has not signed, it gets only the trades of a venue that it has mandated, and the first
     /// attempt to match each of its instructions, which shows why that trade waits.
     fn has_invited(&mut self, failed: &Row) -> bool {
-        use Outcome::*;
+        use {Outcome::*, Transaction::*};
         // The ledger looks for these only after it has found the consent of all who must sign.
         let had_consent = matches!(
             failed.outcome,
@@ -118,16 +127,36 @@ impl Part {
                 | HoldingsQuota
         );
         match &failed.entry.transaction {
-            Transaction::Trade { .. } => had_consent && self.names_an_own_account(failed),
-            Transaction::Instruct(answer) if had_consent && answer.counterparty == self.member => {
-                self.unanswered.remove(&(answer.member, answer.trade))
+            Trade { .. } => had_consent && self.names_an_own_account(failed),
+            Instruct(answer) => {
+                had_consent
+                    && answer.counterparty == self.member
+                    && self.unanswered.remove(&(answer.member, answer.trade))
             }
-            _ => false,
+            Transfer { .. }
+            | Sweep { .. }
+            | Cancel(_)
+            | OpenAccount { .. }
+            | Freeze { .. }
+            | Unfreeze { .. }
+            | CreateAsset { .. }
+            | Issue { .. }
+            | Redeem { .. }
+            | Propose { .. }
+            | RotateKey { .. }
+            | GrantMandate { .. }
+            | RevokeMandate { .. }
+            | Approve { .. }
+            | Withdraw { .. }
+            | SetRecoveryKey { .. }
+            | ReplaceCredentials { .. }
+            | DeclareProtocol { .. } => false,
         }
     }
 
     fn names_an_own_account(&self, row: &Row) -> bool {
-        row.accounts().iter().flatten().any(|account| self.accounts.contains(account))
+        let mut named = row.entry.transaction.legs().into_iter().flat_map(Legs::accounts);
+        named.any(|account| self.accounts.contains(&account))
     }
 
     fn forget_ended(&mut self, block: &CertifiedBlock, in_this_way: impl Fn(End) -> bool) {

@@ -11,7 +11,7 @@
 //! would serialise a block. So the counts are brought up to date once, at the block's end, from what
 //! the block came to. Only the credits of a party that began the block without room read the balance.
 
-use tallyrun_protocol::{AssetId, PartyId, Transaction};
+use tallyrun_protocol::{AssetId, Endpoint, Leg, PartyId, Transaction};
 
 use crate::payment::Group;
 use crate::{Balance, Books};
@@ -25,14 +25,32 @@ pub struct HoldingChange {
     pub opened: bool,
 }
 
-/// Whether this credits a security to an account whose member need not have agreed.
+/// The leg by which this credits a security to an account whose member need not have agreed.
 #[inline]
-pub(crate) fn is_delivery(transaction: &Transaction) -> bool {
+pub(crate) fn unasked_delivery(transaction: &Transaction) -> Option<Leg> {
     use Transaction::*;
-    matches!(
-        *transaction,
-        Transfer { asset, .. } | Sweep { asset, .. } | Issue { asset, .. } if asset != AssetId::CASH
-    )
+    let legs = match transaction {
+        Transfer { .. } | Sweep { .. } | Issue { .. } => transaction.legs()?,
+        // The buyer has agreed, and pays for the room.
+        Trade { .. } | Instruct(_) => return None,
+        // These credit no account.
+        Cancel(_)
+        | OpenAccount { .. }
+        | Freeze { .. }
+        | Unfreeze { .. }
+        | CreateAsset { .. }
+        | Redeem { .. }
+        | Propose { .. }
+        | RotateKey { .. }
+        | GrantMandate { .. }
+        | RevokeMandate { .. }
+        | Approve { .. }
+        | Withdraw { .. }
+        | SetRecoveryKey { .. }
+        | ReplaceCredentials { .. }
+        | DeclareProtocol { .. } => return None,
+    };
+    Some(legs.delivery).filter(|leg| leg.asset != AssetId::CASH)
 }
 
 /// A balance to which the block delivered.
@@ -48,8 +66,7 @@ struct Delivery {
 pub(crate) fn count<'a, B: Books>(books: &mut B, delivering: impl Iterator<Item = Group<'a>>) {
     let transactions = delivering.flat_map(|group| {
         let sweeps_nothing = move |position: u16, transaction: &Transaction| {
-            matches!(transaction, Transaction::Sweep { .. })
-                && group.swept.amount(group.first_index + u32::from(position)) == 0
+            transaction.sweeps() && group.swept.amount(group.first_index + u32::from(position)) == 0
         };
         group
             .transactions()
@@ -82,18 +99,14 @@ pub(crate) fn count<'a, B: Books>(books: &mut B, delivering: impl Iterator<Item 
 
 /// Nothing if the sender has no room, for then it was not this that opened the holding.
 fn delivery(books: &impl Books, transaction: &Transaction) -> Option<Delivery> {
-    let (sender, to, asset) = match *transaction {
-        Transaction::Transfer { from, to, asset, .. } | Transaction::Sweep { from, to, asset } => {
-            (books.standing(from)?.member, to, asset)
-        }
-        Transaction::Issue { to, asset, .. } => (books.registry().issuer_of(asset)?, to, asset),
-        _ => return None,
+    let Leg { from, to, asset, .. } = unasked_delivery(transaction)?;
+    let sender = match from {
+        Endpoint::Account(from) => books.standing(from)?.member,
+        Endpoint::Supply => books.registry().issuer_of(asset)?,
+        Endpoint::Counterparty => unreachable!("an instruction delivers nothing unasked"),
     };
-    let (balance, member) = (Balance::new(to, asset), books.standing(to)?.member);
-    (asset != AssetId::CASH && !books.registry().record(sender).holdings_full).then_some(Delivery {
-        balance,
-        sender,
-        opened: 0,
-        member,
-    })
+    let to = to.account()?;
+    let member = books.standing(to)?.member;
+    let delivery = Delivery { balance: Balance::new(to, asset), sender, opened: 0, member };
+    (!books.registry().record(sender).holdings_full).then_some(delivery)
 }

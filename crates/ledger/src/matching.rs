@@ -35,7 +35,24 @@ impl<'a> Request<'a> {
         match transaction {
             Transaction::Instruct(instruction) => Some(Self::Instruct(instruction)),
             Transaction::Cancel(cancellation) => Some(Self::Cancel(cancellation)),
-            _ => None,
+            Transaction::Transfer { .. }
+            | Transaction::Trade { .. }
+            | Transaction::Sweep { .. }
+            | Transaction::OpenAccount { .. }
+            | Transaction::Freeze { .. }
+            | Transaction::Unfreeze { .. }
+            | Transaction::CreateAsset { .. }
+            | Transaction::Issue { .. }
+            | Transaction::Redeem { .. }
+            | Transaction::Propose { .. }
+            | Transaction::RotateKey { .. }
+            | Transaction::GrantMandate { .. }
+            | Transaction::RevokeMandate { .. }
+            | Transaction::Approve { .. }
+            | Transaction::Withdraw { .. }
+            | Transaction::SetRecoveryKey { .. }
+            | Transaction::ReplaceCredentials { .. }
+            | Transaction::DeclareProtocol { .. } => None,
         }
     }
 

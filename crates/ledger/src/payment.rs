@@ -4,10 +4,11 @@ use std::sync::OnceLock;
 
 use tallyrun_executor::View;
 use tallyrun_protocol::{
-    AccountId, AssetId, Content, Envelope, Outcome, PartyId, PublicKey, Transaction,
+    AccountId, Amount, AssetId, Content, Envelope, Leg, Legs, Outcome, PartyId, PublicKey,
+    Transaction,
 };
 
-use crate::mandate::Leg;
+use crate::mandate;
 use crate::matching::Matching;
 use crate::movement::{Failure, debit, deliver, require};
 use crate::swept::Swept;
@@ -38,15 +39,28 @@ impl<'a> Group<'a> {
     }
 }
 
+/// Whether it runs on the executor's threads. All else is upkeep.
+#[inline]
 pub(crate) fn is_payment(transaction: &Transaction) -> bool {
-    matches!(
-        transaction,
-        Transaction::Transfer { .. }
-            | Transaction::Trade { .. }
-            | Transaction::Sweep { .. }
-            | Transaction::Instruct(_)
-            | Transaction::Cancel(_)
-    )
+    use Transaction::*;
+    match transaction {
+        Transfer { .. } | Trade { .. } | Sweep { .. } | Instruct(_) | Cancel(_) => true,
+        OpenAccount { .. }
+        | Freeze { .. }
+        | Unfreeze { .. }
+        | CreateAsset { .. }
+        | Issue { .. }
+        | Redeem { .. }
+        | Propose { .. }
+        | RotateKey { .. }
+        | GrantMandate { .. }
+        | RevokeMandate { .. }
+        | Approve { .. }
+        | Withdraw { .. }
+        | SetRecoveryKey { .. }
+        | ReplaceCredentials { .. }
+        | DeclareProtocol { .. } => false,
+    }
 }
 
 /// Moves the balances. Of upkeep it does only that part, once the rest has been done.
@@ -63,19 +77,17 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
     #[inline]
     fn hints(&self) -> impl Iterator<Item = Balance> {
         // A trade's cash is kept beside the accounts' standing, so it needs no hint of its own.
-        let sides = self.transactions().filter_map(|(_, transaction)| match *transaction {
-            Transaction::Transfer { from, to, asset, .. }
-            | Transaction::Trade { from, to, asset, .. }
-            | Transaction::Sweep { from, to, asset } => {
-                Some([from, to].map(|account| Balance::new(account, asset)))
-            }
-            Transaction::Instruct(ref own) => Some([Balance::new(own.account, own.asset); 2]),
-            _ => None,
+        let sides = self.transactions().filter_map(|(_, transaction)| {
+            let Leg { from, to, asset, .. } = transaction.legs()?.delivery;
+            let first = from.account().or(to.account())?;
+            let second = to.account().unwrap_or(first);
+            Some([first, second].map(|account| Balance::new(account, asset)))
         });
         sides.flatten()
     }
 }
 
+/// Each arm asks for the legs itself, since there the compiler knows which they are.
 #[inline]
 fn pay<B: Books, V: View<B, Failure>>(
     view: &mut V,
@@ -83,24 +95,14 @@ fn pay<B: Books, V: View<B, Failure>>(
     transaction: &Transaction,
     position: u16,
 ) -> Result<(), Outcome> {
+    use Transaction::*;
     let signers = &group.content.signers[..];
-    let debit = |view: &mut V, from, asset, amount| {
-        debit(view, Balance::new(from, asset), amount, position)
-    };
     match *transaction {
-        Transaction::Transfer { from, to, asset, quantity } => {
+        Transfer { from, to, asset, .. } | Sweep { from, to, asset } => {
             let sender = check_transfer(view.store(), from, to, asset, signers)?;
-            debit(view, from, asset, quantity);
-            deliver(view, sender, to, asset, quantity)?;
+            move_legs(view, group, position, transaction.legs(), sender)
         }
-        Transaction::Sweep { from, to, asset } => {
-            let sender = check_transfer(view.store(), from, to, asset, signers)?;
-            let all = view.read(Balance::new(from, asset));
-            group.swept.note(group.first_index + u32::from(position), all);
-            debit(view, from, asset, all);
-            deliver(view, sender, to, asset, all)?;
-        }
-        Transaction::Trade { from, to, asset, quantity, cash } => {
+        Trade { from, to, asset, quantity, cash } => {
             let (buyer, limits) = check_trade(view.store(), from, to, asset, signers)?;
             for (limit, amount) in limits.into_iter().zip([quantity, cash]) {
                 if let Some(left) = limit {
@@ -111,24 +113,81 @@ fn pay<B: Books, V: View<B, Failure>>(
                     );
                 }
             }
-            debit(view, from, asset, quantity);
-            debit(view, to, AssetId::CASH, cash);
-            deliver(view, buyer, to, asset, quantity)?;
-            view.credit(Balance::new(from, AssetId::CASH), cash);
+            move_legs(view, group, position, transaction.legs(), buyer)
         }
-        Transaction::Instruct(_) | Transaction::Cancel(_) => {
+        // What moves depends on the other side, and on what either has on hold.
+        Instruct(_) | Cancel(_) => {
             let matching = group.matching.get().expect("it is set before any group runs");
             let step = matching.step(group.first_index + u32::from(position));
-            instruction::run(view, matching, step, signers)?;
+            instruction::run(view, matching, step, signers)
         }
-        Transaction::Issue { to, asset, quantity } => {
+        Issue { asset, .. } | Redeem { asset, .. } => {
             let issuer = view.store().registry().issuer_of(asset).ok_or(Outcome::UnknownAsset)?;
-            deliver(view, issuer, to, asset, quantity)?;
+            move_legs(view, group, position, transaction.legs(), issuer)
         }
-        Transaction::Redeem { from, asset, quantity } => debit(view, from, asset, quantity),
-        _ => {}
+        OpenAccount { .. }
+        | Freeze { .. }
+        | Unfreeze { .. }
+        | CreateAsset { .. }
+        | Propose { .. }
+        | RotateKey { .. }
+        | GrantMandate { .. }
+        | RevokeMandate { .. }
+        | Approve { .. }
+        | Withdraw { .. }
+        | SetRecoveryKey { .. }
+        | ReplaceCredentials { .. }
+        | DeclareProtocol { .. } => Ok(()),
+    }
+}
+
+/// The debits come first, as their outcomes do. A holding that the delivery opens takes room of `opener`.
+#[inline(always)]
+fn move_legs<B: Books, V: View<B, Failure>>(
+    view: &mut V,
+    group: &Group<'_>,
+    position: u16,
+    legs: Option<Legs>,
+    opener: PartyId,
+) -> Result<(), Outcome> {
+    let Legs { delivery, payment } = legs.expect("a kind that moves something has legs");
+    let delivered = take(view, group, position, delivery);
+    let paid = match payment {
+        Some(payment) => take(view, group, position, payment),
+        None => 0,
+    };
+    if let Some(to) = delivery.to.account() {
+        deliver(view, opener, to, delivery.asset, delivered)?;
+    }
+    if let Some(payment) = payment
+        && let Some(to) = payment.to.account()
+    {
+        deliver(view, opener, to, payment.asset, paid)?;
     }
     Ok(())
+}
+
+/// Debits the account that the leg comes from, if it has one, and returns the amount.
+#[inline(always)]
+fn take<B: Books, V: View<B, Failure>>(
+    view: &mut V,
+    group: &Group<'_>,
+    position: u16,
+    leg: Leg,
+) -> u64 {
+    let source = leg.from.account().map(|from| Balance::new(from, leg.asset));
+    let amount = match leg.amount {
+        Amount::Units(units) => units,
+        Amount::WholeBalance => {
+            let all = view.read(source.expect("only an account has a balance"));
+            group.swept.note(group.first_index + u32::from(position), all);
+            all
+        }
+    };
+    if let Some(source) = source {
+        debit(view, source, amount, position);
+    }
+    amount
 }
 
 /// Returns the member that sends.
@@ -159,7 +218,7 @@ fn check_trade(
         let mandate = books.registry().consent_to_trade(side.member, signers)?;
         Ok(mandate.and_then(|mandate| mandate.left(leg)))
     };
-    let (seller, buyer) = (consent(from, Leg::Units), consent(to, Leg::Cash));
+    let (seller, buyer) = (consent(from, mandate::Leg::Units), consent(to, mandate::Leg::Cash));
     Registry::both(seller.map(drop), buyer.map(drop))?;
     require(!from.frozen && !to.frozen, Outcome::Frozen)?;
     Ok((to.member, [seller?, buyer?]))

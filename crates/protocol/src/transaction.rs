@@ -121,6 +121,7 @@ impl Transaction {
             {
                 Err(Malformed::SameAccount)
             }
+            Transfer { .. } if self.is_made_up() => Ok(()),
             Transfer { quantity: 0, .. }
             | Trade { quantity: 0, .. }
             | Trade { cash: 0, .. }
@@ -134,7 +135,26 @@ impl Transaction {
                 Err(Malformed::Decimals)
             }
             ReplaceCredentials { ref credentials, .. } => credentials.check(),
-            _ => self.reconfiguration().map_or(Ok(()), Reconfiguration::check),
+            Propose { .. } | Approve { .. } => {
+                self.reconfiguration().map_or(Ok(()), Reconfiguration::check)
+            }
+            Transfer { .. }
+            | Trade { .. }
+            | Sweep { .. }
+            | Instruct(_)
+            | Cancel(_)
+            | OpenAccount { .. }
+            | Freeze { .. }
+            | Unfreeze { .. }
+            | CreateAsset { .. }
+            | Issue { .. }
+            | Redeem { .. }
+            | RotateKey { .. }
+            | GrantMandate { .. }
+            | RevokeMandate { .. }
+            | Withdraw { .. }
+            | SetRecoveryKey { .. }
+            | DeclareProtocol { .. } => Ok(()),
         }
     }
 
@@ -166,14 +186,31 @@ impl Transaction {
     /// Whether, with this outcome, it has an id among its envelope's
     /// [`created`](crate::EnvelopeResult::created).
     pub fn creates_an_id(&self, outcome: Outcome) -> bool {
-        match (outcome, self) {
-            (Outcome::Pending, Self::Propose { .. }) => true,
-            (Outcome::Settled, Self::OpenAccount { .. } | Self::CreateAsset { .. }) => true,
-            (Outcome::Settled, _) => {
-                matches!(self.decision(), Some(Decision::AdmitParty { .. }))
-                    || matches!(self.reconfiguration(), Some(Reconfiguration::AdmitObserver { .. }))
-            }
-            _ => false,
+        use Transaction::*;
+        let admits = || {
+            matches!(self.decision(), Some(Decision::AdmitParty { .. }))
+                || matches!(self.reconfiguration(), Some(Reconfiguration::AdmitObserver { .. }))
+        };
+        match self {
+            Propose { .. } if outcome == Outcome::Pending => true,
+            Propose { .. } | Approve { .. } => outcome == Outcome::Settled && admits(),
+            OpenAccount { .. } | CreateAsset { .. } => outcome == Outcome::Settled,
+            Transfer { .. }
+            | Trade { .. }
+            | Sweep { .. }
+            | Instruct(_)
+            | Cancel(_)
+            | Freeze { .. }
+            | Unfreeze { .. }
+            | Issue { .. }
+            | Redeem { .. }
+            | RotateKey { .. }
+            | GrantMandate { .. }
+            | RevokeMandate { .. }
+            | Withdraw { .. }
+            | SetRecoveryKey { .. }
+            | ReplaceCredentials { .. }
+            | DeclareProtocol { .. } => false,
         }
     }
 
@@ -186,7 +223,7 @@ impl Transaction {
             Self::ReplaceCredentials { validator, ref credentials } => {
                 vec![credentials.new_key(Some(validator))]
             }
-            _ => match self.decision() {
+            Self::Propose { .. } | Self::Approve { .. } => match self.decision() {
                 Some(Decision::AdmitParty { role, key, .. }) => {
                     vec![(key, KeyUse::Admission { role: *role })]
                 }
@@ -198,6 +235,21 @@ impl Transaction {
                 }
                 _ => Vec::new(),
             },
+            Self::Transfer { .. }
+            | Self::Trade { .. }
+            | Self::Sweep { .. }
+            | Self::Instruct(_)
+            | Self::Cancel(_)
+            | Self::OpenAccount { .. }
+            | Self::Freeze { .. }
+            | Self::Unfreeze { .. }
+            | Self::CreateAsset { .. }
+            | Self::Issue { .. }
+            | Self::Redeem { .. }
+            | Self::GrantMandate { .. }
+            | Self::RevokeMandate { .. }
+            | Self::Withdraw { .. }
+            | Self::DeclareProtocol { .. } => Vec::new(),
         }
     }
 }

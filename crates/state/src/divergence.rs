@@ -1,9 +1,11 @@
 //! Where two executions of the same block part ways.
 
+#![deny(clippy::wildcard_enum_match_arm)]
+
 use std::fmt;
 
 use tallyrun_protocol::{
-    Account, AccountId, AssetId, Envelope, EnvelopeResult, Height, Outcome, Transaction,
+    Account, AccountId, AssetId, Envelope, EnvelopeResult, Height, Legs, Outcome, Transaction,
 };
 
 use crate::{State, segment};
@@ -129,15 +131,25 @@ fn accounts_at(place: Place<'_>, envelopes: &[Envelope]) -> Vec<AccountId> {
     use Transaction::*;
     let Some(transaction) = transaction_at(place, envelopes) else { return Vec::new() };
     match *transaction {
-        Transfer { from, to, .. } | Trade { from, to, .. } | Sweep { from, to, .. } => {
-            vec![from, to]
-        }
-        Freeze { account }
-        | Unfreeze { account }
-        | Issue { to: account, .. }
-        | Redeem { from: account, .. } => vec![account],
-        Instruct(ref instruction) => vec![instruction.account],
-        _ => Vec::new(),
+        Transfer { .. }
+        | Trade { .. }
+        | Sweep { .. }
+        | Instruct(_)
+        | Issue { .. }
+        | Redeem { .. } => transaction.legs().into_iter().flat_map(Legs::accounts).collect(),
+        Freeze { account } | Unfreeze { account } => vec![account],
+        Cancel(_)
+        | OpenAccount { .. }
+        | CreateAsset { .. }
+        | Propose { .. }
+        | RotateKey { .. }
+        | GrantMandate { .. }
+        | RevokeMandate { .. }
+        | Approve { .. }
+        | Withdraw { .. }
+        | SetRecoveryKey { .. }
+        | ReplaceCredentials { .. }
+        | DeclareProtocol { .. } => Vec::new(),
     }
 }
 

@@ -7,8 +7,8 @@ use std::{
 
 use serde_json::json;
 use tallyrun_protocol::{
-    AccountId, CertifiedBlock, Decision, End, Ending, Entry, Envelope, EnvelopeResult, Height,
-    Instruction, Outcome, PartyId, PublicKey, Side, Transaction,
+    AccountId, AssetId, Cancellation, CertifiedBlock, End, Ending, Entry, Envelope, EnvelopeResult,
+    Height, Instruction, KeyUse, Leg, Legs, Outcome, PartyId, PublicKey, Side, Transaction,
 };
 
 use crate::cells::{Json, Nullable, Text, Time};
@@ -53,7 +53,7 @@ impl Kept {
         let rows = entries.zip(first_index..).map(move |((entry, &outcome), index)| {
             let creates = entry.transaction.creates_an_id(outcome);
             let created = if creates { ids.next().copied() } else { None };
-            let sweeps = matches!(entry.transaction, Transaction::Sweep { .. });
+            let sweeps = entry.transaction.sweeps();
             let swept =
                 if sweeps && !outcome.is_failure() { amounts.next().copied() } else { None };
             Row { height, index, first_index, entry, outcome, created, swept }
@@ -92,66 +92,82 @@ struct Movement {
     cash: Option<u64>,
 }
 
+/// What else the columns say of a transaction.
+#[derive(Default)]
+struct Description<'a> {
+    /// Only of the kinds that the columns describe in full.
+    kind: Option<&'static str>,
+    pair: Option<Cancellation>,
+    terms: Option<&'a Instruction>,
+}
+
 impl Row<'_> {
     pub(crate) fn is_settled(&self) -> bool {
         self.outcome == Outcome::Settled
     }
 
-    /// The accounts that it would move something out of and into.
-    pub(crate) fn accounts(&self) -> [Option<AccountId>; 2] {
-        self.movement().map(|(_, movement)| movement.accounts).unwrap_or_default()
-    }
-
     /// The key that it gives to a party if it settles, and the key's purpose.
     pub(crate) fn new_key(&self) -> Option<(PublicKey, PartyId, &'static str)> {
-        let transaction = &self.entry.transaction;
-        match (transaction, transaction.decision()) {
-            (Transaction::RotateKey { party, key }, _) => Some((key.key, *party, "signing")),
-            (Transaction::SetRecoveryKey { party, key }, _) => Some((key.key, *party, "recovery")),
-            (_, Some(Decision::AdmitParty { key, .. })) => {
-                Some((key.key, PartyId(self.created?), "signing"))
-            }
-            _ => None,
+        self.entry.transaction.new_keys().into_iter().find_map(|(new, usage)| match usage {
+            KeyUse::Signing { party } => Some((new.key, party, "signing")),
+            KeyUse::Recovery { party } => Some((new.key, party, "recovery")),
+            KeyUse::Admission { .. } => Some((new.key, PartyId(self.created?), "signing")),
+            KeyUse::Governor | KeyUse::Validator { .. } => None,
+        })
+    }
+
+    fn movement(&self) -> Movement {
+        let Some(Legs { delivery, payment }) = self.entry.transaction.legs() else {
+            return Movement::default();
+        };
+        let cash = payment.and_then(|payment| {
+            assert_eq!(payment.asset, AssetId::CASH, "the view `both_sides` posts it as that");
+            payment.amount.units()
+        });
+        let Leg { from, to, asset, amount } = delivery;
+        Movement {
+            accounts: [from.account(), to.account()],
+            asset: Some(asset.0),
+            quantity: amount.units().or(self.swept),
+            cash,
         }
     }
 
-    /// With the kind's name, for the kinds that the columns describe in full.
-    fn movement(&self) -> Option<(&'static str, Movement)> {
+    fn description(&self) -> Description<'_> {
         use Transaction::*;
-        let (kind, accounts, asset, quantity, cash) = match self.entry.transaction {
-            Transfer { from, to, asset, quantity } => {
-                ("transfer", [Some(from), Some(to)], asset, Some(quantity), None)
-            }
-            Trade { from, to, asset, quantity, cash } => {
-                ("trade", [Some(from), Some(to)], asset, Some(quantity), Some(cash))
-            }
-            Sweep { from, to, asset } => ("sweep", [Some(from), Some(to)], asset, self.swept, None),
-            Issue { to, asset, quantity } => {
-                ("issue", [None, Some(to)], asset, Some(quantity), None)
-            }
-            Redeem { from, asset, quantity } => {
-                ("redeem", [Some(from), None], asset, Some(quantity), None)
-            }
-            Instruct(ref own) => {
-                let accounts = [Side::Deliver, Side::Receive]
-                    .map(|side| (side == own.side).then_some(own.account));
-                ("instruct", accounts, own.asset, Some(own.quantity), Some(own.cash))
-            }
-            Cancel(_) => return Some(("cancel", Movement::default())),
-            _ => return None,
-        };
-        Some((kind, Movement { accounts, asset: Some(asset.0), quantity, cash }))
+        let named = |kind| Description { kind: Some(kind), ..Description::default() };
+        match &self.entry.transaction {
+            Transfer { .. } => named("transfer"),
+            Trade { .. } => named("trade"),
+            Sweep { .. } => named("sweep"),
+            Issue { .. } => named("issue"),
+            Redeem { .. } => named("redeem"),
+            Instruct(own) => Description {
+                pair: Some(own.cancellation()),
+                terms: Some(own),
+                ..named("instruct")
+            },
+            Cancel(pair) => Description { pair: Some(**pair), ..named("cancel") },
+            OpenAccount { .. }
+            | Freeze { .. }
+            | Unfreeze { .. }
+            | CreateAsset { .. }
+            | Propose { .. }
+            | RotateKey { .. }
+            | GrantMandate { .. }
+            | RevokeMandate { .. }
+            | Approve { .. }
+            | Withdraw { .. }
+            | SetRecoveryKey { .. }
+            | ReplaceCredentials { .. }
+            | DeclareProtocol { .. } => Description::default(),
+        }
     }
 
     pub(crate) fn write(&self, out: &mut String, common: &Common) -> fmt::Result {
         let Self { height, index, first_index, entry, outcome, created, .. } = self;
-        let (kind, Movement { mut accounts, asset, quantity, cash }) =
-            self.movement().map_or((None, Movement::default()), |(kind, it)| (Some(kind), it));
-        let (pair, terms) = match &entry.transaction {
-            Transaction::Instruct(own) => (Some(own.cancellation()), Some(own)),
-            Transaction::Cancel(pair) => (Some(**pair), None),
-            _ => (None, None),
-        };
+        let Movement { mut accounts, asset, quantity, cash } = self.movement();
+        let Description { kind, pair, terms } = self.description();
         if terms.is_some() && self.is_settled() {
             accounts = common.matched[index].map(Some);
         }

@@ -58,7 +58,19 @@ impl Upkeep {
             Transaction::Propose { ref decision } | Transaction::Approve { ref decision, .. } => {
                 self.decide(decision, id);
             }
-            _ => {}
+            // The tables of transactions and instructions have all that these do.
+            Transaction::Transfer { .. }
+            | Transaction::Trade { .. }
+            | Transaction::Sweep { .. }
+            | Transaction::Instruct(_)
+            | Transaction::Cancel(_)
+            | Transaction::Issue { .. }
+            | Transaction::Redeem { .. }
+            | Transaction::GrantMandate { .. }
+            | Transaction::RevokeMandate { .. }
+            | Transaction::Withdraw { .. }
+            | Transaction::ReplaceCredentials { .. }
+            | Transaction::DeclareProtocol { .. } => {}
         }
     }
 

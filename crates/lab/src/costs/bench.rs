@@ -9,7 +9,8 @@ use tallyrun_executor::{Engine, Executor};
 use tallyrun_protocol::{
     AccountId, Asset, AssetId, Batch, BatchBody, Block, BlockBody, BlockResults, Committee,
     Content, Decision, Digest, Entry, Envelope, Genesis, Governors, Mandate, MandateLimits, Motion,
-    Party, PartyId, Quotas, Role, SecretKey, Signature, Timestamp, Transaction, codec,
+    NEWEST_PROTOCOL, Party, PartyId, Quotas, Role, SecretKey, Signature, Timestamp, Transaction,
+    codec,
     development::{self, ISSUER},
     ed25519,
     validity::genesis_block,
@@ -70,7 +71,7 @@ impl Load {
 
     /// All that a validator does to a batch before it executes it. What the verdict is does not matter here.
     pub fn check(&mut self) {
-        self.envelopes = Batch::new(BatchBody::clone(&self.batch)).open();
+        self.envelopes = Batch::new(BatchBody::clone(&self.batch)).open(NEWEST_PROTOCOL);
         black_box(ed25519::all_well_signed(&Vec::from_iter(&self.envelopes), [0; 32]));
     }
 }

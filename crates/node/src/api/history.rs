@@ -183,12 +183,13 @@ pub(crate) fn certified_block(
 ) -> Result<CertifiedBlock, Problem> {
     let (proof, BlockResults { envelopes: results, notices }) = proven(shared, height)?;
     let committed = shared.history.committed(height).map_err(unreadable)?;
+    let protocol = shared.epochs.lock().at(height).record().protocol;
     let mut ordered = HashMap::<Digest, Envelope>::with_capacity(results.len());
     for envelope in committed
         .ok_or_else(|| lacks(shared, height))?
         .batches
         .iter()
-        .flat_map(|batch| batch.open())
+        .flat_map(|batch| batch.open(protocol))
     {
         // Of several copies with one id, the first that is well signed was executed.
         if ordered.get(&envelope.id()).is_none_or(|it| *it != envelope && !it.is_well_signed()) {

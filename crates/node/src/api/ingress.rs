@@ -121,9 +121,18 @@ impl Ingress {
             bounds,
             &config.admission,
         )?;
+        let registry = registry.lock();
+        // By the executed state, since no block that is yet to take the envelope has an earlier version.
+        let needed = envelope.first_protocol();
+        let in_force = registry.epoch().protocol;
+        if needed > in_force {
+            let message = format!(
+                "the envelope needs protocol version {needed}, and the network uses {in_force}"
+            );
+            return Err(retry(Code::Malformed, message, RETRY_MS));
+        }
         // A key that the ledger does not know authorises nothing, and is free to make. Yet every
         // validator would have to check its signature.
-        let registry = registry.lock();
         if let Some(stranger) = content.signers.iter().find(|key| !registry.knows(key)) {
             let message = format!("the signer {stranger} is not a party or a governor");
             return Err(retry(Code::UnknownSigner, message, RETRY_MS));

@@ -10,8 +10,10 @@ pub(crate) fn execute(state: &mut State, committed: &CommittedBlock) -> (Vec<Env
         ed25519::all_well_signed(&Vec::from_iter(envelopes), rand::random())
     };
     let CommittedBlock { block, batches, .. } = committed;
-    let envelopes =
-        Vec::from_iter(batches.iter().map(|batch| batch.open()).filter(is_honest).flatten());
+    let protocol = state.registry().epoch().protocol;
+    let envelopes = Vec::from_iter(
+        batches.iter().map(|batch| batch.open(protocol)).filter(is_honest).flatten(),
+    );
     let executed = state.execute(block, batches, &envelopes, &Executor::serial());
     (envelopes, executed)
 }

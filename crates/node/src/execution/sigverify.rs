@@ -5,6 +5,9 @@
 //! whatever is not ready, with the same result. The verdicts are kept until the batches commit, so a
 //! block that replaces another costs no second check.
 //!
+//! What is an envelope depends on the protocol version of the block. So a verdict is kept with the version
+//! that it was reached under, and a block of another version has no use of it.
+//!
 //! An honest validator checks each envelope before it puts it into a batch. So a batch that holds a
 //! forgery is a liar's, and is dropped whole: nobody has to search it for the good ones.
 
@@ -44,10 +47,17 @@ struct Table {
 
 #[derive(Default)]
 struct Lane {
-    slots: BTreeMap<u64, (Batch, Stage)>,
+    slots: BTreeMap<u64, (Job, Stage)>,
     work: u64,
     /// It has carried a bad signature, so it is checked apart, where it spoils no group.
     suspect: bool,
+}
+
+/// A batch, and the protocol version under which it is to be opened.
+#[derive(Clone)]
+struct Job {
+    batch: Batch,
+    protocol: u32,
 }
 
 enum Stage {
@@ -72,9 +82,11 @@ impl SigVerify {
         })
     }
 
-    /// Takes note of a batch that may commit. `admitted` is its envelopes, if the ingress has already
-    /// checked them.
-    pub(crate) fn offer(&self, batch: &Batch, admitted: Option<Vec<Envelope>>) {
+    /// Takes note of a batch that may commit under `protocol`. `admitted` is its envelopes, if the ingress
+    /// has already checked them, which may have been under another version.
+    pub(crate) fn offer(&self, batch: &Batch, protocol: u32, admitted: Option<Vec<Envelope>>) {
+        let is_known = |envelope: &Envelope| envelope.first_protocol() <= protocol;
+        let admitted = admitted.filter(|envelopes| envelopes.iter().all(is_known));
         let (sequence, work) = (batch.tip().sequence, batch.work());
         let mut table = self.table.lock();
         let lane = table.lane(batch.lane);
@@ -84,7 +96,10 @@ impl SigVerify {
         let waits = admitted.is_none();
         lane.slots.insert(
             sequence,
-            (batch.clone(), admitted.map(Arc::new).map_or(Stage::Waiting, Stage::Done)),
+            (
+                Job { batch: batch.clone(), protocol },
+                admitted.map(Arc::new).map_or(Stage::Waiting, Stage::Done),
+            ),
         );
         lane.work += work;
         table.offered |= waits;
@@ -104,8 +119,8 @@ impl SigVerify {
         while let Some(group) = self.next_group() {
             let screened = self.screen(&group);
             let mut table = self.table.lock();
-            for (batch, envelopes) in group.iter().zip(screened) {
-                table.finish(batch, Arc::new(envelopes));
+            for (job, envelopes) in group.iter().zip(screened) {
+                table.finish(job, Arc::new(envelopes));
             }
             self.checked.notify_all();
         }
@@ -116,26 +131,29 @@ impl SigVerify {
         self.arrived.notify_all();
     }
 
-    /// The well-formed envelopes of those of a block's batches that hold no forgery, in order.
-    pub(crate) fn envelopes(&self, batches: &[Batch]) -> Vec<Envelope> {
+    /// The envelopes that are well formed under a block's `protocol`, of those of its batches that hold no
+    /// forgery, in order.
+    pub(crate) fn envelopes(&self, batches: &[Batch], protocol: u32) -> Vec<Envelope> {
+        let jobs =
+            Vec::from_iter(batches.iter().map(|batch| Job { batch: batch.clone(), protocol }));
         let mut table = self.table.lock();
-        let claimed: Vec<bool> = batches.iter().map(|batch| table.claim(batch)).collect();
+        let claimed: Vec<bool> = jobs.iter().map(|job| table.claim(job)).collect();
         drop(table);
-        let mine = batches.iter().zip(&claimed).filter(|(_, claimed)| **claimed);
-        let mine: Vec<Batch> = mine.map(|(batch, _)| batch.clone()).collect();
+        let mine = jobs.iter().zip(&claimed).filter(|(_, claimed)| **claimed);
+        let mine: Vec<Job> = mine.map(|(job, _)| job.clone()).collect();
         let mut screened = self.screen(&mine).into_iter().map(Arc::new);
 
         let mut table = self.table.lock();
         let mut lists = Vec::with_capacity(batches.len());
-        for (batch, claimed) in batches.iter().zip(claimed) {
+        for (job, claimed) in jobs.iter().zip(claimed) {
             if claimed {
                 let list = screened.next().expect("each claimed batch was screened");
-                table.finish(batch, list.clone());
+                table.finish(job, list.clone());
                 lists.push(list);
                 continue;
             }
             loop {
-                match table.stage(batch).expect("only this thread removes a slot") {
+                match table.stage(job).expect("only this thread removes a slot") {
                     Stage::Done(list) => break lists.push(list.clone()),
                     _ => self.checked.wait(&mut table),
                 }
@@ -152,7 +170,7 @@ impl SigVerify {
         }
     }
 
-    fn next_group(&self) -> Option<Vec<Batch>> {
+    fn next_group(&self) -> Option<Vec<Job>> {
         let mut table = self.table.lock();
         self.arrived.wait_while(&mut table, |table| !table.waiting && !table.closed);
         if table.closed {
@@ -160,27 +178,28 @@ impl SigVerify {
         }
         table.waiting = false;
         let mut group = Vec::new();
-        for (batch, stage) in table.lanes.iter_mut().flat_map(|lane| lane.slots.values_mut()) {
+        for (job, stage) in table.lanes.iter_mut().flat_map(|lane| lane.slots.values_mut()) {
             if let Stage::Waiting = stage {
                 *stage = Stage::Checking;
-                group.push(batch.clone());
+                group.push(job.clone());
             }
         }
         Some(group)
     }
 
     /// The envelopes of each batch, or none if any of them is forged.
-    fn screen(&self, batches: &[Batch]) -> Vec<Vec<Envelope>> {
+    fn screen(&self, jobs: &[Job]) -> Vec<Vec<Envelope>> {
         let mut table = self.table.lock();
-        let suspect = Vec::from_iter(batches.iter().map(|it| table.lane(it.lane).suspect));
+        let suspect = Vec::from_iter(jobs.iter().map(|job| table.lane(job.batch.lane).suspect));
         drop(table);
-        let mut parsed: Vec<Vec<Envelope>> = batches.iter().map(|batch| batch.open()).collect();
+        let mut parsed: Vec<Vec<Envelope>> =
+            jobs.iter().map(|job| job.batch.open(job.protocol)).collect();
         let trusted = parsed.iter().zip(&suspect).filter(|(_, suspect)| !**suspect);
         let all_good = self.all_well_signed(trusted.flat_map(|(envelopes, _)| envelopes));
-        for ((batch, envelopes), suspect) in batches.iter().zip(&mut parsed).zip(suspect) {
+        for ((job, envelopes), suspect) in jobs.iter().zip(&mut parsed).zip(suspect) {
             if (suspect || !all_good) && !self.all_well_signed(envelopes.iter()) {
                 envelopes.clear();
-                self.table.lock().lanes[batch.lane.index()].suspect = true;
+                self.table.lock().lanes[job.batch.lane.index()].suspect = true;
             }
         }
         parsed
@@ -226,21 +245,21 @@ impl Table {
         &mut self.lanes[lane.index()]
     }
 
-    /// The batch's stage, unless its slot is empty or holds another fork's batch.
-    fn stage(&mut self, batch: &Batch) -> Option<&mut Stage> {
+    /// The batch's stage, unless its slot is empty, or is of another fork or another version.
+    fn stage(&mut self, Job { batch, protocol }: &Job) -> Option<&mut Stage> {
         let (held, stage) = self.lane(batch.lane).slots.get_mut(&batch.tip().sequence)?;
-        (held.id() == batch.id()).then_some(stage)
+        (held.batch.id() == batch.id() && held.protocol == *protocol).then_some(stage)
     }
 
-    fn finish(&mut self, batch: &Batch, envelopes: Arc<Vec<Envelope>>) {
-        if let Some(stage) = self.stage(batch) {
+    fn finish(&mut self, job: &Job, envelopes: Arc<Vec<Envelope>>) {
+        if let Some(stage) = self.stage(job) {
             *stage = Stage::Done(envelopes);
         }
     }
 
     /// Whether it falls to the caller to check the batch.
-    fn claim(&mut self, batch: &Batch) -> bool {
-        match self.stage(batch) {
+    fn claim(&mut self, job: &Job) -> bool {
+        match self.stage(job) {
             None => true,
             Some(stage @ Stage::Waiting) => {
                 *stage = Stage::Checking;
@@ -254,7 +273,7 @@ impl Table {
 impl Lane {
     fn forget_up_to(&mut self, sequence: u64) {
         while let Some(first) = self.slots.first_entry().filter(|first| *first.key() <= sequence) {
-            self.work -= first.remove().0.work();
+            self.work -= first.remove().0.batch.work();
         }
     }
 }
@@ -316,7 +335,7 @@ mod tests {
         let both = [envelope(0), slow];
         for (surcharge, kept) in [(owed, &both[..]), (owed - 1, &[])] {
             let batch = Batch::new(BatchBody { surcharge, ..(*batch(0, &both)).clone() });
-            assert_eq!(sigverify.envelopes(&[batch]), kept);
+            assert_eq!(sigverify.envelopes(&[batch], 1), kept);
         }
     }
 
@@ -342,7 +361,31 @@ mod tests {
             let surcharge = replace.work() as u32;
             let batch =
                 Batch::new(BatchBody { surcharge, ..(*batch(0, &[envelope(0), replace])).clone() });
-            assert_eq!(sigverify.envelopes(&[batch]).len(), kept);
+            assert_eq!(sigverify.envelopes(&[batch], 1).len(), kept);
+        }
+    }
+
+    /// Version 0 stands for one that lacks a kind, since it has none.
+    #[test]
+    fn only_the_version_of_the_block_counts_whatever_was_checked_ahead() {
+        let genesis = development::genesis(1, 1, Timestamp(0));
+        let envelopes = vec![envelope(0)];
+        let batches = [batch(0, &envelopes)];
+        for (ahead, admitted) in [(0, false), (0, true), (1, false), (1, true)] {
+            let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
+            sigverify.offer(&batches[0], ahead, admitted.then(|| envelopes.clone()));
+            let found = [ahead, 0, 1].map(|protocol| sigverify.envelopes(&batches, protocol).len());
+            assert_eq!(found, [ahead as usize, 0, 1], "admitted: {admitted}");
+        }
+    }
+
+    #[test]
+    fn a_forgery_of_a_later_version_is_not_looked_at() {
+        let genesis = development::genesis(1, 1, Timestamp(0));
+        let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
+        for (protocol, is_found) in [(0, false), (1, true)] {
+            sigverify.envelopes(&[batch(0, &[forged(&envelope(0))])], protocol);
+            assert_eq!(sigverify.table.lock().lanes[0].suspect, is_found);
         }
     }
 
@@ -376,11 +419,11 @@ mod tests {
                 scope.spawn(|| sigverify.run());
                 for ahead in [&[], &batches[..], &batches[1..], &[fork.clone(), batches[2].clone()]]
                 {
-                    ahead.iter().for_each(|batch| sigverify.offer(batch, None));
+                    ahead.iter().for_each(|batch| sigverify.offer(batch, 1, None));
                     sigverify.flush();
-                    assert_eq!(sigverify.envelopes(&batches), good);
+                    assert_eq!(sigverify.envelopes(&batches, 1), good);
                     // As for a block that replaces the first.
-                    assert_eq!(sigverify.envelopes(&batches), good);
+                    assert_eq!(sigverify.envelopes(&batches, 1), good);
                     sigverify.forget(&cut);
                     assert!(sigverify.table.lock().lanes.iter().all(|lane| lane.work == 0));
                 }
