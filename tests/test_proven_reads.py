@@ -111,7 +111,7 @@ CELLS = [(read, reader) for read, row in TABLE.items() for reader in row.calls]
 # All else that a client offers. It asks no validator, or gives one's word and says so.
 UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
-    "instructions list now sign_at declaration",
+    "instructions list now sign_at declaration ask_around confirmation resume",
     "python": "open close sign survey instructions unverified",
     "java": "builder sign prove pendingOf pendingFor minHeight memory close",
     "command_line": "devnet instructions parties mandates motions governors status pass "
@@ -423,6 +423,53 @@ def test_a_retired_quorum_proves_nothing(world, liars, read, ask, full_size):
     for_each(itertools.product(TABLE[read].eras, forgeries), check)
 
 
+def keeping_quiet(world: World):
+    """``Liars`` that say that the first epoch has not ended."""
+
+    def answer(target: str, body: bytes) -> tuple[int, bytes]:
+        if "/v1/epochs" in target:
+            return 200, encode((), readers.Changes)
+        return Liars.answer(world, target, body)
+
+    return false_api(answer)
+
+
+@pytest.mark.parametrize(("read", "reader"), [it for it in CELLS if it[1] != "export"])
+def test_a_new_reader_asks_around_before_it_believes_its_home(world, liars, read, ask):
+    def check(home: str) -> None:
+        urls = [home, *world.network.urls[1:]]
+        question = world.question(read, TABLE[read].eras[-1], urls=urls, memory=readers.save(()))
+        world.check(question, ask(question))
+
+    with keeping_quiet(world) as url:
+        stale = Liars(world, url).urls(RetiredQuorum.signed_with_the_time_of_today)[0]
+        for_each(zip([stale, liars.urls(RetiredQuorum.signed_in_a_false_epoch)[0]]), check)
+
+
+def test_a_new_export_asks_around_before_it_believes_its_home(world, postgres):
+    with keeping_quiet(world) as url:
+        home = Liars(world, url).urls(RetiredQuorum.signed_at_an_old_height)[0]
+        urls, database = [home, *world.network.urls[1:]], postgres.create()
+        question = world.question("blocks", "old", urls=urls, memory=readers.save(()))
+        with readers.shell(question) as user:
+            done = user.run("export", "--postgres", database, "--until", 1, *user.options)
+    assert done.returncode == 0, done.stderr
+    [block] = decode_as(ANSWERS["/v1/blocks"], world.forward("/v1/blocks?height=1&limit=1")[1])
+    assert (
+        readers.ask(database, "SELECT checkpoint FROM progress") == block.proof.checkpoint.id.hex()
+    )
+    assert readers.load(readers.stored_memory(database)).ends == [world.end]
+
+
+@pytest.mark.parametrize("reader", ["rust", "python", "java", "command_line"])
+@pytest.mark.parametrize("read", ["account", "result"])
+def test_a_reader_that_was_deceived_says_so_although_its_home_keeps_it_up(world, liars, read, ask):
+    urls = [liars.urls(RetiredQuorum.signed_in_a_false_epoch)[0], *world.network.urls[1:]]
+    deceived = readers.save(world.retired.false_changes())
+    reading = ask(world.question(read, "new", urls=urls, memory=deceived))
+    assert reading.answer is None and "was deceived" in reading.error, reading
+
+
 def with_other_decimals(true: CertifiedAssets, rehashed: int) -> CertifiedAssets:
     """It needs no keys. So many of the hashes above the list are made to fit it."""
     *others, last = true.listings
@@ -658,8 +705,8 @@ def test_a_python_client_recovers_from_a_false_end_without_a_restart(world):
     deceived = bytes(t.Memory(closing=world.retired.false_changes()[0].certificate))
     client = t.Client(world.genesis, world.network.urls, reader=MEMBER, memory=deceived)
     with t.BlockingClient(client) as client:
-        with pytest.raises(t.DeadlineError):
-            client.account(ACCOUNT, timeout=0.5)
+        with pytest.raises(t.DeceivedError):
+            client.account(ACCOUNT, timeout=PATIENCE)
         client.trust(world.end.id, timeout=PATIENCE)
         assert client.account(ACCOUNT, timeout=PATIENCE).height > world.end.height
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Digest, Epoch, EpochChange, EpochRecord, Height};
@@ -12,9 +12,10 @@ use crate::{
     govern,
     output::{Output, table},
     session::Connection,
+    signers::Signers,
 };
 
-/// Every validator is asked, since one that lags or lies may keep quiet about the latest epochs.
+/// While it waits for an epoch every validator is asked, since one that lags or lies may keep quiet about it.
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(250);
 
@@ -38,28 +39,20 @@ pub(crate) async fn show(
     if let Some(checkpoint) = trust {
         connection.trust(checkpoint).await?;
     }
-    let session = connection.open()?;
+    let session = connection.open_unconfirmed(&Signers::default())?;
     let client = &session.client;
-    let ask = |place| timeout(PATIENCE, client.learn_epochs(place, Epoch(u64::MAX)));
     let deadline = Instant::now() + session.timeout;
-    loop {
-        let answers = join_all((0..session.network.validators.len()).map(ask)).await;
-        // That no epoch follows is a validator's own word, so it takes an honest one among them. A list
-        // that is out of date may not have as many as the latest epoch would ask for.
-        let needed = 1 + client.committee().max_faulty().min(answers.len().saturating_sub(1) / 3);
-        let answered = answers.iter().filter(|answer| matches!(answer, Ok(Ok(())))).count();
-        let failure = answers.into_iter().flatten().find_map(Result::err);
-        let example = failure.map(|failure| format!(" (one: {failure})")).unwrap_or_default();
-        if answered >= needed && client.committee().epoch() >= wanted {
-            break;
-        }
-        let has_time = Instant::now() < deadline;
-        ensure!(
-            has_time || answered >= needed,
-            "{answered} validators showed their epochs, and it takes {needed}{example}; see `tallyrun status`"
-        );
-        ensure!(has_time, "epoch {wanted} has not begun; see `tallyrun motions`");
+    if let Some(checkpoint) = trust {
+        // It is remembered by now, and this spares it the addresses' consent.
+        client.trust(checkpoint, session.timeout).await?;
+    }
+    let confirmed = client.ask_around(session.timeout).await;
+    confirmed.context("cannot find out which epoch is the latest; see `tallyrun status`")?;
+    let ask = |place| timeout(PATIENCE, client.learn_epochs(place, wanted));
+    while client.committee().epoch() < wanted {
+        ensure!(Instant::now() < deadline, "epoch {wanted} has not begun; see `tallyrun motions`");
         sleep(PAUSE).await;
+        join_all((0..session.network.validators.len()).map(ask)).await;
     }
 
     let epochs = client.verifier().epochs();

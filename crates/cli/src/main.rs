@@ -6,6 +6,7 @@
 mod assets;
 mod bulk;
 mod ceremony;
+mod confirmation;
 mod devnet;
 mod draft;
 mod epoch;

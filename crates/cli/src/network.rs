@@ -1,6 +1,7 @@
 //! `network.json`: where a network's genesis and validators are to be found.
 //!
-//! Only the genesis has to be trusted. A wrong address can cost time, but never a right answer.
+//! The genesis has to be trusted, and two thirds of the addresses. Within that a wrong address can cost time,
+//! but never a right answer.
 
 use std::path::{Path, PathBuf};
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tallyrun_protocol::{Digest, Epoch};
 use tokio::time::timeout;
 
-use crate::{Client, Failure, Memory};
+use crate::{Client, Failure, Memory, exchange::TRANSFER};
 
 /// No validator proved epochs that lead to the trusted checkpoint.
 #[derive(Debug, thiserror::Error)]
@@ -15,7 +15,8 @@ use crate::{Client, Failure, Memory};
 pub struct Untrusted(pub Digest);
 
 impl Client {
-    /// Follows the epochs up to `wanted`, or as far as this validator can prove them.
+    /// Follows the epochs up to `wanted`, or as far as this validator can prove them. Like any answer, its
+    /// proofs count only once the client has [asked around](Self::ask_around).
     pub async fn learn_epochs(&self, validator: usize, wanted: Epoch) -> Result<(), Failure> {
         let known = || self.committee().epoch();
         while known() < wanted {
@@ -24,7 +25,10 @@ impl Client {
             if before >= wanted {
                 break;
             }
+            self.keep_confirmed()?;
             let changes = self.changes_after(validator, before).await?;
+            let too_long = |_| self.0.confirmer.obstacle().unwrap_or_else(Failure::timed_out);
+            timeout(TRANSFER, self.confirmed()).await.map_err(too_long)??;
             self.0.verifier.follow(changes).map_err(Failure::Forged)?;
             if known() == before {
                 break;
@@ -40,6 +44,14 @@ impl Client {
     /// cannot tell them from the real ones. So a memory that does not lead through this checkpoint is
     /// replaced whole. One that does is kept, or an old checkpoint would make it forget later ends.
     pub async fn trust(&self, checkpoint: Digest, within: Duration) -> Result<(), Untrusted> {
+        self.follow_to(checkpoint, within).await?;
+        let epochs = self.0.verifier.epochs();
+        let end = epochs.ends().find(|end| end.id() == checkpoint).ok_or(Untrusted(checkpoint))?;
+        self.0.confirmer.start_from(end.epoch + 1);
+        Ok(())
+    }
+
+    async fn follow_to(&self, checkpoint: Digest, within: Duration) -> Result<(), Untrusted> {
         let known = self.0.verifier.epochs();
         if known.lead_through(checkpoint) {
             return Ok(());

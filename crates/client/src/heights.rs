@@ -20,7 +20,8 @@ impl Client {
         };
         let persist = async |validator| loop {
             match ask(validator).await {
-                Ok(status) => return status.validator,
+                Ok(status) => return Ok(status.validator),
+                Err(Failure::Deceived(epoch)) => return Err(ReadError::Deceived(epoch)),
                 Err(failure) => *last_failure.lock() = Some(failure),
             }
             sleep(patience(within)).await;
@@ -29,7 +30,7 @@ impl Client {
             let mut answers = FuturesUnordered::from_iter((0..self.0.links.len()).map(persist));
             let mut seats = BTreeSet::new();
             while let Some(seat) = answers.next().await {
-                seats.insert(seat);
+                seats.insert(seat?);
                 let committee = self.committee();
                 let voting = seats.iter().filter(|&&seat| committee.is_validator(seat));
                 // A status is not signed, so a host that is listed twice, or an observer, can name any seat.
@@ -37,11 +38,14 @@ impl Client {
                     break;
                 }
             }
+            Ok(())
         };
         match timeout(within, hear_a_quorum).await {
             // Each of their answers has raised it.
-            Ok(()) => Ok(self.0.verifier.memory().height()),
-            Err(_) => Err(ReadError::TimedOut(last_failure.lock().take())),
+            Ok(heard) => heard.map(|()| self.0.verifier.memory().height()),
+            Err(_) => {
+                Err(ReadError::after(self.0.confirmer.obstacle().or(last_failure.lock().take())))
+            }
         }
     }
 

@@ -23,6 +23,7 @@
 //! ```
 
 mod client;
+mod confirmation;
 mod endings;
 mod epochs;
 mod exchange;
@@ -36,6 +37,7 @@ mod page;
 mod pages_ahead;
 mod passes;
 pub mod policy;
+mod poll;
 mod read;
 mod reply;
 mod signer;
@@ -45,6 +47,7 @@ mod verifier;
 mod watcher;
 
 pub use client::{Client, Config, ConfigError, now};
+pub use confirmation::Confirmation;
 pub use endings::NoticeFollower;
 pub use epochs::Untrusted;
 pub use exchange::{Failure, Observation, Observer, Question};

@@ -107,6 +107,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
         };
         let (mut roster, now) = (self.shared.roster.lock(), self.shared.ms());
         match failure {
+            Failure::Deceived(epoch) => return Err(ReadError::Deceived(*epoch)),
             Failure::Refused(problem) => match problem.retry_after_ms {
                 Some(pause_ms) => roster.rest(asked.validator, pause_ms, now),
                 None => {
@@ -127,6 +128,6 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
     pub(crate) fn timed_out(mut self) -> ReadError {
         let are_many = 3 * self.refusals.len() > self.shared.links.len();
         let refusal = commonest(self.refusals.values()).filter(|_| are_many).map(Failure::Refused);
-        ReadError::TimedOut(refusal.or(self.last_failure.take()))
+        ReadError::after(self.shared.confirmer.obstacle().or(refusal).or(self.last_failure.take()))
     }
 }

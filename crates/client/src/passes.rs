@@ -39,9 +39,14 @@ impl Passes {
         self.current.get(|(until, _)| now() < *until, sign).await.1
     }
 
+    /// What the signer has last given, unless it is time to ask again.
+    pub(crate) fn if_signed(&self) -> Option<Result<HeaderValue, String>> {
+        self.current.peek().filter(|(until, _)| now() < *until).map(|(_, pass)| pass)
+    }
+
     /// An envelope is better sent without a pass than held up by a signer that is slow or has failed.
     pub(crate) async fn if_at_hand(self: &Arc<Self>) -> Option<HeaderValue> {
-        if let Some((_, pass)) = self.current.peek().filter(|(until, _)| now() < *until) {
+        if let Some(pass) = self.if_signed() {
             return pass.ok();
         }
         // In a task of its own, so that a slow signer's pass is there for later envelopes.

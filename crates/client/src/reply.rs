@@ -16,6 +16,14 @@ pub(crate) const MAX_ANSWER_BYTES: usize = 8 << 20;
 pub(crate) trait Reply {
     const MAX_BYTES: usize = MAX_ANSWER_BYTES;
 
+    /// Whether such an answer can rest on an epoch's signatures.
+    const IS_SIGNED: bool = true;
+
+    /// Whether this one may.
+    fn is_signed(&self) -> bool {
+        Self::IS_SIGNED
+    }
+
     /// Checks whatever proofs it has.
     async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError>;
 
@@ -28,6 +36,10 @@ pub(crate) trait Reply {
 impl Reply for Fate {
     /// The longest result, its path and its proof. A client has thousands of such questions open.
     const MAX_BYTES: usize = 1 << 20;
+
+    fn is_signed(&self) -> bool {
+        !matches!(self, Self::Unknown | Self::Pending | Self::Committed(_))
+    }
 
     async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
         match self {
@@ -67,6 +79,8 @@ impl Reply for Vec<CertifiedNotice> {
 }
 
 impl Reply for Status {
+    const IS_SIGNED: bool = false;
+
     async fn verify(&mut self, _: &Verifier) -> Result<(), ProofError> {
         Ok(())
     }

@@ -14,6 +14,7 @@ pub(crate) enum Error {
     Signer(String),
     Refused(String),
     Deadline(String),
+    Deceived(String),
     /// A panic.
     Internal(String),
 }
@@ -28,7 +29,8 @@ impl From<ReadError> for Error {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::TimedOut(_) => Self::Deadline(error.to_string()),
-            _ => Self::Refused(error.to_string()),
+            ReadError::Deceived(_) => Self::Deceived(error.to_string()),
+            ReadError::Refused(_) => Self::Refused(error.to_string()),
         }
     }
 }

@@ -136,5 +136,5 @@ fn no_epoch_is_shown_as_the_latest_on_the_word_of_one_validator_in_four() {
     assert_eq!(shell.json("epoch")["epoch"], 0);
     lose(1);
     let error = shell.expect(1, "epoch --timeout 1s");
-    assert!(error.contains("validators showed their epochs, and it takes 2"), "{error}");
+    assert!(error.contains("addresses confirmed the latest epoch, and it takes 2"), "{error}");
 }

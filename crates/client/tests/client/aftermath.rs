@@ -16,7 +16,7 @@ use tokio::{
 
 use crate::{
     chain::Chain,
-    simulated::{self, Answer, client},
+    simulated::{self, Answer, client, confirmed_client},
     stage::{AMPLE, envelope, expired},
 };
 
@@ -106,7 +106,7 @@ async fn beside_a_backlog(length: usize, busy: Duration) -> (Verdict, Vec<Verdic
     let machine = Arc::new(Machine { processor: Mutex::new(()), chain, new: new.clone() });
     let shared = machine.clone();
     let serve = move |validator, socket| _ = tokio::spawn(shared.clone().serve(validator, socket));
-    let client = client(&genesis, simulated::over(VALIDATORS, serve));
+    let client = confirmed_client(&genesis, simulated::over(VALIDATORS, serve)).await;
     assert!(matches!(client.submit(&new, PROMISED).await, Verdict::Certified(_)));
     assert!(matches!(client.submit(&long_expired(&client), AMPLE).await, Verdict::Expired(_)));
 
@@ -143,7 +143,7 @@ async fn time_for_a_backlog(delay_ms: fn(usize) -> u64) -> Duration {
         }
     };
     let accept = move |validator, socket| _ = tokio::spawn(serve(chain.clone(), validator, socket));
-    let client = client(&genesis, simulated::over(VALIDATORS, accept));
+    let client = confirmed_client(&genesis, simulated::over(VALIDATORS, accept)).await;
     let (backlog, began) =
         (Vec::from_iter((0..100).map(|_| long_expired(&client))), Instant::now());
     let verdicts = join_all(backlog.iter().map(|old| client.lookup(old, 10 * AMPLE))).await;
@@ -254,7 +254,8 @@ async fn a_result_does_not_wait_behind_expiries_that_too_few_can_state() {
         }
     };
     let accept = move |validator, socket| _ = tokio::spawn(serve(chain.clone(), validator, socket));
-    let (client, within) = (client(&genesis, simulated::over(4, accept)), 10 * PROMISED);
+    let client = confirmed_client(&genesis, simulated::over(4, accept)).await;
+    let within = 10 * PROMISED;
     let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
     let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, 2 * within)));
     let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&settled, within));

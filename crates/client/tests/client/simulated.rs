@@ -7,7 +7,7 @@ use futures::FutureExt;
 use http::Response;
 use serde::Serialize;
 use tallyrun_client::{Client, Config, Socket, Verifier};
-use tallyrun_protocol::{Genesis, Height, api::HEIGHT_HEADER, codec};
+use tallyrun_protocol::{EpochChange, Genesis, Height, api::HEIGHT_HEADER, codec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy, duplex, split},
     sync::Mutex,
@@ -29,7 +29,7 @@ impl Answer {
     }
 }
 
-/// `answer` is given a validator and the path and query of a request.
+/// `answer` is given a validator and the path and query of a request. The first epoch lasts.
 pub(crate) fn config(
     validators: usize,
     answer: impl Fn(usize, &str) -> Answer + Send + Sync + 'static,
@@ -39,6 +39,18 @@ pub(crate) fn config(
 
 /// The same, and all answers share one line to the client.
 pub(crate) fn on_a_line(
+    validators: usize,
+    bytes_per_second: Option<u32>,
+    answer: impl Fn(usize, &str) -> Answer + Send + Sync + 'static,
+) -> Config {
+    unaided(validators, bytes_per_second, move |validator, path| match path {
+        "/v1/epochs?after=0" => Answer::of(&Vec::<EpochChange>::new()),
+        _ => answer(validator, path),
+    })
+}
+
+/// The same, but `answer` is asked for the epochs too.
+pub(crate) fn unaided(
     validators: usize,
     bytes_per_second: Option<u32>,
     answer: impl Fn(usize, &str) -> Answer + Send + Sync + 'static,
@@ -69,6 +81,15 @@ pub(crate) fn over(
 
 pub(crate) fn client(genesis: &Genesis, config: Config) -> Client {
     Client::new(Verifier::new(genesis).unwrap(), config).unwrap()
+}
+
+/// One that has just asked around, for validators that know nothing of epochs.
+pub(crate) async fn confirmed_client(genesis: &Genesis, validators: Config) -> Client {
+    let earlier = client(genesis, config(validators.urls.len(), |_, _| Answer::Never));
+    earlier.ask_around(Duration::from_secs(1)).await.unwrap();
+    let client = client(genesis, validators);
+    client.resume(earlier.confirmation().unwrap());
+    client
 }
 
 /// The value of a parameter of the query.

@@ -15,7 +15,8 @@ use serde::Serialize;
 use tallyrun_client::{Client, Config, Failure, Observation, Question, Verifier, now};
 use tallyrun_protocol::{
     AccountId, CertifiedAccount, CertifiedBlock, CertifiedResult, Digest, Entry, Envelope,
-    ExpiryStatement, Genesis, Height, PartyId, Timestamp, Transaction, ValidatorId, View,
+    EpochChange, ExpiryStatement, Genesis, Height, PartyId, Timestamp, Transaction, ValidatorId,
+    View,
     api::{Code, Fate, Health, Problem, Receipt, Status},
     codec, development,
     timing::SHORTEST_HOLD_MS,
@@ -77,7 +78,7 @@ impl Stage {
                 .route("/v1/accounts/{id}", get(account))
                 .route("/v1/blocks", get(blocks))
                 .route("/v1/status", get(status))
-                .route("/v1/epochs", get(async || refuse(Code::Forbidden, None)))
+                .route("/v1/epochs", get(async || reply(&Vec::<EpochChange>::new())))
                 .with_state((script.clone(), me));
             let (listener, url) = listen().await;
             tokio::spawn(axum::serve(listener, router).into_future());

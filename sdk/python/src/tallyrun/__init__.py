@@ -8,6 +8,7 @@ from .envelope import Content, Entry, Envelope
 from .epochs import EpochChange, EpochRecord, Memory, Seat, SeatStatus
 from .errors import (
     DeadlineError,
+    DeceivedError,
     EpochEndedError,
     ForgeryError,
     MalformedError,
@@ -101,6 +102,7 @@ __all__ = [
     "CreateAsset",
     "Credentials",
     "DeadlineError",
+    "DeceivedError",
     "Decision",
     "DeclareProtocol",
     "End",

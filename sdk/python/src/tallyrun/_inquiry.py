@@ -6,10 +6,11 @@ import random
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
+from ._courier import give_up
 from ._link import clock_ms, describe
 from ._pace import PROMPT_MS, Pace
 from ._roster import Roster
-from .errors import RefusedError
+from .errors import FinalError, RefusedError
 from .proofs import Certified, ExpiryStatement, Fate
 from .verdicts import Expired, Unknown, Verdict
 from .verifier import Verifier
@@ -140,6 +141,8 @@ class Inquiry:
                 if not self._lacks:
                     self._pace.prompt()
             self._hear(validator, fate)
+        except FinalError as final:
+            self._conclude(await give_up(final))
         except Exception as failure:
             self._last_failure = describe(validator, failure)
             if isinstance(failure, RefusedError) and failure.problem.retry_after_ms is None:

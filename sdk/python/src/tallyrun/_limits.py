@@ -24,3 +24,5 @@ MAX_INSTRUCTIONS_BYTES = 256 * INSTRUCTIONS_PAGE + 16
 MAX_INSTRUCTIONS = 100_000
 MAX_JSON_BYTES = 32 << 20
 MAX_PROBLEM_BYTES = 64 << 10
+# A page of epochs is a quarter of this, or one change, which with the most seats is over half.
+MAX_EPOCHS_BYTES = 1 << 20

@@ -40,6 +40,10 @@ class Link:
         if not url.startswith(("http://", "https://")):
             raise ValueError(f"{url!r} is not a validator's URL, such as http://127.0.0.1:8640")
         self.url = url.rstrip("/")
+        parts = urlsplit(self.url)
+        port = parts.port or (443 if parts.scheme == "https" else 80)
+        self.address = ((parts.hostname or "").rstrip("."), port, parts.path)
+        """The same for all ways to spell the URL."""
         self._flows_until = 0
 
     def is_flowing(self) -> bool:
@@ -49,7 +53,7 @@ class Link:
     async def round_trip_ms(self) -> int | None:
         """The time to open a connection, if one opens within a second."""
         url, loop = urlsplit(self.url), asyncio.get_running_loop()
-        port, began = url.port or (443 if url.scheme == "https" else 80), clock_ms()
+        port, began = self.address[1], clock_ms()
         try:
             async with asyncio.timeout(1):
                 transport, _ = await loop.create_connection(

@@ -43,6 +43,21 @@ class OtherEndError(ForgeryError):
         )
 
 
+class FinalError(TallyrunError):
+    """No other validator, and no later try, can do better. Nobody is blamed for it."""
+
+
+class DeceivedError(FinalError):
+    """The addresses dispute a remembered end. Every call fails until ``Client.trust``."""
+
+    def __init__(self, epoch: int) -> None:
+        super().__init__(
+            "what more than a third of the validators' addresses show differs from what is "
+            f"remembered on how epoch {epoch} ended, so this client was deceived with retired "
+            "keys, or is being; check the addresses, and trust a recent checkpoint"
+        )
+
+
 class UnreachableError(TallyrunError):
     """A validator gave no answer."""
 

@@ -80,6 +80,7 @@ final class Bridge {
       case "signer" -> new SignerException(message, null);
       case "refused" -> new RefusedException(message);
       case "deadline" -> new DeadlineException(message);
+      case "deceived" -> new DeceivedException(message);
       default -> new TallyrunException(message, null);
     };
   }
