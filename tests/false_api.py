@@ -20,6 +20,11 @@ class Unfinished(bytes):
     """A body after which the answer stalls for ever."""
 
 
+def in_the_first_epoch(answer: Answer) -> Answer:
+    """It says that no epoch has ended, so that a client goes on to look at its answers."""
+    return lambda path, body: (200, b"\0") if "/v1/epochs" in path else answer(path, body)
+
+
 @contextlib.contextmanager
 def false_api(answer: Answer) -> Iterator[str]:
     """Yields its URL."""

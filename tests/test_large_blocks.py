@@ -19,7 +19,7 @@ import pytest
 import readers
 import tallyrun as t
 from devnet import PATIENCE, TALLYRUN, Devnet
-from false_api import Unfinished, false_api
+from false_api import Unfinished, false_api, in_the_first_epoch
 from known_issue import KnownIssue
 from retired_quorum import certify
 from tallyrun._codec import U64, decode_as, encode
@@ -185,7 +185,7 @@ def beside_liars(largest, tmp_path) -> Iterator[Path]:
         is_held_back = int(height) == len(chain.pages) and len(have_lied) < len(lies)
         return 200, b"\0" if is_held_back else chain.pages.get(int(height), b"\0")
 
-    with false_api(answer) as url:
+    with false_api(in_the_first_epoch(answer)) as url:
         listing = json.loads((folder / "network.json").read_text())
         [real] = listing["validators"]
         listing["validators"] = [real | {"api": f"{url}/{name}"} for name in [*lies, "honest"]]

@@ -26,7 +26,7 @@ import pytest
 import readers
 import tallyrun as t
 from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
-from false_api import false_api
+from false_api import false_api, in_the_first_epoch
 from readers import ACCOUNT, MEMBER, Question, Reading
 from retired_quorum import RetiredQuorum
 from tallyrun._codec import U64, Bytes32, decode_as, encode
@@ -425,13 +425,7 @@ def test_a_retired_quorum_proves_nothing(world, liars, read, ask, full_size):
 
 def keeping_quiet(world: World):
     """``Liars`` that say that the first epoch has not ended."""
-
-    def answer(target: str, body: bytes) -> tuple[int, bytes]:
-        if "/v1/epochs" in target:
-            return 200, encode((), readers.Changes)
-        return Liars.answer(world, target, body)
-
-    return false_api(answer)
+    return false_api(in_the_first_epoch(functools.partial(Liars.answer, world)))
 
 
 @pytest.mark.parametrize(("read", "reader"), [it for it in CELLS if it[1] != "export"])

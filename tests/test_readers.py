@@ -19,7 +19,7 @@ import pytest
 import readers
 import tallyrun as t
 from devnet import PATIENCE, TALLYRUN, Devnet, eventually
-from false_api import Unfinished, false_api
+from false_api import Unfinished, false_api, in_the_first_epoch
 from readers import ACCOUNT, MEMBER
 from retired_quorum import certify
 from tallyrun import _hedged_read, _link
@@ -251,7 +251,10 @@ def test_python_gives_a_page_longer_than_other_answers(network, monkeypatch):
         return forward(network, path + "&limit=1")
 
     monkeypatch.setattr(_link, "_TRANSFER_S", 0.1)
-    with false_api(slowly) as url, t.BlockingClient(t.Client(network.genesis, [url])) as client:
+    with (
+        false_api(in_the_first_epoch(slowly)) as url,
+        t.BlockingClient(t.Client(network.genesis, [url])) as client,
+    ):
         assert client.proof_of(1, timeout=PATIENCE / 2)
 
 
@@ -311,7 +314,8 @@ def test_an_export_keeps_no_row_of_a_run_that_never_became_visible(network, user
            CREATE CONSTRAINT TRIGGER fail AFTER UPDATE ON progress INITIALLY DEFERRED
                FOR EACH ROW EXECUTE FUNCTION fail()""",
     )
-    with false_api(lambda *_: (200, b"\1" + encode(replace(block, proof=proof)))) as liar:
+    page = b"\1" + encode(replace(block, proof=proof))
+    with false_api(in_the_first_epoch(lambda *_: (200, page))) as liar:
         assert user.run(*export, paid.height, urls=[liar] * 4)[0] == 1
     rows = f"SELECT reference FROM written_transactions WHERE height = {paid.height}"
     assert readers.ask(books, rows) == "INVENTED"

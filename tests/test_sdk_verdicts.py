@@ -16,7 +16,7 @@ from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
 import tallyrun as t
 from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
-from false_api import false_api
+from false_api import false_api, in_the_first_epoch
 from readers import JARS, Changes
 from retired_quorum import RetiredQuorum, _seed, _statement, _voting_secret, certify
 from tallyrun import _bls, _hedged_read
@@ -96,7 +96,7 @@ async def test_fewer_retired_keys_than_a_quorum_prove_no_expiry(network, certifi
             return 200, certified_absence(network.genesis, path, *shown)
         return 200, encode(retired.statement_of_expiry(int(path[1]), settled.id, expiry), Fate)
 
-    with false_api(lie) as url:
+    with false_api(in_the_first_epoch(lie)) as url:
         liars = [f"{url}/0", f"{url}/1"]
         async with t.Client(network.genesis, liars) as client:
             assert isinstance(await client.lookup(settled, timeout=2), t.Unknown)
@@ -127,7 +127,7 @@ def test_an_outbox_that_starts_again_does_not_pay_again_on_the_word_of_retired_k
         statement = retired.statement_of_expiry(int(path[1]), settled.id, settled.content.expiry)
         return 200, encode(statement, Fate)
 
-    with false_api(lie) as url:
+    with false_api(in_the_first_epoch(lie)) as url:
         listing = json.loads((network.folder / "network.json").read_text())
         for nth, validator in enumerate(listing["validators"]):
             validator["api"] = f"{url}/{nth}"
@@ -186,7 +186,7 @@ async def test_a_bulk_file_that_goes_on_elsewhere_does_not_believe_keys_that_it_
         statement = retired.statement_of_expiry(int(path[1]), settled.id, settled.content.expiry)
         return 200, encode(statement, Fate)
 
-    with false_api(lie) as url:
+    with false_api(in_the_first_epoch(lie)) as url:
         listing = json.loads((network.folder / "network.json").read_text())
         for nth, validator in enumerate(listing["validators"]):
             validator["api"] = f"{url}/{nth}"
@@ -222,6 +222,8 @@ async def test_a_bulk_file_keeps_an_end_that_was_learnt_just_before_a_kill(netwo
             request = urllib.request.Request(f"{network.urls[0]}/{rest}", headers=binary)
             with contextlib.suppress(OSError), urllib.request.urlopen(request) as answer:
                 return 200, answer.read()
+        elif "/epochs" in path:
+            return 200, encode((), Changes)
         if "/envelopes" not in path:
             return 404, b""
         sent.add(body)
@@ -291,7 +293,7 @@ def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network,
         command = [TALLYRUN, "submit", file, "--network", listing, f"--timeout={PATIENCE}s"]
         return subprocess.call(command, env={"XDG_STATE_HOME": str(tmp_path / home)})
 
-    with false_api(lie) as url:
+    with false_api(in_the_first_epoch(lie)) as url:
         listing = json.loads((network.folder / "network.json").read_text())
         for validator in listing["validators"]:
             validator["api"] = url
@@ -433,7 +435,7 @@ async def test_two_keys_that_have_just_retired_prove_no_expiry_by_a_true_certifi
         stated[int(path[1])] += 1
         return 200, encode(retired.statement_of_expiry(int(path[1]), settled.id, expiry), Fate)
 
-    with false_api(lie) as url:
+    with false_api(in_the_first_epoch(lie)) as url:
         async with t.Client(network.genesis, [f"{url}/0", f"{url}/1"], max_age=3_600) as client:
             lookup = asyncio.create_task(client.lookup(settled, timeout=10 * PATIENCE))
             # Each is asked again only after its statement has been weighed.
