@@ -13,6 +13,7 @@ use tallyrun_protocol::api::Problem;
 use crate::{
     Failure, ReadError,
     client::Shared,
+    later_protocol::Undecoded,
     policy::{Fault, commonest},
     read::patience,
 };
@@ -24,6 +25,7 @@ pub(crate) struct OpenQuestions<'a, F> {
     most: usize,
     /// They have refused for good.
     refusals: BTreeMap<usize, Problem>,
+    undecoded: Undecoded,
     last_failure: Option<Failure>,
     is_settled: bool,
 }
@@ -50,6 +52,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
             open: Vec::new(),
             most,
             refusals: BTreeMap::new(),
+            undecoded: Undecoded::default(),
             last_failure: None,
             is_settled: false,
         }
@@ -65,10 +68,12 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
     /// The read has its answer.
     pub(crate) fn settle(mut self) {
         self.is_settled = true;
+        self.undecoded.blame(self.shared);
     }
 
+    /// Whether it would only give the same useless answer again.
     pub(crate) fn has_refused(&self, validator: usize) -> bool {
-        self.refusals.contains_key(&validator)
+        self.refusals.contains_key(&validator) || self.undecoded.has(validator)
     }
 
     pub(crate) fn may_ask(&self, validator: usize) -> bool {
@@ -105,9 +110,14 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
             Ok(answer) => return Ok((asked, Some(answer))),
             Err(failure) => self.last_failure.insert(failure),
         };
+        let is_final = self.undecoded.is_final(self.shared, asked.validator, failure);
         let (mut roster, now) = (self.shared.roster.lock(), self.shared.ms());
         match failure {
             Failure::Deceived(epoch) => return Err(ReadError::Deceived(*epoch)),
+            Failure::LaterProtocol(later) if is_final => {
+                return Err(ReadError::LaterProtocol(*later));
+            }
+            Failure::LaterProtocol(_) => {}
             Failure::Refused(problem) => match problem.retry_after_ms {
                 Some(pause_ms) => roster.rest(asked.validator, pause_ms, now),
                 None => {

@@ -2,15 +2,37 @@
 
 use std::slice;
 
+use bytes::Bytes;
 use tallyrun_protocol::{
     CertifiedAccount, CertifiedAssets, CertifiedNotice, ProofError,
     api::{Fate, NOTICES_PAGE_BYTES, Status},
 };
 
-use crate::{Verifier, page::MAX_PART_BYTES};
+use crate::{
+    LaterProtocol, Verifier,
+    page::{MAX_PART_BYTES, take, take_list},
+};
 
 /// No honest answer but a page of blocks or the assets comes near it, and a read can hold 8 of these in 64 MiB.
 pub(crate) const MAX_ANSWER_BYTES: usize = 8 << 20;
+
+/// The error of a list has the items before the first that does not decode, if there are any.
+pub(crate) type Decoded<T> = Result<T, Option<T>>;
+
+pub(crate) enum Unverified {
+    Proof(ProofError),
+    Later(LaterProtocol),
+}
+
+impl From<ProofError> for Unverified {
+    fn from(flaw: ProofError) -> Self {
+        Self::Proof(flaw)
+    }
+}
+
+pub(crate) fn decode_notices(body: Bytes) -> Decoded<Vec<CertifiedNotice>> {
+    take_list(body, usize::MAX, |rest| take(rest, usize::MAX))
+}
 
 /// The body of an answer.
 pub(crate) trait Reply {
@@ -25,7 +47,7 @@ pub(crate) trait Reply {
     }
 
     /// Checks whatever proofs it has.
-    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError>;
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified>;
 
     /// For the observer.
     fn as_fate(&self) -> Option<&Fate> {
@@ -41,10 +63,10 @@ impl Reply for Fate {
         !matches!(self, Self::Unknown | Self::Pending | Self::Committed(_))
     }
 
-    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
         match self {
-            Self::Certified(result) => verifier.verify(slice::from_mut(&mut **result)).await,
-            Self::Expired(statement) => verifier.epochs().verify_expiry(statement),
+            Self::Certified(result) => Ok(verifier.verify(slice::from_mut(&mut **result)).await?),
+            Self::Expired(statement) => Ok(verifier.epochs().verify_expiry(statement)?),
             Self::Unknown | Self::Pending | Self::Committed(_) => Ok(()),
         }
     }
@@ -55,8 +77,8 @@ impl Reply for Fate {
 }
 
 impl Reply for CertifiedAccount {
-    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
-        verifier.verify(slice::from_mut(self)).await
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
+        Ok(verifier.verify(slice::from_mut(self)).await?)
     }
 }
 
@@ -64,8 +86,8 @@ impl Reply for CertifiedAssets {
     /// There can be half a million, and none takes more than 32 bytes.
     const MAX_BYTES: usize = 17 << 20;
 
-    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
-        verifier.verify(slice::from_mut(self)).await
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
+        Ok(verifier.verify(slice::from_mut(self)).await?)
     }
 }
 
@@ -73,15 +95,15 @@ impl Reply for Vec<CertifiedNotice> {
     /// A page ends with the notice, and its proof, that fills it.
     const MAX_BYTES: usize = NOTICES_PAGE_BYTES + 2 * MAX_PART_BYTES;
 
-    async fn verify(&mut self, verifier: &Verifier) -> Result<(), ProofError> {
-        verifier.verify(self).await
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
+        Ok(verifier.verify(self).await?)
     }
 }
 
 impl Reply for Status {
     const IS_SIGNED: bool = false;
 
-    async fn verify(&mut self, _: &Verifier) -> Result<(), ProofError> {
+    async fn verify(&mut self, _: &Verifier) -> Result<(), Unverified> {
         Ok(())
     }
 }

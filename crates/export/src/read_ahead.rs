@@ -22,6 +22,8 @@ type Fetched = Result<(CertifiedBlock, OwnedSemaphorePermit), ReadError>;
 pub(crate) struct ReadAhead {
     /// The room bounds it.
     fetched: mpsc::UnboundedReceiver<Fetched>,
+    /// It has come behind the blocks of the last run, which are written first.
+    failure: Option<ReadError>,
     /// Dropping it ends the task.
     _fetching: JoinSet<()>,
 }
@@ -56,20 +58,27 @@ impl ReadAhead {
                 sender.send(Ok((block, room))).ok();
             }
         });
-        Self { fetched, _fetching: fetching }
+        Self { fetched, failure: None, _fetching: fetching }
     }
 
     /// Waits for one block, and adds those that are there already. None follows the last height.
     pub(crate) async fn next_run(&mut self) -> Result<Option<Run>, Error> {
+        if let Some(failure) = self.failure.take() {
+            return Err(Error::Chain(failure));
+        }
         let Some(first) = self.fetched.recv().await else { return Ok(None) };
         let (block, room) = first.map_err(Error::Chain)?;
         let mut run = Run { blocks: vec![block], room };
         while run.room.num_permits() < RUN_SIZE
             && let Ok(next) = self.fetched.try_recv()
         {
-            let (block, room) = next.map_err(Error::Chain)?;
-            run.blocks.push(block);
-            run.room.merge(room);
+            match next {
+                Ok((block, room)) => {
+                    run.blocks.push(block);
+                    run.room.merge(room);
+                }
+                Err(failure) => self.failure = Some(failure),
+            }
         }
         Ok(Some(run))
     }

@@ -15,6 +15,7 @@ pub(crate) enum Error {
     Refused(String),
     Deadline(String),
     Deceived(String),
+    LaterProtocol(String),
     /// A panic.
     Internal(String),
 }
@@ -30,6 +31,7 @@ impl From<ReadError> for Error {
         match error {
             ReadError::TimedOut(_) => Self::Deadline(error.to_string()),
             ReadError::Deceived(_) => Self::Deceived(error.to_string()),
+            ReadError::LaterProtocol(_) => Self::LaterProtocol(error.to_string()),
             ReadError::Refused(_) => Self::Refused(error.to_string()),
         }
     }

@@ -7,10 +7,11 @@ from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 from ._courier import give_up
+from ._later_protocol import Undecoded
 from ._link import clock_ms, describe
 from ._pace import PROMPT_MS, Pace
 from ._roster import Roster
-from .errors import FinalError, RefusedError
+from .errors import RefusedError
 from .proofs import Certified, ExpiryStatement, Fate
 from .verdicts import Expired, Unknown, Verdict
 from .verifier import Verifier
@@ -64,6 +65,7 @@ class Inquiry:
         self._glance = glance
         self._has_expired = has_expired
         self._inquest = Inquest()
+        self._undecoded = Undecoded()
         self._verdict: asyncio.Future[Verdict] = asyncio.get_running_loop().create_future()
         self._willing = set(range(len(roster)))
         """Those that have not refused for good."""
@@ -141,10 +143,10 @@ class Inquiry:
                 if not self._lacks:
                     self._pace.prompt()
             self._hear(validator, fate)
-        except FinalError as final:
-            self._conclude(await give_up(final))
         except Exception as failure:
             self._last_failure = describe(validator, failure)
+            if final := self._undecoded.final(failure):
+                self._conclude(await give_up(final))
             if isinstance(failure, RefusedError) and failure.problem.retry_after_ms is None:
                 self._willing.discard(validator)
                 if not self._willing:

@@ -26,3 +26,6 @@ MAX_JSON_BYTES = 32 << 20
 MAX_PROBLEM_BYTES = 64 << 10
 # A page of epochs is a quarter of this, or one change, which with the most seats is over half.
 MAX_EPOCHS_BYTES = 1 << 20
+
+# The last protocol version whose transactions, outcomes and ends this package can decode.
+NEWEST_PROTOCOL = 2

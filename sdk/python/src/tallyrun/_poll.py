@@ -45,7 +45,7 @@ class Poll:
     ) -> None:
         self._verifier = verifier
         self._voices = voices
-        self._needed = len(voices) // 3 + 1
+        self.needed = len(voices) // 3 + 1
         self._changes_after = changes_after
         self._spawn = spawn
         self._task: asyncio.Task[None] | None = None
@@ -132,10 +132,10 @@ class Poll:
         example = next((f" (one: {it})" for it in tally.words.values() if isinstance(it, str)), "")
         self._lack = (
             f"{agreed} of the validators' addresses confirmed the latest epoch, "
-            f"and it takes {self._needed}{example}"
+            f"and it takes {self.needed}{example}"
         )
         has_listened = len(tally.words) >= voices - (voices - 1) // 3
-        return agreed >= self._needed and (
+        return agreed >= self.needed and (
             has_listened or time.monotonic() >= tally.since + _GRACE_S
         )
 
@@ -179,7 +179,7 @@ class Poll:
 
         def is_agreed(change: EpochChange) -> bool:
             end = change.certificate.checkpoint.id
-            return sum(end in ends for ends in tally.ends.values()) >= self._needed
+            return sum(end in ends for ends in tally.ends.values()) >= self.needed
 
         tally.ends[voice] = {change.certificate.checkpoint.id for change in page}
         agreed, verifier = list(takewhile(is_agreed, page)), self._verifier

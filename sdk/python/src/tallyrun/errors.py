@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from ._limits import NEWEST_PROTOCOL
+
 
 @dataclass(frozen=True)
 class Problem:
@@ -55,6 +57,16 @@ class DeceivedError(FinalError):
             "what more than a third of the validators' addresses show differs from what is "
             f"remembered on how epoch {epoch} ended, so this client was deceived with retired "
             "keys, or is being; check the addresses, and trust a recent checkpoint"
+        )
+
+
+class LaterProtocolError(FinalError):
+    """The answer holds something that this package does not know. Other calls may still work."""
+
+    def __init__(self, protocol: int) -> None:
+        super().__init__(
+            f"the network has gone on to protocol version {protocol}, and this software reads only "
+            f"up to {NEWEST_PROTOCOL}; upgrade it to read this answer"
         )
 
 

@@ -81,6 +81,7 @@ final class Bridge {
       case "refused" -> new RefusedException(message);
       case "deadline" -> new DeadlineException(message);
       case "deceived" -> new DeceivedException(message);
+      case "later_protocol" -> new LaterProtocolException(message);
       default -> new TallyrunException(message, null);
     };
   }
