@@ -188,7 +188,7 @@ def test_python_raises_an_error_of_its_own_and_blames_nobody(chain):
         client = t.Client(chain.genesis, chain.question(url, "blocks").urls)
         with t.BlockingClient(client) as blocking:
             with pytest.raises(t.LaterProtocolError):
-                blocking.blocks(3)
+                blocking.proof_of(3)
             assert blocking.submit(chain.instruction).refusal is None
             assert isinstance(blocking.submit(chain.payment), t.Certified)
     now_ms = time.monotonic_ns() // 1_000_000

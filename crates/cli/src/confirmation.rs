@@ -63,8 +63,8 @@ impl Drop for ConfirmationFile {
     fn drop(&mut self) {
         if self.client.confirmation().is_some() {
             self.save();
-        } else if self.saved.is_some() {
-            // It has run out, or the addresses have since disputed it.
+        } else {
+            // It has run out, or the addresses have not borne it out.
             fs::remove_file(&self.path).ok();
         }
     }

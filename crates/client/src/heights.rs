@@ -59,7 +59,9 @@ impl Client {
         within: Duration,
         ask: impl Fn(usize, Height) -> F,
     ) -> Result<T, ReadError> {
-        let floor = min_height.max(self.min_height());
-        self.read(false, most_open, within, |validator| ask(validator, floor)).await
+        let seen = self.min_height();
+        // A height that retired keys had signed goes when asking around shows the end of their epoch.
+        let floor = || min_height.max(seen.min(self.min_height()));
+        self.read(false, most_open, within, |validator| ask(validator, floor())).await
     }
 }
