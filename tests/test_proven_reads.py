@@ -550,21 +550,40 @@ def test_a_deceived_command_cannot_replace_the_epochs_that_another_has_learnt(wo
             world.check(question, user.reading(answer="followed"))
 
 
+class Withholder:
+    """An honest validator, whose proof of the next epoch is lost on the way.
+
+    A reader asks it for epochs once at the start. It asks again when a result has shown the end.
+    """
+
+    def __init__(self, world: World, has_seen_the_end: threading.Event) -> None:
+        self._world, self._has_seen_the_end = world, has_seen_the_end
+        self._was_polled = self._has_given_a_result = False
+
+    def __call__(self, path: str, body: bytes) -> tuple[int, bytes]:
+        if not path.startswith("/v1/epochs"):
+            answer = self._world.forward(path, body)
+            self._has_given_a_result |= path.startswith("/v1/envelopes")
+            return answer
+        if self._was_polled and self._has_given_a_result:
+            self._has_seen_the_end.set()
+        self._was_polled = True
+        return 200, encode((), readers.Changes)
+
+
 @pytest.mark.parametrize("reader", ["python", "command_line"])
 @pytest.mark.parametrize("forgery", [RetiredQuorum.signed_at_an_old_height, FALSE_EXPIRY])
 def test_a_closing_checkpoint_retires_its_keys_although_the_next_epoch_is_withheld(
     world, ask, forgery
 ):
     def answer(target: str, body: bytes) -> tuple[int, bytes]:
-        _, _, _, path = target.split("/", 3)
-        if path.startswith("v1/epochs"):
-            has_seen_the_end.set()
-            return 200, encode((), readers.Changes)
-        if has_seen_the_end.is_set():
+        _, _, validator, path = target.split("/", 3)
+        if has_seen_the_end.is_set() and not path.startswith("v1/epochs"):
             return Liars.answer(world, target, body)
-        return world.forward(f"/{path}", body)
+        return honest[int(validator)](f"/{path}", body)
 
     has_seen_the_end = threading.Event()
+    honest = [Withholder(world, has_seen_the_end) for _ in range(4)]
     with false_api(answer) as url:
         urls, known = Liars(world, url).urls(forgery), readers.save(())
         reading = ask(world.question("result", "old", urls=urls, memory=known, within_ms=2000))
@@ -575,17 +594,15 @@ def test_a_closing_checkpoint_retires_its_keys_although_the_next_epoch_is_withhe
 def test_a_closing_checkpoint_rules_out_any_other_end_of_its_epoch(world, ask):
     def answer(target: str, body: bytes) -> tuple[int, bytes]:
         _, _, validator, path = target.split("/", 3)
-        if validator != "0":
-            # The liars speak only once the reader has verified the true end.
-            has_seen_the_end.wait(PATIENCE)
+        if validator == "0":
+            return honest(f"/{path}", body)
+        # The liars speak only once the reader has verified the true end.
+        if has_seen_the_end.is_set():
             return Liars.answer(world, target, body)
-        # This one is honest, but its proof of the next epoch is lost on the way.
-        if path.startswith("v1/epochs"):
-            has_seen_the_end.set()
-            return 200, encode((), readers.Changes)
-        return world.forward(f"/{path}", body)
+        return (200, encode((), readers.Changes)) if path.startswith("v1/epochs") else (502, b"")
 
     has_seen_the_end = threading.Event()
+    honest = Withholder(world, has_seen_the_end)
     with false_api(answer) as url:
         urls = Liars(world, url).urls(RetiredQuorum.signed_in_a_false_epoch)
         question = world.question("result", "old", urls=urls, memory=readers.save(()))
@@ -598,16 +615,8 @@ def test_a_closing_checkpoint_rules_out_any_other_end_of_its_epoch(world, ask):
 REMEMBERING = ["rust", "python", "java", "command_line"]
 
 
-def withholding_epochs(world: World, on_question: Callable[[], None] = lambda: None):
-    """Honest validators, whose proofs of the next epoch are lost on the way."""
-
-    def answer(path: str, body: bytes) -> tuple[int, bytes]:
-        if not path.startswith("/v1/epochs"):
-            return world.forward(path, body)
-        on_question()
-        return 200, encode((), readers.Changes)
-
-    return false_api(answer)
+def withholding_epochs(world: World):
+    return false_api(Withholder(world, threading.Event()))
 
 
 def until(condition: Callable[[Reading], bool], ask: Callable, question: Question) -> Reading:
@@ -641,7 +650,7 @@ def test_an_end_without_the_next_epoch_is_remembered_across_a_restart(world, lia
 
 def test_a_command_that_is_killed_has_remembered_the_end_that_it_saw(world):
     has_seen_the_end = threading.Event()
-    with withholding_epochs(world, has_seen_the_end.set) as url:
+    with false_api(Withholder(world, has_seen_the_end)) as url:
         question = world.question("result", "old", urls=[url] * 4, memory=readers.save(()))
         with readers.shell(question) as user:
             words = [TALLYRUN, "result", world.eras["old"].envelope.id.hex(), *user.options]
@@ -686,9 +695,10 @@ def test_trusting_a_checkpoint_replaces_all_that_retired_keys_made_a_reader_reme
 
 
 @pytest.mark.parametrize("reader", REMEMBERING)
-def test_a_height_that_retired_keys_signed_goes_when_their_epoch_is_seen_to_end(world, liars, ask):
-    urls = liars.urls(RetiredQuorum.signed_at_a_far_height)
-    deceived = ask(world.question("account", "new", urls=urls, memory=readers.save(())))
+def test_a_height_that_retired_keys_signed_goes_when_their_epoch_is_seen_to_end(world, ask):
+    with keeping_quiet(world) as url:
+        urls = Liars(world, url).urls(RetiredQuorum.signed_at_a_far_height)
+        deceived = ask(world.question("account", "new", urls=urls, memory=readers.save(())))
     assert readers.load(deceived.memory).height == 10**15
     informed = ask(world.question("result", "new", memory=deceived.memory))
     question = world.question("account", "new", memory=informed.memory)
@@ -745,7 +755,7 @@ def test_a_python_follower_hands_out_nothing_that_has_waited_while_its_epoch_end
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(anext(items), 0.2)
 
-    with false_api(answer) as url:
+    with false_api(in_the_first_epoch(answer)) as url:
         asyncio.run(follow(url))
 
 

@@ -217,7 +217,7 @@ async def test_a_bulk_file_keeps_an_end_that_was_learnt_just_before_a_kill(netwo
 
     def lie(path: str, body: bytes) -> tuple[int, bytes]:
         _, home, nth, rest = path.split("/", 3)
-        if "/epochs" in path and home == "first":
+        if "/epochs" in path and home == "first" and sent:
             binary = {"Accept": "application/octet-stream"}
             request = urllib.request.Request(f"{network.urls[0]}/{rest}", headers=binary)
             with contextlib.suppress(OSError), urllib.request.urlopen(request) as answer:
