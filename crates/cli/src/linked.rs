@@ -23,7 +23,8 @@ pub(crate) struct Group {
 
 impl Group {
     pub(crate) fn add(&mut self, transaction: &Transaction) -> Result<()> {
-        let (may_wait, moves) = (may_wait(transaction), moves_assets(transaction));
+        let may_wait = may_wait(transaction);
+        let moves = transaction.legs().is_some();
         ensure!(
             !(may_wait && self.has_mover || moves && self.has_waiter),
             "a linked group ties an instruction or a motion, which may stay pending, to something else that \
@@ -35,7 +36,7 @@ impl Group {
     }
 }
 
-/// There is no `_` here or below, so that whoever adds a kind of transaction has to decide.
+/// There is no `_` here, so that whoever adds a kind of transaction has to decide.
 fn may_wait(transaction: &Transaction) -> bool {
     use Transaction::*;
     match transaction {
@@ -44,19 +45,6 @@ fn may_wait(transaction: &Transaction) -> bool {
         Cancel(_) | OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } => false,
         CreateAsset { .. } | RotateKey { .. } | SetRecoveryKey { .. } => false,
         GrantMandate { .. } | RevokeMandate { .. } | Withdraw { .. } => false,
-        ReplaceCredentials { .. } | DeclareProtocol { .. } => false,
-    }
-}
-
-fn moves_assets(transaction: &Transaction) -> bool {
-    use Transaction::*;
-    match transaction {
-        Transfer { .. } | Trade { .. } | Sweep { .. } | Issue { .. } | Redeem { .. } => true,
-        Instruct(_) => true,
-        Cancel(_) | OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } => false,
-        CreateAsset { .. } | RotateKey { .. } | SetRecoveryKey { .. } => false,
-        GrantMandate { .. } | RevokeMandate { .. } => false,
-        Propose { .. } | Approve { .. } | Withdraw { .. } => false,
         ReplaceCredentials { .. } | DeclareProtocol { .. } => false,
     }
 }
