@@ -1,0 +1,39 @@
+// Preloaded into a program, this moves its wall clock by $CLOCK_SHIFT_S seconds, and no other clock.
+// libfaketime 0.9.10 would do the same, but it breaks Python's `sleep`, and a process that is killed
+// leaves its files in /dev/shm.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <sys/time.h>
+#include <time.h>
+
+static int (*system_clock)(clockid_t, struct timespec *);
+static long long shift_s;
+
+// Another library's constructor may ask for the time before this one has run.
+__attribute__((constructor)) static void attach(void) {
+    const char *shift = getenv("CLOCK_SHIFT_S");
+    shift_s = shift ? atoll(shift) : 0;
+    system_clock = dlsym(RTLD_NEXT, "clock_gettime");
+}
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    if (!system_clock) attach();
+    int status = system_clock(clock, now);
+    if (status == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) now->tv_sec += shift_s;
+    return status;
+}
+
+int gettimeofday(struct timeval *now, void *zone) {
+    struct timespec exact;
+    int status = clock_gettime(CLOCK_REALTIME, &exact);
+    TIMESPEC_TO_TIMEVAL(now, &exact);
+    return status;
+}
+
+time_t time(time_t *copy) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    if (copy) *copy = now.tv_sec;
+    return now.tv_sec;
+}
