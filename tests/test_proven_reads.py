@@ -353,6 +353,19 @@ def liars(world):
 
 
 @pytest.fixture(scope="module")
+def patient_liars(world):
+    """All but the first confirm the true epochs, so that a reader goes on to their forgeries."""
+
+    def answer(target: str, body: bytes) -> tuple[int, bytes]:
+        if confirming := re.fullmatch(r"/\w+/[123](/v1/epochs.*)", target):
+            return world.forward(confirming[1])
+        return Liars.answer(world, target, body)
+
+    with false_api(answer) as url:
+        yield Liars(world, url)
+
+
+@pytest.fixture(scope="module")
 def java():
     with contextlib.closing(readers.Java()) as java:
         yield java
@@ -396,12 +409,13 @@ def test_a_read_crosses_a_change_of_epoch(world, read, ask):
 
 
 @pytest.mark.parametrize(("read", "reader"), CELLS)
-def test_a_retired_quorum_proves_nothing(world, liars, read, ask, full_size):
+def test_a_retired_quorum_proves_nothing(world, liars, patient_liars, read, ask, full_size):
     # Trusting a checkpoint is how a reader that has only the genesis finds the true epochs.
     known = readers.save(() if read == "trust" else world.changes)
 
     def check(era: str, forgery: Callable) -> None:
-        question = world.question(read, era, urls=liars.urls(forgery), memory=known)
+        urls = (liars if forgery is FALSE_CHANGES else patient_liars).urls(forgery)
+        question = world.question(read, era, urls=urls, memory=known)
         # A reader that has only liars to ask gets no answer, however long it is given.
         for within_ms in (400 << doublings for doublings in range(6)):
             reading = ask(replace(question, within_ms=within_ms))

@@ -485,6 +485,8 @@ async def test_an_expiry_is_asked_of_more_validators_at_once_than_can_be_silent(
 
     async def request(seat: int, path: str, *_: object, **__: object) -> bytes:
         """A third are silent, and the others answer once 34 questions are open together."""
+        if path == "/v1/epochs":
+            return await asyncio.Event().wait() if seat % 3 == 1 else encode((), Changes)
         waiting.add(seat)
         try:
             if len(waiting) == 34:

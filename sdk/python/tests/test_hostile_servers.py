@@ -153,7 +153,8 @@ def test_a_silent_home_is_replaced_by_one_that_answers_the_roll_call():
         async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.closing(writer), contextlib.suppress(EOFError, asyncio.CancelledError):
                 head = await reader.readuntil(b"\r\n\r\n")
-                requests.put_nowait(b"hold" if b"hold=true" in head else head[:4])
+                if b"/v1/epochs" not in head:
+                    requests.put_nowait(b"hold" if b"hold=true" in head else head[:4])
                 if head.startswith(b"HEAD"):
                     writer.writelines(http(200, b""))
                 await reader.read()
@@ -178,13 +179,20 @@ def test_a_result_whose_epoch_nobody_will_prove_is_no_refusal():
     certificate = result.proof.certificate
     certificate = replace(certificate, checkpoint=replace(certificate.checkpoint, epoch=1))
     result = replace(result, proof=replace(result.proof, links=(), certificate=certificate))
+    polled = set()
 
     async def submit() -> t.Verdict:
         async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.suppress(OSError, EOFError), contextlib.closing(writer):
-                is_post = (await reader.readuntil(b"\r\n\r\n")).startswith(b"POST")
+                method, path, *_ = (await reader.readuntil(b"\r\n\r\n")).split()
                 answer = replace(result, result=replace(result.result, envelope=envelope.id))
-                writer.writelines(http(200, b"\3" + bytes(answer)) if is_post else refusal(None))
+                if method == b"POST":
+                    writer.writelines(http(200, b"\3" + bytes(answer)))
+                elif b"/epochs" in path and path not in polled:
+                    polled.add(path)
+                    writer.writelines(http(200, b"\0"))
+                else:
+                    writer.writelines(refusal(None))
                 await writer.drain()
 
         server = await asyncio.start_server(serve, "127.0.0.1", 0)

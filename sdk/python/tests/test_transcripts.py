@@ -134,6 +134,7 @@ class ReplayHeights:
 
     def network(self, _now, validators, _max_faulty=None):
         self.client = t.Client(GENESIS, [f"http://{it}.test" for it in range(int(validators))])
+        self.client._poll.keep_confirmed = lambda: True
         return ""
 
     def receipt(self, _now, validator, height):

@@ -51,6 +51,7 @@ pub(crate) struct Script {
     pub submitted: Vec<(usize, Bytes)>,
     /// The highest height at which a page of blocks was asked to begin.
     pub furthest_asked: usize,
+    pub refuses_epochs: bool,
 }
 
 pub(crate) struct Stage {
@@ -67,8 +68,13 @@ type Params = Query<HashMap<String, String>>;
 impl Stage {
     pub(crate) async fn new(acts: [Act; 4]) -> Self {
         let genesis = development::genesis(4, 100, Timestamp(0));
-        let script =
-            Script { chain: Chain::new(&genesis), acts, submitted: vec![], furthest_asked: 0 };
+        let script = Script {
+            chain: Chain::new(&genesis),
+            acts,
+            submitted: vec![],
+            furthest_asked: 0,
+            refuses_epochs: false,
+        };
         let script = Arc::new(Mutex::new(script));
         let mut urls = Vec::new();
         for me in 0..acts.len() {
@@ -78,7 +84,7 @@ impl Stage {
                 .route("/v1/accounts/{id}", get(account))
                 .route("/v1/blocks", get(blocks))
                 .route("/v1/status", get(status))
-                .route("/v1/epochs", get(async || reply(&Vec::<EpochChange>::new())))
+                .route("/v1/epochs", get(epochs))
                 .with_state((script.clone(), me));
             let (listener, url) = listen().await;
             tokio::spawn(axum::serve(listener, router).into_future());
@@ -237,6 +243,13 @@ async fn blocks(State((script, me)): Actor, query: Params) -> Response {
         _ => {}
     }
     reply(&page)
+}
+
+async fn epochs(State((script, _)): Actor) -> Response {
+    if script.lock().refuses_epochs {
+        return refuse(Code::Forbidden, None);
+    }
+    reply(&Vec::<EpochChange>::new())
 }
 
 async fn status(State((script, me)): Actor) -> Response {

@@ -52,6 +52,8 @@ async fn a_result_that_cannot_be_verified_is_no_refusal() {
     });
     let stage = Stage::new([of_the_next_epoch; 4]).await;
     let (client, failures) = (stage.client(), &stage.failures);
+    client.ask_around(AMPLE).await.unwrap();
+    stage.script.lock().refuses_epochs = true;
     let sent = envelope(&client);
     let more_than_f_have_failed = async {
         while failures.lock().len() < 2 {
