@@ -22,6 +22,10 @@ table's order, as the ledger does. The two agreed with the ledger on every seed,
 **What was gained.** The checker of runs passed over envelopes about the validators. It now judges them, and the ends of epochs. One of its own tests had
 a history in which a validator that did not exist was expelled, which it rightly refused. That test now uses a lawful change, and the unlawful one has a test of its own.
 
+**Review.** Somebody else planted 20 wrong rules in `ledger`. The old model and the new one each failed on all 20. A soak of a million transactions failed on 8, and its workloads do not
+reach eleven of the others. The last showed a gap as old as the soak: it compared outcomes and holds, but no balance, so a trade that paid its cash to the buyer passed. It now compares every
+balance that a block touches.
+
 ## The timings
 
 Thirteen constants counted blocks and meant time, in three crates, and five more were milliseconds fitted to the pace. They are in `protocol/src/timing.rs`, derived from

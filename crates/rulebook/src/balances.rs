@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use tallyrun_protocol::{
-    AssetId,
+    Account, AccountId, AssetId,
     Outcome::{self, *},
     PartyId,
     development::{MARKET_ACCOUNTS, SECURITIES},
@@ -12,6 +13,23 @@ use tallyrun_protocol::{
 use crate::{Place, Rulebook, need};
 
 impl Rulebook {
+    /// The first balance that the last block touched, if only in a group that failed, and that differs in
+    /// what can be spent or in what is held.
+    pub fn first_wrong_balance(
+        &self,
+        account: impl Fn(AccountId) -> Option<Account>,
+    ) -> Option<Place> {
+        let mut accounts = HashMap::default();
+        let is_wrong = |&place: &Place| {
+            let (id, asset) = place;
+            let found = accounts.entry(id).or_insert_with(|| account(id)).as_ref();
+            let found =
+                found.map_or((0, 0), |found| (found.available(asset), found.on_hold(asset)));
+            found != (self.balance(place), self.instructions.held(place))
+        };
+        self.touched.iter().copied().find(is_wrong)
+    }
+
     pub(crate) fn count_holdings(&mut self) {
         let mut touched = BTreeMap::<Place, (u64, Option<PartyId>)>::new();
         let empty = std::mem::take(&mut self.empty);
@@ -63,6 +81,7 @@ impl Rulebook {
     ) {
         self.balances.insert(packed(place), after);
         self.log.push((place, before, sender));
+        self.touched.push(place);
         if place.1 != AssetId::CASH && before.min(after) == 0 {
             self.empty.insert(place);
         }

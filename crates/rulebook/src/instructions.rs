@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyrun_protocol::{
-    Account, AssetId, Cancellation, End, Ending, Height, Instruction, Notice,
+    AssetId, Cancellation, End, Ending, Height, Instruction, Notice,
     Outcome::{self, *},
     PartyId, PublicKey, Reference, Role, Side, Timestamp, TradeId,
 };
@@ -57,8 +57,6 @@ pub(crate) struct Instructions {
     /// What this block has overwritten, and what it has ended.
     log: Vec<(Key, Option<Arc<Kept>>)>,
     endings: Vec<Ending>,
-    /// Where this block has taken or released a hold.
-    touched: Vec<Place>,
 }
 
 impl Instructions {
@@ -140,7 +138,6 @@ pub(crate) fn leg(it: &Instruction) -> (Place, u64) {
 impl Rulebook {
     /// Begins a block.
     pub(crate) fn open_instructions(&mut self) {
-        self.instructions.touched.clear();
         self.expire(16_384);
         self.instructions.log.clear();
     }
@@ -192,7 +189,6 @@ impl Rulebook {
             self.unfrozen(&[own.account])?;
             if own.hold {
                 self.debit(leg(&own).0, leg(&own).1)?;
-                self.instructions.touched.push(leg(&own).0);
             }
         }
         let party = self.party(own.member);
@@ -248,7 +244,6 @@ impl Rulebook {
             let (place, amount) = leg(&instruction);
             let before = self.balance(place);
             self.change(place, (before, before + amount), None);
-            self.instructions.touched.push(place);
         }
         self.instructions.put(Kept { pending: false, ..kept });
         self.instructions.endings.push(Ending { instruction, reference, end });
@@ -274,19 +269,6 @@ impl Rulebook {
             self.party_mut(member).notices += 1;
         }
         notices
-    }
-
-    /// The first balance on which the last block took or released a hold, and that differs in what can
-    /// be spent or in what is held.
-    pub fn first_wrong_hold(&self, account: impl Fn(Place) -> Option<Account>) -> Option<Place> {
-        let mut accounts = HashMap::default();
-        let is_wrong = |&place: &Place| {
-            let (id, asset) = place;
-            let found = accounts.entry(id).or_insert_with(|| account(place)).as_ref();
-            let found = found.map_or((0, 0), |it| (it.available(asset), it.on_hold(asset)));
-            found != (self.balance(place), self.instructions.held(place))
-        };
-        self.instructions.touched.iter().copied().find(is_wrong)
     }
 
     /// In the order of their members, and then of their arrival.

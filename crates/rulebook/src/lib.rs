@@ -51,6 +51,8 @@ pub struct Rulebook {
     full: Vec<bool>,
     /// Every change to a balance in this block: the place, what it held, and who sent it unasked.
     log: Vec<(Place, u64, Option<PartyId>)>,
+    /// The places of those changes, and of those that were taken back.
+    touched: Vec<Place>,
     /// The balances of securities that were empty at some moment of this block.
     empty: HashSet<Place>,
     /// The ids of the pending instructions whose holds were only [booked](Self::book).
@@ -141,6 +143,7 @@ impl Rulebook {
 
     /// Runs the next block. If that closes its epoch, call [`Self::close_epoch`] afterwards.
     pub fn execute(&mut self, time: Timestamp, envelopes: &[Envelope]) -> BlockResults {
+        self.touched.clear();
         self.begin_days(time.day() - self.now.0.day());
         self.now = (time, self.now.1 + 1, 0);
         self.seen = self.seen.split_off(&(time, Digest::ZERO));
@@ -186,6 +189,7 @@ impl Rulebook {
         let mut outcomes = Vec::new();
         self.run(&[Entry::new(transaction)], signers, &mut outcomes, &mut Vec::new());
         self.log.clear();
+        self.touched.clear();
         outcomes[0]
     }
 

@@ -91,6 +91,7 @@ impl Rulebook {
             swept: Vec::new(),
             full: Vec::new(),
             log: Vec::new(),
+            touched: Vec::new(),
             empty: HashSet::default(),
             booked_holds: HashSet::default(),
         }

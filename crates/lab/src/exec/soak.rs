@@ -169,7 +169,7 @@ fn genesis(accounts: u64, rng: &mut ChaCha8Rng) -> Genesis {
     genesis
 }
 
-/// Fails unless the block's results, and the holds, instructions and parties afterwards, are what the
+/// Fails unless the block's results, and the balances, instructions and parties afterwards, are what the
 /// rules say.
 fn hold_to(
     rulebook: &mut Rulebook,
@@ -187,9 +187,9 @@ fn hold_to(
         bail!("against the rules, {divergence}");
     }
     ensure!(notices_agree, "at height {height}, the notices are against the rules");
-    if let Some((account, asset)) = rulebook.first_wrong_hold(|(id, _)| state.account(id)) {
+    if let Some((account, asset)) = rulebook.first_wrong_balance(|id| state.account(id)) {
         bail!(
-            "at height {height}, account {account} has the wrong amount of asset {asset} on hold"
+            "at height {height}, account {account} has or holds the wrong amount of asset {asset}"
         );
     }
     let pending = state.pending_instructions().into_iter().map(|it| it.instruction);
@@ -258,6 +258,17 @@ mod tests {
         strict.parties_mut().iter_mut().for_each(|party| party.quotas.holdings = 0);
         let error = hold_to(&mut strict, &block, &found, &replica.state).unwrap_err();
         assert!(error.to_string().contains("should be holdings_quota but is settled"), "{error}");
+    }
+
+    #[test]
+    fn a_ledger_with_the_right_outcomes_and_wrong_balances_is_caught() {
+        let genesis = development::genesis(1, MIN_ACCOUNTS, Timestamp(0));
+        let mut workload = Workload::new(Kind::Uniform, &genesis, 0).unwrap();
+        let block = Packer::new(&genesis).pack(workload.draw(100));
+        let found = Replica::new(&genesis).unwrap().execute(&block, &Executor::serial());
+        let unmoved = Replica::new(&genesis).unwrap().state;
+        let error = hold_to(&mut Rulebook::new(&genesis), &block, &found, &unmoved).unwrap_err();
+        assert!(error.to_string().contains("the wrong amount"), "{error}");
     }
 
     /// Runs the second half of each list before the first.
