@@ -9,7 +9,7 @@ import pytest
 
 import tallyrun as t
 from devnet import TALLYRUN, Devnet
-from false_api import false_api
+from false_api import false_api, in_the_first_epoch
 from retired_quorum import statement_of_expiry
 from tallyrun._codec import encode
 from tallyrun._hashing import digest
@@ -97,7 +97,7 @@ def test_a_file_that_is_partly_paid_is_not_called_expired(hasty_network):
         statement = statement_of_expiry(network.genesis, 0, last.id, last.content.expiry)
         return 200, encode(statement, Fate)
 
-    with false_api(expire) as url:
+    with false_api(in_the_first_epoch(expire)) as url:
         listing = json.loads((network.folder / "network.json").read_text())
         listing["validators"][0]["api"] = url
         (false := network.folder / "false.json").write_text(json.dumps(listing))
