@@ -857,9 +857,11 @@ def test_verify_does_not_pass_over_given_epochs_that_contradict_the_remembered(w
         assert done.returncode == 1 and "on how epoch 0 ended" in done.stderr, done
 
 
-def test_renewing_a_proof_remembers_no_epochs_from_a_file(world):
-    invented = readers.save(world.retired.false_changes())
-    with readers.shell(world.question("epochs", "new", memory=invented)) as thief:
+def test_renewing_a_proof_remembers_no_epochs_from_a_file(world, liars):
+    urls = liars.urls(FALSE_CHANGES)
+    with readers.shell(
+        world.question("epochs", "new", urls=urls, memory=readers.save(()))
+    ) as thief:
         false_epochs = thief.run("epoch", *thief.options).stdout
     with readers.shell(world.question("result", "old", memory=readers.save(()))) as user:
         files = {name: user.folder / f"{name}.json" for name in ("saved", "epochs")}
