@@ -115,7 +115,7 @@ UNPROVEN = {
     "python": "open close sign survey instructions unverified",
     "java": "builder sign prove pendingOf pendingFor minHeight memory close",
     "command_line": "devnet instructions parties mandates motions governors status pass "
-    "keys genesis config init node completions help",
+    "keys genesis config init confirm node completions help",
 }
 
 
@@ -425,7 +425,9 @@ def test_a_retired_quorum_proves_nothing(world, liars, patient_liars, read, ask,
                 assert reading.min_height <= world.end.height + 1, reading
             else:
                 assert reading.min_height == reading.earlier_height, reading
-            if CLEAR.search(reading.error):
+            # Either of these would mean that the forgery was not looked at.
+            assert forgery is FALSE_CHANGES or "was deceived" not in reading.error, reading
+            if CLEAR.search(reading.error) and "confirmed the latest epoch" not in reading.error:
                 break
         else:
             raise AssertionError(f"this does not say what was wrong: {reading.error}")
