@@ -39,13 +39,14 @@ impl ConfirmationFile {
     }
 
     pub(crate) fn resume(&mut self) {
-        let read = || {
-            let saved: Saved = serde_json::from_slice(&fs::read(&self.path).ok()?).ok()?;
-            let age_ms = saved.age_ms.checked_add(Clocks::read()?.since(&saved.at)?)?;
-            Some(Confirmation { subject: saved.subject, age: Duration::from_millis(age_ms) })
-        };
-        self.saved = read();
+        self.saved = self.read();
         self.saved.inspect(|&saved| self.client.resume(saved));
+    }
+
+    fn read(&self) -> Option<Confirmation> {
+        let saved: Saved = serde_json::from_slice(&fs::read(&self.path).ok()?).ok()?;
+        let age_ms = saved.age_ms.checked_add(Clocks::read()?.since(&saved.at)?)?;
+        Some(Confirmation { subject: saved.subject, age: Duration::from_millis(age_ms) })
     }
 
     fn save(&self) -> Option<()> {
