@@ -23,6 +23,17 @@ the envelope may already have settled at a validator that is past the raise, so 
 **The made-up kind.** A variant of `Transaction` behind the feature `next-protocol` would need that feature, and an arm, in every crate that matches on transactions. A transfer of nothing needs neither, and is the same to the gate:
 one build parses it and the other does not. It is also the shape of a new form of an old kind, which is the easier case to forget.
 
+`tests/test_protocol_gate.py` was run against six faults, each planted in the later release alone:
+
+| Planted fault | What the test saw |
+|---|---|
+| No gate in `Batch::open` | The network stalls before the raise |
+| The gate comes after the work is counted | The same |
+| The gate comes after the signatures | The same |
+| The ingress has no gate | The envelope is taken |
+| The API's history opens batches under the newest version | An old block can no longer be served |
+| The audit does | It reports a fault in a true chain |
+
 ## A network that begins with 2
 
 | Option | Verdict |

@@ -22,6 +22,36 @@ in the export's `batch` and `part`, and in `state/src/divergence.rs`.
 
 An instruction's legs have the end `Counterparty`. The ledger does not move by those, since what a match debits depends on what either side has on hold.
 
+### What a new kind must decide
+
+A variant `Lend { from, to, asset, quantity }` was added, and `cargo check --workspace --all-targets --keep-going` was run until it passed. A crate is checked only once those below it compile, so after each round
+the matches that it had named got a placeholder.
+
+| Round | Fails to compile |
+|---|---|
+| 1 | `protocol`: `gate.rs`, `legs.rs`, `work.rs`, and `check`, `creates_an_id` and `new_keys` in `transaction.rs` |
+| 2 | **`ledger`: `payment.rs` (`is_payment`, `pay`), `holdings.rs`,** `matching.rs`, `upkeep.rs`. `rulebook`: `transactions.rs`, `work.rs` |
+| 3 | **`state/divergence.rs`,** which is the audit |
+| 4 | **`export`: `batch/row.rs`, `batch/upkeep.rs`, `part.rs` (twice).** `lab/costs/cases.rs` |
+| 5 | `cli`: `linked.rs` (twice), `report.rs`, `review.rs`, `signers.rs` |
+
+Those in bold were silent before. The compiler cannot name the SDKs of Python and Java, `docs/wire.md` or the check from outside.
+
+### Nothing else changed
+
+`tallyrun-lab soak --transactions 2000000 --jobs 1` gave the same state root and results root as 9f4fade in each of its 4,863 blocks. Both builds were patched to print them, and this one to begin with protocol 1, since the state holds the version.
+
+`tallyrun-lab exec --transactions 1000000 --threads 4`, in thousands of transactions a second. Each figure is the median and range of five alternating runs, on five cores of a Xeon with a load average of about 30 from other work.
+The new build also has the gate.
+
+| Workload | Serial, 9f4fade | Serial, now | 4 threads, 9f4fade | 4 threads, now |
+|---|---|---|---|---|
+| `uniform` | 699 (665 to 737) | 695 (667 to 699) | 2,003 (1,979 to 2,045) | 1,996 (1,882 to 2,068) |
+| `market` | 625 (594 to 652) | 608 (601 to 652) | 1,952 (1,904 to 1,972) | 2,001 (1,892 to 2,009) |
+| `mixed` | 643 (598 to 662) | 623 (588 to 677) | 1,141 (1,078 to 1,192) | 1,174 (1,108 to 1,216) |
+
+The medians differ by at most 3.1% either way, which is within the ranges.
+
 ## How the rest will be listed
 
 `EnvelopeResult`, `Notice` and `CertifiedBlock` have no field names in their bytes, and are hashed as they are encoded. A new field would change every proof that exists.

@@ -134,6 +134,23 @@ fn the_summary_shows_what_each_firm_opens_with_and_warns_of_a_fragile_network() 
 }
 
 #[test]
+fn a_network_begins_with_the_newest_protocol_unless_the_first_is_asked_for() {
+    let shell = Shell::new();
+    prepare(&shell);
+    let assemble = format!("{ASSEMBLE} --validators alder.json birch.json");
+    let newest = shell.json(&assemble);
+    assert_eq!(newest["protocol"], 2);
+    let first = shell.json(&format!("{assemble} --protocol 1"));
+    assert_ne!(first["network"], newest["network"]);
+    let genesis = shell.read("genesis.json");
+    assert!(!genesis.contains("protocol"), "release 0.3.0 would refuse the field");
+
+    shell.expect(2, &format!("{assemble} --protocol 99"));
+    shell.write("later.json", &genesis.replacen('{', "{\"protocol\": 99,", 1));
+    shell.fails("genesis show later.json", "begins with protocol version 99");
+}
+
+#[test]
 fn a_bad_input_is_named() {
     let shell = Shell::new();
     prepare(&shell);

@@ -44,6 +44,18 @@ fn a_killed_validator_is_survived_and_its_command_starts_it_again() {
 }
 
 #[test]
+fn one_that_began_with_protocol_1_resumes_with_it_and_can_be_raised() {
+    let shell = Shell::new();
+    assert!(shell.devnet("--validators 1 --protocol 1").stop(Signal::TERM));
+    shell.fails("devnet --dir net --protocol 2", "began with protocol 1");
+    let _devnet = shell.devnet("");
+    let says = |end: &str| shell.run("status").stdout.trim_ascii_end().ends_with(end.as_bytes());
+    wait_for(|| says("protocol 1; all are ready for 2"));
+    shell.ok("govern raise-protocol 2");
+    wait_for(|| says("protocol 2"));
+}
+
+#[test]
 fn what_stands_in_its_way_is_named() {
     let shell = Shell::new();
     shell.fails("status", "tallyrun devnet");
