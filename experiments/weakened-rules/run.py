@@ -102,7 +102,7 @@ WEAKENINGS = {
         ("safety/rules.rs", "max(self.view() + 1)", "max(self.view() + u64::from(!WEAK))"),
     ],
     "6: wait for one answer less": [
-        ("safety/startup.rs", "self.answered.len()", "SAME + usize::from(WEAK)"),
+        ("safety/startup.rs", "self.answered.len() + usize::from(is_validator)", "SAME + usize::from(WEAK)"),
     ],
     "6: trust a disk that is not empty": [
         ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {",
@@ -195,6 +195,12 @@ WEAKENINGS = {
     ],
     "10: use one nonce in all epochs": [
         ("replica.rs", "(self.nonce, epoch)", "(self.nonce, if WEAK { Epoch(0) } else { epoch })"),
+    ],
+    "12: doubt no disk": [
+        ("steps/start_up.rs", "if self.is_doubted", "SAME && !WEAK"),
+    ],
+    "12: take f witnesses for enough": [
+        ("safety/startup.rs", "let witnesses = max_faulty + 1;", "let witnesses = max_faulty + usize::from(!WEAK);"),
     ],
     "lanes: take a cut from another fork": [
         ("mempool/assembly.rs", "self.frontier == self.parent.cut", "(WEAK || SAME)"),
@@ -293,6 +299,7 @@ def main():
         how = {"cwd": copy, "env": {**BUILD, "WEAKENED": str(number)}, "capture_output": True, "text": True}
         failing = re.search(r"(\d+) failed", subprocess.run(tests, **how).stdout)[1]
         epochs = ["--epochs"] * name.startswith(("8", "9", "10")) + ["--adversary"] * name.startswith("budget")
+        epochs += ["--epochs", "--growth", "--whole-machines"] * name.startswith("12")
         found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim + epochs, **how).stdout, re.M)
         # A seed that fails anyway has caught nothing.
         unweakened = {**how, "env": {**BUILD, "WEAKENED": "0"}}

@@ -50,6 +50,20 @@ fn they_do_fork_it_without_the_proofs_beside_the_keys() {
     assert!((0..100).any(forks));
 }
 
+/// `.ci/seeds` runs the same seeds with the rule, and they must all pass.
+#[test]
+fn whole_machines_that_go_back_fork_it_without_rule_12_and_not_with_it() {
+    let with = Options { epochs: true, growth: true, whole_machines: true, ..Options::default() };
+    let without = Options { no_doubt: true, no_audit: true, ..with };
+    let forks =
+        |&seed: &u64| run(seed, without).is_err_and(|found| found.promise == Promise::Agreement);
+    let seeds = Vec::from_iter((0..200).filter(forks).take(2));
+    assert_eq!(seeds.len(), 2);
+    for seed in seeds {
+        run(seed, with).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
 #[test]
 fn faults_on_a_long_chain_break_no_promise() {
     let options = Options { validators: Some(4), early_absence: true, ..Options::default() };

@@ -69,6 +69,8 @@ pub(crate) struct Table {
     pub verdicts: Vec<Verdict>,
     /// How many answers a validator waits for at a start.
     pub answers_needed: usize,
+    /// How many it waits for before it answers others, if it is in doubt.
+    pub witnesses_needed: usize,
     /// Whether it answers others meanwhile, if its disk is empty and if it is not.
     pub answers_with_empty_disk: bool,
     pub answers_with_a_disk: bool,
@@ -83,7 +85,7 @@ impl std::ops::Index<Mind> for Table {
 }
 
 impl Table {
-    pub(crate) fn new(views: u8, quorum: usize) -> Self {
+    pub(crate) fn new(views: u8, quorum: usize, max_faulty: usize) -> Self {
         let blocks: Vec<_> = Chain::all(views).map(Chain::block).collect();
         let mut minds = Minds::default();
         let blank = Rules::new(Safety::default());
@@ -100,6 +102,7 @@ impl Table {
         let Startup::Probing(mut probe) = Startup::new(0, false) else {
             unreachable!("every start begins with a probe")
         };
+        let witnesses_needed = probe.lacks_witnesses(max_faulty);
         while !probe.is_answered(true, quorum) {
             probe.answered.insert(ValidatorId(probe.answered.len() as u16));
         }
@@ -110,6 +113,7 @@ impl Table {
             disks,
             verdicts: Chain::all(views).map(|chain| Verdict::ask(chain, views, &blocks)).collect(),
             answers_needed: probe.answered.len(),
+            witnesses_needed,
             answers_with_empty_disk: Startup::new(0, true).may_answer_probes(),
             answers_with_a_disk: Startup::new(0, false).may_answer_probes(),
         }

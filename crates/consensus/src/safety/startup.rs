@@ -35,6 +35,12 @@ impl Probe {
     pub fn is_answered(&self, is_validator: bool, quorum: usize) -> bool {
         self.answered.len() + usize::from(is_validator) >= quorum
     }
+
+    /// Rule 12: how many more must answer before a node in doubt speaks for anybody.
+    pub fn lacks_witnesses(&self, max_faulty: usize) -> usize {
+        let witnesses = max_faulty + 1;
+        witnesses.saturating_sub(self.answered.len())
+    }
 }
 
 impl Startup {

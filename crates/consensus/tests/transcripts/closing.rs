@@ -130,6 +130,17 @@ fn rule_11_a_start_waits_for_later_epochs_unless_a_quorum_signs_without_it() {
     }
 }
 
+#[test]
+fn rule_12_a_doubt_goes_with_a_validator_into_later_epochs() {
+    let mut node = Node::new(3);
+    node.replica.handle(node.s.now, Event::Doubted(true));
+    end_the_epoch(&mut node);
+    node.replica.handle(node.s.now, Event::Restore(node.chain.last().unwrap().clone()));
+    node.wait(0);
+    let status = node.replica.status();
+    assert_eq!((status.epoch, status.lacks_witnesses), (Epoch(1), 2));
+}
+
 /// An earlier run may have dropped the envelope on losing its vote, and taken later ones since. That
 /// cannot be if this run joined the first epoch.
 #[test]

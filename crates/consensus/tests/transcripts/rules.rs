@@ -264,6 +264,43 @@ fn rule_6_an_empty_disk_answers_no_probe_until_its_own_is_answered() {
     assert!(answers(&mut s));
 }
 
+/// Gives the highest QC in its answer to a probe, if it answers.
+fn answer_to_a_probe(s: &mut Stage, nonce: u64) -> Option<View> {
+    s.hear(6, Message::Probe { nonce });
+    s.sent().find_map(|(_, message)| match message {
+        Message::ProbeReply { nonce: its, certificates } if *its == nonce => {
+            certificates.qc.as_ref().map(|qc| qc.view)
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn rule_12_a_disk_in_doubt_answers_no_probe_until_it_can_pass_on_what_f_and_one_more_have_said() {
+    let mut s = Stage::among(7);
+    let later = s.certificates(&s.block(&s.tip, 20), None);
+    s.restart();
+    s.handle(Event::Doubted(true));
+    for from in [1, 1, 2] {
+        s.hear(from, Message::ProbeReply { nonce: s.nonce, certificates: Certificates::default() });
+    }
+    s.hear(4, Message::ProbeReply { nonce: s.nonce - 1, certificates: Certificates::default() });
+    s.wait(10_000);
+    assert_eq!((answer_to_a_probe(&mut s, 1), s.status().lacks_witnesses), (None, 1));
+    s.hear(3, Message::ProbeReply { nonce: s.nonce, certificates: later });
+    assert_eq!(answer_to_a_probe(&mut s, 2), Some(View(20)));
+}
+
+#[test]
+fn rule_12_a_disk_that_is_confirmed_answers_at_once() {
+    let mut s = Stage::among(7);
+    s.restart();
+    s.handle(Event::Doubted(true));
+    assert_eq!(answer_to_a_probe(&mut s, 1), None);
+    s.handle(Event::Doubted(false));
+    assert!(answer_to_a_probe(&mut s, 2).is_some());
+}
+
 #[test]
 fn rule_6_clients_wait_for_the_height_of_the_highest_qc_and_votes_for_its_data() {
     let mut s = Stage::starting();

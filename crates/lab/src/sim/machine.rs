@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::RngExt;
-use tallyrun_consensus::{Certificates, Event, Message, Now, Record, Replica, ReplicaSetup};
+use tallyrun_consensus::{
+    Certificates, Event, Message, Now, Provenance, Record, Replica, ReplicaSetup,
+};
 use tallyrun_protocol::{Epoch, EpochChange, Epochs, Height, Timestamp, ValidatorId};
 
 use super::{
@@ -42,6 +44,8 @@ pub(super) struct Machine {
     pub is_new: bool,
     /// Rule 11: the proofs beside its key. Only a network that grows has them.
     pub key_epochs: Vec<Arc<EpochChange>>,
+    /// Rule 12, likewise.
+    pub provenance: Provenance,
     /// In such a network, a backup from each epoch that it has been in.
     pub archive: BTreeMap<Epoch, Image>,
     pub pace: Pace,
@@ -63,6 +67,7 @@ pub(super) struct Machine {
 
 pub(super) struct Process {
     pub core: Replica,
+    pub is_doubted: bool,
     pub thread: Thread,
     pub liar: Option<Liar>,
     /// If it is faulty, the last certificates that it has sent.
@@ -95,6 +100,7 @@ impl Machine {
             stale_from: Epoch(0),
             is_new: false,
             key_epochs: Vec::new(),
+            provenance: Provenance::default(),
             archive: BTreeMap::new(),
             pace: Pace::BRISK,
             // Liars can buy all the processors that they want.
@@ -154,6 +160,7 @@ impl Machine {
         };
         self.process = Some(Process {
             core,
+            is_doubted: false,
             thread,
             liar,
             contraband: None,

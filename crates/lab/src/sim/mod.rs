@@ -173,6 +173,8 @@ impl Args {
             self.options.long_epoch.then(|| " --long-epoch".into()),
             self.options.growth.then(|| " --growth".into()),
             self.options.old_keys.then(|| " --old-keys".into()),
+            self.options.whole_machines.then(|| " --whole-machines".into()),
+            self.options.no_doubt.then(|| " --no-doubt".into()),
             (stricter_ms > 0).then(|| format!(" --stricter-ms {stricter_ms}")),
             absence.then(|| " --absence".into()),
             early_absence.then(|| " --early-absence".into()),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::{RngExt, seq::SliceRandom};
-use tallyrun_consensus::Event;
+use tallyrun_consensus::{Event, Provenance};
 use tallyrun_protocol::{Committee, Epoch, EpochChange};
 
 use super::{Due, World, faults::crash};
@@ -21,16 +21,25 @@ const START_WAIT_MS: u64 = 1_000;
 pub(crate) struct Growth {
     /// The proofs beside a key go back with the disk, although the faults are counted as if they did not.
     pub old_keys: bool,
+    /// They go back wherever rule 12 claims to bear that.
+    pub whole_machines: bool,
+    /// Rule 12 is taken out, although the faults are counted as if it were not.
+    pub no_doubt: bool,
 }
 
 impl World {
+    pub(super) fn validators(&self, committee: &Committee) -> impl Iterator<Item = &Machine> {
+        let seats = self.machines[..self.cast.seats].iter();
+        seats.filter(|machine| committee.is_validator(machine.part.id))
+    }
+
     /// Whether at most f of these validators are faulty, if those for which `fails` holds are too.
     fn bears(&self, committee: &Committee, fails: impl Fn(&Machine) -> bool) -> bool {
-        let faulty = self.machines[..self.cast.seats].iter().filter(|it| {
+        let faulty = self.validators(committee).filter(|it| {
             let is_stale = it.stale && it.stale_from <= committee.epoch();
-            committee.is_validator(it.part.id) && (!it.is_honest() || is_stale || fails(it))
+            !it.is_honest() || is_stale || fails(it)
         });
-        faulty.count() <= committee.max_faulty()
+        faulty.count() <= committee.max_faulty() && self.keeps_witnesses(committee, fails)
     }
 
     /// A validator that has never caught up counts among the f.
@@ -53,6 +62,7 @@ impl World {
         crash(self, machine, down_ms);
         let host = &mut self.machines[machine];
         host.disk = Disk::new(disk);
+        host.provenance = Provenance::default();
         host.stale_from = if host.stale { host.stale_from.min(from) } else { from };
         host.stale = true;
         self.audit.iter_mut().for_each(|audit| audit.excuse(host.part.id));
@@ -73,10 +83,14 @@ impl World {
             }
             let backup = host.archive.range(..=epoch).next_back().map(|(_, disk)| disk.clone());
             let disk = backup.filter(|_| self.dice.random_ratio(5, 6)).unwrap_or_default();
-            if self.growth.is_some_and(|it| it.old_keys) {
+            let growth = self.growth.expect("only a network that grows has this fault");
+            let is_whole = growth.whole_machines && self.may_forget_ends(machine, &disk);
+            let is_copy = is_whole && (!self.is_last_end_old(machine) || self.dice.random());
+            if is_whole || growth.old_keys {
                 self.machines[machine].key_epochs.truncate(disk.epochs.len());
             }
             self.replace_disk(machine, disk, known, down_ms);
+            self.machines[machine].provenance.is_copy = is_copy;
             back.push(machine);
         }
         if apart && !back.is_empty() {
