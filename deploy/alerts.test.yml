@@ -33,6 +33,17 @@ tests:
           - { labels: '{alertname="TallyrunStalled", instance="a"}', value: 1 }
           - { labels: '{alertname="TallyrunNotCertifying", instance="b"}', value: 1 }
 
+  - name: a doubt that lasts is told from one that others end at once
+    interval: 5s
+    input_series:
+      - { series: 'tallyrun_in_doubt{instance="a", reason="old"}', values: 1+0x60 }
+      - { series: 'tallyrun_in_doubt{instance="b", reason="copy"}', values: 1 0+0x59 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TallyrunInDoubt", instance="a"}', value: 1 }
+
   - name: of 100 validators, 33 missing leave none to spare and 32 leave one
     interval: 5s
     input_series:

@@ -25,6 +25,14 @@ groups:
           summary: "Nothing commits at {{ $labels.instance }}"
           runbook: docs/operating.md#a-stalled-network
 
+      - alert: TallyrunInDoubt
+        expr: tallyrun_in_doubt == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} waits, because its data folder may be a backup ({{ $labels.reason }})"
+          runbook: docs/operating.md#a-validator-in-doubt
+
       - alert: TallyrunNotCertifying
         expr: >-
           changes(tallyrun_certified_height[30s]) == 0

@@ -2,6 +2,8 @@
 
 import os
 import re
+import shlex
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -122,6 +124,19 @@ def test_a_slow_leader_is_named_with_its_share_of_the_waiting(network, page):
     expect(page.locator("#leaders tr").nth(1)).to_have_text("validator-225.0%65.0%1,300 msslow")
     expect(page.locator("#leaders [data-level]")).to_have_count(1)
     expect_diagnosis(page, "Healthy", "good")
+
+
+def test_a_validator_in_doubt_shows_the_command_that_ends_it(network, page):
+    for validator in range(4):
+        network.kill(validator)
+    site = network.folder / "validator-0"
+    shutil.copytree((site / "data").rename(site / "original"), site / "data")
+    network.start(0)
+    page.goto(network.urls[0])
+    expect_diagnosis(page, "In doubt", "bad")
+    words = re.search(r"`tallyrun (.*)`", page.locator("#diagnosis span").inner_text()).group(1)
+    subprocess.run([TALLYRUN, *shlex.split(words)], check=True, cwd="/")
+    expect_diagnosis(page, "No quorum", "bad")
 
 
 def test_a_stall_is_shown_with_its_age_and_with_those_who_are_catching_up(network, page):

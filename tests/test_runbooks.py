@@ -19,6 +19,7 @@ VERSION = subprocess.check_output([TALLYRUN, "--version"], text=True).split()[1]
 FOUNDERS = ["alder", "birch", "cedar", "dogwood"]
 PAY = "tallyrun transfer 1 EUR --from 1 --to 0 --key buyer.key"
 AUDIT = "tallyrun audit --config /etc/tallyrun/config.toml"
+HEALTH = "curl --silent --insecure https://127.0.0.1:8640/v1/health"
 VARIABLES = "export TALLYRUN_NETWORK=$PWD TALLYRUN_CA=$PWD/authorities.pem"
 
 
@@ -39,6 +40,7 @@ AUTHORITY, CERTIFICATE = commands("ceremony", "A certificate")
 SAVE_KEYS, SAVE_DATA = commands("backups", "What to back up")
 RESTORE_KEYS, START_AGAIN, WAIT_FOR_HISTORY = commands("backups", "Restoring one validator")
 [RESTORE_DATA] = commands("backups", "Restoring the data folder")
+[CONFIRM] = commands("operating", "A validator in doubt")
 
 
 @pytest.fixture
@@ -230,12 +232,15 @@ def test_no_payment_is_lost_with_one_two_or_three_of_four_disks(machines):
     for lost in [["birch"], ["birch", "cedar"], ["birch", "cedar", "dogwood"]]:
         results.append(pay())
         replace_the_machines(machines, lost)
-        survivors = len(FOUNDERS) - len(lost)
-        first, rest = lost[: 3 - survivors], lost[3 - survivors :]
-        if survivors < 2:
-            machines.each(first, RESTORE_DATA)
-        for names in filter(None, [first, rest]):
-            machines.each(names, START_AGAIN)
+        if len(FOUNDERS) - len(lost) < 2:
+            # The copies are a quorum, and would go on from before the payments.
+            machines.each(lost, RESTORE_DATA + START_AGAIN.splitlines()[0])
+            for name in lost:
+                machines[name].until(HEALTH, "1 more must answer")
+                assert f"`{CONFIRM.strip()}`" in machines[name].run(HEALTH)
+            machines["birch"].run(f"umask 077; {CONFIRM}")
+            assert not machines["birch"].run("find /var/lib/tallyrun/data ! -user tallyrun")
+        machines.each(lost, START_AGAIN)
         machines.each(lost, WAIT_FOR_HISTORY)
         for result in results:
             again = json.loads(desk.run(f"tallyrun result {result['id']} --validator 1 --json"))

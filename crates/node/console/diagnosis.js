@@ -42,6 +42,10 @@ export function diagnose({ status, validators: seats, metrics, stalledS }) {
       "This validator's state differs from the certified one, so it answers nobody. Run tallyrun audit.",
     );
   }
+  // Getting a quorum connected may not end this one.
+  if (health.reason?.startsWith("in doubt")) {
+    return bad("In doubt", `This validator is ${health.reason}.`);
+  }
   if (connected < quorum) {
     const down = validators.filter((validator) => !validator.connected);
     return bad(

@@ -148,3 +148,58 @@ fn command(config: &Config) -> String {
     let file = config.file.to_string_lossy();
     format!("tallyrun confirm --config {}", shlex::try_quote(&file).unwrap_or(file.clone()))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const TIME: Timestamp = Timestamp(1 << 40);
+    const DAY_MS: i64 = Timestamp::DAY_MS as i64;
+
+    fn folder() -> (TempDir, Arc<Config>) {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("my config.toml");
+        let text = "genesis = 'genesis.json'\nkey = 'key'\ndata = '.'\n\
+                    [peers]\nlisten = '0.0.0.0:7640'\naddresses = []\n";
+        fs::write(&file, text).unwrap();
+        (folder, Config::read(&file).unwrap().into())
+    }
+
+    /// The system clock is so far ahead of the true time, and the core takes it to be `fast_ms` fast.
+    fn clock(ahead_ms: i64, fast_ms: i64) -> Reading {
+        let wall = Timestamp(TIME.0.saturating_add_signed(ahead_ms));
+        Reading { now: Now { ms: 0, wall }, fast_ms }
+    }
+
+    #[test]
+    fn the_start_after_an_exit_is_in_doubt_although_it_keeps_to_the_old_time() {
+        let (folder, config) = folder();
+        let start = || Judge::new(config.clone(), Some(TIME), clock(DAY_MS, DAY_MS));
+        let mut first = start();
+        assert_eq!(first.doubt(), None);
+        first.follow(clock(DAY_MS, DAY_MS), TIME).unwrap();
+        let error = first.follow(clock(DAY_MS, 0), TIME).unwrap_err().to_string();
+        let command = format!("confirm --config '{}/my config.toml'`", folder.path().display());
+        assert!(error.contains("by 86400 s") && error.ends_with(&command), "{error}");
+
+        let mut second = start();
+        assert_eq!(second.doubt(), Some(Doubt::Old { ms: Timestamp::DAY_MS }));
+        second.review(clock(0, 0));
+        assert_eq!(second.doubt(), None);
+    }
+
+    #[test]
+    fn a_slow_clock_that_is_put_right_is_no_reason_to_exit_nor_is_any_jump_while_in_doubt() {
+        let (_folder, config) = folder();
+        let mut running = Judge::new(config.clone(), Some(TIME), clock(0, 0));
+        running.follow(clock(-DAY_MS, 0), TIME).unwrap();
+        running.follow(clock(0, 0), TIME).unwrap();
+        let mut in_doubt = Judge::new(config, Some(TIME), clock(-DAY_MS, 0));
+        in_doubt.follow(clock(DAY_MS, 0), TIME).unwrap();
+        assert!(in_doubt.doubt().is_some());
+    }
+}
