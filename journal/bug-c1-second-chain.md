@@ -19,7 +19,7 @@ old epoch's seats, and asked for later epochs only while nothing committed. Its 
 - One that is behind an ended epoch answers nothing ([O5](bug-o5-false-expiries.md)).
 
 **What is left** is on the protocol's page, with the reason why no rule can mend it: more than f of an old epoch lose disk, key's folder and config
-together, and hear from nobody who knows better. `a_founder_that_has_forked_unawares_finds_out_and_then_answers_and_signs_nothing` plays that case, which is open as [C15](bug-c15-whole-machines.md).
+together, and hear from nobody who knows better. `a_founder_that_has_forked_unawares_finds_out_and_then_answers_and_signs_nothing` plays that case, which was [C15](bug-c15-whole-machines.md).
 
 **Tests.** In `crates/node/tests/validator/founders.rs`: `the_only_founder_of_a_network_of_four_does_not_fork_it_with_an_empty_disk`,
 `three_founders_of_a_network_of_ten_do_not_fork_it_with_old_disks` and `newcomers_hand_their_proofs_to_a_founder_whose_key_is_as_old_as_its_disk`.
