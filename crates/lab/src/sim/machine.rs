@@ -46,6 +46,8 @@ pub(super) struct Machine {
     pub key_epochs: Vec<Arc<EpochChange>>,
     /// Rule 12, likewise.
     pub provenance: Provenance,
+    /// It outlasts a restart, and so does the date of the last block before it.
+    pub is_doubted: bool,
     /// In such a network, a backup from each epoch that it has been in.
     pub archive: BTreeMap<Epoch, Image>,
     pub pace: Pace,
@@ -67,7 +69,6 @@ pub(super) struct Machine {
 
 pub(super) struct Process {
     pub core: Replica,
-    pub is_doubted: bool,
     pub thread: Thread,
     pub liar: Option<Liar>,
     /// If it is faulty, the last certificates that it has sent.
@@ -101,6 +102,7 @@ impl Machine {
             is_new: false,
             key_epochs: Vec::new(),
             provenance: Provenance::default(),
+            is_doubted: false,
             archive: BTreeMap::new(),
             pace: Pace::BRISK,
             // Liars can buy all the processors that they want.
@@ -160,7 +162,6 @@ impl Machine {
         };
         self.process = Some(Process {
             core,
-            is_doubted: false,
             thread,
             liar,
             contraband: None,

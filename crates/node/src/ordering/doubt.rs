@@ -6,12 +6,9 @@ use anyhow::{Result, bail};
 use tallyrun_consensus::{Doubt, Now, Provenance};
 use tallyrun_protocol::Timestamp;
 
-use crate::{
-    ordering::time_file::TimeFile,
-    setup::{
-        config::Config,
-        origin::{Note, Origin},
-    },
+use crate::setup::{
+    config::Config,
+    origin::{self, Note, Origin},
 };
 
 /// The system clock, and by how much the core takes it to be fast.
@@ -34,19 +31,30 @@ impl Reading {
 
 pub(crate) struct Judge {
     config: Arc<Config>,
-    /// What the folder held at the start. Blocks that come later may be a second chain's.
+    /// The date of the last block that the folder held at the start.
     first_block: Option<Timestamp>,
     doubt: Option<Doubt>,
     offset: i64,
 }
 
 impl Judge {
-    pub(crate) fn new(config: Arc<Config>, last_block: Option<Timestamp>, clock: Reading) -> Self {
+    /// Comes before the first block is fetched. Any peer can give a node in doubt recent blocks, and its
+    /// next start must not go by those.
+    pub(crate) fn new(
+        config: Arc<Config>,
+        last_block: Option<Timestamp>,
+        clock: Reading,
+    ) -> Result<Self> {
         let doubt = judge(&config, last_block, clock);
         if let Some(doubt) = doubt {
             tracing::warn!("{}. {}", describe(doubt), remedy(&config));
+            match (Origin::read(&config.data), last_block) {
+                (Origin::Copy | Origin::Original(Note::Doubted(_)), Some(_)) => {}
+                (_, Some(date)) => keep_in_doubt(&config, date)?,
+                (_, None) => origin::void(&config.data)?,
+            }
         }
-        Self { config, first_block: last_block, doubt, offset: clock.offset() }
+        Ok(Self { config, first_block: last_block, doubt, offset: clock.offset() })
     }
 
     pub(crate) fn doubt(&self) -> Option<Doubt> {
@@ -67,7 +75,10 @@ impl Judge {
 
     /// Whether [`Self::adopt`] has anything to write.
     pub(crate) fn is_noted(&self) -> bool {
-        matches!(Origin::read(&self.config.data), Origin::Original(note) if note != Note::ClockJumped)
+        matches!(
+            Origin::read(&self.config.data),
+            Origin::Original(Note::Joined | Note::Confirmed(_))
+        )
     }
 
     /// Rule 6 is met, so the doubt is over.
@@ -99,9 +110,7 @@ impl Judge {
         };
         // The next start keeps to the old time too. Otherwise validators that exit one by one would vouch
         // for each other, and in the end all have the false time.
-        if Note::ClockJumped.write(&self.config.data).is_err() {
-            TimeFile::forget(&self.config.data);
-        }
+        keep_in_doubt(&self.config, last_block)?;
         bail!(
             "the system clock has jumped ahead by {} s, which is more than `peers.max_absence_ms`, so this \
              validator exits instead of believing it. Put the clock right, and start it again. If the new \
@@ -112,6 +121,11 @@ impl Judge {
     }
 }
 
+/// On a full disk the date is lost, so that a clock which is put right no longer ends the doubt.
+fn keep_in_doubt(config: &Config, last_block: Timestamp) -> Result<()> {
+    Note::Doubted(last_block).write(&config.data).or_else(|_| origin::void(&config.data))
+}
+
 fn judge(config: &Config, last_block: Option<Timestamp>, clock: Reading) -> Option<Doubt> {
     let mut provenance = Provenance { last_block, ..Provenance::default() };
     let mut kept = clock.kept();
@@ -119,7 +133,10 @@ fn judge(config: &Config, last_block: Option<Timestamp>, clock: Reading) -> Opti
         Origin::Unknown | Origin::Original(Note::Joined) => {}
         Origin::Copy => provenance.is_copy = true,
         Origin::Original(Note::Confirmed(time)) => provenance.confirmed = Some(time),
-        Origin::Original(Note::ClockJumped) => kept = clock.now.wall,
+        Origin::Original(Note::Doubted(date)) => {
+            provenance.last_block = last_block.and(Some(date));
+            kept = clock.now.wall;
+        }
     }
     provenance.doubt(clock.now.wall, kept, config.peers.max_absence_ms)
 }
@@ -178,7 +195,7 @@ mod tests {
     #[test]
     fn the_start_after_an_exit_is_in_doubt_although_it_keeps_to_the_old_time() {
         let (folder, config) = folder();
-        let start = || Judge::new(config.clone(), Some(TIME), clock(DAY_MS, DAY_MS));
+        let start = || Judge::new(config.clone(), Some(TIME), clock(DAY_MS, DAY_MS)).unwrap();
         let mut first = start();
         assert_eq!(first.doubt(), None);
         first.follow(clock(DAY_MS, DAY_MS), TIME).unwrap();
@@ -193,12 +210,27 @@ mod tests {
     }
 
     #[test]
+    fn blocks_that_were_fetched_in_doubt_do_not_end_it_at_the_next_start() {
+        let old = Some(Timestamp(TIME.0 - Timestamp::DAY_MS));
+        for note in [None, Some(Note::Joined), old.map(Note::Confirmed)] {
+            for first_block in [old, None] {
+                let (_folder, config) = folder();
+                note.into_iter().for_each(|note| note.write(&config.data).unwrap());
+                for last_block in [first_block, Some(TIME), Some(TIME)] {
+                    let judge = Judge::new(config.clone(), last_block, clock(0, 0)).unwrap();
+                    assert!(judge.doubt().is_some(), "{note:?} {first_block:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
     fn a_slow_clock_that_is_put_right_is_no_reason_to_exit_nor_is_any_jump_while_in_doubt() {
         let (_folder, config) = folder();
-        let mut running = Judge::new(config.clone(), Some(TIME), clock(0, 0));
+        let mut running = Judge::new(config.clone(), Some(TIME), clock(0, 0)).unwrap();
         running.follow(clock(-DAY_MS, 0), TIME).unwrap();
         running.follow(clock(0, 0), TIME).unwrap();
-        let mut in_doubt = Judge::new(config, Some(TIME), clock(-DAY_MS, 0));
+        let mut in_doubt = Judge::new(config, Some(TIME), clock(-DAY_MS, 0)).unwrap();
         in_doubt.follow(clock(DAY_MS, 0), TIME).unwrap();
         assert!(in_doubt.doubt().is_some());
     }

@@ -37,11 +37,6 @@ impl TimeFile {
         offset.checked_add(self.started_ms).filter(|_| Some(text) == self.line(offset))
     }
 
-    /// The next start then believes its system clock.
-    pub(crate) fn forget(data: &Path) {
-        fs::remove_file(data.join(NAME)).ok();
-    }
-
     /// The digest fails if the file is damaged, or of another boot.
     fn line(&self, offset: i64) -> Option<String> {
         let digest = Digest::of("clock", &(self.boot.as_ref()?, offset));

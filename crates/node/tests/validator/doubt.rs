@@ -109,6 +109,36 @@ async fn old_copies_do_not_outvote_a_survivor_that_starts_late() {
     network.settle(0, &network.payment(1, 100_000)).await;
 }
 
+/// The one that had missed the payment gives the images its own recent blocks.
+#[tokio::test]
+async fn old_images_stay_in_doubt_across_a_restart_whatever_they_have_fetched() {
+    let mut network = Network::running(4).await;
+    for validator in 0..2 {
+        back_up(&mut network, validator, Backup::Image);
+        network.start_the_rest().await;
+    }
+    sleep(Duration::from_secs(12)).await;
+    let recent = network.settle(2, &network.payment(1, 100_000)).await.height();
+    network.until(2, |status| status.committed > recent + 4).await;
+    network.stop(2);
+    network.settle(0, &network.payment(SPENT, 100_000)).await;
+    let paid = network.until(0, |_| true).await;
+    [0, 1, 3].into_iter().for_each(|validator| network.stop(validator));
+    for validator in 0..2 {
+        restore(&mut network, validator);
+        network.config(validator).peers.max_absence_ms = 12_000;
+    }
+    (0..3).for_each(|validator| network.start(validator, Hooks::default()));
+    for validator in 0..2 {
+        network.until(validator, |status| status.committed >= recent).await;
+        network.stop(validator);
+        network.start(validator, Hooks::default());
+    }
+    stay_in_doubt(&network, &[0, 1], "s old").await;
+    network.start_the_rest().await;
+    goes_on_from(&network, &paid).await;
+}
+
 /// Their folders are old by the time that they start.
 async fn return_late(network: &mut Network, validators: Range<usize>) {
     sleep(Duration::from_secs(4)).await;

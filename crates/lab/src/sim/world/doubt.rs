@@ -1,5 +1,7 @@
 //! Rule 12 in a network that grows: who is in doubt, and whose whole machine may go back to a backup.
 
+use std::sync::Arc;
+
 use tallyrun_consensus::{Event, Provenance};
 use tallyrun_protocol::{Committee, Epoch, Timestamp};
 
@@ -28,17 +30,22 @@ impl World {
 
     /// Comes before its first message. A faulty validator answers whatever its disk is.
     pub(super) fn judge_disk(&mut self, life: Life) {
-        let machine = &mut self.machines[life.machine];
-        if self.growth.is_none_or(|growth| growth.no_doubt) || !machine.is_honest() {
+        if !self.has_rule_12() || !self.machines[life.machine].is_honest() {
             return;
         }
+        let machine = &mut self.machines[life.machine];
         let process = machine.process.as_mut().expect("it has just started");
         let (disk, epochs) = (machine.disk.synced.recovered(), process.core.epochs());
-        machine.provenance.last_block =
-            Provenance::last_block_of(&disk, &self.cast.genesis, epochs);
-        if self.has_doubt(life.machine) {
-            self.set_doubt(life, true);
+        if !machine.is_doubted {
+            machine.provenance.last_block =
+                Provenance::last_block_of(&disk, &self.cast.genesis, epochs);
         }
+        let is_doubted = self.has_doubt(life.machine);
+        self.set_doubt(life, is_doubted);
+    }
+
+    fn has_rule_12(&self) -> bool {
+        self.growth.is_some_and(|growth| growth.whole_machines && !growth.no_doubt)
     }
 
     fn has_doubt(&self, machine: usize) -> bool {
@@ -46,10 +53,10 @@ impl World {
     }
 
     fn set_doubt(&mut self, life: Life, is_doubted: bool) {
-        let now = self.machines[life.machine].clock(self.now);
-        let process = self.running(life);
-        process.is_doubted = is_doubted;
-        process.core.handle(now, Event::Doubted(is_doubted));
+        let machine = &mut self.machines[life.machine];
+        let now = machine.clock(self.now);
+        machine.is_doubted = is_doubted;
+        self.running(life).core.handle(now, Event::Doubted(is_doubted));
         if self.verbose {
             println!("{:>6} m{} in doubt: {is_doubted}", self.now, life.machine);
         }
@@ -57,24 +64,37 @@ impl World {
 
     /// Once it has met rule 6, its disk is the original. A real node syncs before it notes that.
     pub(super) fn adopt_disk(&mut self, life: Life) {
-        if self.running(life).is_doubted {
+        if self.machines[life.machine].is_doubted {
             self.set_doubt(life, false);
             let machine = &mut self.machines[life.machine];
-            if std::mem::take(&mut machine.provenance.is_copy) {
-                machine.disk.sync(machine.disk.end());
-            }
+            machine.provenance.is_copy = false;
+            machine.disk.sync(machine.disk.end());
         }
     }
 
-    /// The operators confirm every disk that is still the original, and none that has been replaced.
+    /// Unless f+1 have stayed up, the operators confirm every disk that has not been replaced.
     pub(crate) fn confirm_survivors(&mut self) {
+        let is_survivor = |machine: &Machine| !machine.stale && !machine.is_new;
+        let has_stayed_up = |machine: &&Machine| {
+            machine.is_honest()
+                && is_survivor(machine)
+                && machine.process.is_some()
+                && !machine.is_doubted
+        };
+        let past = self.chain.head().block.epoch.0 as usize;
+        let is_witnessed = |committee: &Arc<Committee>| {
+            self.validators(committee).filter(has_stayed_up).count() > committee.max_faulty()
+        };
+        if !self.has_rule_12() || self.cast.succession.committees().skip(past).all(is_witnessed) {
+            return;
+        }
         for index in 0..self.machines.len() {
             let (date, machine) = (self.date(), &mut self.machines[index]);
-            if machine.stale || machine.is_new {
+            if !is_survivor(machine) {
                 continue;
             }
             machine.provenance.confirmed = Some(date);
-            if machine.process.as_ref().is_some_and(|process| process.is_doubted) {
+            if machine.is_doubted && machine.process.is_some() {
                 let life = machine.life;
                 self.set_doubt(life, false);
                 self.running(life).alarm = None;
@@ -117,9 +137,9 @@ impl World {
             && forgotten.all(|committee| self.has_few_false_witnesses(committee, |_| false))
     }
 
-    /// Whether any image from before the last end that this machine knows of is in doubt by its date alone.
-    pub(super) fn is_last_end_old(&self, machine: usize) -> bool {
-        let end = self.machines[machine].key_epochs.last();
-        end.is_some_and(|end| self.date().since(end.certificate.checkpoint.time) > MAX_ABSENCE_MS)
+    /// Whether an image of this disk is in doubt by its date alone.
+    pub(super) fn is_old(&self, disk: &Image) -> bool {
+        let time = disk.root.as_ref().map_or(self.cast.genesis.time, |root| root.time);
+        self.date().since(time) > MAX_ABSENCE_MS
     }
 }

@@ -21,7 +21,8 @@ const START_WAIT_MS: u64 = 1_000;
 pub(crate) struct Growth {
     /// The proofs beside a key go back with the disk, although the faults are counted as if they did not.
     pub old_keys: bool,
-    /// They go back wherever rule 12 claims to bear that.
+    /// They go back wherever rule 12 claims to bear that. Only then is anybody in doubt, so that
+    /// otherwise rule 11 is tested alone.
     pub whole_machines: bool,
     /// Rule 12 is taken out, although the faults are counted as if it were not.
     pub no_doubt: bool,
@@ -63,6 +64,7 @@ impl World {
         let host = &mut self.machines[machine];
         host.disk = Disk::new(disk);
         host.provenance = Provenance::default();
+        host.is_doubted = false;
         host.stale_from = if host.stale { host.stale_from.min(from) } else { from };
         host.stale = true;
         self.audit.iter_mut().for_each(|audit| audit.excuse(host.part.id));
@@ -85,7 +87,7 @@ impl World {
             let disk = backup.filter(|_| self.dice.random_ratio(5, 6)).unwrap_or_default();
             let growth = self.growth.expect("only a network that grows has this fault");
             let is_whole = growth.whole_machines && self.may_forget_ends(machine, &disk);
-            let is_copy = is_whole && (!self.is_last_end_old(machine) || self.dice.random());
+            let is_copy = is_whole && (!self.is_old(&disk) || self.dice.random());
             if is_whole || growth.old_keys {
                 self.machines[machine].key_epochs.truncate(disk.epochs.len());
             }
