@@ -26,6 +26,7 @@ A node that has not met rule 6 casts no vote and answers no client anyway, so th
 - **The age by the system clock.** Then validators whose processes restart during a false jump were all in doubt, although each had kept the right time, and a test of `clocks` failed. The age goes by the time that the validator keeps.
 - **Judging anew for as long as a node waits.** The prototype did. Then f+1 validators that return within the hour fall into doubt if the rest take longer, each having only f witnesses. The same would happen to founders that wait for a slow one at
   the first start, and 34 operators would all have to confirm within one hour. A doubt now only ends. The proof already counted a node that started within the hour as one that has run ever since.
+- **Judging each start by what the folder holds then.** A review showed that [a restart ended the doubt](bug-c49-restart-ends-a-doubt.md) of an image that had fetched blocks meanwhile.
 - **Exiting on a large jump, and then starting by the system clock.** On paper, that only delays the jump. Clocks do not jump at one moment, so validators exit one by one, and each gets its witnesses from the rest and goes on with the false time.
   So the next start keeps to the old time, and a note in `ORIGIN` puts it in doubt all the same.
 - **Exiting on every such jump.** A validator whose slow clock is put right has the chain's recent blocks, and its next start would not be in doubt. So it exits only if that start would be.
