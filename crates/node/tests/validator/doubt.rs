@@ -121,7 +121,7 @@ async fn old_images_stay_in_doubt_across_a_restart_whatever_they_have_fetched() 
     let recent = network.settle(2, &network.payment(1, 100_000)).await.height();
     network.until(2, |status| status.committed > recent + 4).await;
     network.stop(2);
-    network.settle(0, &network.payment(SPENT, 100_000)).await;
+    network.settle(0, &network.payment(SPENT - 1, 100_000)).await;
     let paid = network.until(0, |_| true).await;
     [0, 1, 3].into_iter().for_each(|validator| network.stop(validator));
     for validator in 0..2 {
