@@ -1,6 +1,6 @@
 //! Rule 12 in a real validator: judging its data folder, and saying what its operator is to do.
 
-use std::sync::Arc;
+use std::{fmt::Display, sync::Arc};
 
 use anyhow::{Result, bail};
 use tallyrun_consensus::{Doubt, Now, Provenance};
@@ -47,7 +47,7 @@ impl Judge {
     ) -> Result<Self> {
         let doubt = judge(&config, last_block, clock);
         if let Some(doubt) = doubt {
-            tracing::warn!("{}. {}", describe(doubt), remedy(&config));
+            tracing::warn!("{}", explain(doubt, "f+1", &config));
             match (Origin::read(&config.data), last_block) {
                 (Origin::Copy | Origin::Original(Note::Doubted(_)), Some(_)) => {}
                 (_, Some(date)) => keep_in_doubt(&config, date)?,
@@ -141,22 +141,18 @@ fn judge(config: &Config, last_block: Option<Timestamp>, clock: Reading) -> Opti
     provenance.doubt(clock.now.wall, kept, config.peers.max_absence_ms)
 }
 
-pub(crate) fn describe(doubt: Doubt) -> String {
+/// `lacking` is how many answers it waits for. Clients cut a reason at 300 characters, so this leaves
+/// room for the path.
+pub(crate) fn explain(doubt: Doubt, lacking: impl Display, config: &Config) -> String {
     let reason = match doubt {
-        Doubt::Empty => "is empty".into(),
-        Doubt::Copy => "is a copy".into(),
-        Doubt::Old { ms } => {
-            format!("ends with a block that is {} s old by this clock", ms / 1_000)
-        }
-        Doubt::Ahead { ms } => format!("ends with a block {} s ahead of this clock", ms / 1_000),
+        Doubt::Empty => "the data folder is empty".into(),
+        Doubt::Copy => "the data folder is a copy".into(),
+        Doubt::Old { ms } => format!("its last block is {} s old", ms / 1_000),
+        Doubt::Ahead { ms } => format!("its last block is {} s ahead", ms / 1_000),
     };
-    format!("in doubt: the data folder {reason}, so this validator waits for others that are not")
-}
-
-pub(crate) fn remedy(config: &Config) -> String {
     format!(
-        "If too few of them can come, check the clock, and ask the other operators. Only if the network \
-         has not gone on and nobody has a later disk, run `{}`",
+        "in doubt: {reason}, so {lacking} more must answer. If they cannot, and the clock is right, and no \
+         validator has gone on or has a later disk, run `{}`",
         command(config)
     )
 }

@@ -10,7 +10,7 @@ use crate::{
     founders::{
         FOR_EVER_MS, SPENT, copy, goes_on_from, grow, lose_the_disk_and_restore_the_first_key,
     },
-    network::Network,
+    network::{Network, PATIENCE},
 };
 
 /// Waits for long enough for several starts, of which each would have been healthy by then.
@@ -21,7 +21,9 @@ pub(crate) async fn stay_in_doubt(network: &Network, validators: &[usize], why: 
         assert!(!status.health.healthy, "validator {validator} goes on at {}", status.executed);
         let payment = network.payment(1, 100_000);
         assert_eq!(network.submit(validator, "none", payment.bytes()).await, Err(Code::CatchingUp));
-        let reason = status.health.reason.unwrap();
+        // A client cuts long reasons, and `tallyrun status` must show the whole command.
+        let shown = network.client(validator).status(0, PATIENCE).await.unwrap();
+        let reason = shown.health.reason.unwrap();
         let file = network.layout.validators[validator].config_path.display();
         assert!(reason.starts_with("in doubt") && reason.contains(why), "{reason}");
         assert!(reason.ends_with(&format!("`tallyrun confirm --config {file}`")), "{reason}");
