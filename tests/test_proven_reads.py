@@ -456,6 +456,14 @@ def test_a_new_reader_asks_around_before_it_believes_its_home(world, liars, read
         for_each(zip([stale, liars.urls(RetiredQuorum.signed_in_a_false_epoch)[0]]), check)
 
 
+@pytest.mark.parametrize("reader", ["rust", "python", "java", "command_line"])
+def test_a_new_reader_whose_list_is_out_of_date_says_so(world, ask):
+    with false_api(lambda *_: (502, b"")) as gone:
+        urls = [world.network.urls[0], *(f"{gone}/{nth}" for nth in range(3))]
+        question = world.question("account", "new", urls=urls, memory=readers.save(()))
+        until(lambda reading: "the list is up to date" in reading.error, ask, question)
+
+
 def test_a_new_export_asks_around_before_it_believes_its_home(world, postgres):
     with keeping_quiet(world) as url:
         home = Liars(world, url).urls(RetiredQuorum.signed_at_an_old_height)[0]

@@ -120,7 +120,7 @@ impl Poll {
             _ => None,
         });
         state.lack = Some(if has_ended {
-            Failure::Stale(latest)
+            Failure::UnconfirmedEnd { epoch: latest, needed }
         } else {
             Failure::Unconfirmed { agreed, needed, example }
         });

@@ -276,6 +276,10 @@ async fn a_call_that_too_few_addresses_bear_out_says_so() {
     assert_eq!(read(&world.client()).await, Err(ReadError::TimedOut(Some(lack.clone()))));
     let verdict = world.client().submit(&world.envelope, 5 * SECOND).await;
     assert_eq!(verdict, Verdict::Unknown { refusal: None, last_failure: Some(lack.to_string()) });
+
+    let world = World::new(vec![Some(History::new(TRUE, 1)), None, None, None]);
+    let lack = Failure::UnconfirmedEnd { epoch: Epoch(0), needed: 2 };
+    assert_eq!(read(&world.client()).await, Err(ReadError::TimedOut(Some(lack))));
 }
 
 #[tokio::test(start_paused = true)]

@@ -126,7 +126,10 @@ class Poll:
             tally.latest, tally.since = latest, time.monotonic()
             tally.words.clear()
         if self._verifier.is_behind or self._over >= latest:
-            self._lack = f"it rests on the keys of epoch {latest}, which has ended"
+            self._lack = (
+                f"epoch {latest} has ended, but fewer than {self.needed} of the validators' "
+                "addresses show how; check that the list is up to date, and that its validators run"
+            )
             return False
         agreed = sum(word is True for word in tally.words.values())
         example = next((f" (one: {it})" for it in tally.words.values() if isinstance(it, str)), "")
