@@ -9,6 +9,7 @@ import static org.tallyrun.Fixtures.key;
 import static org.tallyrun.Fixtures.payment;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -44,6 +45,17 @@ class OfflineTest {
   @AfterEach
   void close() {
     client.close();
+  }
+
+  @Test
+  void theNetworksIdCoversTheProtocolVersionThatItBeginsWith(@TempDir Path folder)
+      throws IOException {
+    assertEquals(vectors.get("network").asText(), network.id());
+    JsonNode later = vectors.get("genesis").<ObjectNode>deepCopy().put("protocol", 2);
+    Path genesis = Files.write(folder.resolve("later.json"), Json.bytes(later));
+    assertEquals(
+        vectors.get("network_with_protocol_2").asText(),
+        Network.of(genesis, network.validators()).id());
   }
 
   @Test
