@@ -34,6 +34,9 @@ one build parses it and the other does not. It is also the shape of a new form o
 | The API's history opens batches under the newest version | An old block can no longer be served |
 | The audit does | It reports a fault in a true chain |
 
+**The gate tells versions apart, and not builds.** This build already declares protocol 2, which has no kind of its own yet. If it is released so, the next kinds must be of version 3, and the rehearsal's of 4:
+otherwise two builds that both have 2 would differ on an envelope, which is the fault that the gate is to prevent.
+
 ## A network that begins with 2
 
 | Option | Verdict |
