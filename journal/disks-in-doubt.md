@@ -36,9 +36,15 @@ A node that has not met rule 6 casts no vote and answers no client anyway, so th
 
 | Check | Without the rule | With it |
 |---|---|---|
-| The simulator, `--epochs --growth --whole-machines` | 41 of the seeds 0 to 199 fork | None of them does |
+| The simulator, `--epochs --growth --whole-machines` | 45 of the seeds 0 to 199 fork, seven with four founders | None of the seeds 0 to 9,999 does, in 331,824 faults and 67,141 changes of epoch |
 | The model checker, three views, three whole machines go back | A committed block is abandoned | No fork in 1,756,278 states |
 | The check from outside, `founders_alone` | 15 broken rules at 9f4fade | Clean |
+
+Four of those 10,000 seeds missed the 5 s of a recovery, each with liars. In 1014 and 1225 an epoch ends just as the network recovers, as in [C12](bug-c12-slow-epoch-ends.md), and the survivors' doubts had ended at the healing.
+In 6529 the late lane's validator was not in doubt. In 8075 views fail while restored validators catch up, as in [K6](bug-k6-laggard.md). We read their logs, and did not time them further.
+
+The new schedule `doubts` was clean in two of three runs. In the other, on cores that were fully busy, a healthy validator that was not in doubt left four requests without an answer for 2 s. The checker was itself up to a second late, and had no sample
+of the load for two of them, so it took the cores for idle and reported a violation. The same seed, 543400160, is clean on free cores.
 
 ## What is left
 

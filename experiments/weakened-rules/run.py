@@ -232,7 +232,7 @@ WEAKENINGS = {
 
 # The simulator has not been seen to reach these, so a transcript must catch them.
 RARE = ["9: open an epoch on any block of the closing height", "10: use one nonce in all epochs",
-        "10: begin afresh although the start found a closing block"]
+        "10: begin afresh although the start found a closing block", "12: take f witnesses for enough"]
 # The rules of one who has never timed out, for the weakenings that overlook a timeout.
 UNTIMED = "impl Rules { fn untimed(&self) -> Self { Self { timed_out: View(0), ..self.clone() } } }"
 # A liar and a restart, and then old or empty disks in place of the liar. A fork takes two of those, one
