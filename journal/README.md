@@ -20,7 +20,9 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 |---|---|---|
 | [C1](bug-c1-second-chain.md) | Founders that came back with old or empty disks started a second chain in a network that had grown | fixed |
 | [O5](bug-o5-false-expiries.md) | Founders on a second chain went on answering, and signed false expiries for the present epoch | fixed |
-| [C15](bug-c15-whole-machines.md) | Founders whose whole machines go back to an earlier epoch start a second chain, if nobody tells them in time | **open** |
+| [C15](bug-c15-whole-machines.md) | Founders whose whole machines went back to an earlier epoch started a second chain, if nobody told them in time | fixed |
+| [C47](bug-c47-copies-outvote-a-survivor.md) | Old copies outvoted a survivor, and dropped a confirmed payment | fixed |
+| [C49](bug-c49-restart-ends-a-doubt.md) | A restart ended the doubt of an old image | fixed |
 | [C38](bug-c38-second-chain-past-its-end.md) | A second chain that had ended its epoch went on for ever, beside the true one | fixed |
 | [C39](bug-c39-advice-to-discard-sound-data.md) | A validator that a thief had stopped told its operator to move its sound data away | fixed |
 | [C14](bug-c14-false-history-under-a-snapshot.md) | A snapshot took a validator off a false chain, and it went on to answer from both | fixed |
@@ -38,6 +40,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [D20](bug-d20-stretch-without-a-beginning.md) | A stretch that had lost its first file and its `MARK` claimed heights that it could not give | fixed |
 | [K7](bug-k7-proofs-across-a-gap.md) | What was held below a gap could not be proven once its epoch had ended | fixed |
 | [D15](bug-d15-mark.md) | A start relied on a `MARK` that was not synced, and a full disk counted as a failed sync | fixed |
+| [D25](bug-d25-settings-in-a-pool.md) | Behind a pooler, the export made other programs' commits unsafe | fixed |
 | [K9](bug-k9-lost-disks.md) | No page said what to back up or how to restore it, and a replaced disk was not seen to become whole | fixed |
 | [E1](bug-e1-endless-handshake.md) | A stranger with no key could hang any validator with one failed handshake | fixed |
 | [E2](bug-e2-answer-to-a-dial.md) | Whoever held the address of one seat could hang every validator that dialled it | fixed |
@@ -51,6 +54,22 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [R68](bug-r68-deceived-run-called-done.md) | A bulk file was called done on the word of a deceived run | fixed |
 | [R69](bug-r69-old-file-goes-on.md) | The guide's way out of a deceived bulk run left the old file where a script could go on with it | fixed |
 | [R70](bug-r70-journal-repeats-false-results.md) | A bulk run that knew better repeated the results that retired keys had given an earlier one | fixed |
+| [R85](bug-r85-a-home-with-retired-keys.md) | One lying home with retired keys deceived a new client whose other addresses were honest | fixed |
+| [R71](bug-r71-empty-cash.md) | An empty `cash` cell offered securities for nothing | fixed |
+| [R72](bug-r72-point-between-thousands.md) | `1.000` shares were read as one share | fixed |
+| [R73](bug-r73-file-cut-off.md) | A bulk file that was cut off inside `12500.00` paid 12 | fixed |
+| [R74](bug-r74-empty-balances.md) | An empty or cut-off `balances.csv` founded a network | fixed |
+| [R75](bug-r75-half-a-linked-group.md) | A linked group settled by half, with status 0 | fixed |
+| [R76](bug-r76-unfinished-draft.md) | `tallyrun sign` exited with 0 while the other side had not signed | fixed |
+| [R77](bug-r77-lost-receipt.md) | A receipt that could not be written exited with 0 | fixed |
+| [R78](bug-r78-shared-results.md) | The bulk files `pay` and `pay.csv` shared their results | fixed |
+| [R79](bug-r79-paid-file-called-unsent.md) | `tallyrun submit` exited with 1 or 5 for a file that was partly paid | fixed |
+| [R80](bug-r80-declaration-called-unsent.md) | `govern change-validators --add` exited with 1 after it had sent a declaration | fixed |
+| [R81](bug-r81-f-falls-in-silence.md) | A change of validators lowered f without a word | fixed |
+| [D26](bug-d26-export-in-the-clear.md) | With `PGSSLMODE=require` the export connected in the clear | fixed |
+| [C48](bug-c48-boot-under-fast-clocks.md) | One bad time source could move block time ahead for good | fixed |
+| [D28](bug-d28-later-snapshot-called-damaged.md) | A snapshot of an unknown version was called damaged, and renamed | fixed |
+| [R86](bug-r86-a-later-protocol-called-false.md) | A client called the answers of a later protocol false | fixed |
 | [R65](bug-r65-link-to-a-bulk-file.md) | A link to a bulk file that had been paid was paid again | fixed |
 | [R66](bug-r66-advice-to-trust-the-journal.md) | `tallyrun submit` told its user to trust the checkpoint that a deceived run had left | fixed |
 | [L10](bug-l10-settled-twice.md) | A trade settled twice if both members sent it again with a later `send_by` | fixed |
@@ -217,6 +236,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [What each kind of liar cost](liars.md) | A suspect gets no turn and no trust, and a client that has been let down keeps to leads that have delivered. |
 | [Junk in a lane](junk.md) | A lane may carry only as many bytes as its paid ones have earned. |
 | [Epochs](epochs.md) | To change the validators, a fresh core goes on from a closing block as if that were a genesis. |
+| [Disks in doubt](disks-in-doubt.md) | A date and a file's time of birth tell a backup from a restart, at the price of an operator's word after a long outage of nearly all. |
 | [Retired keys](retired-keys.md) | An epoch that has ended is proven by hashes alone, along a skip list of checkpoints. |
 | [What a reader remembers](readers-memory.md) | One type holds the ends of epochs and the highest height, and only a trusted checkpoint overrules it. |
 | [Catching up in an ended epoch](ended-epochs.md) | A node walks down from the closing block by hashes, keeps an id for each page, and fetches the pages again. |
@@ -236,6 +256,8 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [Motions, governors and seats](governance.md) | A decision closes the open motions on its subject, and a seat can end only a few epochs. |
 | [Limits on the API](api-limits.md) | A client's address is charged for the time and memory that it uses, not for the number of its requests. |
 | [Bulk files](bulk-files.md) | Each envelope is written to a journal file before it is sent, so that a second run pays nothing twice. |
+| [Rows that may be misread](doubtful-rows.md) | Stricter rules for bulk files only refuse, and only a file that has not begun, so nobody mends one and pays twice. |
+| [Asking around](asking-around.md) | A client believes an epoch once more than a third of its addresses have confirmed it within the hour. |
 | [The Python SDK](python-sdk.md) | It is plain Python on asyncio, and shares no code with the validator. |
 | [The Java SDK](java-sdk.md) | It is a thin layer over the Rust client. |
 | [Followers](followers.md) | A page is verified before it is parsed, and only a few are on their way, so a follower's memory has a bound. |
@@ -249,10 +271,12 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [The executor](executor.md) | A debit records a need and a change and reads nothing, which beats textbook Block-STM on a hot account. |
 | [Matched instructions](instructions.md) | Each broker sends its own side. Holds and mandates' limits are counters, so matching runs in parallel. |
 | [A whole day of instructions](whole-day.md) | An instruction can wait for a day but must be sent soon, so one that has ended is soon forgotten. |
+| [What a result lists](what-a-result-lists.md) | One function says what a transaction moves, and notices will list what a `settle` has moved. |
 | [The state](state.md) | Accounts are fixed records that are hashed in SIMD batches, and a snapshot copies only what changes. |
 | [Signatures](signatures.md) | One Ed25519 library gives the verdict on every processor, although another is faster. |
 | [The log](log.md) | The log and its index are our own, because each library that we measured broke a budget. |
 | [Snapshots](snapshots.md) | Validators take them in turns, and nothing depends on one until it is on disk with its certificate. |
+| [A snapshot's parts](snapshot-parts.md) | Each part has its own digests, chunks and check, under the bytes of version 3. |
 | [Filling in history](backfill.md) | History that a snapshot skipped is fetched afterwards, and verified by its hashes. |
 | [Restarts](restarts.md) | Replay skips certified signatures, and a validator takes envelopes before it may answer. |
 
@@ -267,6 +291,7 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [The links' CPU](links-cpu.md) | All sockets are read together on a tick, and batches ride with votes. |
 | [Processor time](processor-time.md) | Wake-ups cost more than work, so there are fewer. Why snapshots never ended at a million a second. |
 | [Upgrades](upgrades.md) | Validators declare on the ledger what they support, and a cargo feature supplies the release to rehearse with. |
+| [Protocol 2](protocol-2.md) | New kinds are gated where envelopes are parsed, and new state hashes to nothing while it is empty. |
 | [What operators met](operators.md) | The runbooks are tested on packaged machines, and each validator times its leaders. Why two lost disks replayed slowly. |
 | [Threads](validator-threads.md) | There are few threads, all with the same priority, and work crosses between them a block at a time. |
 
@@ -277,6 +302,9 @@ Worst first. Each page says how the bug showed, its cause, its fix and what that
 | [The simulator](simulator.md) | Audit every honest signature, because waiting for a fork finds little. |
 | [The adversary](adversary.md) | Liveness is tested against a search that knows no attack, because scripts find only what their author thought of. |
 | [The lab](lab.md) | The load needs no state, and each machine checks its own members' answers against the chain. |
+| [One model, and one table of timings](one-model.md) | The lab and the state's tests share one model of the ledger, and spans of blocks follow from one interval. |
+| [The old network](old-network.md) | What release 0.3.0 stored is committed, and opened on the day of its stop and ten years later. |
+| [A review of the fixes since 0.3.0](review-of-0.4.md) | What a reader who wrote none of them tried and found, and whether each changed test is as strict. |
 | [The promises that had given way](weakened-promises.md) | What has become of the 28 places in which the documents had been weakened. |
 | [Checks that can fail](checks-that-can-fail.md) | A small run must get its load through. The lab had lost the proofs that members "never got", and four tests are strict again. |
 | [The check from outside](outside-check.md) | Each run of the check of promises, with its seed and its verdict. |
@@ -319,7 +347,7 @@ These name mechanisms that are gone, so the glossary does not have them.
 
 | Word | Meant | Today |
 |---|---|---|
-| doubt | A leader's opinion that a validator was failing. The chain kept a count of these. | A validator is *absent* or has *missed a turn*. |
+| doubt | A leader's opinion that a validator was failing. The chain kept a count of these. | A validator is *absent* or has *missed a turn*. The word now concerns [a disk](disks-in-doubt.md). |
 | barred | Kept by doubt from the extra turns that went to recent leaders. | There are no such turns. |
 | excused | Kept from leading because its votes came last. | Far validators lead like any others. |
 | shunned | Ignored for ten minutes for having sent something invalid. | A *suspect*, whose signatures are checked last and still count. |

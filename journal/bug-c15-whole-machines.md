@@ -19,3 +19,5 @@ Three tests of what happens to a second chain now need a false `tallyrun confirm
 
 **What is left.** A second chain that begins from images less than an hour old, or from a false word, behaves as before. It stops when it hears of the true end, but for the cases under [C38](bug-c38-second-chain-past-its-end.md),
 and after a snapshot it can [repeat its answers for a while](bug-c14-false-history-under-a-snapshot.md).
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#c15-and-c49-rule-12).

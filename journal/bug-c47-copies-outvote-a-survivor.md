@@ -12,3 +12,5 @@ The fourth still had it on its disk. No epoch had changed. We had filed this as 
 **Tests.** `old_copies_do_not_outvote_a_survivor_that_starts_late` fails without the rule. `test_no_payment_is_lost_with_one_two_or_three_of_four_disks` now starts all restored machines at once, and the schedule `doubts` plays the case under load.
 
 **Cost.** That of the rule. Images that are less than an hour old are not in doubt, so the runbook still has them start last.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#c15-and-c49-rule-12).

@@ -15,3 +15,5 @@ We had filed this as a limit, with a warning not to boot, and [a way out](../doc
 **Cost.** A true correction of all clocks by over an hour needs every operator's `tallyrun confirm`. Without it a validator exits every ten minutes.
 
 **What is left.** Jumps of up to an hour, and the governors' offset, still move block time. So does a quorum that boots under fast clocks one by one, since the rest are witnesses for each.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#c15-and-c49-rule-12).

@@ -14,3 +14,5 @@ The same note serves for the exit on a jump of the clock, which had one of its o
 from epochs that had ended over T before. It now restores any old image, but it only mirrors the note, so the node's tests are what guards the file.
 
 **Cost.** Two syncs at a start in doubt. A validator that cannot create a file in its data folder then does not start.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#c15-and-c49-rule-12).

@@ -22,3 +22,5 @@ commits now last.
 
 **A wrong guess.** The first test looked for settings whose `source` is `session`. PostgreSQL reports that for `transaction_isolation` after any
 `SET TRANSACTION`, although the value is back. The test now compares the value too.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#d25-and-d26-the-export-behind-a-pooler-and-tls).

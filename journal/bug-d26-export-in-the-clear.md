@@ -17,3 +17,5 @@ variable, since the driver cannot tell it from a URL without `sslmode`.
 **Cost.** An export that ran in the clear under `PGSSLMODE=require` stops if the server's certificate is not from a known authority. `PGSSLROOTCERT` mends that.
 
 **Left.** `verify-full` and `sslrootcert` in the URL, `PGPASSWORD` and `PGPASSFILE` are still errors, and `prefer` never tries TLS. None of them passes in silence for protection.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#d25-and-d26-the-export-behind-a-pooler-and-tls).

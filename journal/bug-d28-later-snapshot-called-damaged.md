@@ -19,3 +19,5 @@ manifest behind it are sound as version 3, and an unknown version otherwise. A r
 each of its 128 bits, failed before the fix. `a_flipped_bit_in_the_version_of_a_snapshot_costs_only_time` holds what was right before, and the export has a test of its message.
 
 **Cost.** Damage that turns the version into a digit more than one bit away, or that hits the index as well, now stops the start. Moving that file aside mends it.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#the-snapshots-parts-and-versions-and-the-old-network).

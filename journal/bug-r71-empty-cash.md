@@ -13,3 +13,5 @@ State: fixed
 **Cost.** Whatever writes files with free deliveries must fill that cell. `instruct` without `--cash` stays free, since no cell can get lost there.
 
 **What failed.** The first test expected `free` to work in a `trade` too. The ledger has no trade without cash, so such a row had always been refused, as "an amount must not be zero". The message now names the column, and the kind `transfer`. Turning the row into a transfer would have given away shares for a price that a formula left at 0.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#misread-files-and-files-that-have-begun).

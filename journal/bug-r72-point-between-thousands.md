@@ -13,3 +13,5 @@ State: fixed
 **Cost.** A file that pads its amounts with zeros is refused, unless it [has begun](doubtful-rows.md).
 
 **What is left.** For an asset with three or more decimals, `1.000` is a correct way to write 1.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#misread-files-and-files-that-have-begun).

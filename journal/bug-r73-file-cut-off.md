@@ -17,3 +17,5 @@ State: fixed
 Errors named the line before the true one if lines ended in `\r\n` or followed an empty line. The CSV reader gives the place where the record before ended. That is corrected too.
 
 **What is left.** Only the totals show a cut between two rows, in a last reference, or just before a last cell that may be empty, such as `linked`.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#misread-files-and-files-that-have-begun).

@@ -11,3 +11,5 @@ State: fixed
 **Tests.** Four more cases in `a_bad_input_is_named`, which fails with release 0.3.0.
 
 **Cost.** None for a network that exists. The rule is not in the validator's reader or in `genesis show`, because a genesis names its file by hash, and that file can never be mended.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#misread-files-and-files-that-have-begun).

@@ -13,3 +13,5 @@ State: fixed
 **Cost.** Funding an account and instructing from it are now two unlinked rows, which still keep their order.
 
 **Options.** The ledger cannot refuse such a group under protocol 1, whose history may hold some. The SDKs still sign one, since a program sees each outcome, and may mean it.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#exit-statuses-shared-results-linked-groups-and-a-lower-f).

@@ -13,3 +13,5 @@ State: fixed
 **Cost.** None.
 
 **Options.** If printing returned an error, any `?` after a payment would turn it into 1, which says that nothing was sent. So one place decides.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#exit-statuses-shared-results-linked-groups-and-a-lower-f).

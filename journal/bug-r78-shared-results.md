@@ -13,3 +13,5 @@ State: fixed
 **Cost.** None for a file without such a twin.
 
 **Options.** Another name for all files without `.csv` would be simpler, but their scripts read the documented one.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#exit-statuses-shared-results-linked-groups-and-a-lower-f).

@@ -11,3 +11,5 @@ State: fixed
 **Tests.** `a_later_run_that_fails_does_not_say_that_nothing_of_the_file_was_sent` and `test_a_file_that_is_partly_paid_is_not_called_expired`. Both fail with release 0.3.0.
 
 **Cost.** A script that repeats on 6 also repeats on such errors, until somebody reads the message.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#exit-statuses-shared-results-linked-groups-and-a-lower-f).

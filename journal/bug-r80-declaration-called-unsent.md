@@ -11,3 +11,5 @@ State: fixed
 **Tests.** `a_declaration_that_was_sent_in_vain_is_not_called_nothing`, which fails with the status put back.
 
 **Cost.** None.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#exit-statuses-shared-results-linked-groups-and-a-lower-f).

@@ -13,3 +13,5 @@ State: fixed
 **Cost.** Each governor gives the flag. Four tests that go from four validators to three now give it.
 
 **What is left.** Two removals that pass within the same second are each compared with the epoch that they end. The ledger lets at most f go at once.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#exit-statuses-shared-results-linked-groups-and-a-lower-f).

@@ -16,3 +16,5 @@ but it took only the one that answers first. Few programs save a memory, so ever
 
 **Cost.** A client opens a connection to every address at its start, and every half hour while it is in use. It gives no proven answer if no more than a third have answered within the hour.
 Scripted validators in tests have to answer `/v1/epochs`.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#r85-asking-around).

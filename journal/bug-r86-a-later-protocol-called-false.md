@@ -18,3 +18,5 @@ since the envelope's id covers it, but a result or a notice has no length, so th
 
 **Cost.** One question on epochs for each answer that does not decode, shared by those that come together. A delivery that meets such an answer begins an inquiry. Under a later version, Python decodes a block's envelopes twice.
 A refusal with an unknown code still counts as garbled, so old requests must keep their codes.
+
+**Review.** [What somebody else read, tried and found](review-of-0.4.md#upgrade-for-a-later-protocol).

@@ -1,0 +1,80 @@
+# A review of the fixes since 0.3.0
+
+Somebody who wrote none of this code read each change, and tried to break it. That found a fork ([C49](bug-c49-restart-ends-a-doubt.md)), a payment to a wrong account
+([R73](bug-r73-file-cut-off.md)), and two tests that had become weaker. All were mended. The runs were of debug builds on five shared cores.
+
+## C15 and C49: rule 12
+
+The rule and its proof were read against `start_up.rs`, `handover.rs`, `replica.rs`, the clock and `ORIGIN`. That found a hole, C49: an old image that was in doubt
+fetched a laggard's recent blocks, and was no longer in doubt at its next start. A test showed two such images and the laggard going on without a confirmed payment, with no
+liar and no `confirm`. After the mend, real processes were given the same case across the end of an epoch, which the laggard had missed, and the images were killed twice. They stayed in doubt,
+went on when the last survivor came, and kept the payment. Two empty folders that had fetched a snapshot stayed in doubt across a kill. An observer that had stayed up
+was no witness, three validators restarted without one once they had joined, and f+1 confirmations ended every wait. 400 fresh seeds of `--whole-machines` passed.
+The exit on a jump of the clock, a full disk, and the model checker were only read. The simulator at first had the same hole, and applied rule 12 to plain `--growth`, where it could have hidden
+a fault of rule 11. Both were changed.
+
+## Misread files, and files that have begun
+
+Read, and run against a network of release 0.3.0. A file with `1.000`, extra zeros and an unended last amount was paid by 0.3.0, and today's command repeated its results and paid nothing, also after
+the protocol was raised. With a wrong `--rows` it exited with 6, and said not to replace the file. No refusal was found that leads a user to pay twice. One fault was found: true `--rows` and `--total`
+vouched for a file that was cut in its last id, so it paid account 14 in place of 145, and the refusal itself had advised them. Totals now vouch only for an amount, and the same file is refused.
+A file that is cut just before a last cell that may be empty, such as `hold`, is still read, as the guide says. The ceremony's refusals were only read.
+
+## Exit statuses, shared results, linked groups, and a lower f
+
+Ten commands that print a result were run with their output on a full device. Each exited with 6 if it might have paid, and otherwise with 1. `pay` and `pay.csv` were run in one folder, both as new files and after 0.3.0 had begun both, and
+each kept its own results. Removing or expelling one of four validators was refused without the flag, also as a draft. The statuses of an unfinished draft, and the rule for linked groups, were
+only read. Nothing was found. A sweep of an empty account can still be linked to a payment, as `docs/ledger.md` says.
+
+## R85: asking around
+
+The poll was read in Rust and Python, with every place that verifies an answer in the clients, the command line and the export. None hands out a signed answer without it, but for results that a journal already holds. Against a real network in
+its second epoch, the command line and Python were given 14 hostile lists: a home that hangs, sends garbage or too much, keeps quiet, shows false ends, shows the true end with a bad signature or another record, or changes its story;
+one that is listed three times; and a liar beside a dead address. None blocked either for a second. These homes lied about epochs, and forged no result. Java and the export, which use the Rust client, were not run. Two faults were found. With the poll in place, 193 of 195 cases in the table of forgeries
+ended at "deceived" before the forgery was looked at; now 194 of 195 reach it, and the test insists on that. And a client with an out-of-date list blamed an ended epoch instead of its addresses.
+
+## "Upgrade" for a later protocol
+
+Only read, in Rust and Python. It takes a verified epoch of a later version and more than a third of the addresses, so no liar can cause the error. Garbage from one home was tried under the present version, and was passed over.
+
+## Protocol 2, the gate, `legs` and the export's migration
+
+The changes to the ledger were read against the code that they replace, and every place that opens a batch was checked for the version that it uses at the end of an epoch. A devnet of release 0.3.0, with 13,000 blocks and a
+snapshot, was stopped, started with today's binary and raised to protocol 2. The commands of both releases then paid, and the audit agreed on every root. The gate itself, with a made-up version, and the migration were only read. Nothing was found.
+
+## The snapshot's parts and versions, and the old network
+
+The readers of the parts were read against the old `Rebuild`, and every check is still there. A snapshot of 0.3.0 was in the folder that today's binary opened, and empty validators fetched one from a peer. A version of 4 stopped the start and moved nothing. A version of 7, which is one
+bit from 3, was set aside as damage. The old network's test was read in part, and not run. Nothing was found.
+
+## D25 and D26: the export behind a pooler, and TLS
+
+After an export through PgBouncer, 20 sessions of its pool had their usual settings, no prepared statement and no advisory lock. Ten combinations of `PGSSLMODE`, `PGSSLROOTCERT`, `PGCHANNELBINDING` and the URL each used verified TLS or refused.
+With a pool of one connection the export waits in silence, so the guide now asks for two. Crashes of PostgreSQL were not repeated.
+
+## One model, and one table of timings
+
+Twenty wrong rules were planted in the ledger: in payments, the order of outcomes, matching, mandates, motions, seats and epochs. The merged model caught all 20, and so did the old one beside it. A soak of a million transactions caught 8. Eleven
+of the rest are about seats, motions and a new day. The last paid a trade's cash to the buyer, and passed because the soak had never compared balances. It does now, and catches that at height 1. The timings were compared by reading, and no value differs.
+
+## Changed fault tests since 0.3.0
+
+All by reading their differences, unless a run is named.
+
+| What | Verdict |
+|---|---|
+| `scenarios/`, `formats/protocol-1` | Unchanged |
+| `.ci/seeds` | One line more, and none changed |
+| The simulator | As strict. 65 seeds of plain, `--epochs` and `--growth` give the digests of 0.3.0. Doubts and confirmations exist only with `--whole-machines` |
+| The model checker's `small.rs`, the weakened rules | The old cases are as they were, with new ones beside them |
+| `founders.rs` | As strict. Three second chains now begin with a false `confirm`, and assert what they did. C15's expected failure is a real test |
+| `clocks`, `formats`, `crash-points` | As strict. They confirm their folders to reach the state that they test |
+| `disks.rs`, the state's `epochs.rs`, the transcripts' stage | As strict: a shared set-up, and version numbers |
+| The state's `model.rs` | As strict, by the 20 planted rules |
+| The lab's checker, and the soak | Stricter: envelopes about validators, ends of epochs, and balances |
+| The outside check | No rule or limit has changed. Two schedules are new. The thief of `retired_keys` tells the truth to the first poll, and a control with the present keys still comes last |
+| `test_a_retired_quorum_proves_nothing` | Was weakened by the poll, and is as strict again, by the count above |
+| The other tests of clients with false validators, in Rust and Python | As strict: their liars now pass the poll. Those whose liars do not were read only in part |
+| `test_runbooks.py`, three of four disks lost | Stricter: all copies start together, and must wait |
+| The command line's and Java's tests | As strict: new flags, statuses and `free` |
+| `.ci/run` | Drops nothing. The outside check now runs beside other stages, on cores of its own, so watch for inconclusive runs, which count as skipped |
