@@ -1,6 +1,6 @@
 # A client asks around before it believes an epoch
 
-**The problem** is [R85](bug-r85-a-home-with-retired-keys.md). No signature shows that an epoch still lasts, so a client needs something that a thief of old keys lacks. It has its list of addresses, which TLS ties to their operators.
+**The problem** is [R85](bugs/r85-a-home-with-retired-keys.md). No signature shows that an epoch still lasts, so a client needs something that a thief of old keys lacks. It has its list of addresses, which TLS ties to their operators.
 
 **The rule.** Nothing is verified or followed unless more than a third of the addresses have confirmed the latest epoch within the hour. It sits in the one function through which every answer passes.
 

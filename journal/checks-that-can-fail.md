@@ -148,7 +148,7 @@ expected failure. Where a seed is named, the old limit was put back and run. The
 | CI: `costly` and `link-abuser` in mixed gangs | Left out | **Left** | CI runs each only alone. `.ci/all-scenarios` has such a gang |
 | CI: the fuzzers, `worst_party.py` and the weakened rules | Not run | **Left** | The fuzzers are compiled, and the rules are checked to still apply. The check from outside does run now |
 
-The four rows that are left are [F3](bug-f3-left-out-of-ci.md). The lab's three flattering figures are [F6](bug-f6-kind-figures.md).
+The four rows that are left are [F3](bugs/f3-left-out-of-ci.md). The lab's three flattering figures are [F6](bugs/f6-kind-figures.md).
 
 ## What changed after 732dbe8
 
@@ -182,5 +182,5 @@ Somebody who wrote none of these changes read them.
 | 150b927: the checker forgets what it has paired up | As strict, but for the next row and one corner. A repeat after its expiry is reported as an expired envelope, and a read that comes too late fails the run. Each planted fault is now tried with the record before and after the chain. The corner: if block time also ran backwards, a repeat in which everything failed could pass |
 | 150b927: a scenario with changes excused any change of validators | Weaker, and restored by 7a7c052, with a test. Only a run on several machines that has changes still excuses them all, since a machine does not know what the others sent |
 | 29e9259 | As strict: a field that no longer exists left a test's instruction |
-| `empty` became `filled` ([F6](bug-f6-kind-figures.md)) | Stricter: a block that was not read ends no gap, so a gap can only grow. The test keeps its four assertions, and has two more |
+| `empty` became `filled` ([F6](bugs/f6-kind-figures.md)) | Stricter: a block that was not read ends no gap, so a gap can only grow. The test keeps its four assertions, and has two more |
 | b426633, in `tests/outside` | As strict: no rule, limit or schedule changed. Every honest validator is still stopped within 20 s and audited. With over 12, validators now have a lower priority than the checker, which cannot help them |

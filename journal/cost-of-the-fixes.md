@@ -1,6 +1,6 @@
 # What the fixes cost together
 
-Each [bug's page](README.md#bugs) has its own cost. This is the sum, from 732dbe8 to c5fad70, on an EPYC of 32 cores that ran nothing else.
+Each [bug's page](bugs/README.md) has its own cost. This is the sum, from 732dbe8 to c5fad70, on an EPYC of 32 cores that ran nothing else.
 The two took turns, three times each after one warm-up, with `tallyrun-lab run scenarios/NAME.toml --seconds 20`.
 
 | Scenario | Commit | Worst member's p99, ms | Busiest validator, µs for each transaction |
@@ -28,7 +28,7 @@ The same comparison was made again at 997a10b, without a warm-up, and with the w
 | | 997a10b | 5,984; 6,464; 6,144 | 58.1; 57.0; 57.7 |
 
 This time every run of `quayline-local` was slower than every one at 732dbe8, so on full cores the fixes do cost something: the median is 13.1 s against 8.1. We have not found which of them does.
-`restart-all` missed its limit on recovery, which is now the slowest member's: [K22](bug-k22-slowest-member-after-a-restart.md).
+`restart-all` missed its limit on recovery, which is now the slowest member's: [K22](bugs/k22-slowest-member-after-a-restart.md).
 
 And once more at 1888d9f, in the same way.
 
@@ -44,4 +44,4 @@ And once more at 1888d9f, in the same way.
 `quayline-local`'s median is 15.8 s against 13.1, and this time the ranges overlap. In all three comparisons the newer commit's median was the higher.
 `restart-all` now passes: after the second restart the slowest member had a commit within 2,813, 3,071 and 2,879 ms.
 
-With 100 validators on one machine, three fault scenarios that passed at 732dbe8 now miss the 5 s, by 73 to 734 ms: [C21](bug-c21-hundred-recover-late.md).
+With 100 validators on one machine, three fault scenarios that passed at 732dbe8 now miss the 5 s, by 73 to 734 ms: [C21](bugs/c21-hundred-recover-late.md).

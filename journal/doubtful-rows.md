@@ -2,8 +2,8 @@
 
 ## The problem
 
-Four kinds of row were sent although they did not say what their author meant: [R71](bug-r71-empty-cash.md), [R72](bug-r72-point-between-thousands.md),
-[R73](bug-r73-file-cut-off.md) and [R75](bug-r75-half-a-linked-group.md). Refusing them is easy. But every refusal tells its user to change the file, and a journal
+Four kinds of row were sent although they did not say what their author meant: [R71](bugs/r71-empty-cash.md), [R72](bugs/r72-point-between-thousands.md),
+[R73](bugs/r73-file-cut-off.md) and [R75](bugs/r75-half-a-linked-group.md). Refusing them is easy. But every refusal tells its user to change the file, and a journal
 belongs to a file's exact bytes. Whoever mends a half-sent file is refused again, gives it a new name, and pays its first half twice.
 
 ## Which rules apply

@@ -55,7 +55,7 @@ none left and loses its key is expelled and admitted anew, as it would be if a t
 
 ## Declarations that are lies
 
-The rule has [since been changed](bug-k16-early-protocol.md) to all n.
+The rule has [since been changed](bugs/k16-early-protocol.md) to all n.
 
 The ledger lets the governors raise the protocol version once n-f validators have declared it. If f of those lie, f honest validators may halt
 at the change, and the liars can then stop the chain until those have been upgraded. That is so, and we left it. It costs time and never a right answer.

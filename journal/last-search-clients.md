@@ -6,16 +6,16 @@ A review by somebody who had seen none of the fixes, of the ledger's rules, the 
 
 | | What | Found by |
 |---|---|---|
-| [R60](bug-r60-bulk-file-forgets-ends.md) | A bulk file that went on with another home folder signed a paid row again, on the word of retired keys | Comparing it with Java's outbox |
-| [R61](bug-r61-closed-outbox.md) | A closed outbox handed out results that it could not remember | Attacking R59 |
-| [R62](bug-r62-cancelled-batcher.md) | A cancelled batcher left its futures pending | Attacking R58 |
-| [R63](bug-r63-validity-without-offset.md) | A validity from now could miss the governors' offset | Following the offset through every client |
+| [R60](bugs/r60-bulk-file-forgets-ends.md) | A bulk file that went on with another home folder signed a paid row again, on the word of retired keys | Comparing it with Java's outbox |
+| [R61](bugs/r61-closed-outbox.md) | A closed outbox handed out results that it could not remember | Attacking R59 |
+| [R62](bugs/r62-cancelled-batcher.md) | A cancelled batcher left its futures pending | Attacking R58 |
+| [R63](bugs/r63-validity-without-offset.md) | A validity from now could miss the governors' offset | Following the offset through every client |
 
 All four are fixed, each with a test that failed before. Nothing was found in the ledger's rules or in the export.
 
 ## Run
 
-The fixes L12 to L14 and R56 to R59 had only been read. Each page now says what was run against it. Two rules for [K19](bug-k19-burdens-by-others.md) were built, and failed.
+The fixes L12 to L14 and R56 to R59 had only been read. Each page now says what was run against it. Two rules for [K19](bugs/k19-burdens-by-others.md) were built, and failed.
 
 ## Only read
 

@@ -2,13 +2,13 @@
 
 It was made at f30f2c2, by somebody who had seen none of the fixes being made. It found no new way to a fork, to lost data or to a wrong answer.
 
-**Run.** Six fixes were attacked with tests that were not kept, and their pages say how: [C21](bug-c21-hundred-recover-late.md)'s turns, [C26](bug-c26-request-put-off.md), [C28](bug-c28-back-and-then-ahead.md),
-[C37](bug-c37-forks-at-the-end-of-a-run.md), [D23](bug-d23-no-start-after-an-epoch-on-a-full-disk.md) and [O23](bug-o23-unknown-after-a-long-catch-up.md).
+**Run.** Six fixes were attacked with tests that were not kept, and their pages say how: [C21](bugs/c21-hundred-recover-late.md)'s turns, [C26](bugs/c26-request-put-off.md), [C28](bugs/c28-back-and-then-ahead.md),
+[C37](bugs/c37-forks-at-the-end-of-a-run.md), [D23](bugs/d23-no-start-after-an-epoch-on-a-full-disk.md) and [O23](bugs/o23-unknown-after-a-long-catch-up.md).
 
 **Found.**
 
-- [C29](bug-c29-restart-in-a-step-back.md) is a hole in C28. It could stop payments, and lose none.
-- [C38](bug-c38-second-chain-past-its-end.md) is the part of [C15](bug-c15-whole-machines.md) that could be mended. That a second chain can begin at all cannot be, and we found no gap in the argument for that.
+- [C29](bugs/c29-restart-in-a-step-back.md) is a hole in C28. It could stop payments, and lose none.
+- [C38](bugs/c38-second-chain-past-its-end.md) is the part of [C15](bugs/c15-whole-machines.md) that could be mended. That a second chain can begin at all cannot be, and we found no gap in the argument for that.
 
 **Only read.** Most of the product's changes since 87363c8, and the present code of:
 

@@ -15,10 +15,10 @@ The runs of both went in one queue, about 15 at a time, and shared 32 cores, whi
 These are first verdicts, and nothing was repeated. With each seed both controls were caught, and so were all 65 faults that `selftest` planted. The last four columns leave out the controls.
 `sabotage_sync` took 320 and 469 s, because validators that had lost synced data refused to start, and the check waited for them.
 
-With a sound quorum, the longest wait for a new certified result was 4.2 s, in `narrow`. In `laggard` it was 3.7 and 2.3 s. That does not close [K6](bug-k6-laggard.md): other seeds have missed the 5 s since its second fix, and a longer absence still does.
+With a sound quorum, the longest wait for a new certified result was 4.2 s, in `narrow`. In `laggard` it was 3.7 and 2.3 s. That does not close [K6](bugs/k6-laggard.md): other seeds have missed the 5 s since its second fix, and a longer absence still does.
 Most runs prune history after 3 MiB. So the fate of 79,144 envelopes stays unknown, which the check counts and does not fail (W27 in [the list](../tests/outside/PROMISES.md)). Of those, f+1 validators had called 12,260 expired, but no quorum.
 
-These runs say nothing about later commits. The payer of bulk files has changed since, for [R70](bug-r70-journal-repeats-false-results.md). So `bulk` alone ran once more, on 227c772 with the seed 253998672, and was clean.
+These runs say nothing about later commits. The payer of bulk files has changed since, for [R70](bugs/r70-journal-repeats-false-results.md). So `bulk` alone ran once more, on 227c772 with the seed 253998672, and was clean.
 
 ## Larger networks
 
@@ -30,7 +30,7 @@ No rule of safety was broken, but **two limits on time were.**
 
 | Rule | What the record shows |
 |---|---|
-| P4 nothing new was certified for over 5 s | All lost power, and exactly 67 came back. The first new result came 6.4 s after the last of them had started, with the cores 70 to 85% busy. That fits [C21](bug-c21-hundred-recover-late.md) |
+| P4 nothing new was certified for over 5 s | All lost power, and exactly 67 came back. The first new result came 6.4 s after the last of them had started, with the cores 70 to 85% busy. That fits [C21](bugs/c21-hundred-recover-late.md) |
 | P5 a healthy validator left a request without an answer | Eight requests, and 16 more that were inconclusive, all while dozens of validators were starting or catching up. The checker was 1.1 to 2.5 s late then, and for the eight the judge had no note of the load |
 
 Since then the validators of a large network run at a lower priority than the checker. With that, `crowd -n 13` (seed 833612633) was clean on the same build.
@@ -43,7 +43,7 @@ Again no rule of safety was broken, but **the verdict is a violation.**
 | P4 nothing new was certified for over 5 s | All lost power, and exactly 67 came back, and had a new result after 3.7 s. Then the other 33 started, and nothing new committed for 8.1 s. The cores were 88% busy by the judge's mean, and 94 to 100% for nearly all of the gap. Seven views timed out: four whose leaders were not up yet, and then three whose leaders were running. The logs have about 500 lines of links that were taken for dead |
 | Inconclusive: P5 a healthy validator left a request without an answer | Three submissions to one validator were given up after 3 s, in that same gap, with the cores 98 to 99% busy. Its log is empty for 2.7 s just then, and the others took it for a silent leader |
 
-Both fit [C21](bug-c21-hundred-recover-late.md), in which the machine has no time for the work that follows an outage. Here, though, commits had already resumed, and stopped again as the last third returned.
+Both fit [C21](bugs/c21-hundred-recover-late.md), in which the machine has no time for the work that follows an outage. Here, though, commits had already resumed, and stopped again as the last third returned.
 We have not proved that it would not happen with more cores.
 
 ## Not tried
@@ -80,33 +80,33 @@ From the second on, these were all that were not clean at first:
 
 | Run | Schedule | Verdict |
 |---|---|---|
-| Seventh | `laggard` | [K6](bug-k6-laggard.md), before its second fix: a receipt after 3.6 s, and a certified result after 10.0 s. The cores were 85% busy |
+| Seventh | `laggard` | [K6](bugs/k6-laggard.md), before its second fix: a receipt after 3.6 s, and a certified result after 10.0 s. The cores were 85% busy |
 | | `twins -n 7 --churn` | "P5 refused an envelope that it had taken", once, with the seed 970932550, by a process whose key was running twice. At that instant it answered another waiting submission with *unknown*, as it does when its twin's batch has taken the place of its own. The envelope then committed once, through another validator. P5 is promised only of honest validators, so we take this for [a fault of the rule](#the-checks-own-faults) |
 | | `healing_epoch -n 7` | "P5 a healthy validator left a request without an answer", with the seed 970932525. Two questions were given up after 2.0 and 2.2 s, just after a pause and an epoch's end. The cores were 96% busy and the checker 1.1 s late, but the note of that came too late for the judge |
 | | `healing_bare -n 10` | The same rule, with the seed 970932528. One submission was given up after 3.6 s, just after a pause of all and a power cut of three. The cores were 89% busy and the checker 0.9 s late. That validator answered dozens of others meanwhile |
-| Sixth | `laggard` | [K6](bug-k6-laggard.md): a receipt after 3.1 s, and a certified result after 7.6 s |
-| | `partitions -n 7 --churn`; inconclusive, `healing_epoch` with 4 and with 7 | [O25](bug-o25-check-shares-ports.md), a fault of the check. The author of some of the fixes ran these and the five about clocks again with the same seeds, at 13cd2a1 and on an idle machine. All eight were clean |
-| Fifth | `standbys --churn --closed` | [O23](bug-o23-unknown-after-a-long-catch-up.md), with the seed 1046167449. On efd3870, which has the first fix, that seed broke "P5 a healthy validator left a request without an answer". It was clean on 7bdf160, with the second fix |
-| | `clocks_put_right` | [O24](bug-o24-taken-beyond-the-horizon.md), with the seed 1046167463. That seed was clean on efd3870, after the fix |
-| | `laggard` | [K6](bug-k6-laggard.md): a receipt after 5.3 s, and a certified result after 8.7 s |
+| Sixth | `laggard` | [K6](bugs/k6-laggard.md): a receipt after 3.1 s, and a certified result after 7.6 s |
+| | `partitions -n 7 --churn`; inconclusive, `healing_epoch` with 4 and with 7 | [O25](bugs/o25-check-shares-ports.md), a fault of the check. The author of some of the fixes ran these and the five about clocks again with the same seeds, at 13cd2a1 and on an idle machine. All eight were clean |
+| Fifth | `standbys --churn --closed` | [O23](bugs/o23-unknown-after-a-long-catch-up.md), with the seed 1046167449. On efd3870, which has the first fix, that seed broke "P5 a healthy validator left a request without an answer". It was clean on 7bdf160, with the second fix |
+| | `clocks_put_right` | [O24](bugs/o24-taken-beyond-the-horizon.md), with the seed 1046167463. That seed was clean on efd3870, after the fix |
+| | `laggard` | [K6](bugs/k6-laggard.md): a receipt after 5.3 s, and a certified result after 8.7 s |
 | Fourth | `witness -n 10` | P4. After a power cut exactly seven could reach each other, and nothing new committed for 8.1 s, with the cores 81% busy. Five views timed out, and honest peers waited up to 1.8 s for their share of the ordering thread |
 | | `epoch_witness --closed` | P4. Three of four lost power as an epoch ended, and two came back. Nothing new committed for 6.2 s, with the cores 77% busy. Four views timed out, two of them led by the one that was down |
 | | `mixed` | P5. One read had no answer after 2 s, between notes that the cores were 100% and 92% busy |
 | | `epoch_absence` | Inconclusive: 48 requests were unanswered on saturated cores |
-| Third | `mixed -n 7 --churn` | [O19](bug-o19-unknown-of-what-it-executed.md). Clean on 91c8130, with the other seed |
-| | `full_disks` | [O21](bug-o21-no-start-on-a-full-disk.md). Clean on 053e59a, with the same seed |
-| | `laggard` | [K6](bug-k6-laggard.md): a receipt after 3.7 s, and a certified result after 7.5 s |
-| | `quotas` | The check's own fault, as above. Its logs also showed [O20](bug-o20-damaged-clock-file.md), and a trial of `suspensions` showed [O18](bug-o18-parties-by-the-wrong-clock.md) |
-| Second | `founders_machines` | A fork, [O13](bug-o13-proofs-came-too-late.md). Clean twice after the check's TCP relay was mended, which had closed both halves of a half-closed connection, and taken every caller for process 1 |
-| | `mixed`, `mixed -n 7 --churn`, `epochs --closed`, `epochs -n 7`, `epoch_disks`, `epoch_witness --closed`, `crashpoints --churn` | [O12](bug-o12-refusal-beside-a-lost-lead.md) |
-| | `rot_index` | [O15](bug-o15-damaged-index.md) |
-| | `standbys --churn --closed` | [O16](bug-o16-refusals-of-other-envelopes.md) |
-| | `twins -n 7 --churn` | [O17](bug-o17-taken-and-then-catching-up.md) |
+| Third | `mixed -n 7 --churn` | [O19](bugs/o19-unknown-of-what-it-executed.md). Clean on 91c8130, with the other seed |
+| | `full_disks` | [O21](bugs/o21-no-start-on-a-full-disk.md). Clean on 053e59a, with the same seed |
+| | `laggard` | [K6](bugs/k6-laggard.md): a receipt after 3.7 s, and a certified result after 7.5 s |
+| | `quotas` | The check's own fault, as above. Its logs also showed [O20](bugs/o20-damaged-clock-file.md), and a trial of `suspensions` showed [O18](bugs/o18-parties-by-the-wrong-clock.md) |
+| Second | `founders_machines` | A fork, [O13](bugs/o13-proofs-came-too-late.md). Clean twice after the check's TCP relay was mended, which had closed both halves of a half-closed connection, and taken every caller for process 1 |
+| | `mixed`, `mixed -n 7 --churn`, `epochs --closed`, `epochs -n 7`, `epoch_disks`, `epoch_witness --closed`, `crashpoints --churn` | [O12](bugs/o12-refusal-beside-a-lost-lead.md) |
+| | `rot_index` | [O15](bugs/o15-damaged-index.md) |
+| | `standbys --churn --closed` | [O16](bugs/o16-refusals-of-other-envelopes.md) |
+| | `twins -n 7 --churn` | [O17](bugs/o17-taken-and-then-catching-up.md) |
 | | `pauses`, `weather -n 7`, `healing_bare -n 10` | Two reads and a submission unanswered, and 5.2 s to a result, with the checker 0.8 to 1.0 s late. Each was clean with its seed on 5292157, with more cores |
-| | `sabotage` | Inconclusive, [O14](bug-o14-only-signers-are-asked.md); then caught |
+| | `sabotage` | Inconclusive, [O14](bugs/o14-only-signers-are-asked.md); then caught |
 | | `laggard` | Inconclusive; then a violation, with 5.6 s, which is K6, and O16 |
 
 The seventh run had 12 cores, beside compilers. Its last two fit a checker that was starved by the runs beside it, but we have not proved that.
 
 The fourth run's four all fall in the same ten seconds, just after eight runs had begun together, when each noted its cores as 97 to 100% busy. So they fit a machine that was short of processor time, but we have not proved that.
-[O22](bug-o22-slow-return-of-a-bare-quorum.md) has more. The same schedules were clean in the fifth run, with other seeds.
+[O22](bugs/o22-slow-return-of-a-bare-quorum.md) has more. The same schedules were clean in the fifth run, with other seeds.

@@ -1,7 +1,7 @@
 # A review of the fixes since 0.3.0
 
-Somebody who wrote none of this code read each change, and tried to break it. That found a fork ([C49](bug-c49-restart-ends-a-doubt.md)), a payment to a wrong account
-([R73](bug-r73-file-cut-off.md)), and two tests that had become weaker. All were mended. The runs were of debug builds on five shared cores.
+Somebody who wrote none of this code read each change, and tried to break it. That found a fork ([C49](bugs/c49-restart-ends-a-doubt.md)), a payment to a wrong account
+([R73](bugs/r73-file-cut-off.md)), and two tests that had become weaker. All were mended. The runs were of debug builds on five shared cores.
 
 ## C15 and C49: rule 12
 

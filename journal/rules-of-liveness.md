@@ -74,7 +74,7 @@ From where they stand, that leader looks exactly like a liar who makes use of a 
 | Believe small jumps at once | One validator whose clock alone jumps would lose its turn, and that is the commoner fault |
 | **Keep the old time for our own blocks, but vote for a block that makes a jump of up to 30 s** | Chosen. Being wrong costs an envelope half of its usual life |
 
-A larger correction was still disbelieved for up to ten minutes. [K5](bug-k5-slow-clocks.md) has since changed that.
+A larger correction was still disbelieved for up to ten minutes. [K5](bugs/k5-slow-clocks.md) has since changed that.
 
 ## Recoveries that take over 5 s
 
@@ -112,7 +112,7 @@ recovered within 7.2 s, and **five did not.**
   so they never endorsed it again. And they dropped the suspects' proof unread, "since the honest pass on the true ones too". A proof that was asked for is now read, and the seed recovers in 3.2 s.
 - **In four, more than f were faulty** (703423, 704845, 705450, 799485). The simulator gives observers their votes on a fixed schedule, also those that have never caught up. Such a one has an empty disk and answers
   no probe, so with the liars or a lost disk they were too many. [The runbook](../docs/epochs.md#add-and-remove-validators) said to wait, but the ledger did not enforce it. The simulator now
-  counts them among the faulty, and [the ledger now gives them no vote](bug-c13-vote-before-catching-up.md).
+  counts them among the faulty, and [the ledger now gives them no vote](bugs/c13-vote-before-catching-up.md).
 
 ## Dead leaders in a row
 

@@ -1,6 +1,6 @@
 # A whole day of instructions
 
-The field `send_by` of this page let a trade [settle twice](bug-l10-settled-twice.md), and has given way to a date in the trade's id.
+The field `send_by` of this page let a trade [settle twice](bugs/l10-settled-twice.md), and has given way to a date in the trade's id.
 
 **The problem.** The ledger remembered each instruction whole, in some 450 bytes, until its validity ended, so that it would know a repeat.
 Brokers' instructions are valid for a day. At 56,000 a second that is 90 GB an hour, and the busiest member's quota lasted under two minutes. The lab's

@@ -1,33 +1,0 @@
-# E10: when a busy validator's line has shrunk for some seconds and is whole again, its new batches wait for over 5 s
-
-State: open
-
-**How it showed.** In the links' simulation, while mending [E3](bug-e3-slow-after-loss.md). A validator that sends 1.5 MB/s of batches had a line of 250 kB/s for 6 s. After that, a new batch took 7.5 s to reach its peers.
-The simulation has no admission, which would keep the backlog shorter. But `narrow-uplink --small --seed 2898222291`, on busy cores, reported a recovery of 7.8 and 9.2 s, and 14.7 s before E3 was mended;
-we have not shown that its cause is the same.
-
-**Cause.** A line that has been full is tried gently, by a sixth of its capacity each second, so that a TCP flow beside the links keeps a share.
-
-**What was tried.** The doubling that mends E3, on a simulated line of 100 kB/s that stays small. It overruns the line in every cycle, and made the median vote wait half a second. So it is
-kept to lines on which no validator can work anyway.
-
-Later, nine other ways to rise were built and run in the simulation. Each ran after spells of 4 to 8 s, and on a line of 1 MB/s that stays too small. All nine failed a test of such lines, so none is in the code, and nothing has cost anything.
-The limits are 3 s for a new batch, and 50 and 250 ms for the votes.
-
-| The rate | A new batch, s | Votes behind a deep queue that stays: median and p99, ms |
-|---|---|---|
-| as it is | 6.7 to 7.9 | 3; 153 |
-| goes to 3 times what is delivered, once that is 5% above the old capacity | 6.3 to 7.6 | 3; 463 |
-| to 20 times | 5.5 to 6.7 | 6; 980 |
-| doubles every 150 ms, after 2 s of a clear path | 2.4 to 4.2 | 114; 989 |
-| the same after 0.5 s | 1.6 to 2.9 | 381; 998 |
-| doubles every 600 ms from the start, and goes to 8 times what is delivered above the capacity | 2.7 to 3.7 | 42; 279 |
-
-So most of the time passes before the rate is back at the old capacity, and it is not enough to be bolder after that. Until then a line that has grown looks the same as one that has not, and what goes beyond it sooner
-fills the queue of one that is still small. The last row is near both limits, but failed three tests. None was run beside a TCP flow.
-A fix needs a probe that is short enough to do no harm, such as a train of packets whose spacing the receiver reports. That changes the links' format, and has not been built.
-
-## Known issue
-
-If a busy validator's line shrinks to a fraction of what it needs for some seconds, its links can take about 8 s to make full use of it again, and its members' envelopes wait that long. If that happens to all lines at once, new transactions
-can take over 5 s to commit. Nothing is lost, and nothing needs doing; the test is `new_batches_flow_within_seconds_of_a_busy_line_that_had_shrunk_to_a_sixth`.

@@ -1,20 +1,0 @@
-# K20: results take more than 2 s while a third are silent or lie
-
-State: open
-
-**How it showed.** In forecasts with 31 validators the worst member's p99 is 2.7 s when a third are killed, 3.4 s with leaders
-that propose at the last moment, 6.3 s if those also sit on envelopes, and 7.5 s with leaders that conceal their QCs.
-
-**Cause.** Each dead leader costs a round of timeouts, and a slow one may take as long as an honest one far away.
-[Liars](liars.md) and [the rules of liveness](rules-of-liveness.md) have the figures for each kind.
-
-**Fix.** None. [Terms](terms.md) and deputies were built, and lost or were not taken.
-
-**Tests.** The three `forecast-` runs in `.ci/seeds` are expected to fail. So are `a_congestion_makes_no_batch_wait_longer`, and
-`a_payment_that_builds_an_accounts_first_tree_allocates_no_more_than_its_work_pays_for`, for two ways in which liars and their members slow the others.
-
-## Known issue
-
-While a third of the validators are silent or lie, the slowest results take 2 to 8 s, and up to 20 s until leaders that conceal
-their QCs are benched. The governors can [see slow leaders](../docs/operating.md#slow-leaders), and remove them. [The
-figures](../docs/performance.md#where-it-is-slower-than-promised) list each case. Tests: the `forecast-` runs in `.ci/seeds`.

@@ -1,0 +1,42 @@
+# K17: on bad or narrow lines, envelopes expire and recovery is slow
+
+State: open, in part
+
+**How it showed.** At 732dbe8, `bad-day` with the seed 173599674 let 22,601 transactions expire, and `narrow-uplink` with
+2497447410 had a gap of 4.7 s and let 23 expire. The simulator's seeds 5, 9748 and 15540 missed the 5 s, and so does a restart
+with 25 million accounts, which takes 6.9 s to load them.
+
+**Cause.** In part [E10](e10-line-that-grows-again.md): the links are slow to use a line that has grown again. The rest is not
+known.
+
+**Fix.** Only for the place in line, which is described below. Before that, both scenarios were run once at 88f05d6, on 16 cores each, and both still fail. `bad-day` certified
+everything, but its p99 in a calm was 5,344 ms against a limit of 2,000. `narrow-uplink` had a gap of 3,828 ms against 3,000, and
+a p99 of 2,448 ms afterwards against 2,000. **It let 11,743 of 2.6 million transactions expire, which is worse than before.** The
+lab's members now go on sending an envelope unless everybody that they reached has refused it, so some that counted as refused may
+now count as expired. The three seeds pass, but a seed plays differently once the code has changed.
+Seeds 0 to 7,999 of `sim` pass too.
+
+**Where the expiries come from.** We traced them in a smaller `narrow-uplink`, with 10,000 transactions a second on lines of 2 Mbit/s. That proved harsher, and nothing committed while it lasted.
+Of 9,342 envelopes that expired, 4,441 had never been called pending. Their connections had broken on the full line, so their fate was unknown, and the member submitted them again and again. At 732dbe8 it
+would have given them up as refused. Each call began at the back of the client's line, and its patience could end before it reached the front. This was not traced at the full size.
+A line in the order of expiries would mend it, but would put envelopes with long lives behind all others, so it is not in.
+
+In Rust and Python a client now remembers the place of each envelope that has no result, until that expires, and a later call takes it up. That costs a few megabytes at most, for 65,536
+envelopes; beyond those the oldest are forgotten. Under overload a new envelope now also waits behind older ones that are submitted again. The place is lost with the process.
+`narrow-uplink` has not been run since, so we do not know how many of its expiries remain.
+
+Eight seconds of loss, up to 60%, or of jitter, up to 1.5 s, did not bring about `bad-day`'s slow results among sixteen validators on the simulated clock. Ten seconds later the worst member's p99 was at most 1,204 ms.
+
+**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` failed before, and Python has it too. `a_busy_validator_s_new_batches_flow_within_seconds_of_a_spell_of_jitter` and E10's test are expected to fail. The time to load a large state has none.
+
+**Review.** The place in line was attacked by reading. Two calls with one envelope share a place; when one ends, the other takes it again at its next look. An envelope leaves the line when it expires, so it cannot hold up new ones
+for longer than its life. The places are bounded in both clients. The test that was expected to fail has gained an assertion and lost none.
+
+The links' simulation does show a slow recovery from bad weather, if the validator is busy. After 8 s of jitter of up to 1 s, a new batch took 7.1 and 7.3 s to reach the peers at 1.5 and 0.6 MB/s, and 2.3 s at 0.15 MB/s. Reordering by up to 500 ms
+gave 9.0, 7.7 and 0.4 s. Loss of 10% or 30%, and jitter of up to 300 ms, gave 0.4 s. The links probably take the delay for a full line, and then rise as slowly as in E10. We have not shown that, nor that it is what `bad-day` met.
+
+## Known issue
+
+When every line is too small for the load, commits can pause for 4 s and envelopes that were taken can expire. After bad weather,
+results can take 5 s although the network is sound again. A restart of all with 25 million accounts takes about 7 s. Sign an
+expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size. Test: `a_busy_validator_s_new_batches_flow_within_seconds_of_a_spell_of_jitter`.
