@@ -17,7 +17,8 @@ use tallyrun_node::{
     devnet::{self, Plan},
 };
 use tallyrun_protocol::{
-    AccountId, AssetId, Entry, Envelope, PartyId, Transaction, api::BINARY, development,
+    AccountId, AssetId, Entry, Envelope, PartyId, RELEASED_PROTOCOL, Transaction, api::BINARY,
+    development,
 };
 
 /// Long polls are cut short, and a client that hangs up is worth testing too.
@@ -30,8 +31,13 @@ struct Target {
 }
 
 static TARGET: LazyLock<Target> = LazyLock::new(|| {
-    let plan =
-        Plan { validators: 1, accounts: 1_000, delays: DelayProfile::None, first_port: None };
+    let plan = Plan {
+        validators: 1,
+        accounts: 1_000,
+        delays: DelayProfile::None,
+        first_port: None,
+        protocol: RELEASED_PROTOCOL,
+    };
     let layout = devnet::lay_out(&tempfile::tempdir().unwrap().keep(), &plan).unwrap();
     let config = layout.validators[0].config.clone();
     let address = config.api.listen;
