@@ -100,8 +100,9 @@ does not have was measured on one of those.
 | [The adversary](adversary.md) | Liveness is tested against a search that knows no attack, because scripts find only what their author thought of. |
 | [The lab](lab.md) | The load needs no state, and each machine checks its own members' answers against the chain. |
 | [One model, and one table of timings](one-model.md) | The lab and the state's tests share one model of the ledger, and spans of blocks follow from one interval. |
+| [CI in sixteen minutes](ci.md) | Compile first, and then run what waits side by side, each stage on cores of its own. |
 | [The old network](old-network.md) | What release 0.3.0 stored is committed, and opened on the day of its stop and ten years later. |
-| [A review of the fixes since 0.3.0](review-of-0.4.md) | What a reader who wrote none of them tried and found, and whether each changed test is as strict. |
+| [A review of the fixes since 0.3.0](review-of-0.4.md) | What a reader who wrote none of them tried and found, whether each changed test is as strict, and what the fixes cost. |
 | [The promises that had given way](weakened-promises.md) | What has become of the 28 places in which the documents had been weakened. |
 | [Checks that can fail](checks-that-can-fail.md) | A small run must get its load through. The lab had lost the proofs that members "never got", and four tests are strict again. |
 | [The check from outside](outside-check.md) | Each run of the check of promises, with its seed and its verdict. |

@@ -78,3 +78,17 @@ All by reading their differences, unless a run is named.
 | `test_runbooks.py`, three of four disks lost | Stricter: all copies start together, and must wait |
 | The command line's and Java's tests | As strict: new flags, statuses and `free` |
 | `.ci/run` | Drops nothing. The outside check now runs beside other stages, on cores of its own, so watch for inconclusive runs, which count as skipped |
+
+## What the fixes cost
+
+9f4fade and 19e02f8 ran in turns, three times each with fresh seeds, on 32 idle EPYC cores: `tallyrun-lab run scenarios/NAME.toml`. All times are in ms, and no run had a violation.
+
+| Scenario | Figure | Limit | 9f4fade | 19e02f8 |
+|---|---|---|---|---|
+| `regional` | Worst member's p99 | 2,000 | 1,024; 1,008; 1,004 | 1,032; 1,040; 1,000 |
+| | p99 of the first second, in which clients ask around | | 1,096; 1,048; 1,020 | 1,080; 1,020; 1,048 |
+| | Processor time for a transaction, µs | | 11.3; 10.5; 11.3 | 10.7; 10.5; 11.3 |
+| `restart-all` | The slower of two recoveries | 5,000 | 2,955; 2,822; 2,957 | 2,945; 2,851; 3,318 |
+| `quayline-local --seconds 20` | Worst member's p99 | 2,000 | **13,696; 9,408; 9,728** | **9,216; 12,032; 15,616** |
+
+A hundred validators overload that machine with either commit, and those runs are too far apart to show a difference.

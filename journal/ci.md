@@ -1,0 +1,29 @@
+# CI in sixteen minutes
+
+**The problem.** A run took 28 minutes on 32 cores, and most of that was one `pytest` that waited.
+
+**The decision.** Everything is compiled first. Then the Rust tests, the faults and the product's tests run side by side, each on cores of its own, and `pytest` has several processes. No test was dropped.
+A clean run of 19e02f8 took **15 min 54 s** on 32 Xeon cores, with the old network and about 150 more Python tests than before.
+
+| Stage | Cores | Seconds | Bound by |
+|---|---|---|---|
+| Compiling, lints and seeds | all | 399 | Processor time: about 170 core-minutes, and four release builds in a row |
+| Rust's tests | 12 | **554** | Cargo runs one test program at a time. `clocks` takes 152 s, since its tests share a process's clock |
+| Scenarios, crash points and the short check from outside | 10 | 291 | Waiting |
+| Python, Java and the old network | 10 | 364 | Waiting. `pytest` takes 275 s with seven processes, and 402 s with four on six cores |
+
+The next gain is to give each test of `clocks` a process of its own, which should save about 110 s.
+
+## What was tried
+
+| Change | Result |
+|---|---|
+| `pytest` by file | Not run: two files would each bound the stage. Only tests that share a fixture stay together, so the two worlds of `test_proven_reads.py` and the runbooks spread out |
+| `pytest` by single tests, with stealing | Not run: the order within a shared network would differ from run to run |
+| The seeds beside the later release builds | They take about 100 s, and now end before those builds do |
+| Lower priority for the other compilers | The first release build went from 201 to 133 s, and the stage from 447 to 363 and 399 s, in single runs |
+| Equal features for the product with and without the lab, to save a release build | **Failed.** Cargo still builds `tallyrun` alone differently. We did not find out why |
+
+That build matters for more than its 80 s. The README's `cargo run` puts it in the place of the file that other tests are starting, as in [F1](bugs/f1-builds-beside-tests.md). So the README's test runs after them.
+
+`pg_virtualenv` picks a port well before it listens, so each `pytest` process now claims one for it.
