@@ -1,6 +1,34 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) has been run nine times. This page has the last two runs, and [the earlier ones](#the-earlier-runs) in brief.
+[The check](../tests/outside/README.md) has been run ten times. This page has the last three runs, and [the earlier ones](#the-earlier-runs) in brief.
+
+## The tenth run
+
+It was on the release build and the jars that CI had made of 19e02f8, with a fresh seed, and took 21 minutes on 32 idle cores. Seven schedules about old disks and restarts then ran with two more fresh seeds, on 16 cores each:
+`founders_alone`, `founders_machines`, `disks` and `restarts` in both their forms, and `doubts`.
+
+| Seed | Runs | Clean | Broke a rule | Inconclusive | Requests | Envelopes | Transactions replayed | Faults |
+|---|---|---|---|---|---|---|---|---|
+| 980127165 | 69 | 68 | 0 | **1** | 4,992,502 | 975,123 | 7,675,412 | 4,859 |
+| 282235735 | 7 | 7 | 0 | 0 | 520,453 | 83,734 | 644,075 | 940 |
+| 617823087 | 7 | 7 | 0 | 0 | 557,687 | 84,989 | 634,664 | 1,055 |
+
+These are first verdicts. `sabotage_sync` was caught, and so were all 65 faults that `selftest` planted. In the whole run, the longest wait for a new certified result with a sound quorum was 4.0 s, in `epoch_witness --closed`,
+and pruning left the fate of 42,433 envelopes unknown (W27).
+
+**The control `sabotage` was inconclusive,** with the seed 980127214, and no `clean` counts until it is caught. It rolls back every disk so that data is lost. But [rule 12](disks-in-doubt.md) kept all four copies in doubt,
+so the network waited, and the judge saw only validators that did not recover and envelopes without a final answer. The product did as it promises, and the control was out of date.
+A trial in which it also runs a false `tallyrun confirm` on each copy was caught, on the same binary and with the same seed: 18 rules were broken, among them "P1 a receipt or result is not where the chain has it".
+That is the control since 6f92970. No rule has changed, and somebody who did not write the change has read it.
+
+**What the two new schedules show.** The rules that compare blocks, checkpoints and receipts apply to both, so a second chain or a lost payment that any answer shows is a violation. They leave these gaps:
+
+- Every old disk is a copy. No schedule has an old image, an outage of over an hour, or the exit on a jump of the clock.
+- `doubts` takes health's word that a validator is in doubt. "P4 a new envelope committed without a quorum" counts such a validator as able to vote, and is off while `founders_alone` restores.
+- After a restore or a confirmation, the limit is 15 to 45 s to recover, and P4's 5 s begin only then.
+- `doubts` does not try whether f confirmations are too few, and `founders_alone` does not demand that its founders were in doubt.
+
+[The list](../tests/outside/PROMISES.md#added-since-release-030-at-19e02f8) has 13 more promises, and names the other tests for what this check leaves out.
 
 ## The eighth and ninth runs
 
