@@ -12,6 +12,8 @@ A clean run of 19e02f8 took **15 min 54 s** on 32 Xeon cores, with the old netwo
 | Scenarios, crash points and the short check from outside | 10 | 291 | Waiting |
 | Python, Java and the old network | 10 | 364 | Waiting. `pytest` takes 275 s with seven processes, and 402 s with four on six cores |
 
+`.ci/quick` took 3 min 44 s on six cores, after a change to one file of `node`.
+
 The next gain is to give each test of `clocks` a process of its own, which should save about 110 s.
 
 ## What was tried
