@@ -1,0 +1,144 @@
+"""The bytes that clients send and get, from docs/wire.md alone."""
+import json, re, struct
+
+from blake3 import blake3
+
+INSTRUCT, CANCEL, OPEN, FREEZE, UNFREEZE, PROPOSE, ROTATE, GRANT, REVOKE, RECOVERY, REPLACE, DECLARE, LINKED = 3, 4, 5, 6, 7, 11, 12, 13, 14, 17, 18, 19, 64  # a row is (kind + LINKED, fields...)
+QUOTAS, DAY = "accounts holdings assets instructions work_per_day".split(), 86_400_000
+OUTCOMES = """settled unknown_account unknown_asset unauthorized frozen insufficient_securities insufficient_cash linked_failure unknown_party key_in_use
+symbol_in_use supply_exceeded ledger_full pending suspended unknown_motion accounts_quota holdings_quota assets_quota work_quota motions_quota duplicate_instruction
+unknown_instruction validity_ended mismatch_side mismatch_asset mismatch_quantity mismatch_cash instructions_quota mandate_exceeded unknown_validator name_in_use
+too_many_changes unsound_parameters unsupported_protocol too_soon unsound_governors sent_too_late too_far_ahead""".split()
+CODE, PARAMETERS = {name: chr(48 + at) for at, name in enumerate(OUTCOMES)}, "horizon_ms max_skew_ms max_block_work max_lane_work max_uncertified_work".split()
+POOL = [1000 * k + 300 + member for k in range(4) for member in range(6)]  # the accounts of the instructions, which trade only among themselves
+
+def H(purpose, data): return blake3(b"tallyrun/" + purpose + b"\0" + data).digest()
+def join4(nodes): return blake3(b"".join(nodes).ljust(128, b"\0"), key=b"tallyrun/merkle-node............").digest()
+def fingerprint(holdings): return blake3(repr(holdings).encode()).hexdigest(8)
+
+def uv(*numbers):
+    out = bytearray()
+    for x in numbers:
+        while x > 127: out.append(x & 127 | 128); x >>= 7
+        out.append(x)
+    return bytes(out)
+
+def text(it): return uv(len(it)) + it.encode()
+def fields(*values): return b"".join(text(it) if isinstance(it, str) else it if isinstance(it, bytes) else uv(it) for it in values)
+def hexes(it, *names): return b"".join(bytes.fromhex(it[name]) for name in names)
+
+def entry(row):
+    kind, rest = row[0] % LINKED, row[1:]
+    if kind == INSTRUCT: return fields(rest[10], row[0] // LINKED, kind, instruction_bytes(rest))
+    return uv(0, row[0] // LINKED, kind) + (bytes.fromhex(rest[0]) if kind >= PROPOSE else fields(*rest[:(4, 5, 3)[kind] if kind < 3 else None]))
+
+def option(it): return uv(0) if it is None else uv(1, it)
+def instruction_bytes(it): return fields(*it[:10])  # here an instruction has an eleventh field, its entry's reference
+def date_of(trade): return int(trade[-13:]) if re.search(r"@[0-9]{13}$", trade) else None
+def instruction_id(it): return H(b"instruction", instruction_bytes(it)).hex()
+
+def network_id(g):
+    def many(items, each): return uv(len(items)) + b"".join(map(each, items))
+    return H(b"genesis", fields(g["name"], g["time"], g["epoch"], *(g["parameters"][k] for k in PARAMETERS),
+        many(g["validators"], lambda it: text(it["name"]) + hexes(it, "identity_key", "voting_key", "possession")), many(g["governors"]["keys"], bytes.fromhex), g["governors"]["threshold"],
+        *(g["quotas"][k] for k in QUOTAS), many(g["parties"], lambda it: fields(it["name"], ["member", "venue", "issuer"].index(it["role"])) + hexes(it, "key")),
+        many(g["mandates"], lambda it: uv(it["member"], it["venue"], 0, 0, 0)), many(g["assets"], lambda it: fields(it["symbol"], bytes([it["decimals"]]), it["issuer"])), 1, g["opening"]["development"]["accounts"],
+        *([g["protocol"]] if "protocol" in g else [])))
+
+def first_record(g): return dict(epoch=g["epoch"], parameters=[g["parameters"][k] for k in PARAMETERS], seats=[dict(identity=it["identity_key"], key=it["voting_key"], status=0) for it in g["validators"]])
+def voting(record): return [v for v, it in enumerate(record["seats"]) if it["status"] == 0]
+def tolerated(count): return (count - 1) // 3
+def quorum_of(record): return len(voting(record)) - tolerated(len(voting(record)))
+
+def skip_height(h):
+    rest = last = h
+    while rest: last = (1 << (rest + 1).bit_length() - 1) - 1; rest -= last
+    return h - last
+
+def slots(held, depth=None):
+    flat = b"".join(struct.pack("<IQ", *it) for it in held)
+    if depth is None: return flat
+    if len(held) <= 20: return blake3(flat.ljust(256, b"\0")).digest()
+    return blake3(b"".join(slots([it for it in held if (it[0] >> 3 * depth) % 8 == k], depth + 1) for k in range(8))).digest()
+
+class Wire:
+    """Decodes one answer. `sound` stays true while its hashes lead to the certified checkpoint. `signed_in` has the epochs on whose
+    signatures it rests, where these are not on the epoch's closing checkpoint."""
+    def __init__(s, data, certificates): s.d, s.i, s.sound, s.certificates, s.signed_in = data, 0, True, certificates, set()
+    def take(s, n): s.i += n; return s.d[s.i - n:s.i]
+    def many(s, item): return [item() for _ in range(s.int())]
+    def int(s):
+        x = shift = 0
+        while True:
+            byte = s.d[s.i]; s.i += 1; x |= (byte & 127) << shift; shift += 7
+            if byte < 128: return x
+    def text(s): return s.take(s.int()).decode()
+    def checkpoint(s):
+        at, h, _, t, _, results, state, prev = s.i, s.int(), s.take(32), s.int(), s.int(), s.take(32), s.take(32), s.take(32)
+        skip, epoch, opened, ending, next = s.take(32).hex(), s.int(), s.take(32).hex(), s.int(), s.int() and s.take(32).hex()
+        return dict(h=h, time=t, results=results, state=state, prev=prev.hex(), skip=skip, epoch=epoch, opened=opened, next=next, cp=H(b"checkpoint", s.d[at:s.i]).hex())
+    def certificate(s):
+        it = s.checkpoint(); it["signed"] = (it["h"], it["epoch"], it["cp"], s.take(s.int()).hex(), s.take(96).hex()); s.certificates.add(it["signed"])
+        return it
+    def proof(s, field, root):
+        chain = s.many(s.checkpoint) + [s.certificate()]
+        s.sound &= chain[0][field] == root and len(chain) <= 257 and all(a["epoch"] == b["epoch"] and (a["h"], a["cp"]) in [(b["h"] - 1, b["prev"]), (skip_height(b["h"]), b["skip"])] for a, b in zip(chain, chain[1:]))
+        if not chain[-1]["next"]: s.signed_in.add(chain[-1]["epoch"])
+        return dict({k: chain[0][k] for k in ("h", "time", "prev", "skip", "cp", "epoch", "opened", "next")}, sound=s.sound)
+    def change(s):
+        def seat(): return dict(name=s.text(), identity=s.take(32).hex(), key=s.take(96).hex(), address=s.int() and s.text(), status=s.int())
+        start, last, at = s.i, s.certificate(), s.i
+        record = dict(epoch=s.int(), protocol=s.int(), parameters=[s.int() for _ in PARAMETERS], seats=s.many(seat))
+        if record["protocol"] >> 31: record.update(protocol=record["protocol"] - 2**31, clock_ahead_ms=s.int())
+        s.sound &= last["next"] == H(b"epoch", s.d[at:s.i]).hex() and record["epoch"] == last["epoch"] + 1
+        return dict(record, after=last["h"], time=last["time"], cp=last["cp"], opened=last["opened"], certificate=s.d[start:at].hex())
+    def changes(s): return dict(a="epochs", changes=s.many(s.change), sound=s.sound)
+    def option(s): return s.int() if s.int() else None
+    def instruction(s): return [s.int() for _ in range(7)] + [s.text(), s.int(), s.int(), s.text()]
+    def envelope(s):
+        """One that the command line has made of a bulk file's payments."""
+        def entry():
+            reference, flags, kind = s.text(), s.int(), s.int()
+            return reference, (kind + LINKED * flags, *([s.int() for _ in range((4, 5, 3)[kind])] + [0, 0])[:5])
+        _, expiry, at, _, signers, entries = s.take(32), s.int(), s.i, s.int(), s.many(lambda: s.take(32)), s.many(entry)
+        return dict(id=H(b"envelope", s.d[:at] + H(b"body", s.d[at:s.i])).hex(), expiry=expiry, size=len(s.d), references=[it for it, _ in entries], rows=[it for _, it in entries]), signers
+    def parties(s): return dict(a="parties", parties=json.loads(s.take(len(s.d)))[:6])
+    def notice(s):
+        def ending(): return [s.instruction(), [tag := s.int(), *(s.int() for _ in range(2 - tag))]]
+        at, notice = s.i, [s.int(), s.int(), s.many(ending)]
+        return notice, H(b"notice", s.d[at:s.i])
+    def certified_notice(s): notice, leaf = s.notice(); return dict(s.proof("results", s.path(leaf)), notice=notice)
+    def notices(s): return dict(a="notices", notices=s.many(s.certified_notice))
+    def ending(s): return dict(a="ending", notices=s.many(s.certified_notice))
+    def pending(s): return dict(a="waiting", waiting=s.many(lambda: [s.int(), s.int(), s.instruction()]))
+    def path(s, node):
+        index = s.int()
+        for level in s.many(lambda: [s.take(32) for _ in range(3)]):
+            level.insert(index % 4, node); node, index = join4(level), index // 4
+        s.sound &= index == 0
+        return node
+    def result(s):
+        at, id, first, outcomes, created, swept = s.i, s.take(32), s.int(), s.many(s.int), s.many(s.int), s.many(s.int)
+        return [id.hex(), first, "".join(chr(48 + it) for it in outcomes), swept], H(b"result", s.d[at:s.i])
+    def fate(s):
+        tag = s.int()
+        if tag < 2: return dict(a=("unknown", "pending")[tag])
+        if tag == 2: return dict(a="receipt", h=s.int(), first=s.int())
+        if tag == 4: return dict(a="expired", epoch=s.int(), by=s.int(), about=s.take(32).hex(), expiry=s.int(), sig=s.take(64).hex())
+        (about, first, outcomes, _), leaf = s.result()
+        return dict(s.proof("results", s.path(leaf)), a="certified", about=about, first=first, outcomes=outcomes)
+    def account(s):
+        id, _, member, frozen, owned, held = s.int(), s.int(), s.int(), s.int(), s.many(lambda: (s.int(), s.int())), s.many(lambda: (s.int(), s.int()))
+        free, records = {asset: amount - dict(held).get(asset, 0) for asset, amount in owned}, s.many(lambda: s.take(64))
+        stock = [it for it in free.items() if it[0] and it[1]] + [(asset + 2**31, amount) for asset, amount in held]
+        count, tail = (len(stock), slots(stock)) if len(stock) <= 4 else (255, slots(stock, 0))
+        records.insert(id % 4, struct.pack("<I?B2xQ48s", member, frozen, count, free.get(0, 0), tail))
+        root, at, _, accounts_root, _ = s.path(blake3(b"".join(records)).digest()), s.i, s.int(), s.take(32), s.take(96)
+        s.sound &= root == accounts_root
+        return dict(s.proof("state", H(b"state", s.d[at:s.i])), a="account", about=id, held=fingerprint((owned, held, bool(frozen))), **dict(owned=owned, holds=held) if id in POOL else {})
+    def block(s):
+        results, notices, bodies = s.many(s.result), s.many(s.notice), s.many(lambda: s.take(s.int()))
+        level = [leaf for _, leaf in results + notices] or [bytes(32)]
+        while len(level) > 1: level = [join4(level[i:i + 4]) for i in range(0, len(level), 4)]
+        return dict(s.proof("results", level[0]), results=[it for it, _ in results], notices=[it for it, _ in notices], bodies=bodies)
+    def page(s): return dict(a="page", blocks=s.many(s.block))
