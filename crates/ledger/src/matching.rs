@@ -9,8 +9,9 @@
 //! reads the counter, *expecting* the stage that follows if the earlier ones do not fail for want of
 //! funds or authority. So two sides in one block run once each, unless the first does fail.
 
-use std::sync::Arc;
+use std::hash::BuildHasher;
 
+use hashbrown::{HashTable, hash_table::Entry};
 use tallyrun_executor::{Team, View};
 use tallyrun_protocol::api::PendingInstruction;
 use tallyrun_protocol::{
@@ -18,10 +19,10 @@ use tallyrun_protocol::{
 };
 
 use crate::movement::{Failure, require};
-use crate::{Balance, Books, Kept, TradeKey};
+use crate::{Balance, Books, TradeKey};
 
 /// The fewest steps that are worth handing to a thread.
-const LEAST_PIECE: usize = 256;
+pub(crate) const LEAST_PIECE: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Request<'a> {
@@ -142,8 +143,8 @@ impl Move<'_> {
 pub(crate) struct Trade {
     pub key: TradeKey,
     pub before_block: Stage,
-    /// If that stage is the pending one.
-    pending: Option<Arc<PendingInstruction>>,
+    /// Its place in [`Matching::found`], if that stage is the pending one.
+    pending: (u32, u32),
     /// Only if it is named more than once.
     counter: Option<Balance>,
 }
@@ -155,6 +156,8 @@ pub(crate) struct Matching<'a> {
     /// In the block's order.
     pub steps: Vec<Step<'a>>,
     pub trades: Vec<Trade>,
+    /// The pending instructions that each thread found.
+    found: Vec<Vec<PendingInstruction>>,
     /// For each step, the position of its trade and the stage in which it will probably find it.
     forecasts: Vec<(u32, Stage)>,
     /// The position of each step, by its index in the block.
@@ -170,22 +173,41 @@ impl<'a> Matching<'a> {
     ) -> Self {
         let mut positions = vec![0; steps.last().map_or(0, |last| last.index as usize + 1)];
         (0..).zip(&steps).for_each(|(position, step)| positions[step.index as usize] = position);
-        let found = team.map(team.split(steps.len(), LEAST_PIECE), |range| {
-            let keys = steps[range].iter().map(|step| step.request.trade());
-            // While an instruction is pending, it is the only one that is kept for its trade.
-            let pending = |kept: &Kept| kept.pending.clone();
-            Vec::from_iter(keys.map(|key| (key, books.find_kept(key).map(pending))))
+        // Secret, because members choose their trade ids. It affects speed alone.
+        let hasher = foldhash::fast::RandomState::default();
+        let pieces = team.split(steps.len(), LEAST_PIECE).into_iter().zip(0..);
+        let pieces = team.map(pieces, |(range, piece)| {
+            let keys = Vec::from_iter(steps[range].iter().map(|step| step.request.trade()));
+            let mut named = Vec::with_capacity(keys.len());
+            let mut found = Vec::with_capacity(keys.len() * 2 / 3);
+            for (&key, kept) in keys.iter().zip(books.find_kept(&keys)) {
+                let place = (piece, found.len() as u32);
+                named.push((key, hasher.hash_one(key), kept.as_ref().map(Option::is_some), place));
+                found.extend(kept.flatten());
+            }
+            (named, found)
         });
+        let (named, found): (Vec<_>, _) = pieces.into_iter().unzip();
 
-        let mut matching = Self { height, now, steps, positions, ..Self::default() };
+        let mut matching = Self { height, now, steps, positions, found, ..Self::default() };
+        matching.trades.reserve(matching.steps.len());
+        matching.forecasts.reserve(matching.steps.len());
         // The position of the latest step of each trade. It is only ever searched, so its order
         // cannot matter.
-        let mut latest = foldhash::HashMap::default();
-        latest.reserve(matching.steps.len());
-        for (position, (key, kept)) in found.into_iter().flatten().enumerate() {
-            let forecast = match latest.insert(key, position) {
-                None => matching.add_trade(key, kept),
-                Some(earlier) => {
+        let mut latest = HashTable::<u32>::with_capacity(matching.steps.len());
+        for (position, (key, hash, is_pending, place)) in (0..).zip(named.into_iter().flatten()) {
+            let key_of = |&step: &u32| {
+                let (trade, _) = matching.forecasts[step as usize];
+                matching.trades[trade as usize].key
+            };
+            let rehash = |step: &u32| hasher.hash_one(key_of(step));
+            let forecast = match latest.entry(hash, |step| key_of(step) == key, rehash) {
+                Entry::Vacant(entry) => {
+                    entry.insert(position);
+                    matching.add_trade(key, is_pending, place)
+                }
+                Entry::Occupied(entry) => {
+                    let earlier = std::mem::replace(entry.into_mut(), position) as usize;
                     let (at, stage) = matching.forecasts[earlier];
                     let trade = &mut matching.trades[at as usize];
                     let before_block = trade.before_block.to_counter();
@@ -204,19 +226,20 @@ impl<'a> Matching<'a> {
         matching
     }
 
-    /// Returns the trade's position and its stage. `kept` is absent if its id is unused.
+    /// Returns the trade's position and its stage. `is_pending` is absent if its id is unused.
     fn add_trade(
         &mut self,
         key: TradeKey,
-        kept: Option<Option<Arc<PendingInstruction>>>,
+        is_pending: Option<bool>,
+        pending: (u32, u32),
     ) -> (u32, Stage) {
         let at = self.trades.len() as u32;
-        let before_block = match kept {
+        let before_block = match is_pending {
             None => Stage::Unused,
-            Some(Some(_)) => Stage::Pending(Source::Kept(at)),
-            Some(None) => Stage::Used,
+            Some(true) => Stage::Pending(Source::Kept(at)),
+            Some(false) => Stage::Used,
         };
-        self.trades.push(Trade { key, before_block, pending: kept.flatten(), counter: None });
+        self.trades.push(Trade { key, before_block, pending, counter: None });
         (at, before_block)
     }
 
@@ -255,7 +278,8 @@ impl<'a> Matching<'a> {
     }
 
     fn kept(&self, trade: u32) -> &PendingInstruction {
-        self.trades[trade as usize].pending.as_ref().expect("its stage says so")
+        let (piece, nth) = self.trades[trade as usize].pending;
+        &self.found[piece as usize][nth as usize]
     }
 
     /// After its id's date a trade can be completed but not begun. That is why the ledger may then forget

@@ -8,6 +8,8 @@ use crate::codec::{self, byte_array};
 
 byte_array!(Digest, 32);
 
+const PREFIX: &[u8] = b"tallyrun/";
+
 impl Default for Digest {
     fn default() -> Self {
         Self::ZERO
@@ -19,20 +21,25 @@ impl Digest {
 
     /// The hash of `tallyrun/<purpose>\0` followed by `bytes`.
     pub fn of_bytes(purpose: &str, bytes: &[u8]) -> Self {
+        // Most are short, and for those one call of the hash takes half the time.
+        let mut buffer = [0; 320];
+        let start = PREFIX.len() + purpose.len() + 1;
+        if let Some(whole) = buffer.get_mut(..start + bytes.len()) {
+            whole[..PREFIX.len()].copy_from_slice(PREFIX);
+            whole[PREFIX.len()..start - 1].copy_from_slice(purpose.as_bytes());
+            whole[start..].copy_from_slice(bytes);
+            return Self(blake3::hash(whole).into());
+        }
         let mut hasher = blake3::Hasher::new();
-        hasher.update(b"tallyrun/").update(purpose.as_bytes()).update(&[0]).update(bytes);
+        hasher.update(PREFIX).update(purpose.as_bytes()).update(&[0]).update(bytes);
         Self(hasher.finalize().into())
     }
 
     /// The same over a value's canonical bytes.
     pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
-        // Most values are short, and for those one pass and one call of the hash take half the time.
         let mut buffer = [0; 256];
         match postcard::to_slice(value, &mut buffer) {
-            Ok(short) => {
-                let whole = [b"tallyrun/", purpose.as_bytes(), &[0], short].concat();
-                Self(blake3::hash(&whole).into())
-            }
+            Ok(short) => Self::of_bytes(purpose, short),
             // A buffer that grew with a long one would allocate up to four times its length.
             Err(_) => Self::of_bytes(purpose, &codec::encode(value)),
         }

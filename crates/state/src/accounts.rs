@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tallyrun_executor::{Store, Team};
-use tallyrun_ledger::{Balance, Books, HoldingChange, Kept, Registry, Standing, TradeKey};
+use tallyrun_ledger::{Balance, Books, HoldingChange, Kept, Overdue, Registry, Standing, TradeKey};
+use tallyrun_protocol::api::PendingInstruction;
 use tallyrun_protocol::record::{PER_LEAF, Record};
 use tallyrun_protocol::{
     Account, AccountId, AccountProof, Digest, PartyId, StateSummary, Timestamp, merkle,
@@ -246,15 +247,18 @@ impl Books for Accounts {
     }
 
     #[inline]
-    fn find_kept(&self, trade: TradeKey) -> Option<&Kept> {
-        self.instructions.find(trade)
+    fn find_kept(
+        &self,
+        trades: &[TradeKey],
+    ) -> impl Iterator<Item = Option<Option<PendingInstruction>>> {
+        self.instructions.find(trades)
     }
 
-    fn keep(&mut self, kept: Vec<Kept>, team: Team<'_>) {
+    fn keep(&mut self, kept: Vec<Vec<Kept>>, team: Team<'_>) {
         self.instructions.keep(kept, team);
     }
 
-    fn take_overdue(&mut self, now: Timestamp, most: usize, team: Team<'_>) -> Vec<Kept> {
+    fn take_overdue(&mut self, now: Timestamp, most: usize, team: Team<'_>) -> Overdue {
         self.instructions.take_overdue(now, most, team)
     }
 

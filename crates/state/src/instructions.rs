@@ -3,20 +3,30 @@
 //! The hash of its trade puts each in one of several shards. Those have nothing in common, so a block
 //! changes and hashes them on several threads.
 
+mod dues;
+mod line;
+mod lists;
 mod page;
 mod shard;
 
+use std::sync::Arc;
+
 use itertools::Itertools;
-use tallyrun_executor::Team;
-use tallyrun_ledger::{Due, Kept, TradeKey};
+use tallyrun_executor::{Engine, Team};
+use tallyrun_ledger::{Kept, Overdue, TradeKey};
 use tallyrun_protocol::api::{PendingInstruction, Whose};
 use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
 
-pub(crate) use self::page::{Lines, Page};
-use self::shard::{Overwritten, Queue, Shard};
+use self::dues::{Found, start_of};
+use self::line::{Line, Queue};
+pub(crate) use self::page::Page;
+use self::shard::{Overwritten, Shard};
+use crate::page_tree::{LINES, PageTree};
 
 /// This gives the state's root its shape, so changing it makes a new version of the protocol.
 const SHARDS: usize = 16;
+/// How many items a loop asks memory for at once, before it works through them.
+const STRIDE: usize = 32;
 
 pub(crate) struct Instructions {
     shards: [Shard; SHARDS],
@@ -38,53 +48,90 @@ fn shard_of(trade: TradeKey) -> usize {
 }
 
 impl Instructions {
-    /// The pages must be hashed, and each comes with the number of its shard.
-    pub(crate) fn from_pages(pages: impl IntoIterator<Item = (u8, Page)>) -> Self {
-        let mut shards: [Shard; SHARDS] = Default::default();
+    /// Each page comes with the number of its shard.
+    pub(crate) fn from_pages(pages: Vec<(u8, (Arc<Page>, PageTree))>) -> Self {
+        let builders = crate::builders((8 * pages.len() * LINES) as u64);
+        let mut parts: [Vec<_>; SHARDS] = Default::default();
         for (shard, page) in pages {
-            shards[usize::from(shard)].add_page(page);
+            parts[usize::from(shard)].push(page);
         }
+        let built = builders.team(SHARDS).map(parts, Shard::from_pages);
+        let shards = built.into_iter().collect_array().expect("each was built");
         let instructions = Self { shards, digest: Digest::ZERO };
         Self { digest: digest_of(&instructions.page_roots()), ..instructions }
     }
 
+    /// For each trade: nothing if none of its sides is kept, or else the one that is pending, if any.
     #[inline]
-    pub(crate) fn find(&self, trade: TradeKey) -> Option<&Kept> {
-        self.shards[shard_of(trade)].find(trade)
+    pub(crate) fn find(
+        &self,
+        trades: &[TradeKey],
+    ) -> impl Iterator<Item = Option<Option<PendingInstruction>>> {
+        trades.chunks(STRIDE).flat_map(move |stride| {
+            let each = || stride.iter().map(move |&trade| (&self.shards[shard_of(trade)], trade));
+            each().for_each(|(shard, trade)| shard.prefetch_entry(trade));
+            each().for_each(|(shard, trade)| shard.prefetch_lines(trade));
+            each().for_each(|(shard, trade)| shard.prefetch_terms(trade));
+            // While an instruction is pending, it is the only one that is kept for its trade.
+            each().map(|(shard, trade)| shard.find(trade).map(Line::pending))
+        })
     }
 
-    pub(crate) fn keep(&mut self, kept: Vec<Kept>, team: Team<'_>) {
-        let mut parts: [Vec<Kept>; SHARDS] = Default::default();
-        for kept in kept {
-            parts[shard_of(kept.trade)].push(kept);
+    pub(crate) fn keep(&mut self, pieces: Vec<Vec<Kept>>, team: Team<'_>) {
+        let sorted = team.map(&pieces, |piece| {
+            let mut parts: [Vec<&Kept>; SHARDS] = Default::default();
+            piece.iter().for_each(|kept| parts[shard_of(kept.trade)].push(kept));
+            parts
+        });
+        team.map(self.shards.iter_mut().enumerate(), |(number, shard)| {
+            shard.keep(&Vec::from_iter(sorted.iter().flat_map(|parts| &parts[number]).copied()));
+        });
+        // Memory is freed fastest by the thread that allocated it.
+        team.map(pieces, drop);
+    }
+
+    pub(crate) fn take_overdue(&mut self, now: Timestamp, most: usize, team: Team<'_>) -> Overdue {
+        let mut taken = Overdue::default();
+        if self.shards.iter().all(|shard| shard.pages().is_empty()) {
+            return taken;
         }
-        let changed = self.shards.iter_mut().zip(parts).filter(|(_, part)| !part.is_empty());
-        team.map(changed, |(shard, part)| part.into_iter().for_each(|kept| shard.keep(kept)));
-    }
-
-    pub(crate) fn take_overdue(
-        &mut self,
-        now: Timestamp,
-        most: usize,
-        team: Team<'_>,
-    ) -> Vec<Kept> {
-        let mut taken = Vec::new();
         for queue in [Queue::Pending, Queue::Ended] {
-            let (mut limit, room) =
-                (Due { time: now, height: Height(0), index: 0 }, most - taken.len());
-            let dues =
-                || self.shards.iter().map(|shard| shard.due_before(queue, limit).take(room + 1));
-            match dues().map(Iterator::count).sum::<usize>() {
-                0 => continue,
-                overdue if overdue > room => {
-                    limit = *dues().kmerge().nth(room).expect("it was counted")
-                }
-                _ => {}
+            let mut has_more = true;
+            while has_more && taken.count() < most {
+                has_more = self.take_first(queue, (now, most - taken.count()), &mut taken, team);
             }
-            let parts = team.map(&mut self.shards, |shard| shard.take_before(queue, limit));
-            taken.extend(parts.into_iter().flatten());
         }
         taken
+    }
+
+    /// Takes some of the first that are overdue, and `room` at most. Returns whether others may be left.
+    fn take_first(
+        &mut self,
+        queue: Queue,
+        (now, room): (Timestamp, usize),
+        taken: &mut Overdue,
+        team: Team<'_>,
+    ) -> bool {
+        // Twice a shard's share is nearly always enough.
+        let wanted = 2 * room.div_ceil(SHARDS) + STRIDE;
+        let found = team.map(&mut self.shards, |shard| shard.find_overdue(queue, now, wanted));
+        let count: usize = found.iter().map(|found| found.slots.len()).sum();
+        if count == 0 {
+            return false;
+        }
+        let mut limit = found.iter().map(|found| found.limit).fold(start_of(now), Ord::min);
+        if count > room {
+            let all = found.iter().flat_map(|found| &found.slots).map(|&(due, _)| due);
+            limit = limit.min(*Vec::from_iter(all).select_nth_unstable(room).1);
+        }
+        let parts = team.map(self.shards.iter_mut().zip(found), |(shard, found)| {
+            shard.remove(queue, Found { limit, ..found })
+        });
+        for part in parts {
+            taken.pending.extend(part.pending);
+            taken.ended.extend(part.ended);
+        }
+        limit < start_of(now)
     }
 
     /// In the order of their arrival, from the height and the index `first` on.
@@ -94,8 +141,9 @@ impl Instructions {
         whose: Whose,
         first: (Height, u32),
     ) -> impl Iterator<Item = PendingInstruction> {
-        let lists = self.shards.iter().map(|shard| shard.pending_for(member, whose, first));
-        lists.kmerge_by(|a, b| (a.height, a.index) < (b.height, b.index)).copied()
+        let lists = self.shards.iter().map(|shard| shard.pending_for((member, whose), first));
+        let arrival = |line: &Line<'_>| (line.due().height, line.due().index);
+        lists.kmerge_by(move |one, other| arrival(one) < arrival(other)).filter_map(Line::pending)
     }
 
     pub(crate) fn rehash(&mut self, team: Team<'_>) {
@@ -119,17 +167,16 @@ impl Instructions {
         self.digest
     }
 
-    fn pages(&self) -> impl Iterator<Item = (u8, &Page)> {
-        let shards = self.shards.iter().zip(0..);
-        shards.flat_map(|(shard, number)| shard.pages().iter().map(move |page| (number, page)))
-    }
-
     pub(crate) fn page_roots(&self) -> Vec<PageRoot> {
-        self.pages().map(|(shard, page)| (shard, page.root())).collect()
+        let shards = self.shards.iter().zip(0..);
+        shards.flat_map(|(shard, number)| shard.roots().map(move |root| (number, root))).collect()
     }
 
     /// For a snapshot. A page is copied if it changes while that still has it.
-    pub(crate) fn share_pages(&self) -> Vec<Lines> {
-        self.pages().map(|(_, page)| page.lines().clone()).collect()
+    pub(crate) fn share_pages(&self) -> Vec<Arc<Page>> {
+        self.shards.iter().flat_map(Shard::pages).cloned().collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

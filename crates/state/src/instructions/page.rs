@@ -1,125 +1,128 @@
-//! A fixed run of slots for instructions with its Merkle tree. It is also a chunk of a snapshot.
-
-use std::sync::Arc;
+//! A fixed run of slots for instructions. It is also a chunk of a snapshot.
+//!
+//! Its lines are hashed where they lie. The terms of all its pending instructions share one array, so
+//! an instruction needs no allocation, and takes no more room than its texts do.
 
 use tallyrun_ledger::Kept;
-use tallyrun_protocol::merkle::ARITY;
-use tallyrun_protocol::{Digest, codec};
+use tallyrun_protocol::codec;
 
-use crate::hashing::{self, Leaf};
+use super::line::{Line, Queue, queue_in};
+use crate::hashing::Leaf;
+use crate::memory::prefetch;
+use crate::page_tree::{LINE_BYTES, LINES};
 
-/// Levels of the tree above the leaves.
-const HEIGHT: usize = 4;
-const LEAVES: usize = ARITY.pow(HEIGHT as u32);
-const LINE_BYTES: usize = 64;
-const PER_LEAF: usize = size_of::<Leaf>() / LINE_BYTES;
-pub(super) const LINES: usize = LEAVES * PER_LEAF;
+/// The array of terms grows by at least this much.
+const LEAST_GROWTH: usize = 8 << 10;
 
-/// What is in each slot.
-pub(crate) type Lines = Arc<Vec<Option<Kept>>>;
-
+#[derive(Clone)]
+#[repr(C, align(64))]
 pub(crate) struct Page {
-    lines: Lines,
-    /// A bit for each slot, which is set if that is free.
-    free: [u64; LINES / 64],
-    /// The digests of each level, from the leaves' to the root.
-    levels: [Vec<[u8; 32]>; HEIGHT + 1],
-    /// The leaves that must be hashed again, perhaps repeatedly.
-    changed: Vec<usize>,
+    hashed: [[u8; LINE_BYTES]; LINES],
+    /// Where the terms of each pending instruction are.
+    spans: [Span; LINES],
+    /// With gaps where instructions have ended.
+    terms: Vec<u8>,
+    /// How many of those bytes are in use.
+    live_bytes: usize,
 }
 
-impl Page {
-    pub(super) fn new() -> Self {
-        Self::unhashed(vec![None; LINES])
-    }
+/// A start in the upper 22 bits, and a length in the lower ten.
+#[derive(Clone, Copy, Default)]
+struct Span(u32);
 
-    fn unhashed(lines: Vec<Option<Kept>>) -> Self {
-        let bits = |lines: &[Option<Kept>]| {
-            lines.iter().rfold(0, |bits, line| bits << 1 | u64::from(line.is_none()))
-        };
-        Self {
-            free: std::array::from_fn(|word| bits(&lines[64 * word..][..64])),
-            lines: Arc::new(lines),
-            levels: std::array::from_fn(|level| vec![[0; 32]; LEAVES / ARITY.pow(level as u32)]),
-            changed: (0..LEAVES).collect(),
-        }
-    }
-
-    /// From the canonical bytes of its lines. Only a page that has a certified root should be used.
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        // An empty slot takes one byte here and many in memory, so the count comes first.
-        postcard::from_bytes(bytes).ok().filter(|&count: &usize| count == LINES)?;
-        let mut page = Self::unhashed(codec::decode(bytes).ok()?);
-        page.rehash();
-        Some(page)
+impl Span {
+    fn new(start: usize, len: usize) -> Self {
+        assert!(start < 1 << 22 && len < 1 << 10);
+        Self((start << 10 | len) as u32)
     }
 
     #[inline]
-    pub(super) fn lines(&self) -> &Lines {
-        &self.lines
+    fn of(self, terms: &[u8]) -> &[u8] {
+        &terms[self.0 as usize >> 10..][..self.0 as usize % (1 << 10)]
     }
+}
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.free.iter().all(|&word| word == u64::MAX)
+impl Default for Page {
+    fn default() -> Self {
+        Self { hashed: [[0; _]; _], spans: [Span(0); _], terms: Vec::new(), live_bytes: 0 }
     }
+}
 
-    pub(super) fn first_free(&self) -> Option<usize> {
-        let word = self.free.iter().position(|&word| word != 0)?;
-        Some(64 * word + self.free[word].trailing_zeros() as usize)
-    }
-
-    pub(super) fn has_changed(&self) -> bool {
-        !self.changed.is_empty()
-    }
-
-    pub(super) fn replace(&mut self, line: usize, new: Option<Kept>) -> Option<Kept> {
-        let word = &mut self.free[line / 64];
-        *word = *word & !(1 << (line % 64)) | u64::from(new.is_none()) << (line % 64);
-        if self.changed.last() != Some(&(line / PER_LEAF)) {
-            self.changed.push(line / PER_LEAF);
+impl Page {
+    /// From the canonical bytes of its lines. Only a page that has a certified root should be used.
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (count, mut read) = codec::decode_start::<usize>(bytes).ok()?;
+        let (mut page, mut buffer) = (Self::default(), Vec::new());
+        for number in 0..LINES {
+            let (kept, len) = codec::decode_start::<Option<Kept>>(&bytes[read..]).ok()?;
+            read += len;
+            kept.inspect(|kept| page.set(number, Line::of(kept, &mut buffer)));
         }
-        std::mem::replace(&mut Arc::make_mut(&mut self.lines)[line], new)
+        page.terms.shrink_to_fit();
+        (count == LINES && read == bytes.len()).then_some(page)
     }
 
-    pub(super) fn rehash(&mut self) {
-        let mut stale = std::mem::take(&mut self.changed);
-        stale.sort_unstable();
-        for level in 0..=HEIGHT {
-            stale.dedup();
-            let digests = if level == 0 {
-                let leaves = Vec::from_iter(stale.iter().map(|&index| self.leaf(index)));
-                hashing::leaves(&Vec::from_iter(&leaves))
-            } else {
-                let children = self.levels[level - 1].as_flattened().as_chunks().0;
-                hashing::nodes(&Vec::from_iter(stale.iter().map(|&index| &children[index])))
-            };
-            for (index, digest) in stale.iter_mut().zip(digests) {
-                self.levels[level][*index] = digest;
-                *index /= ARITY;
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        (0..LINES).fold(codec::encode(&LINES), |bytes, number| self.line(number).encode(bytes))
+    }
+
+    #[inline]
+    pub(crate) fn leaves(&self) -> &[Leaf] {
+        self.hashed.as_flattened().as_chunks().0
+    }
+
+    /// Unlike [`Page::line`], this reads one line of the cache.
+    #[inline]
+    pub(super) fn hashed(&self, number: usize) -> &[u8; LINE_BYTES] {
+        &self.hashed[number]
+    }
+
+    #[inline]
+    pub(super) fn line(&self, number: usize) -> Line<'_> {
+        let hashed = &self.hashed[number];
+        let is_pending = queue_in(hashed) == Some(Queue::Pending);
+        Line { hashed, terms: if is_pending { self.spans[number].of(&self.terms) } else { &[] } }
+    }
+
+    /// Brings into the cache what [`Page::line`] reads.
+    #[inline]
+    pub(super) fn prefetch(&self, number: usize) {
+        prefetch(&self.hashed[number]);
+        prefetch(&self.spans[number]);
+        prefetch(&self.terms);
+    }
+
+    #[inline]
+    pub(super) fn set(&mut self, number: usize, line: Line<'_>) {
+        let freed = self.line(number).terms.len();
+        self.hashed[number] = *line.hashed;
+        if freed == 0 && line.terms.is_empty() {
+            return;
+        }
+        self.spans[number] = Span(0);
+        self.live_bytes = self.live_bytes - freed + line.terms.len();
+        let is_full = self.terms.len() + line.terms.len() > self.terms.capacity();
+        if is_full || self.terms.capacity() > 4 * self.live_bytes + 2 * LEAST_GROWTH {
+            self.repack();
+        }
+        if !line.terms.is_empty() {
+            self.spans[number] = Span::new(self.terms.len(), line.terms.len());
+            self.terms.extend(line.terms);
+            // Slots are filled from the lowest, so no more are likely to come. A copy has no room to spare.
+            if number == LINES - 1 {
+                self.terms = self.terms.clone();
             }
         }
     }
 
-    pub(crate) fn root(&self) -> Digest {
-        Digest(self.levels[HEIGHT][0])
-    }
-
-    /// Each line in its canonical bytes would vary in length, and so could not be hashed in batches.
-    fn leaf(&self, index: usize) -> Leaf {
-        let mut leaf = [0; _];
-        for (line, bytes) in self.lines[index * PER_LEAF..].iter().zip(leaf.as_chunks_mut().0) {
-            line.iter().for_each(|kept| write_line(kept, bytes));
+    /// Closes the gaps, and leaves room for as much again.
+    fn repack(&mut self) {
+        let mut packed = Vec::with_capacity(self.live_bytes + self.live_bytes.max(LEAST_GROWTH));
+        for span in self.spans.iter_mut().filter(|span| span.0 != 0) {
+            let terms = span.of(&self.terms);
+            *span = Span::new(packed.len(), terms.len());
+            packed.extend(terms);
         }
-        leaf
+        self.terms = packed;
     }
-}
-
-/// Every field at its full width, but a pending instruction by its hash. No line is all zeros.
-fn write_line(Kept { trade, member, due, pending }: &Kept, line: &mut [u8; LINE_BYTES]) {
-    let digest = pending.as_ref().map_or(trade.0, |whole| Digest::of("pending", &(trade, whole)));
-    line[..32].copy_from_slice(&digest.0);
-    line[32..56]
-        .copy_from_slice([member.0, due.time.0, due.height.0].map(u64::to_le_bytes).as_flattened());
-    line[56..60].copy_from_slice(&due.index.to_le_bytes());
-    line[60] = 1 + u8::from(pending.is_some());
 }

@@ -4,229 +4,259 @@
 //! together lie together and share most of their hashing, and the pages at the end empty out when
 //! fewer are kept. Only the slots are hashed and saved. The indexes follow from them, and every change
 //! goes through [`Shard::replace`], which keeps the two in step.
+//!
+//! All indexes are flat, so that the memory which a change needs can be asked for ahead.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher;
+use std::sync::{Arc, LazyLock};
 
-use foldhash::quality::RandomState;
-use hashbrown::{HashTable, hash_table::Entry};
-use tallyrun_ledger::{Due, Kept, MAX_IDS, TradeKey};
-use tallyrun_protocol::api::{PendingInstruction, Whose};
-use tallyrun_protocol::{Height, PartyId};
+use tallyrun_ledger::{Kept, Overdue, TradeKey};
+use tallyrun_protocol::api::Whose;
+use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
 
-use super::page::{LINES, Page};
+use super::STRIDE;
+use super::dues::{Dues, Found};
+use super::line::{Line, Queue};
+use super::lists::Lists;
+use super::page::Page;
+use crate::free_slots::FreeSlots;
+use crate::hashing;
 use crate::memory::prefetch;
+use crate::page_tree::{LINES, PageTree, Slot, place_of, slot_at};
+use crate::slot_table::SlotTable;
 
-/// A hash table grows all at once, so there are several, and none is large enough to hold up a block.
-const TABLES: usize = 16;
-
-type Slot = u32;
+static EMPTY_TREE: LazyLock<PageTree> = LazyLock::new(|| PageTree::new(Page::default().leaves()));
 
 /// Slots with what was in them, in the order in which they were overwritten.
-pub(crate) type Overwritten = Vec<(Slot, Option<Kept>)>;
-
 #[derive(Default)]
+pub(crate) struct Overwritten {
+    /// Each with the length of its line, which is 0 if it was free.
+    slots: Vec<(Slot, u32)>,
+    lines: Vec<u8>,
+}
+
+/// Aligned so that threads on neighbouring shards share no cache line.
+#[derive(Default)]
+#[repr(align(128))]
 pub(super) struct Shard {
-    /// After a rehash, the last is not empty.
-    pages: Vec<Page>,
-    /// The pages that have a free slot.
-    with_room: BTreeSet<usize>,
-    by_trade: [HashTable<Pointer>; TABLES],
-    /// Secret, because members choose their trade ids. It affects speed alone.
-    hasher: RandomState,
-    /// For each [`Queue`].
-    by_due: [BTreeMap<Due, Slot>; 2],
-    /// Each pending instruction is here twice: for its member, and for its counterparty.
-    pending: BTreeMap<ListKey, Slot>,
+    /// After a rehash, the last is not empty. A snapshot shares them.
+    pages: Vec<Arc<Page>>,
+    trees: Vec<PageTree>,
+    free: FreeSlots,
+    by_trade: SlotTable,
+    dues: Dues,
+    lists: Lists,
+    /// The slots that must be hashed again, perhaps repeatedly.
+    changed: Vec<Slot>,
     /// By the current block.
     overwritten: Overwritten,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Queue {
-    Pending,
-    Ended,
-}
-
-fn queue_of(kept: &Kept) -> Queue {
-    if kept.pending.is_some() { Queue::Pending } else { Queue::Ended }
-}
-
-/// A member, which of its two lists, and an arrival, in one integer: comparing tuples took much of the
-/// time that an instruction costs.
-type ListKey = u128;
-
-/// The member's id fits 32 bits, and no chain reaches the height 2^63.
-fn list_key(member: PartyId, whose: Whose, (height, index): (Height, u32)) -> ListKey {
-    let height = height.0.min(u64::MAX >> 1);
-    u128::from(member.0) << 96
-        | (whose as u128) << 95
-        | u128::from(height) << 32
-        | u128::from(index)
-}
-
-/// None, if the instruction has ended.
-fn list_keys(kept: &Kept) -> impl Iterator<Item = ListKey> {
-    kept.pending.iter().flat_map(|pending| {
-        let (instruction, arrival) = (&pending.instruction, (pending.height, pending.index));
-        [(instruction.member, Whose::Own), (instruction.counterparty, Whose::Others)]
-            .map(|(member, whose)| list_key(member, whose, arrival))
-    })
-}
-
-#[derive(Clone, Copy)]
-struct Pointer {
-    hash: u32,
-    slot: Slot,
-}
-
-fn spread(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
-fn slot_at(page: usize, line: usize) -> Slot {
-    Slot::try_from(page * LINES + line).expect("2^32 instructions fit no memory")
+/// The slots that are in use.
+pub(super) fn lines(pages: &[Arc<Page>]) -> impl Iterator<Item = (Slot, Line<'_>)> + Clone {
+    let all = pages.iter().enumerate().flat_map(|(number, page)| {
+        (0..LINES).map(move |line| (slot_at(number, line), page.line(line)))
+    });
+    all.filter(|(_, line)| line.queue().is_some())
 }
 
 impl Shard {
-    pub(super) fn add_page(&mut self, page: Page) {
-        let number = self.pages.len();
-        for (line, kept) in page.lines().iter().enumerate() {
-            self.reindex(slot_at(number, line), None, kept.as_ref());
+    pub(super) fn from_pages(pages: Vec<(Arc<Page>, PageTree)>) -> Self {
+        let (pages, trees): (Vec<_>, _) = pages.into_iter().unzip();
+        let mut shard = Self { trees, lists: Lists::of(&pages), ..Self::default() };
+        shard.dues.resize(pages.len());
+        let mut ahead = lines(&pages).skip(STRIDE);
+        for (slot, line) in lines(&pages) {
+            ahead.next().inspect(|(_, later)| shard.prefetch_entry(later.trade()));
+            shard.free.occupy(slot);
+            shard.by_trade.insert(&line.trade().0, slot);
+            shard.dues.note(slot, line.queue().expect("it is in use"), line.due());
         }
-        self.with_room.extend(page.first_free().map(|_| number));
-        self.pages.push(page);
+        drop(ahead);
+        Self { pages, ..shard }
     }
 
-    pub(super) fn pages(&self) -> &[Page] {
+    pub(super) fn pages(&self) -> &[Arc<Page>] {
         &self.pages
     }
 
-    #[inline]
-    fn line(&self, slot: Slot) -> &Option<Kept> {
-        &self.pages[slot as usize / LINES].lines()[slot as usize % LINES]
+    pub(super) fn roots(&self) -> impl Iterator<Item = Digest> {
+        self.trees.iter().map(PageTree::root)
     }
 
     #[inline]
-    fn get(&self, slot: Slot) -> &Kept {
-        self.line(slot).as_ref().expect("the slot is in use")
+    fn line(&self, slot: Slot) -> Line<'_> {
+        let (page, line) = place_of(slot);
+        self.pages[page].line(line)
     }
 
-    /// The trade's table, and its hash there.
-    fn address(&self, trade: TradeKey) -> (usize, u32) {
-        let hash = self.hasher.hash_one(trade);
-        ((hash >> 32) as usize % TABLES, hash as u32)
+    /// A search takes three steps through memory. These ask for each, once the one before has come.
+    #[inline]
+    pub(super) fn prefetch_entry(&self, trade: TradeKey) {
+        self.by_trade.prefetch(&trade.0);
     }
 
-    /// The slot of one of the trade's sides that passes the test.
-    fn search(&self, trade: TradeKey, test: impl Fn(&Kept) -> bool) -> Option<Slot> {
-        let (table, hash) = self.address(trade);
-        let is_wanted = |kept: &Kept| kept.trade == trade && test(kept);
-        let pointer = self.by_trade[table].find(spread(hash), |pointer| {
-            pointer.hash == hash && is_wanted(self.get(pointer.slot))
-        });
-        pointer.map(|pointer| pointer.slot)
+    #[inline]
+    pub(super) fn prefetch_lines(&self, trade: TradeKey) {
+        let places = self.by_trade.slots(&trade.0).map(place_of);
+        places.for_each(|(page, line)| self.pages[page].prefetch(line));
     }
 
-    pub(super) fn find(&self, trade: TradeKey) -> Option<&Kept> {
-        self.search(trade, |_| true).map(|slot| self.get(slot))
+    #[inline]
+    pub(super) fn prefetch_terms(&self, trade: TradeKey) {
+        self.by_trade.slots(&trade.0).for_each(|slot| prefetch(self.line(slot).terms));
     }
 
-    pub(super) fn keep(&mut self, kept: Kept) {
-        let own = self.search(kept.trade, |side| side.member == kept.member);
-        let slot = own.unwrap_or_else(|| match self.with_room.first() {
-            Some(&page) => slot_at(page, self.pages[page].first_free().expect("it has room")),
-            None => slot_at(self.pages.len(), 0),
-        });
-        let old = self.replace(slot, Some(kept));
-        self.overwritten.push((slot, old));
+    /// Brings into the cache what replacing the slot writes.
+    #[inline]
+    fn prefetch_slot(&self, slot: Slot) {
+        let (page, line) = place_of(slot);
+        if let Some(page) = self.pages.get(page) {
+            page.prefetch(line);
+            self.dues.prefetch(slot);
+        }
     }
 
-    /// The earliest first.
-    pub(super) fn due_before(&self, queue: Queue, limit: Due) -> impl Iterator<Item = &Due> {
-        self.by_due[queue as usize].range(..limit).map(|(due, _)| due)
+    /// The trade's sides.
+    #[inline]
+    fn search(&self, trade: TradeKey) -> impl Iterator<Item = (Slot, Line<'_>)> {
+        let lines = self.by_trade.slots(&trade.0).map(|slot| (slot, self.line(slot)));
+        lines.filter(move |(_, line)| line.trade() == trade)
     }
 
-    pub(super) fn take_before(&mut self, queue: Queue, limit: Due) -> Vec<Kept> {
-        let slots =
-            Vec::from_iter(self.by_due[queue as usize].range(..limit).map(|(_, &slot)| slot));
-        // They have lain untouched for a while. Asked for together, they wait for memory together.
-        slots.iter().for_each(|&slot| prefetch(self.line(slot)));
-        let take = |slot| {
-            let old = self.replace(slot, None);
-            self.overwritten.push((slot, old.clone()));
-            old.expect("the slot was in use")
-        };
-        slots.into_iter().map(take).collect()
+    #[inline]
+    pub(super) fn find(&self, trade: TradeKey) -> Option<Line<'_>> {
+        self.search(trade).next().map(|(_, line)| line)
+    }
+
+    pub(super) fn keep(&mut self, all: &[&Kept]) {
+        let mut buffer = Vec::new();
+        for stride in all.chunks(STRIDE) {
+            stride.iter().for_each(|&kept| prefetch(kept));
+            for kept in stride {
+                self.prefetch_entry(kept.trade);
+                kept.pending.as_deref().inspect(|&whole| prefetch(whole));
+            }
+            let used = stride.iter().flat_map(|kept| self.by_trade.slots(&kept.trade.0));
+            used.chain(self.free.iter().take(stride.len())).for_each(|at| self.prefetch_slot(at));
+            stride.iter().for_each(|kept| self.prefetch_terms(kept.trade));
+            for kept in stride {
+                let own = self.search(kept.trade).find(|(_, side)| side.member() == kept.member);
+                let slot = own.map_or(self.free.lowest(), |(slot, _)| slot);
+                self.replace(slot, Line::of(kept, &mut buffer));
+            }
+        }
+    }
+
+    /// What this finds must be handed to [`Shard::remove`].
+    pub(super) fn find_overdue(&mut self, queue: Queue, now: Timestamp, wanted: usize) -> Found {
+        self.dues.search(&self.pages, queue, (now, wanted))
+    }
+
+    /// Removes those that are due before the limit, which may have been lowered.
+    pub(super) fn remove(&mut self, queue: Queue, mut found: Found) -> Overdue {
+        self.dues.give_back(&mut found, queue);
+        let mut overdue = Overdue::default();
+        for stride in found.slots.chunks(STRIDE) {
+            stride.iter().for_each(|&(_, slot)| self.prefetch_slot(slot));
+            stride.iter().for_each(|&(_, slot)| prefetch(self.line(slot).terms));
+            stride.iter().for_each(|&(_, slot)| self.prefetch_entry(self.line(slot).trade()));
+            for &(_, slot) in stride {
+                match self.line(slot).pending() {
+                    Some(expired) => overdue.pending.push(expired),
+                    None => overdue.ended.push(self.line(slot).member()),
+                }
+                self.replace(slot, Line::FREE);
+            }
+        }
+        overdue
     }
 
     pub(super) fn pending_for(
         &self,
-        member: PartyId,
-        whose: Whose,
+        list: (PartyId, Whose),
         first: (Height, u32),
-    ) -> impl Iterator<Item = &PendingInstruction> {
-        // No party has the id `MAX_IDS`, so its lists are empty.
-        let key = |arrival| list_key(member.min(PartyId(MAX_IDS)), whose, arrival);
-        let list = self.pending.range(key(first)..=key((Height(u64::MAX), u32::MAX)));
-        list.map(|(_, &slot)| self.get(slot).pending.as_deref().expect("it is listed"))
-    }
-
-    fn replace(&mut self, slot: Slot, new: Option<Kept>) -> Option<Kept> {
-        let (page, line) = (slot as usize / LINES, slot as usize % LINES);
-        while self.pages.len() <= page {
-            self.add_page(Page::new());
-        }
-        let was_full = self.pages[page].first_free().is_none();
-        let old = self.pages[page].replace(line, new.clone());
-        self.reindex(slot, old.as_ref(), new.as_ref());
-        if self.pages[page].first_free().is_none() {
-            self.with_room.remove(&page);
-        } else if was_full {
-            self.with_room.insert(page);
-        }
-        old
+    ) -> impl Iterator<Item = Line<'_>> {
+        self.lists.slots(list, first, &self.pages).map(|slot| self.line(slot))
     }
 
     /// A slot is filled or emptied, or else it keeps its trade.
-    fn reindex(&mut self, slot: Slot, old: Option<&Kept>, new: Option<&Kept>) {
-        if let Some(kept) = old.xor(new) {
-            let (table, hash) = self.address(kept.trade);
-            let rehash = |pointer: &Pointer| spread(pointer.hash);
-            match self.by_trade[table].entry(spread(hash), |pointer| pointer.slot == slot, rehash) {
-                Entry::Occupied(entry) => drop(entry.remove()),
-                Entry::Vacant(entry) => drop(entry.insert(Pointer { hash, slot })),
+    #[inline]
+    fn replace(&mut self, slot: Slot, new: Line<'_>) {
+        let (number, line) = place_of(slot);
+        if number >= self.pages.len() {
+            self.resize(number + 1);
+        }
+        let page = Arc::make_mut(&mut self.pages[number]);
+        let old = self.overwritten.push(slot, page.line(line));
+        page.set(line, new);
+        self.changed.push(slot);
+
+        match new.queue() {
+            Some(queue) => self.dues.note(slot, queue, new.due()),
+            None => {
+                self.dues.clear(slot);
+                self.free.release(slot);
+                self.by_trade.remove(&old.trade().0, slot);
             }
         }
-        if let Some(old) = old {
-            self.by_due[queue_of(old) as usize].remove(&old.due);
-            list_keys(old).for_each(|key| _ = self.pending.remove(&key));
+        match old.queue() {
+            Some(Queue::Pending) => self.lists.remove(slot, old, &self.pages),
+            Some(Queue::Ended) => {}
+            None => {
+                self.free.occupy(slot);
+                self.by_trade.insert(&new.trade().0, slot);
+            }
         }
-        if let Some(new) = new {
-            self.by_due[queue_of(new) as usize].insert(new.due, slot);
-            self.pending.extend(list_keys(new).map(|key| (key, slot)));
+        if new.queue() == Some(Queue::Pending) {
+            self.lists.add(slot, new);
         }
+    }
+
+    fn resize(&mut self, pages: usize) {
+        self.pages.resize_with(pages, Arc::default);
+        self.trees.resize_with(pages, || EMPTY_TREE.clone());
+        self.dues.resize(pages);
     }
 
     pub(super) fn has_changed(&self) -> bool {
-        self.pages.iter().any(Page::has_changed)
+        !self.changed.is_empty()
     }
 
     pub(super) fn rehash(&mut self) {
-        while self.pages.pop_if(|last| last.is_empty()).is_some() {
-            self.with_room.remove(&self.pages.len());
-        }
-        self.pages.iter_mut().filter(|page| page.has_changed()).for_each(Page::rehash);
+        self.resize(self.free.pages_in_use());
+        PageTree::update(&mut self.trees, std::mem::take(&mut self.changed), |stale| {
+            let leaves = stale.iter().map(|&(page, leaf)| &self.pages[page].leaves()[leaf]);
+            hashing::leaves(&Vec::from_iter(leaves))
+        });
     }
 
     pub(super) fn take_overwritten(&mut self) -> Overwritten {
-        let next = Vec::with_capacity(self.overwritten.len());
-        std::mem::replace(&mut self.overwritten, next)
+        let slots = Vec::with_capacity(self.overwritten.slots.len());
+        let lines = Vec::with_capacity(self.overwritten.lines.len() * 9 / 8);
+        std::mem::replace(&mut self.overwritten, Overwritten { slots, lines })
     }
 
-    pub(super) fn undo(&mut self, overwritten: Overwritten) {
-        for (slot, before) in overwritten.into_iter().rev() {
-            self.replace(slot, before);
+    pub(super) fn undo(&mut self, Overwritten { slots, mut lines }: Overwritten) {
+        for (slot, len) in slots.into_iter().rev() {
+            let start = lines.len() - len as usize;
+            self.replace(slot, Line::from_joined(&lines[start..]));
+            lines.truncate(start);
         }
+        self.overwritten = Overwritten::default();
+        self.lists.sort(&self.pages);
+    }
+}
+
+impl Overwritten {
+    /// Returns the copy.
+    #[inline]
+    fn push(&mut self, slot: Slot, line: Line<'_>) -> Line<'_> {
+        let start = self.lines.len();
+        if line.queue().is_some() {
+            self.lines.extend(line.hashed);
+            self.lines.extend(line.terms);
+        }
+        self.slots.push((slot, (self.lines.len() - start) as u32));
+        Line::from_joined(&self.lines[start..])
     }
 }

@@ -1,13 +1,14 @@
 //! The instructions that the ledger keeps, with a chunk for each page.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Digest, codec};
+use tallyrun_protocol::Digest;
 
 use super::{Chunks, PartReader};
 use crate::State;
 use crate::instructions::{self, Instructions, Page, PageRoot};
+use crate::page_tree::PageTree;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Digests {
@@ -26,12 +27,12 @@ impl Digests {
 
 pub(super) fn chunks(state: &State) -> Chunks {
     let pages = state.accounts.read().instructions.share_pages();
-    Box::new(pages.into_iter().map(|lines| codec::encode(&lines)))
+    Box::new(pages.into_iter().map(|page| page.to_bytes()))
 }
 
 pub(super) struct Reader {
     digests: Digests,
-    pages: Vec<OnceLock<Page>>,
+    pages: Vec<OnceLock<(Arc<Page>, PageTree)>>,
 }
 
 impl Reader {
@@ -43,7 +44,7 @@ impl Reader {
     pub(super) fn finish(self) -> Instructions {
         let shards = self.digests.pages.iter().map(|&(shard, _)| shard);
         let pages = self.pages.into_iter().filter_map(OnceLock::into_inner);
-        Instructions::from_pages(shards.zip(pages))
+        Instructions::from_pages(shards.zip(pages).collect())
     }
 }
 
@@ -58,10 +59,12 @@ impl PartReader for Reader {
 
     fn add(&self, nth: usize, bytes: &[u8]) -> bool {
         let (_, root) = self.digests.pages[nth];
-        let Some(page) = Page::from_bytes(bytes).filter(|page| page.root() == root) else {
-            return false;
-        };
-        self.pages[nth].get_or_init(|| page);
-        true
+        let Some(page) = Page::from_bytes(bytes) else { return false };
+        let tree = PageTree::new(page.leaves());
+        let is_true = tree.root() == root;
+        if is_true {
+            self.pages[nth].get_or_init(|| (page.into(), tree));
+        }
+        is_true
     }
 }

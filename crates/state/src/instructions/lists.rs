@@ -1,0 +1,156 @@
+//! Each member's pending instructions, and those that wait for it, in the order of their arrival.
+//!
+//! A list only grows at its end. An entry whose instruction has ended stays, until those are the greater
+//! part and the list is swept.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use tallyrun_protocol::api::Whose;
+use tallyrun_protocol::{Height, PartyId};
+
+use super::STRIDE;
+use super::line::{Line, Queue, due_in, queue_in};
+use super::page::Page;
+use crate::memory::prefetch;
+use crate::page_tree::{LINE_BYTES, Slot, place_of};
+
+#[derive(Default)]
+pub(super) struct Lists {
+    lists: HashMap<Key, List>,
+    /// Those that came out of order, until the lists are [sorted](Self::sort).
+    strays: Vec<(Key, Entry)>,
+}
+
+/// A member, and which of its two lists.
+type Key = (PartyId, u8);
+
+#[derive(Default)]
+struct List {
+    entries: Vec<Entry>,
+    /// How many instructions are pending.
+    live: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    height: Height,
+    index: u32,
+    slot: Slot,
+}
+
+impl Entry {
+    fn of(slot: Slot, line: Line<'_>) -> ([Key; 2], Self) {
+        let keys = [(line.member(), Whose::Own as u8), (line.counterparty(), Whose::Others as u8)];
+        (keys, Self { height: line.due().height, index: line.due().index, slot })
+    }
+
+    fn hashed(self, pages: &[Arc<Page>]) -> Option<&[u8; LINE_BYTES]> {
+        let (page, line) = place_of(self.slot);
+        Some(pages.get(page)?.hashed(line))
+    }
+
+    fn is_pending(self, pages: &[Arc<Page>]) -> bool {
+        self.hashed(pages).is_some_and(|hashed| {
+            let due = due_in(hashed);
+            queue_in(hashed) == Some(Queue::Pending)
+                && (due.height, due.index) == (self.height, self.index)
+        })
+    }
+}
+
+impl Lists {
+    /// Lists all that is pending in these pages.
+    pub(super) fn of(pages: &[Arc<Page>]) -> Self {
+        let (mut lists, mut keys) = (HashMap::<Key, List>::default(), Vec::new());
+        for (slot, line) in super::shard::lines(pages).filter(|(_, line)| !line.terms.is_empty()) {
+            let (both, entry) = Entry::of(slot, line);
+            for key in both {
+                let list = lists.entry(key).or_default();
+                keys.extend((list.live == 0).then_some(key));
+                list.entries.push(entry);
+                list.live += 1;
+            }
+        }
+        for key in keys {
+            let entries = &mut lists.entry(key).or_default().entries;
+            entries.sort_unstable();
+            entries.shrink_to_fit();
+        }
+        Self { lists, strays: Vec::new() }
+    }
+
+    #[inline]
+    pub(super) fn add(&mut self, slot: Slot, line: Line<'_>) {
+        let (keys, entry) = Entry::of(slot, line);
+        for key in keys {
+            let List { entries, live } = self.lists.entry(key).or_default();
+            *live += 1;
+            if entries.last().is_none_or(|&last| last < entry) {
+                if entries.len() == entries.capacity() {
+                    entries.reserve_exact(entries.len() / 4 + 4);
+                }
+                entries.push(entry);
+            } else if entries.binary_search(&entry).is_err() {
+                self.strays.push((key, entry));
+            }
+        }
+    }
+
+    /// The pages must no longer have the line.
+    #[inline]
+    pub(super) fn remove(&mut self, slot: Slot, line: Line<'_>, pages: &[Arc<Page>]) {
+        let (keys, entry) = Entry::of(slot, line);
+        for key in keys {
+            let list = self.lists.get_mut(&key).expect("it was listed");
+            list.live -= 1;
+            // So a block that is undone leaves no entry, which one of the next block could be taken for.
+            list.entries.pop_if(|last| *last == entry);
+            if list.live == 0 {
+                self.lists.remove(&key);
+            } else if list.entries.len() > 2 * list.live + STRIDE {
+                list.sweep(pages);
+            }
+        }
+    }
+
+    /// Must follow the undoing of a block, which can bring back what was swept.
+    pub(super) fn sort(&mut self, pages: &[Arc<Page>]) {
+        let mut strays = std::mem::take(&mut self.strays);
+        strays.sort_unstable();
+        for of_one_list in strays.chunk_by(|one, next| one.0 == next.0) {
+            let Some(list) = self.lists.get_mut(&of_one_list[0].0) else { continue };
+            let strays = of_one_list.iter().map(|(_, entry)| entry);
+            list.entries = strays.merge(&list.entries).dedup().copied().collect();
+            list.sweep(pages);
+        }
+    }
+
+    /// From the height and the index `first` on.
+    pub(super) fn slots(
+        &self,
+        (member, whose): (PartyId, Whose),
+        first: (Height, u32),
+        pages: &[Arc<Page>],
+    ) -> impl Iterator<Item = Slot> {
+        let entries = self.lists.get(&(member, whose as u8)).map_or(&[][..], |list| &list.entries);
+        let start = entries.partition_point(|entry| (entry.height, entry.index) < first);
+        still_pending(&entries[start..], pages).map(|entry| entry.slot)
+    }
+}
+
+impl List {
+    fn sweep(&mut self, pages: &[Arc<Page>]) {
+        let mut swept = Vec::with_capacity(self.entries.len().min(2 * self.live + STRIDE + 1));
+        swept.extend(still_pending(&self.entries, pages));
+        self.entries = swept;
+    }
+}
+
+fn still_pending(entries: &[Entry], pages: &[Arc<Page>]) -> impl Iterator<Item = Entry> {
+    entries.chunks(STRIDE).flat_map(move |stride| {
+        stride.iter().filter_map(|entry| entry.hashed(pages)).for_each(prefetch);
+        stride.iter().copied().filter(move |entry| entry.is_pending(pages))
+    })
+}
