@@ -43,9 +43,7 @@ impl Client {
         match timeout(within, hear_a_quorum).await {
             // Each of their answers has raised it.
             Ok(heard) => heard.map(|()| self.0.verifier.memory().height()),
-            Err(_) => {
-                Err(ReadError::after(self.0.confirmer.obstacle().or(last_failure.lock().take())))
-            }
+            Err(_) => Err(ReadError::after(self.0.explain(last_failure.lock().take()))),
         }
     }
 

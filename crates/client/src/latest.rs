@@ -7,7 +7,7 @@ use tokio::sync::OnceCell;
 
 /// Those who wait are woken together. Behind an async lock each would wait for the one before it
 /// to be scheduled, and on a busy runtime that queue never drains.
-pub(crate) struct Latest<T>(Mutex<Arc<OnceCell<T>>>);
+pub(crate) struct Latest<T>(Mutex<Option<Arc<OnceCell<T>>>>);
 
 impl<T: Clone> Latest<T> {
     pub(crate) fn new() -> Self {
@@ -15,7 +15,12 @@ impl<T: Clone> Latest<T> {
     }
 
     pub(crate) fn peek(&self) -> Option<T> {
-        self.0.lock().get().cloned()
+        self.0.lock().as_ref()?.get().cloned()
+    }
+
+    /// Whether the last fetch that was begun has brought nothing yet.
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(|cell| !cell.initialized())
     }
 
     pub(crate) async fn get<F: Future<Output = T>>(
@@ -24,7 +29,8 @@ impl<T: Clone> Latest<T> {
         fetch: impl FnOnce() -> F,
     ) -> T {
         let cell = {
-            let mut cell = self.0.lock();
+            let mut current = self.0.lock();
+            let cell = current.get_or_insert_default();
             match cell.get() {
                 Some(value) if is_fresh(value) => return value.clone(),
                 Some(_) => *cell = Arc::default(),

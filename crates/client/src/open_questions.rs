@@ -138,6 +138,6 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
     pub(crate) fn timed_out(mut self) -> ReadError {
         let are_many = 3 * self.refusals.len() > self.shared.links.len();
         let refusal = commonest(self.refusals.values()).filter(|_| are_many).map(Failure::Refused);
-        ReadError::after(self.shared.confirmer.obstacle().or(refusal).or(self.last_failure.take()))
+        ReadError::after(self.shared.explain(refusal.or(self.last_failure.take())))
     }
 }

@@ -44,6 +44,10 @@ impl Passes {
         self.current.peek().filter(|(until, _)| now() < *until).map(|(_, pass)| pass)
     }
 
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.current.is_awaited()
+    }
+
     /// An envelope is better sent without a pass than held up by a signer that is slow or has failed.
     pub(crate) async fn if_at_hand(self: &Arc<Self>) -> Option<HeaderValue> {
         if let Some(pass) = self.if_signed() {

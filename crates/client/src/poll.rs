@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Client, Failure, confirmation::Moment};
+use crate::{Client, Failure, confirmation::Moment, link::Link};
 
 /// How long the poll waits to have heard from all but a third, once enough agree. No round trip takes longer.
 const GRACE: Duration = Duration::from_millis(500);
@@ -119,6 +119,8 @@ impl Poll {
             Word::Failed(failure) => Some(failure.clone().into()),
             _ => None,
         });
+        let links = &self.client.0.links;
+        let example = example.or_else(|| links.iter().find_map(Link::obstacle).map(Box::new));
         state.lack = Some(if has_ended {
             Failure::UnconfirmedEnd { epoch: latest, needed }
         } else {

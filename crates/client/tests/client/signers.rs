@@ -1,6 +1,8 @@
 use futures::future::BoxFuture;
 use tallyrun_client::{SignError, Signer, Verdict};
-use tallyrun_protocol::{Digest, PartyId, PublicKey, SecretKey, Signature, api::Fate, development};
+use tallyrun_protocol::{
+    AccountId, Digest, PartyId, PublicKey, SecretKey, Signature, api::Fate, development,
+};
 
 use crate::stage::{AMPLE, Act, Stage, envelope};
 
@@ -29,7 +31,7 @@ async fn a_signer_is_asked_for_its_signature_and_a_wrong_one_is_caught() {
 }
 
 #[tokio::test]
-async fn a_signer_of_passes_that_hangs_holds_up_no_envelope() {
+async fn a_signer_of_passes_that_hangs_holds_up_no_envelope_and_is_named_by_a_read() {
     struct Unplugged;
     impl Signer for Unplugged {
         fn public(&self) -> PublicKey {
@@ -46,4 +48,7 @@ async fn a_signer_of_passes_that_hangs_holds_up_no_envelope() {
     stage.script.lock().acts[0] = Act::ForgeFate(|_, result, _| Fate::Certified(result.into()));
     let client = stage.client();
     assert!(matches!(client.submit(&envelope(&client), AMPLE).await, Verdict::Certified(_)));
+
+    let failure = client.account(AccountId(1), AMPLE / 100).await.unwrap_err().to_string();
+    assert!(failure.contains("waiting for the reader's key"), "{failure}");
 }

@@ -78,16 +78,8 @@ impl Stage {
         let script = Arc::new(Mutex::new(script));
         let mut urls = Vec::new();
         for me in 0..acts.len() {
-            let router = Router::new()
-                .route("/v1/envelopes", post(submit))
-                .route("/v1/envelopes/{id}", get(fate))
-                .route("/v1/accounts/{id}", get(account))
-                .route("/v1/blocks", get(blocks))
-                .route("/v1/status", get(status))
-                .route("/v1/epochs", get(epochs))
-                .with_state((script.clone(), me));
             let (listener, url) = listen().await;
-            tokio::spawn(axum::serve(listener, router).into_future());
+            tokio::spawn(axum::serve(listener, router(&script, me)).into_future());
             urls.push(url);
         }
         let failures = Arc::new(Mutex::new(Vec::new()));
@@ -110,6 +102,10 @@ impl Stage {
         Client::new(Verifier::new(&self.genesis).unwrap(), self.config.clone()).unwrap()
     }
 
+    pub(crate) fn router(&self, validator: usize) -> Router {
+        router(&self.script, validator)
+    }
+
     pub(crate) fn submissions_to(&self, validator: usize) -> usize {
         self.script.lock().submitted.iter().filter(|(to, _)| *to == validator).count()
     }
@@ -117,6 +113,17 @@ impl Stage {
     pub(crate) fn caught_home_forging(&self) -> bool {
         self.failures.lock().iter().any(|seen| matches!(seen, (0, Failure::Forged(_))))
     }
+}
+
+fn router(script: &Arc<Mutex<Script>>, me: usize) -> Router {
+    Router::new()
+        .route("/v1/envelopes", post(submit))
+        .route("/v1/envelopes/{id}", get(fate))
+        .route("/v1/accounts/{id}", get(account))
+        .route("/v1/blocks", get(blocks))
+        .route("/v1/status", get(status))
+        .route("/v1/epochs", get(epochs))
+        .with_state((script.clone(), me))
 }
 
 pub(crate) async fn listen() -> (TcpListener, String) {

@@ -32,7 +32,7 @@ pub(crate) fn read(Tls { certificate, key }: &Tls) -> Result<Certified> {
     #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let mut config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
+        .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_no_client_auth()
         .with_single_cert(chain, key)
         .map_err(|error| {

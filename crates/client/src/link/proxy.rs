@@ -1,0 +1,72 @@
+//! Tunnels through an HTTP proxy, for a machine that has no other way out.
+
+use std::{env, time::Duration};
+
+use bytes::Bytes;
+use http::{HeaderValue, Request, Uri, header};
+use http_body_util::Empty;
+use hyper_util::{client::proxy::matcher::Matcher, rt::TokioIo};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout},
+};
+
+use super::{AnyError, Socket, host::Host, http1, route::basic_credentials};
+
+/// The proxy has its own name server to wait for.
+const TUNNEL_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub(super) struct Proxy {
+    pub host: Host,
+    credentials: Option<HeaderValue>,
+    exceptions: Matcher,
+}
+
+impl Proxy {
+    pub(super) fn parse(url: &str) -> Option<Self> {
+        let uri: Uri = url.parse().ok()?;
+        let is_plain = uri.scheme_str().is_none_or(|scheme| scheme == "http");
+        let direct = env::var("no_proxy").or(env::var("NO_PROXY")).unwrap_or_default();
+        is_plain.then_some(Self {
+            host: Host::new(uri.host()?, uri.port_u16().unwrap_or(80)),
+            credentials: basic_credentials(&uri),
+            exceptions: Matcher::builder().all(url).no(direct).build_strict().ok()?,
+        })
+    }
+
+    pub(super) fn serves(&self, validator: &Uri) -> bool {
+        self.exceptions.intercept(validator).is_some()
+    }
+
+    /// `target` is a host and a port. Also returns when the connection to the proxy was begun.
+    pub(super) async fn tunnel(
+        &self,
+        target: &str,
+    ) -> Result<(Box<dyn Socket>, Instant), AnyError> {
+        let opening = async {
+            let (tcp, began) = self.host.connect().await?;
+            let tunnel = timeout(TUNNEL_TIMEOUT, self.ask_for_tunnel(tcp, target)).await;
+            Ok((tunnel.map_err(|_| "it has opened no tunnel in time")??, began))
+        };
+        let Host { name, port, .. } = &self.host;
+        opening.await.map_err(|error: AnyError| format!("the proxy {name}:{port}: {error}").into())
+    }
+
+    async fn ask_for_tunnel(
+        &self,
+        tcp: TcpStream,
+        target: &str,
+    ) -> Result<Box<dyn Socket>, AnyError> {
+        let (mut sender, driver) = http1::builder().handshake(TokioIo::new(tcp)).await?;
+        tokio::spawn(driver.with_upgrades());
+        let mut request = Request::connect(target).header(header::HOST, target);
+        if let Some(credentials) = &self.credentials {
+            request = request.header(header::PROXY_AUTHORIZATION, credentials);
+        }
+        let response = sender.send_request(request.body(Empty::<Bytes>::new())?).await?;
+        if !response.status().is_success() {
+            return Err(format!("it refuses a tunnel with {}", response.status()).into());
+        }
+        Ok(Box::new(TokioIo::new(hyper::upgrade::on(response).await?)))
+    }
+}
