@@ -55,7 +55,8 @@ does not have was measured on one of those.
 | [Bulk files](bulk-files.md) | Each envelope is written to a journal file before it is sent, so that a second run pays nothing twice. |
 | [Rows that may be misread](doubtful-rows.md) | Stricter rules for bulk files only refuse, and only a file that has not begun, so nobody mends one and pays twice. |
 | [Asking around](asking-around.md) | A client believes an epoch once more than a third of its addresses have confirmed it within the hour. |
-| [The Python SDK](python-sdk.md) | It is plain Python on asyncio, and shares no code with the validator. |
+| [The Python SDK](python-sdk.md) | Its codec and verifier are plain Python, and share no code with the validator. |
+| [Python calls the Rust client](python-over-rust.md) | There is one client, behind one bridge for Java and Python. |
 | [The Java SDK](java-sdk.md) | It is a thin layer over the Rust client. |
 | [Followers](followers.md) | A page is verified before it is parsed, and only a few are on their way, so a follower's memory has a bound. |
 | [One table of proven reads](proven-reads.md) | Every read of every reader meets a change of epoch and a retired quorum, in one test. |

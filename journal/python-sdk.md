@@ -6,6 +6,8 @@ compiler, and end every call on time whatever a lying validator sends.
 **The answer.** The SDK is plain Python on asyncio, with a BLS library that comes as a wheel. It shares no code with the
 validator, so it is also a check on the wire formats. [The guide](../docs/python.md) shows how to use it.
 
+**Since then,** [Python calls the Rust client](python-over-rust.md). The codec and the verifier are as this page has them.
+
 ## The choices
 
 **BLS.** Our signatures are in the curve's group G1 and our keys in G2, which is the less common way round. So the SDK

@@ -75,22 +75,6 @@ def counted(network):
         yield url, asked
 
 
-@pytest.mark.parametrize("change", ["nothing", "set back", "ahead", "sleep"])
-def test_no_change_of_the_clock_extends_a_python_clients_trust(
-    network, counted, monkeypatch, change
-):
-    url, asked = counted
-    with t.BlockingClient(client := t.Client(network.genesis, [url])) as blocking:
-        blocking.account(100)
-        steady, wall = client._poll._confirmed
-        moved = {"nothing": (60, 60), "set back": (3600, 60), "ahead": (0, -3600)}
-        by_steady, by_wall = moved.get(change, (60, 3600))
-        monkeypatch.setattr(client._poll, "_confirmed", (steady - by_steady, wall - by_wall))
-        asked.clear()
-        blocking.account(100)
-    assert bool(asked) == (change != "nothing")
-
-
 def test_the_command_line_asks_again_only_after_an_hour_by_either_clock(network, counted, tmp_path):
     def asks(urls: list[str]) -> bool:
         validators = [listing["validators"][0] | {"api": url} for url in urls]

@@ -183,7 +183,7 @@ def test_what_can_be_decoded_goes_on_working_beside_a_liar(chain, read, ask):
         assert ask(replace(question, urls=[liar, *question.urls[1:]])).answer[0] == 2
 
 
-def test_python_raises_an_error_of_its_own_and_blames_nobody(chain):
+def test_python_raises_an_error_of_its_own_and_goes_on(chain):
     with chain.serving() as url:
         client = t.Client(chain.genesis, chain.question(url, "blocks").urls)
         with t.BlockingClient(client) as blocking:
@@ -191,8 +191,6 @@ def test_python_raises_an_error_of_its_own_and_blames_nobody(chain):
                 blocking.proof_of(3)
             assert blocking.submit(chain.instruction).refusal is None
             assert isinstance(blocking.submit(chain.payment), t.Certified)
-    now_ms = time.monotonic_ns() // 1_000_000
-    assert not any(client._roster.is_avoided(validator, now_ms) for validator in range(4))
 
 
 def test_a_payment_whose_outcome_is_unknown_here_is_not_reported_as_failed(chain):

@@ -22,7 +22,6 @@ from devnet import PATIENCE, TALLYRUN, Devnet, eventually
 from false_api import Unfinished, false_api, in_the_first_epoch
 from readers import ACCOUNT, MEMBER
 from retired_quorum import certify
-from tallyrun import _hedged_read, _link
 from tallyrun._codec import encode
 from tallyrun._hashing import tree_root
 from tallyrun.proofs import CheckpointProof, EnvelopeResult, Fate, Receipt
@@ -229,55 +228,6 @@ def test_short_reads_in_python_get_past_a_silent_home(network, is_cancelled):
             assert in_short_calls(lambda: runner.run(read()))
         finally:
             runner.run(client.close())
-
-
-@pytest.mark.parametrize("per_page", [1_000, 1_001])
-def test_python_leaves_a_list_of_instructions_that_never_ends(network, per_page, monkeypatch):
-    monkeypatch.setattr("tallyrun.client.MAX_INSTRUCTIONS", 5_000, raising=False)
-    sale, pages = t.Instruction(5, t.Side.DELIVER, 0, 1, 1, 1, 0, "T", 0), []
-
-    def endless(*_: object) -> tuple[int, bytes]:
-        pages.append(None)
-        page = tuple(t.PendingInstruction(len(pages), nth, sale, "") for nth in range(per_page))
-        return 200, encode(page[: per_page * (len(pages) < 20)], tuple[t.PendingInstruction, ...])
-
-    with false_api(endless) as home, client_of(network, home) as client:
-        assert client.instructions(5, timeout=PATIENCE) == []
-
-
-def test_python_gives_a_page_longer_than_other_answers(network, monkeypatch):
-    def slowly(path: str, _: bytes) -> tuple[int, bytes]:
-        time.sleep(0.3)
-        return forward(network, path + "&limit=1")
-
-    monkeypatch.setattr(_link, "_TRANSFER_S", 0.1)
-    with (
-        false_api(in_the_first_epoch(slowly)) as url,
-        t.BlockingClient(t.Client(network.genesis, [url])) as client,
-    ):
-        assert client.proof_of(1, timeout=PATIENCE / 2)
-
-
-def test_python_hangs_up_on_nobody_who_may_yet_show_a_trusted_checkpoint(network, monkeypatch):
-    async def way_to(_: bytes, validator: int) -> None:
-        try:
-            asked.add(validator)
-            await asyncio.Event().wait()
-        finally:
-            asked.discard(validator)
-
-    async def trust() -> None:
-        async with t.Client(network.genesis, [f"http://{nth}.test" for nth in range(12)]) as client:
-            monkeypatch.setattr(client, "_way_to", way_to)
-            trusting = asyncio.create_task(client.trust(bytes(32), timeout=PATIENCE / 2))
-            while len(asked) < 12:
-                assert not trusting.done()
-                await asyncio.sleep(0.01)
-            trusting.cancel()
-
-    asked = set()
-    monkeypatch.setattr(_hedged_read, "_PATIENCE_S", 0.01)
-    asyncio.run(trust())
 
 
 def test_a_payment_in_a_new_asset_waits_for_the_list_as_long_as_for_any_answer(network, user):

@@ -106,7 +106,7 @@ async def test_with_only_the_liar_to_ask_no_false_block_is_believed(network, cau
         paid = await asyncio.gather(*map(honest.submit, payments(honest)))
     height = statistics.mode(verdict.height for verdict in paid)
     async with asyncio.timeout(PATIENCE):
-        while not caught().keys() >= REASONS | {"envelopes are missing"}:
+        while not caught().keys() >= REASONS:
             async with t.Client(network.genesis, [network.urls[LIAR]]) as client:
                 await asyncio.gather(*(read(client) for _ in range(50)))
     print(caught())

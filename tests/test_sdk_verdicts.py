@@ -10,21 +10,17 @@ import time
 import urllib.request
 from dataclasses import replace
 
-import aiohttp
 import pytest
-from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
 import tallyrun as t
 from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
 from false_api import false_api, in_the_first_epoch
 from readers import JARS, Changes
-from retired_quorum import RetiredQuorum, _seed, _statement, _voting_secret, certify
-from tallyrun import _bls, _hedged_read
-from tallyrun._codec import U64, decode_as, encode
+from retired_quorum import RetiredQuorum, certify
+from tallyrun._codec import decode_as, encode
 from tallyrun._hashing import Path, digest, tree_root
 from tallyrun.accounts import StateSummary
-from tallyrun.genesis import Validator
-from tallyrun.proofs import Checkpoint, CheckpointProof, EnvelopeResult, ExpiryStatement, Fate
+from tallyrun.proofs import Checkpoint, CheckpointProof, EnvelopeResult, Fate
 
 GOVERNOR = t.SecretKey(digest("development-governor", b""))
 PAYMENT, MEMBER = t.Transfer(100, 101, t.CASH, 777), t.SecretKey.development(0)
@@ -468,62 +464,6 @@ async def test_two_retired_keys_prove_no_expiry_offline(network, tmp_path):
     assert verified.returncode != 0 and "too few" in verified.stdout + verified.stderr
 
 
-async def test_an_expiry_is_asked_of_more_validators_at_once_than_can_be_silent(network):
-    keys = [t.SecretKey(digest("identity-key", _seed(seat))) for seat in range(100)]
-
-    def validator(seat: int) -> Validator:
-        secret = Scalar.from_be_bytes(_voting_secret(seat).to_bytes(32, "big"))
-        key, identity = bytes((G2Point() * secret).to_compressed_bytes()), keys[seat].public
-        claim = key + digest("founding", encode(network.genesis.name, str)) + identity
-        possession = G1Point.hash_to_curve(claim, _bls.POSSESSION) * secret
-        return Validator(f"v{seat}", identity, key, bytes(possession.to_xy_bytes_be()))
-
-    genesis = replace(network.genesis, validators=tuple(map(validator, range(100))))
-    unsent = t.Envelope.sign(genesis.network, 1, 0, [t.Entry("", False, PAYMENT)], [MEMBER])
-    signed = _statement(genesis, 0, b"\1" + unsent.id + encode(1, U64))
-    waiting, enough_wait = set(), asyncio.Event()
-
-    async def request(seat: int, path: str, *_: object, **__: object) -> bytes:
-        """A third are silent, and the others answer once 34 questions are open together."""
-        if path == "/v1/epochs":
-            return await asyncio.Event().wait() if seat % 3 == 1 else encode((), Changes)
-        waiting.add(seat)
-        try:
-            if len(waiting) == 34:
-                enough_wait.set()
-            await (asyncio.Event() if seat % 3 == 1 else enough_wait).wait()
-        finally:
-            waiting.discard(seat)
-        return encode(ExpiryStatement(0, seat, unsent.id, 1, keys[seat].sign(signed)), Fate)
-
-    async with t.Client(genesis, [f"http://127.0.0.1:1/{seat}" for seat in range(100)]) as client:
-        client._request = request
-        assert isinstance(await client.lookup(unsent, timeout=PATIENCE), t.Expired)
-
-
-async def test_a_settled_envelope_that_waits_in_line_gets_its_result(network):
-    async with t.Client(network.genesis, network.urls) as client:
-        settled = client.sign([PAYMENT], [MEMBER])
-        first = await client.submit(settled, timeout=PATIENCE)
-    async with t.Client(network.genesis, network.urls) as client:
-        refused, request = set(), client._request
-
-        async def without_room(validator: int, path: str, *rest: object) -> bytes:
-            if path == "/v1/envelopes":
-                refused.add(validator)
-                raise t.RefusedError(t.Problem("backlog", "", 30_000))
-            return await request(validator, path, *rest)
-
-        client._request = without_room
-        other = asyncio.create_task(client.submit(client.sign([PAYMENT], [MEMBER])))
-        await asyncio.to_thread(eventually, lambda: len(refused) == 4)
-        # The one validator that is asked must have it.
-        for nth in range(4):
-            eventually(lambda n=nth: network.get(n, "/v1/status")["certified"] >= first.height)
-        assert (await client.submit(settled)).result == first.result
-        other.cancel()
-
-
 async def test_a_payment_gets_its_verdict_although_the_signer_of_passes_fails(network):
     class Hsm:
         public, calls = MEMBER.public, 0
@@ -544,7 +484,7 @@ async def test_nothing_is_raised_once_an_envelope_may_have_left(network):
         raise OverflowError
 
     async with t.Client(network.genesis, network.urls, lifetime=0.2) as client:
-        client._request = overflow
+        client._bridge.run = overflow
         verdict = await client.submit(client.sign([PAYMENT], [MEMBER]), timeout=0.5)
         assert isinstance(verdict, t.Unknown)
 
@@ -552,30 +492,6 @@ async def test_nothing_is_raised_once_an_envelope_may_have_left(network):
         async with t.Batcher(client, [MEMBER]) as batcher:
             payment = batcher.add(PAYMENT)
         assert isinstance(payment.result().verdict, t.Unknown)
-
-
-async def test_a_standby_that_never_ends_its_answer_is_hung_up_on(network, monkeypatch):
-    endless = aiohttp.ClientTimeout()
-    monkeypatch.setattr(aiohttp, "ClientTimeout", lambda **_: endless)
-    holding, hung_up = asyncio.Event(), asyncio.Event()
-
-    async def hold(head: bytes, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if b"hold=true" in head:
-            holding.set()
-            writer.write(b"HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\n")
-            with contextlib.suppress(OSError):
-                await reader.read()
-            hung_up.set()
-
-    async with (
-        serving(hold) as port,
-        asyncio.timeout(PATIENCE),
-        t.Client(network.genesis, [network.urls[0], f"http://127.0.0.1:{port}"]) as client,
-    ):
-        while not holding.is_set():
-            verdict = await client.submit(client.sign([PAYMENT], [MEMBER]), timeout=PATIENCE)
-            assert isinstance(verdict, t.Certified)
-        await hung_up.wait()
 
 
 async def test_an_answer_about_an_envelope_is_no_longer_than_a_result_can_be(network):
@@ -602,34 +518,7 @@ async def test_no_cookie_of_a_validator_is_ever_sent(network):
         t.Client(network.genesis, [f"http://localhost:{port}"]) as client,
     ):
         reading = asyncio.create_task(client.account(1, timeout=PATIENCE))
-        seen = [await heads.get() for _ in range(2)]
+        seen = [await heads.get() for _ in range(6)]
         reading.cancel()
-        for _ in range(2):
-            await client._watcher._ping(0)
     seen += [heads.get_nowait() for _ in range(heads.qsize())]
     assert not any(b"cookie" in head for head in seen)
-
-
-async def test_trust_waits_for_a_slow_validator_however_many_liars_stall(network, monkeypatch):
-    monkeypatch.setattr(_hedged_read, "_PATIENCE_S", 0.01)
-    checkpoint = (await the_change(network)).certificate.checkpoint.id
-    liars = [f"http://127.0.0.1:1/{nth}" for nth in range(11)]
-    waiting, all_wait = set(), asyncio.Event()
-
-    async with t.Client(network.genesis, [*liars, network.urls[0]]) as client:
-        request = client._request
-
-        async def slowly(validator: int, *rest: object) -> bytes:
-            """The honest one answers only if its question is open when all others are."""
-            waiting.add(validator)
-            try:
-                if len(waiting) == 12:
-                    all_wait.set()
-                await (all_wait if validator == 11 else asyncio.Event()).wait()
-            finally:
-                waiting.discard(validator)
-            return await request(validator, *rest)
-
-        client._request = slowly
-        await client.trust(checkpoint, timeout=PATIENCE)
-        assert client.verifier.memory.leads_through(checkpoint)

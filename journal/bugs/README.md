@@ -70,6 +70,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [R87](r87-slow-name-server.md) | A slow name server, or a name whose first address is dead, kept the Rust client from ever connecting | fixed |
 | [R88](r88-proxies.md) | No client could go out through a proxy, and the Rust client failed behind ordinary reverse proxies | fixed |
 | [R89](r89-errors-without-a-cause.md) | A client's errors named neither the validator nor what it had waited for | fixed |
+| [R90](r90-signer-without-a-limit.md) | A signer that hung kept a Java call open for ever | fixed |
 | [R86](r86-a-later-protocol-called-false.md) | A client called the answers of a later protocol false | fixed |
 | [R65](r65-link-to-a-bulk-file.md) | A link to a bulk file that had been paid was paid again | fixed |
 | [R66](r66-advice-to-trust-the-journal.md) | `tallyrun submit` told its user to trust the checkpoint that a deceived run had left | fixed |

@@ -202,3 +202,20 @@ impl Client {
         .await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn no_change_of_a_clock_extends_a_confirmation() {
+        let fresh = Moment::ago(Duration::ZERO);
+        assert!(fresh.age() < RENEWAL);
+        let span_ms = 2 * PERIOD.as_millis() as u64;
+        let before_a_sleep = Moment { wall: Timestamp(fresh.wall.0 - span_ms), ..fresh };
+        let before_a_setting_back = Moment { wall: fresh.wall + span_ms, ..fresh };
+        assert!(before_a_sleep.age() >= PERIOD && before_a_setting_back.age() >= PERIOD);
+        tokio::time::advance(PERIOD).await;
+        assert!(fresh.age() >= PERIOD);
+    }
+}

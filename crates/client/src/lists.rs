@@ -57,7 +57,7 @@ impl Client {
         self.read_state(Height(0), OPEN_PAGES, within, ask).await
     }
 
-    /// `/v1/parties`, `/v1/governors` or `/v1/motions`, on the word of whichever validator answers.
+    /// The JSON of a page such as `/v1/parties`, `/v1/governors` or `/v1/motions`, on the word of whichever validator answers.
     pub async fn list<T: DeserializeOwned>(
         &self,
         path: &str,

@@ -69,7 +69,7 @@ pub const MAX_UNFETCHED_BLOCKS: u64 = blocks_in(3_200);
 /// twenty times as fast as the chain grows, and it bounds the batches that wait in memory.
 pub const FETCH_WINDOW: u64 = blocks_in(6_400);
 
-// Standbys and clients. The Python SDK has the clients' three too.
+// Standbys and clients.
 
 /// An honest validator's batch is with any leader on earth this long after it took an envelope.
 pub const REACH_MS: u64 = 350;

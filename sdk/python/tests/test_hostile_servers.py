@@ -9,7 +9,6 @@ from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import astuple, replace
 
 import pytest
-from aiohttp.http_parser import HttpResponseParserPy
 
 import tallyrun as t
 from tallyrun._codec import U64, encode
@@ -63,115 +62,6 @@ def test_a_submission_ends_unknown(name):
     verdict = asyncio.run(submit())
     assert isinstance(verdict, t.Unknown) and verdict.refusal is None
     assert "\x1b" not in str(astuple(verdict)[0])
-
-
-LONG_HEADER = b"x: " + b"y" * 8_000 + b"\r\n"
-FLOODS = {
-    "answers that nobody asked for": (
-        http(200, b""),
-        b"HTTP/1.1 200 OK\r\n" + LONG_HEADER * 8 + b"content-length: 0\r\n\r\n",
-    ),
-    "headers": ([b"HTTP/1.1 200 OK\r\n"], LONG_HEADER * 8),
-    "trailers": ([b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n0\r\n"], LONG_HEADER * 8),
-    "another protocol": (
-        [b"HTTP/1.1 100 Continue\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n"],
-        b"y" * 64_000,
-    ),
-}
-
-
-@pytest.mark.parametrize("is_ping", [False, True], ids=["question", "ping"])
-@pytest.mark.parametrize("is_compiled", [True, False], ids=["compiled", "pure"])
-@pytest.mark.parametrize("name", FLOODS)
-def test_what_never_ends_beside_an_answer_is_not_kept(name, is_compiled, is_ping, monkeypatch):
-    beginning, part = FLOODS[name]
-    if not is_compiled:
-        monkeypatch.setattr("aiohttp.client_proto.HttpResponseParser", HttpResponseParserPy)
-    # Or a ping would hang up at its deadline, with all that it had kept until then.
-    monkeypatch.setattr("tallyrun._link._SILENCE", None)
-
-    async def is_hung_up_on() -> bool:
-        hung_up = asyncio.get_running_loop().create_future()
-
-        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            with contextlib.closing(writer):
-                await reader.readuntil(b"\r\n\r\n")
-                writer.writelines(beginning)
-                try:
-                    for _ in range((64 << 20) // len(part)):
-                        # The client has its turn, and the connection goes back to its pool.
-                        await asyncio.sleep(0.001)
-                        writer.write(part)
-                        await writer.drain()
-                except OSError:
-                    hung_up.set_result(True)
-                else:
-                    hung_up.set_result(False)
-
-        server = await asyncio.start_server(serve, "127.0.0.1", 0)
-        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        async with t.Client(GENESIS, [url]) as client, asyncio.timeout(60):
-            with contextlib.suppress(t.TallyrunError):
-                await (client._watcher._ping(0) if is_ping else client._request(0, "/", {}))
-            server.close()
-            return await hung_up
-
-    assert asyncio.run(is_hung_up_on())
-
-
-def test_an_honest_connection_serves_again_and_is_replaced_once_it_is_closed():
-    async def ask() -> list[bytes]:
-        numbers, closed = itertools.count(), asyncio.Event()
-
-        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            number = b"%d" % next(numbers)
-            for _ in range(2):
-                await reader.readuntil(b"sent")
-                writer.writelines(http(200, number))
-            writer.write_eof()
-            await reader.read()
-            writer.close()
-            closed.set()
-
-        server = await asyncio.start_server(serve, "127.0.0.1", 0)
-        url, answers = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", []
-        async with t.Client(GENESIS, [url]) as client, asyncio.timeout(60):
-            for _ in range(2):
-                answers += [await client._request(0, "/", {}, b"sent") for _ in range(2)]
-                await closed.wait()
-                closed.clear()
-        server.close()
-        return answers
-
-    assert asyncio.run(ask()) == [b"0", b"0", b"1", b"1"]
-
-
-def test_a_silent_home_is_replaced_by_one_that_answers_the_roll_call():
-    async def watch() -> list[bytes]:
-        requests: asyncio.Queue[bytes] = asyncio.Queue()
-
-        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            with contextlib.closing(writer), contextlib.suppress(EOFError, asyncio.CancelledError):
-                head = await reader.readuntil(b"\r\n\r\n")
-                if b"/v1/epochs" not in head:
-                    requests.put_nowait(b"hold" if b"hold=true" in head else head[:4])
-                if head.startswith(b"HEAD"):
-                    writer.writelines(http(200, b""))
-                await reader.read()
-
-        with socket.create_server(("127.0.0.1", 0)) as accepts_but_never_reads:
-            other = await asyncio.start_server(serve, "127.0.0.1", 0)
-            ports = [it.getsockname()[1] for it in (accepts_but_never_reads, other.sockets[0])]
-            urls = [f"http://127.0.0.1:{port}" for port in ports]
-            async with t.Client(GENESIS, urls) as client, asyncio.timeout(60):
-                envelope = client.sign([t.Sweep(1, 2, 0)], KEYS)
-                submission = asyncio.create_task(client.submit(envelope))
-                seen = [await requests.get() for _ in range(3)]
-                submission.cancel()
-            other.close()
-        return seen
-
-    assert asyncio.run(watch()) == [b"hold", b"HEAD", b"POST"]
 
 
 def test_a_result_whose_epoch_nobody_will_prove_is_no_refusal():

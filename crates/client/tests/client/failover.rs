@@ -72,6 +72,26 @@ async fn a_standby_rescues_the_same_bytes_from_a_censor_which_is_then_left() {
 }
 
 #[tokio::test]
+async fn a_standby_that_never_answers_is_hung_up_on() {
+    let mut stage = Stage::with_home(Act::Honest).await;
+    let (holds, mut held) = mpsc::unbounded_channel();
+    let hold = async move || {
+        let (_until_hung_up_on, hung_up) = tokio::sync::oneshot::channel::<()>();
+        holds.send(hung_up).ok();
+        std::future::pending::<()>().await;
+    };
+    let (listener, url) = listen().await;
+    let router = axum::Router::new().route("/v1/envelopes", axum::routing::post(hold));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    stage.config.urls = vec![stage.config.urls[0].clone(), url];
+    let client = stage.client();
+    while held.is_empty() {
+        settle(&client).await;
+    }
+    tokio::time::timeout(AMPLE / 6, held.recv().await.unwrap()).await.unwrap().unwrap_err();
+}
+
+#[tokio::test]
 async fn the_last_honest_validator_is_found() {
     let refuse = Act::Refuse(Code::UnknownSigner, None);
     let stage = Stage::new([Act::Censor, Act::Censor, refuse, Act::Honest]).await;

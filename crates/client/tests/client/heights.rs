@@ -117,7 +117,7 @@ async fn a_false_receipt_blocks_no_read() {
     }
 }
 
-/// Python replays it too. Unlike the others it is played to a whole client.
+/// Unlike the others it is played to a whole client.
 #[tokio::test(start_paused = true)]
 async fn the_transcript_of_heights_is_followed() {
     let (script, floor) = (Arc::new(Mutex::new(None::<(usize, Fate)>)), Arc::new(Mutex::new(0)));

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyrun_protocol::{
-    AccountId, Entry, Genesis, Height, PartyId, Timestamp, Transaction, development,
+    AccountId, Digest, Entry, Genesis, Height, PartyId, Timestamp, Transaction, development,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -125,4 +125,28 @@ async fn headers_that_never_end_are_not_kept() {
     });
     client(&genesis(), config).account(AccountId(7), SECOND).await.unwrap_err();
     assert!((1..1 << 20).contains(&*most_taken.lock()), "it took {most_taken:?} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn trust_asks_everybody_at_once_and_hangs_up_on_nobody() {
+    let open = Arc::new(Mutex::new(0));
+    let count = open.clone();
+    let config = simulated::over(12, move |_, socket| {
+        let count = count.clone();
+        tokio::spawn(async move {
+            let mut connection = h2::server::handshake(socket).await.unwrap();
+            let (_request, mut respond) = connection.accept().await.unwrap().unwrap();
+            *count.lock() += 1;
+            tokio::select! {
+                _ = connection.accept() => {}
+                _ = std::future::poll_fn(|context| respond.poll_reset(context)) => {}
+            }
+            *count.lock() -= 1;
+        });
+    });
+    let client = client(&genesis(), config);
+    tokio::select! {
+        trusted = client.trust(Digest::ZERO, AMPLE) => panic!("{trusted:?}"),
+        () = sleep(20 * SECOND) => assert_eq!(*open.lock(), 12),
+    }
 }

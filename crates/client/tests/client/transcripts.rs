@@ -1,4 +1,4 @@
-//! Replays the transcripts that this policy shares with the Python SDK's.
+//! Replays the policy's transcripts.
 
 use std::{
     collections::{BTreeSet, HashMap},

@@ -10,7 +10,7 @@ import enum
 import functools
 import types
 import typing
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple, Self, TypeVar
 
 from .errors import MalformedError
@@ -49,15 +49,6 @@ def decode_as(hint: Any, data: bytes) -> Any:
 def decode_start(hint: Any, data: bytes) -> Any:
     """Decodes a value from the first bytes, and ignores the rest."""
     return _codec(hint).read(_Source(data))
-
-
-def decode_each(hint: Any, data: bytes, max_bytes: int) -> Iterator[tuple[Any, int]]:
-    """The items of a list, each decoded only when it is reached, with the bytes read so far."""
-    source = _Source(data)
-    for _ in range(source.varint()):
-        yield read_within(source, hint, max_bytes), source.at
-    if source.at != len(data):
-        raise MalformedError("something follows the end")
 
 
 def read_within(source: Any, hint: Any, max_bytes: int) -> Any:

@@ -115,10 +115,13 @@ class Genesis:
     @cached_property
     def network(self) -> bytes:
         """The network's id, which every signature in it covers."""
+        return digest("genesis", bytes(self))
+
+    def __bytes__(self) -> bytes:
         encoded = encode(self)
         if self.protocol == _FIRST_PROTOCOL:
             encoded = encoded.removesuffix(encode(_FIRST_PROTOCOL, U32))
-        return digest("genesis", encoded)
+        return encoded
 
 
 def _mandate(fields: dict[str, Any]) -> Mandate:

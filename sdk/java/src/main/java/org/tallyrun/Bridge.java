@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * The way to the Rust client, whose side of it is {@code crates/java}.
+ * The way to the Rust client, whose side of it is {@code crates/bridge}.
  *
  * <p>A request is answered at once. What comes later is an event, addressed to a numbered listener.
  * One thread collects the events and passes them to others, so a callback that blocks holds up no

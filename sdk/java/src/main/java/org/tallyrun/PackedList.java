@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /**
  * A list that is kept in pieces of canonical bytes, of which only one at a time is unpacked. Its
- * other side is {@code crates/java/src/feed.rs}.
+ * other side is {@code crates/bridge/src/feed.rs}.
  */
 final class PackedList<T> extends AbstractList<T> {
   private record Unpacked<T>(int piece, List<T> elements) {}

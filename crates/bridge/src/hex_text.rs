@@ -1,4 +1,4 @@
-//! Bytes, as Java sends them: in hexadecimal.
+//! Bytes, as a host sends them: in hexadecimal.
 
 use serde::Deserialize;
 use tallyrun_protocol::Envelope;

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, btree_map::Entry},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
 };
 
 use cryptoki::{
@@ -21,7 +22,10 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use tallyrun_protocol::PublicKey;
 
-use crate::error::Error;
+use crate::error::{Error, Kind};
+
+/// A call to a token cannot be cancelled, so threads must not pile up behind one that hangs.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 /// A module is initialised once for the whole process, and stays loaded for whoever else uses it.
 static MODULES: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
@@ -57,13 +61,15 @@ impl TokenKey {
             },
             _ => None,
         };
-        let not_ed25519 = || Error::Signer(format!("`{}` is not an Ed25519 key", location.key));
+        let not_ed25519 =
+            || Kind::Signer.because(format!("`{}` is not an Ed25519 key", location.key));
         let public = PublicKey(public.ok_or_else(not_ed25519)?);
         Ok(Self { location, public, open: Mutex::new(Some((session, private))) })
     }
 
     pub(crate) fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
-        let mut open = self.open.lock();
+        let is_stuck = || Kind::Signer.because("the token has not answered an earlier call");
+        let mut open = self.open.try_lock_for(LONGEST_WAIT).ok_or_else(is_stuck)?;
         let (session, private) = open.take().map_or_else(|| self.location.log_in(), Ok)?;
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let signature = session.sign(&mechanism, private, message)?;
@@ -76,16 +82,16 @@ impl Location {
     /// A session, with the private key in it.
     fn log_in(&self) -> Result<(Session, ObjectHandle), Error> {
         if self.pin_was_refused.load(Relaxed) {
-            return Err(Error::Signer(
-                "the token has refused the PIN; open the signer again".into(),
-            ));
+            return Err(
+                Kind::Signer.because("the token has refused the PIN; open the signer again")
+            );
         }
         let module = load(&self.module)?;
         let is_ours =
             |&slot: &_| module.get_token_info(slot).is_ok_and(|it| it.label() == self.token);
         let slot = module.get_slots_with_token()?.into_iter().find(is_ours);
-        let slot =
-            slot.ok_or_else(|| Error::Signer(format!("there is no token `{}`", self.token)))?;
+        let slot = slot
+            .ok_or_else(|| Kind::Signer.because(format!("there is no token `{}`", self.token)))?;
         let session = module.open_ro_session(slot)?;
         let login = session.login(UserType::User, Some(&AuthPin::new(self.pin.as_str().into())));
         let is_refused = matches!(login, Err(Pkcs11Error::Pkcs11(RvError::PinIncorrect, _)));
@@ -104,7 +110,7 @@ impl Location {
         ];
         match session.find_objects(&template)?[..] {
             [only] => Ok(only),
-            ref found => Err(Error::Signer(format!(
+            ref found => Err(Kind::Signer.because(format!(
                 "the token `{token}` has {} Edwards keys of the class {class} named `{key}`, not one",
                 found.len()
             ))),

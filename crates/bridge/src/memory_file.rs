@@ -15,7 +15,7 @@ use std::{
 use parking_lot::Mutex;
 use tallyrun_client::{Memory, Verifier};
 
-use crate::objects::{self, Id};
+use crate::objects::{Id, Objects};
 
 /// Writing happens under this lock, so none goes on once an outbox has let go of its folder.
 static FILES: Mutex<BTreeMap<Id, MemoryFile>> = Mutex::new(BTreeMap::new());
@@ -29,7 +29,12 @@ struct MemoryFile {
 struct Handle(Id);
 
 /// Adds the file to the verifier's memory, and keeps it up to date until `id` is released.
-pub(crate) fn open(id: Id, path: PathBuf, verifier: Arc<Verifier>) -> io::Result<()> {
+pub(crate) fn open(
+    objects: &Objects,
+    id: Id,
+    path: PathBuf,
+    verifier: Arc<Verifier>,
+) -> io::Result<()> {
     match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         saved => verifier.recall(&saved?).map_err(io::Error::other)?,
@@ -37,7 +42,7 @@ pub(crate) fn open(id: Id, path: PathBuf, verifier: Arc<Verifier>) -> io::Result
     // A file that fails here is tried again by `save`, which tells the outbox.
     verifier.keep_with(|_| FILES.lock().values_mut().for_each(|file| drop(file.save_ends())));
     FILES.lock().insert(id, MemoryFile { path, verifier, saved: None });
-    objects::keep(id, Handle(id));
+    objects.keep(id, Handle(id));
     save(id)
 }
 

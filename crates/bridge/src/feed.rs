@@ -1,4 +1,4 @@
-//! A follower's blocks or notices on their way to Java.
+//! A follower's blocks or notices on their way to the host.
 //!
 //! As JSON or as Java's objects, a block takes tens of times the room of its bytes. So Java takes it over
 //! in pieces of canonical bytes, and has one piece at a time unpacked.
@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyrun_client::{Follower, NoticeFollower, UnparsedBlock};
 use tallyrun_protocol::{
-    CertifiedBlock, Checkpoint, Digest, Ending, Entry, Height, Outcome, Timestamp, codec,
+    CertifiedBlock, Checkpoint, Digest, Ending, Entry, Height, Outcome, Timestamp, api::PAGE_SIZE,
+    codec,
 };
 
 use crate::{error::Error, views};
@@ -66,6 +67,27 @@ impl Feed {
             self.fetched += 1;
         }
         Ok(self.last.clone())
+    }
+
+    /// The canonical bytes of a list of the next one or more items.
+    pub(crate) async fn page(&mut self, within: Duration) -> Result<Vec<u8>, Error> {
+        let follower = match &mut self.source {
+            Source::Notices(follower) => {
+                return Ok(codec::encode(&[follower.next(within).await?][..]));
+            }
+            Source::Blocks(follower) => follower,
+        };
+        let mut blocks = vec![follower.next_unparsed(within).await?];
+        let length = |blocks: &[_]| blocks.iter().map(UnparsedBlock::bytes).sum::<usize>();
+        // An honest page ends here, but a liar can send more, all of it true.
+        while length(&blocks) < PAGE_SIZE
+            && let Some(block) = follower.next_at_hand()
+        {
+            blocks.push(block);
+        }
+        let mut page = codec::encode(&blocks.len());
+        page.reserve_exact(length(&blocks));
+        Ok(blocks.iter().fold(page, |page, block| block.encode_into(page)))
     }
 
     pub(crate) fn piece(&self, nth: usize) -> Option<&[u8]> {

@@ -1,0 +1,189 @@
+"""The way to one Rust client, whose side of it is ``crates/bridge``.
+
+A request is answered at once. What comes later is an event, addressed to a numbered listener. A
+thread collects the events without the GIL, and hands them to the event loops that wait for them.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import logging
+import queue
+import threading
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator
+from typing import Any, NamedTuple
+
+from . import _native
+from .errors import (
+    DeadlineError,
+    DeceivedError,
+    LaterProtocolError,
+    MalformedError,
+    Problem,
+    RefusedError,
+    TallyrunError,
+)
+from .keys import Signer, checked_signature
+
+_log = logging.getLogger("tallyrun")
+
+_CLIENT, _FORGERIES, _READER, _FIRST_FREE = range(1, 5)
+_FOR_EVER_MS = 2**53
+_NOTHING = b'{"Ok":null}'
+_CLOSED = b'{"Err":{"kind":"closed","message":"the client is closed"}}'
+_STAMP = json.dumps({"memory_stamp": {"client": _CLIENT}})
+
+_Outcome = tuple[bytes, bytes]
+_Waiter = asyncio.Future[_Outcome]
+
+
+class Answer(NamedTuple):
+    value: Any
+    data: bytes
+
+
+class Bridge:
+    def __init__(self, reader: Signer | None, **settings: object) -> None:
+        self._native = _native.Bridge()
+        self._reader = reader
+        self._ids = itertools.count(_FIRST_FREE)
+        self._waiters: dict[int, _Waiter] = {}
+        self._wishes: queue.SimpleQueue[bytes | None] = queue.SimpleQueue()
+        self._first_use = threading.Lock()
+        settings["forgeries"] = _FORGERIES
+        if reader is not None:
+            settings["reader"] = {"listener": _READER, "key": reader.public.hex()}
+        self._request_slowly("open_client", id=_CLIENT, settings=settings)
+
+    def close(self) -> None:
+        self._native.close()
+
+    def memory_stamp(self) -> bytes:
+        """It is left as it came, since it is mostly only compared with the last."""
+        return self._native.call(_STAMP)
+
+    def memory(self) -> bytes:
+        return bytes.fromhex(self._request("memory", client=_CLIENT))
+
+    def recall(self, memory: bytes) -> None:
+        self._request_slowly("recall", client=_CLIENT, memory=memory.hex())
+
+    async def run(self, name: str, timeout: float | None, **fields: object) -> Answer:
+        """Cancelling it ends the operation."""
+        id_, waiter = next(self._ids), asyncio.get_running_loop().create_future()
+        # Threads start this late so that a process can fork with a client that it has not used.
+        if self._first_use.acquire(blocking=False):
+            _start_thread(self._collect_events)
+            if self._reader is not None:
+                _start_thread(self._sign_passes, self._reader)
+        self._waiters[id_] = waiter
+        try:
+            terms = {"within_ms": milliseconds(timeout), "operation": {name: fields}}
+            self._request("start", id=id_, client=_CLIENT, **terms)
+            result, data = await waiter
+        finally:
+            del self._waiters[id_]
+            self._request("release", id=id_)
+        return Answer(unwrap(result), data)
+
+    @contextlib.contextmanager
+    def follower(
+        self, name: str, start: dict[str, int]
+    ) -> Iterator[Callable[[float | None], Awaitable[bytes]]]:
+        """Yields a function that takes a timeout, and gives the bytes of the next page."""
+
+        async def next_page(timeout: float | None) -> bytes:
+            return (await self.run("page", timeout, follower=id_)).data
+
+        id_ = next(self._ids)
+        self._request(name, id=id_, client=_CLIENT, **start)
+        try:
+            yield next_page
+        finally:
+            self._request("release", id=id_)
+
+    def _request(self, name: str, **fields: object) -> Any:
+        return unwrap(self._native.call(json.dumps({name: fields})))
+
+    def _request_slowly(self, name: str, **fields: object) -> Any:
+        """For those that check signatures."""
+        return unwrap(self._native.call_without_gil(json.dumps({name: fields})))
+
+    def _collect_events(self) -> None:
+        try:
+            while self._pass_on(self._native.next_events()):
+                pass
+        finally:
+            self.close()
+            self._wishes.put(None)
+            self._pass_on([(id_, _CLOSED, b"") for id_ in list(self._waiters)])
+
+    def _pass_on(self, events: list[tuple[int, bytes, bytes]]) -> bool:
+        """Returns whether there were any. Each loop is woken once for all of its own."""
+        by_loop = defaultdict(list)
+        for listener, text, data in events:
+            if listener == _READER:
+                self._wishes.put(text)
+            elif listener == _FORGERIES:
+                forgery = json.loads(text)
+                message = "validator %d of the list gave a false answer: %s"
+                _log.warning(message, forgery["validator"], forgery["reason"])
+            elif waiter := self._waiters.get(listener):
+                by_loop[waiter.get_loop()].append((waiter, (text, data)))
+        for loop, outcomes in by_loop.items():
+            # A loop that has been closed waits for nothing.
+            with contextlib.suppress(RuntimeError):
+                loop.call_soon_threadsafe(_resolve, outcomes)
+        return bool(events)
+
+    def _sign_passes(self, reader: Signer) -> None:
+        """It has a thread of its own, since a device may be slow."""
+        while text := self._wishes.get():
+            wish = json.loads(text)
+            try:
+                digest = bytes.fromhex(wish["message"])[-32:]
+                signature = {"Ok": checked_signature(reader, digest).hex()}
+            except Exception as failure:
+                _log.warning("the reader's key cannot sign a pass", exc_info=True)
+                signature = {"Err": repr(failure)}
+            self._request("signed", slot=wish["slot"], signature=signature)
+
+
+def milliseconds(seconds: float | None) -> int:
+    return _FOR_EVER_MS if seconds is None else int(min(max(seconds * 1e3, 0), _FOR_EVER_MS))
+
+
+def unwrap(result: bytes) -> Any:
+    """The value of a Rust ``Result``, or else its error as an exception."""
+    if result == _NOTHING:
+        return None
+    fields = json.loads(result)
+    match fields.get("Err"):
+        case None:
+            return fields["Ok"]
+        case {"kind": "invalid", "message": message}:
+            raise MalformedError(message)
+        case {"kind": "closed", "message": message}:
+            raise RuntimeError(message)
+        case {"kind": "deadline", "message": message}:
+            raise DeadlineError(message)
+        case {"kind": "refused", "detail": problem}:
+            raise RefusedError(Problem(**problem))
+        case {"kind": "deceived", "detail": epoch}:
+            raise DeceivedError(epoch)
+        case {"kind": "later_protocol", "detail": protocol}:
+            raise LaterProtocolError(protocol)
+        case error:
+            raise TallyrunError(error["message"])
+
+
+def _resolve(outcomes: list[tuple[_Waiter, _Outcome]]) -> None:
+    for waiter, outcome in outcomes:
+        if not waiter.done():
+            waiter.set_result(outcome)
+
+
+def _start_thread(work: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=work, args=arguments, name="tallyrun", daemon=True).start()
