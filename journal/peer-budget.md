@@ -15,7 +15,7 @@ The class is work that is charged to nobody, under a bound that another rule lif
 - Every step is short, or is short unless it brings news. The search of a spoiled sum goes four pairings at a time, and frames are refused by their lengths and counts.
 - A suspect is never cleared.
 
-**Since then,** the fine for a failed check is gone, and a suspect gets no turn as leader. [Another page](liars.md) says why.
+**Since then,** the fine for a failed check is gone, and a suspect gets no turn as leader. [Another page](liars.md) says why. And [proven flooders are cut off](bugs/k14-flooding-liars.md), while ordinary peers never wait.
 
 ## Options
 

@@ -61,7 +61,8 @@ We also suspected that the core's loop keeps the links from their turn, but coun
 
 **Tests.** `every_port_is_read_although_each_turn_has_time_for_few_and_those_never_run_dry`, which failed before its fix. The transcripts `a_leader_is_not_taken_for_silent_just_after_the_quorum_has_come_back`, `a_leader_that_has_timed_out_in_its_own_view_is_not_waited_for` and `a_view_is_left_at_once_when_too_few_can_still_vote_in_it`.
 All three failed before the fix. Three older transcripts let everybody fall silent in order to silence one leader, and now keep the others heard. Two that count timeouts took one of them from the leader, and now take it from another.
-`commits_resume_in_time_after_a_partition_on_full_cores` is expected to fail. It slows sixteen simulated validators until a healthy network only just keeps up.
+`commits_resume_in_time_after_a_partition_on_full_cores` slows sixteen simulated validators until a healthy network only just keeps up. It failed until
+[ordinary peers no longer waited for the budget](k14-flooding-liars.md), which had also made them look silent.
 
 **Cost.** For 720 ms after an outage, a leader that really is dead costs half a second, where it cost nothing.
 
@@ -78,4 +79,4 @@ was passed over in more turns than there are ports. All had used the same.
 ## Known issue
 
 If validators have no cores to spare, as when 100 share one machine, commits can take 5 to 14 s, and in one trial 21 s, to resume after all have restarted, a partition has healed or a third were paused. They have also stopped again, for 8 s, while the last third started. Give each
-validator [its cores](../../docs/operating.md). Test: `commits_resume_in_time_after_a_partition_on_full_cores`.
+validator [its cores](../../docs/operating.md). `restart-all` and `partition` show it with `--validators 100`.

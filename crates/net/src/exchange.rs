@@ -81,6 +81,7 @@ impl Exchange {
         self.peers.resize_with(seats, Peer::default);
         self.turns.resize(seats, None);
         self.peers.iter_mut().zip(roster).for_each(|(peer, seat)| peer.vacant = seat.is_none());
+        self.budget.lock().validators = roster.iter().flatten().count();
     }
 
     pub(crate) fn peer(&mut self, id: ValidatorId) -> &mut Peer {

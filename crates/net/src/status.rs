@@ -103,4 +103,8 @@ pub enum Trouble {
     OneWay,
     #[error("it refuses our handshakes; compare the genesis files, versions and addresses")]
     Refused,
+    #[error(
+        "it has done what no honest validator does, and is cut off for a while; tell its operator"
+    )]
+    CutOff,
 }

@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use tallyrun_protocol::{Statement, ValidatorId};
+use tallyrun_protocol::{Statement, ValidatorId, timing::RECENT_VIEWS};
 
 use super::Consensus;
 use crate::{
@@ -103,6 +103,11 @@ impl Consensus {
     /// It is checked by itself, so that it can spoil no sum, and its signer pays for that.
     fn count_deferred(&mut self, from: ValidatorId, message: Message) -> Result<(), Misbehaviour> {
         let (statement, signature) = match &message {
+            // These would not be counted anyway.
+            Message::Vote(vote) if vote.view + RECENT_VIEWS < self.rules.high_qc() => return Ok(()),
+            Message::Endorsement(it) if it.checkpoint.height <= self.certifier.height() => {
+                return Ok(());
+            }
             Message::Vote(vote) => (vote.statement(), vote.signature),
             Message::Timeout(Timeout { view, high_qc, signature }) => {
                 (Statement::Timeout { view: *view, high_qc: view_of(high_qc) }, *signature)

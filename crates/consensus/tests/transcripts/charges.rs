@@ -103,6 +103,17 @@ fn a_good_signature_in_an_overdue_view_earns_a_suspect_no_second_false_certifica
 }
 
 #[test]
+fn the_vote_of_a_suspect_for_a_view_long_past_takes_no_pairing() {
+    let (mut s, b10) = voting();
+    s.hear(30, Message::Batch(s.batch(1, b10.cut[1], "not its lane")));
+    let (view, block) = (View(1), Digest::ZERO);
+    let signature = s.sign(30, Statement::Vote { view, block });
+    s.hear(30, Message::Vote(Vote { view, block, signature }));
+    s.wait(s.status().timeout_ms);
+    assert_eq!(s.pairings(), 0);
+}
+
+#[test]
 fn the_votes_of_suspects_are_checked_as_soon_as_the_others_cannot_make_a_quorum() {
     let (mut s, b10) = voting();
     for liar in LIARS {

@@ -163,6 +163,22 @@ fn suspects_count_among_those_who_lack_a_batch() {
     }
 }
 
+/// The other voters would have to fetch it, and the view needs every one of them.
+#[test]
+fn flooders_count_among_those_who_lack_the_batch_of_a_flooder_and_of_nobody_else() {
+    for (author_floods, expected) in [(false, 1), (true, 0)] {
+        let (mut s, b10, b11) = before_turn(0);
+        let mut others = (1..10).filter(|&id| id != b10.author.0 && id != b11.author.0);
+        let lane = send(&mut s, others.next().unwrap(), Tip::START, 100).lane;
+        let flooders = others.by_ref().take(2).map(ValidatorId);
+        s.handle(Event::OverBudget(flooders.chain(author_floods.then_some(lane)).collect()));
+        let acks = LaneAcks { tips: vec![(lane, Tip::START)], vouched: Vec::new() };
+        others.take(2).for_each(|from| s.hear(from, Message::LaneAcks(acks.clone())));
+        hear_votes(&mut s, 1..10, &b10);
+        assert_eq!(ordered(&s)[lane.index()], expected);
+    }
+}
+
 /// Lane 1's batch is older than lane 2's by `age_ms`. Validators 7 to 9 say that they lack only the
 /// older, and 1 to 3 only the newer. So a quorum holds each, but no quorum holds both.
 fn ordered_when_no_quorum_holds_both(is_congested: bool, age_ms: u64) -> Vec<u64> {

@@ -3,22 +3,35 @@
 //! It goes on voting, so that nobody has a reason to ignore it. Beside that it sends the packets that
 //! cost most to take, and reports that it lacks every parcel, so that each is sent as often as it can be.
 //! Every other one of the gang also reports that its path is full.
+//!
+//! A link abuser's frames are empty, which gives it away. A chatterer's are true messages that say nothing.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes};
+use tallyrun_consensus::Message;
 use tallyrun_net::Tamper;
+use tallyrun_node::PeerMessage;
+use tallyrun_protocol::Epoch;
+
+use super::Kind;
 
 /// Its own parcels get every such number, and those between are junk.
 const STRIDE: u32 = 16;
-/// As many as a parcel may hold. An empty frame takes four bytes.
-const JUNK_FRAMES: usize = 256;
+/// Room for as many empty frames as a parcel may hold.
+const JUNK_BYTES: usize = 1_024;
 /// It says that it lacks all parcels since this many reports ago, which is more than it may be sent again.
 const LAG: usize = 8;
 
 const REPORT: u8 = 1;
 
-pub(super) fn abuse(feigns_congestion: bool) -> Tamper {
+pub(super) fn abuse(kind: Kind, feigns_congestion: bool) -> Tamper {
+    let frame = match kind {
+        Kind::Chatterer => PeerMessage::Consensus(Epoch(0), Message::Batches(Vec::new())).frame(),
+        _ => Bytes::new(),
+    };
+    let frame = [&(frame.len() as u32).to_le_bytes()[..], &frame].concat();
+    let frames = frame.repeat(JUNK_BYTES / frame.len());
     let (mut newest, mut progress) = (None, VecDeque::from([0; LAG]));
     Box::new(move |honest| {
         let (header, mut records) = honest.split_at(8);
@@ -32,7 +45,9 @@ pub(super) fn abuse(feigns_congestion: bool) -> Tamper {
                 own.put((&mut records).take(rest));
                 if parcel == 0 || Some(parcel) > newest {
                     newest = Some(parcel);
-                    more.extend((parcel + 1..parcel + STRIDE).map(|number| junk(header, number)));
+                    more.extend(
+                        (parcel + 1..parcel + STRIDE).map(|number| junk(header, number, &frames)),
+                    );
                 }
             } else {
                 let [kept, unseen, echo, held, transit, sent, received] =
@@ -51,13 +66,14 @@ pub(super) fn abuse(feigns_congestion: bool) -> Tamper {
     })
 }
 
-/// A whole parcel of empty frames.
-fn junk(header: &[u8], parcel: u32) -> Vec<u8> {
-    let (mut datagram, length) = (header.to_vec(), 4 * JUNK_FRAMES);
+/// A whole parcel of these frames.
+fn junk(header: &[u8], parcel: u32, frames: &[u8]) -> Vec<u8> {
+    let (mut datagram, length) = (header.to_vec(), frames.len());
     datagram.push(0);
     datagram.put_u32_le(parcel);
     datagram.put_u32_le(length as u32);
     datagram.put_u16_le(length as u16);
-    datagram.put_bytes(0, 2 + length);
+    datagram.put_u16_le(0);
+    datagram.put_slice(frames);
     datagram
 }

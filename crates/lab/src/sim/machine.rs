@@ -141,7 +141,7 @@ impl Machine {
         for change in self.disk.synced.epochs.iter().chain(&self.key_epochs) {
             epochs.extend_with(change.clone(), |_, _| Ok(())).expect("it was verified before");
         }
-        let thread = Thread::new(self.prices);
+        let thread = Thread::new(self.prices, cast.committee.size());
         let keyring = thread.meter(cast.keyring(id, chain.head().block.epoch));
         let setup = ReplicaSetup {
             genesis: cast.genesis.clone().into(),

@@ -47,11 +47,13 @@ pub(crate) struct Thread {
 }
 
 impl Thread {
-    pub(crate) fn new(prices: Prices) -> Self {
+    pub(crate) fn new(prices: Prices, validators: usize) -> Self {
+        let mut budget = Budget::new("ordering");
+        budget.validators = validators;
         let (origin, signatures) = (Instant::now(), Arc::default());
         Self {
             prices,
-            turns: Turns::new(Arc::new(Budget::new("ordering").into())),
+            turns: Turns::new(Arc::new(budget.into())),
             origin,
             free_at: Duration::ZERO,
             signatures,

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tallyrun_net::{Budget, DelayProfile, MAX_FRAME_BYTES, Payer, WaitReason};
+use tallyrun_net::{Budget, DelayProfile, MAX_FRAME_BYTES, Payer, Trouble, WaitReason};
 use tallyrun_protocol::Urgency::{Bulk, Lazy, Prompt, Urgent};
 use tallyrun_protocol::ValidatorId;
 
@@ -97,13 +97,13 @@ async fn a_flooder_is_held_to_its_budget_and_others_are_heard() {
     assert_eq!((b.link(DIALLER).frames_received, waits > 0), (100, true));
 }
 
-/// With so many others using their shares, one long frame takes more than its sender's.
+/// With so many strangers using their shares, one long frame takes more than its sender's.
 #[tokio::test]
 async fn the_time_that_a_flood_takes_is_what_makes_its_sender_wait() {
     let [flooder, b] = connected(|_| {}).await;
     for other in (2..100).map(ValidatorId) {
         b.receiver.budget().lock().charge(
-            tallyrun_net::Payer::Peer(other),
+            Payer::StrangersAt(other),
             Duration::from_secs(3_600),
             Instant::now(),
         );
@@ -165,4 +165,16 @@ async fn a_peer_can_be_named_by_its_host() {
             config.validators[1].clone().unwrap().1.replace("127.0.0.1", "localhost");
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_peer_whose_datagrams_are_junk_gets_no_new_link_for_longer_each_time() {
+    let [liar, mut b, c, _d] = connected(|_| ()).await;
+    liar.sender.black_holes().tamper(ACCEPTOR, Box::new(|_| vec![vec![9; 20].into()]));
+    let began = Instant::now();
+    until(|| b.link(DIALLER).usage.waits[WaitReason::CutOff as usize] >= 2).await;
+    assert!(began.elapsed() >= Duration::from_secs(1));
+    until(|| b.link(DIALLER).trouble == Some(Trouble::CutOff)).await;
+    c.sender.send(ACCEPTOR, "vote".into(), Urgent);
+    assert_eq!(b.next().await, (ValidatorId(2), "vote".into()));
 }

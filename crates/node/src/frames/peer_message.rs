@@ -69,6 +69,13 @@ impl PeerMessage {
         codec::decode(frame)
     }
 
+    /// Whether a frame that does not parse proves its sender faulty. One that we know no format for, by its
+    /// kind or its epoch, may be a later release's. And a value that breaks a limit may have been passed on.
+    pub(crate) fn is_junk(frame: &[u8], error: &DecodeError, known: Epoch) -> bool {
+        let is_later = matches!(postcard::from_bytes::<(Kind, Epoch)>(frame), Ok((Kind::Consensus, epoch)) if epoch > known);
+        !is_later && *error != DecodeError::Invalid(postcard::Error::SerdeDeCustom)
+    }
+
     /// The message in the form that its epoch's protocol version gives it.
     #[cfg(feature = "next-protocol")]
     pub fn compacted(self, epochs: &tallyrun_protocol::Epochs) -> Self {

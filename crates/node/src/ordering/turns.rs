@@ -16,13 +16,14 @@ use crate::runtime::fair_queue::FairQueue;
 
 /// After this much work for peers the core acts on what it has, and the links are read again.
 const TURN: Duration = Duration::from_millis(1);
-/// A peer with more steps waiting is not read. Its budget alone would not see to that, since a thread
-/// that gets less than a whole core never spends it.
+/// A peer with more steps waiting is not read. Its budget alone would not see to that, since an ordinary
+/// peer is never over it.
 const MOST_WAITING: usize = 256;
 /// An honest proposal takes up to this many pairings: its QC, its state certificate and a TC's groups.
 const USUAL_PAIRINGS: usize = 4;
 
-/// `T` is one bounded step of a peer's work. None is dropped: a peer that is over its budget waits.
+/// `T` is one bounded step of a peer's work. A peer that is over its budget waits, and only one that is
+/// cut off loses its steps.
 pub struct Turns<T> {
     pub queue: FairQueue<T>,
     /// The links charge the peers' packets to it too.
@@ -43,7 +44,7 @@ impl<T> Turns<T> {
 
     /// The next step of this turn. After `None`, the next call begins another turn.
     pub fn next(&mut self, now: Instant) -> Option<(ValidatorId, T)> {
-        let step = if self.taken < TURN { self.queue.pop(&self.budget.lock(), now) } else { None };
+        let step = if self.taken < TURN { self.pop(now) } else { None };
         if step.is_none() {
             self.taken = Duration::ZERO;
             for peer in self.queue.deeper_than(MOST_WAITING) {
@@ -51,6 +52,16 @@ impl<T> Turns<T> {
             }
         }
         step
+    }
+
+    fn pop(&mut self, now: Instant) -> Option<(ValidatorId, T)> {
+        let budget = self.budget.lock();
+        loop {
+            match self.queue.pop(&budget, now) {
+                Some((peer, _)) if budget.is_cut_off(peer, now) => self.queue.discard(peer),
+                step => return step,
+            }
+        }
     }
 
     /// When there will next be a step to take, unless none is waiting.
@@ -82,7 +93,7 @@ mod tests {
         turns.took(peer, Duration::from_millis(630), Duration::ZERO, now);
         turns.queue.push(peer, "vote", Duration::ZERO);
         assert_eq!(turns.next_turn(now), Some(now));
-        assert_eq!(turns.budget.lock().far_ahead(now).count(), 0);
+        assert_eq!(turns.budget.lock().heard_late(now).count(), 0);
     }
 
     /// The part of a minute that 33 liars get with such steps, and the longest that an honest peer's vote waits.

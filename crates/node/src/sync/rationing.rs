@@ -33,11 +33,20 @@ impl Rationing {
         self.last_full = Some(now);
     }
 
+    /// What most validators ask for, as after a restart of all, is no flood. So it is sent live, unless the
+    /// line has no room for it.
+    pub(crate) fn follow(&mut self, validators: usize, now: Instant) {
+        self.accounts.validators = if self.is_narrow(now) { 0 } else { validators };
+    }
+
+    fn is_narrow(&self, now: Instant) -> bool {
+        self.last_full.is_some_and(|at| now < at + RETRY_AFTER)
+    }
+
     /// How many bytes a frame uses up of a `budget` of so many a second.
     pub(crate) fn price(&self, urgency: Urgency, bytes: usize, budget: f64, now: Instant) -> usize {
-        let is_narrow = self.last_full.is_some_and(|at| now < at + RETRY_AFTER);
         let surcharge = (budget / SMALL_BYTES_PER_SECOND).max(1.0);
-        if is_narrow && urgency == Urgency::Bulk {
+        if self.is_narrow(now) && urgency == Urgency::Bulk {
             (surcharge * bytes as f64) as usize
         } else {
             bytes
@@ -52,6 +61,7 @@ impl Rationing {
         bytes: usize,
         now: Instant,
     ) -> Urgency {
+        self.accounts.review(now);
         if wanted == Urgency::Bulk || self.accounts.debt(Payer::Peer(peer), now) > Budget::BURST {
             return Urgency::Bulk;
         }
@@ -95,5 +105,16 @@ mod tests {
         assert_eq!(rationing.price(Urgency::Bulk, 100, budget, now), 1_600);
         assert_eq!(rationing.price(Urgency::Prompt, 100, budget, now), 100);
         assert_eq!(rationing.price(Urgency::Bulk, 100, budget, now + RETRY_AFTER), 100);
+    }
+
+    #[test]
+    fn when_all_peers_lack_a_block_at_once_their_next_answers_are_still_live() {
+        let (now, mut rationing) = (Instant::now(), Rationing::new());
+        rationing.follow(100, now);
+        for now in [now, now + Duration::from_millis(100)] {
+            for peer in (1..100).map(ValidatorId) {
+                assert_eq!(rationing.grant(peer, Urgency::Prompt, 150_000, now), Urgency::Prompt);
+            }
+        }
     }
 }

@@ -38,9 +38,8 @@ fn a_healthy_network_commits_on_full_cores() {
 }
 
 #[test]
-#[should_panic(expected = "known issue C21")]
 fn commits_resume_in_time_after_a_partition_on_full_cores() {
-    assert!(commits_on_full_cores(Case::Partition), "known issue C21");
+    assert!(commits_on_full_cores(Case::Partition));
 }
 
 #[test]

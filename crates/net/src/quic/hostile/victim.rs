@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use tallyrun_protocol::{Digest, SecretKey, Urgency, ValidatorId};
 
-use crate::budget::thread_time;
 use crate::exchange::Exchange;
 use crate::quic::{Arrival, Endpoint, Packets, Route};
+use crate::thread_time;
 use crate::{Config, Delays, Tuning};
 
 pub(super) const VICTIM: ValidatorId = ValidatorId(0);
@@ -81,7 +81,7 @@ impl Victim {
 
     fn step(&mut self, act: impl FnOnce(&mut Endpoint, &mut Exchange, Instant)) {
         let Self { endpoint, exchange, now, .. } = self;
-        let (began, mut sent) = (thread_time(), Vec::new());
+        let (began, mut sent) = (thread_time(Instant::now()), Vec::new());
         let memory = allocation_counter::measure(|| {
             let mut packets = Packets::default();
             act(endpoint, exchange, *now);
@@ -89,7 +89,7 @@ impl Victim {
             sent.extend(packets.runs(1).map(|(_, packet)| packet.to_vec()));
             sent.extend(endpoint.letters().into_iter().map(|letter| letter.bytes));
         });
-        let time = thread_time().saturating_sub(began);
+        let time = thread_time(Instant::now()).saturating_sub(began);
         self.steps.fetch_add(1, Relaxed);
         let handed_out =
             sent.iter().map(Vec::capacity).sum::<usize>() + sent.capacity() * size_of::<Vec<u8>>();
