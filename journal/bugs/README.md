@@ -64,6 +64,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [R79](r79-paid-file-called-unsent.md) | `tallyrun submit` exited with 1 or 5 for a file that was partly paid | fixed |
 | [R80](r80-declaration-called-unsent.md) | `govern change-validators --add` exited with 1 after it had sent a declaration | fixed |
 | [R81](r81-f-falls-in-silence.md) | A change of validators lowered f without a word | fixed |
+| [R82](r82-cut-before-a-flag.md) | A bulk file that was cut off just before `true` paid half a linked group | fixed |
 | [D26](d26-export-in-the-clear.md) | With `PGSSLMODE=require` the export connected in the clear | fixed |
 | [C48](c48-boot-under-fast-clocks.md) | One bad time source could move block time ahead for good | fixed |
 | [D28](d28-later-snapshot-called-damaged.md) | A snapshot of an unknown version was called damaged, and renamed | fixed |

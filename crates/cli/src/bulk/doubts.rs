@@ -70,6 +70,19 @@ pub(super) fn check_end(
     Ok(())
 }
 
+/// For a file that stops just after the comma before a flag, where a `true` may have been lost.
+pub(super) fn check_missing_flag(
+    column: &str,
+    transaction: &Transaction,
+    totals: Totals,
+) -> Result<()> {
+    // The rest of a linked group would be missing too, which the number of rows shows.
+    ensure!(column != "linked" || totals.rows.is_some(), "linked: {MAY_BE_CUT}, or give --rows");
+    let is_instruction = matches!(transaction, Transaction::Instruct(_));
+    ensure!(column != "hold" || !is_instruction, "hold: {MAY_BE_CUT}");
+    Ok(())
+}
+
 fn has_cash_leg(transaction: &Transaction) -> bool {
     matches!(transaction, Transaction::Trade { .. } | Transaction::Instruct(_))
 }

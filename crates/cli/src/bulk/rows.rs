@@ -70,6 +70,7 @@ pub(crate) fn parse(
     let mut total = Sum::default();
     let entries = files::parse_csv(path, bytes, |mut row: Row, unended| {
         number += 1;
+        let flags = [("linked", row.linked), ("hold", row.hold)];
         let entry = Entry {
             reference: row.reference.unwrap_or(number.into()),
             to_reference: row.to_reference.map(Box::new),
@@ -82,6 +83,9 @@ pub(crate) fn parse(
             group.add(&entry.transaction).context("linked")?;
             if let Some(column) = unended {
                 doubts::check_end(column, &entry.transaction, &amounts, totals)?;
+                if flags.contains(&(column, None)) {
+                    doubts::check_missing_flag(column, &entry.transaction, totals)?;
+                }
             }
         }
         for (text, _) in [amounts.quantity, amounts.cash].into_iter().flatten() {
@@ -328,6 +332,20 @@ mod tests {
             is_doubted(&text, "line 3: quantity: the file stops");
         }
         is_doubted("kind,member,counterparty,trade\ncancel,0,1,T-1", "line 2: trade: the file");
+    }
+
+    #[test]
+    fn a_cut_just_before_a_last_flag_loses_no_link_and_no_hold() {
+        let group = format!("{PAYMENTS},linked\ntransfer,1,2,S1,5,true\ntransfer,2,1,USD,9.00,");
+        let (half, _) = group.split_once("true").unwrap();
+        is_doubted(half, "line 2: linked: the file stops");
+        let two = Totals { rows: Some(2), total: None };
+        assert!(read(half, two, true).is_err());
+        assert_eq!(read(&group, two, true).unwrap(), rows(&format!("{group}false")).unwrap());
+
+        let held = format!("{INSTRUCTIONS},cash,hold\ndeliver,{TERMS},9.00,");
+        is_doubted(&held, "line 2: hold: the file stops");
+        rows(&format!("{held}true")).unwrap();
     }
 
     #[test]
