@@ -71,7 +71,8 @@ does not have was measured on one of those.
 | [A whole day of instructions](whole-day.md) | An instruction can wait for a day but must be sent soon, so one that has ended is soon forgotten. |
 | [What a result lists](what-a-result-lists.md) | One function says what a transaction moves, and notices will list what a `settle` has moved. |
 | [The state](state.md) | Accounts are fixed records that are hashed in SIMD batches, and a snapshot copies only what changes. |
-| [Signatures](signatures.md) | One Ed25519 library gives the verdict on every processor, although another is faster. |
+| [Signatures](signatures.md) | One Ed25519 library has the last word on every processor. |
+| [Ed25519 in vector lanes](vector-ed25519.md) | Our own code checks large groups six times as fast, and may only accept. |
 | [The log](log.md) | The log and its index are our own, because each library that we measured broke a budget. |
 | [Snapshots](snapshots.md) | Validators take them in turns, and nothing depends on one until it is on disk with its certificate. |
 | [A snapshot's parts](snapshot-parts.md) | Each part has its own digests, chunks and check, under the bytes of version 3. |

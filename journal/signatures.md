@@ -6,7 +6,7 @@ each.
 **The answer.** The default build checks them with `curve25519-dalek` on every processor. A library that is three
 times as fast with AVX-512 IFMA, but is an alpha release, was a feature that was off by default. It has since been
 deleted, because operators were told not to use it and so no figure should rest on it (`experiments/run signatures/commonware`).
-[The last decision](#one-verifier-by-default) says why; the sections before it tell how we got there.
+[The last decision](#one-verifier-by-default) says why; the sections before it tell how we got there. Good groups are now first offered to [vector lanes](vector-ed25519.md).
 
 ## What a library must do
 

@@ -86,7 +86,7 @@ pub(crate) fn deal(
     let releases = Releases::default();
     let latest = Writer::<Latest>::default();
 
-    let sigverify = Arc::new(SigVerify::new(&genesis, config.execution.signature_threads)?);
+    let sigverify = Arc::new(SigVerify::new(&genesis, &config.execution)?);
     let execution_queue = Arc::new(ExecutionQueue::default());
     let certification = Arc::new(Certification::new(metrics.stages.certificate.clone()));
     let tickets = Tickets::default();

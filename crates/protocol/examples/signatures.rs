@@ -6,7 +6,7 @@ use std::{hint::black_box, time::Instant};
 
 use tallyrun_protocol::{
     AccountId, AssetId, Digest, Entry, Envelope, SecretKey, Signature, Timestamp, Transaction,
-    ed25519::check_envelopes,
+    ed25519::{Vectors, check_envelopes},
 };
 
 fn main() {
@@ -28,25 +28,27 @@ fn main() {
 
     println!("microseconds per signature; each envelope has 10 transactions and 2 signatures");
     println!("sealing: {:.1}", time(1, || drop(black_box(seal(0)))));
-    println!(
-        "{:>10} {:>10} {:>10} {:>10} {:>10}",
-        "signatures", "all good", "one bad", "1 in 10", "all bad"
-    );
-    for size in [1, 4, 16, 64, 200, 500, 2000] {
-        let [none, one, tenth, all] = [0, size, 10, 1].map(|bad_every| {
-            let is_bad = |at: usize| at.checked_rem(bad_every) == Some(0);
-            let group =
-                Vec::from_iter((0..size).map(|at| if is_bad(at) { &bad[at] } else { &good[at] }));
-            time(size, || drop(black_box(check_envelopes(&group, [0; 32]))))
-        });
-        println!("{:10} {none:10.1} {one:10.1} {tenth:10.1} {all:10.1}", 2 * size);
+    let headings = ["vectors", "signatures", "all good", "one bad", "1 in 10", "all bad"];
+    println!("{}", headings.map(|heading| format!("{heading:>10}")).join(" "));
+    for vectors in [Vectors::Off, Vectors::Avx2, Vectors::Ifma] {
+        for size in [1, 2, 4, 8, 16, 64, 200, 750, 2000] {
+            let [none, one, tenth, all] = [0, size, 10, 1].map(|bad_every| {
+                let is_bad = |at: usize| at.checked_rem(bad_every) == Some(0);
+                let group = Vec::from_iter(
+                    (0..size).map(|at| if is_bad(at) { &bad[at] } else { &good[at] }),
+                );
+                time(size, || drop(black_box(check_envelopes(&group, vectors, [0; 32]))))
+            });
+            let name = format!("{vectors:?}");
+            println!("{name:>10} {:10} {none:10.2} {one:10.1} {tenth:10.1} {all:10.1}", 2 * size);
+        }
     }
 }
 
-/// The best round of a third of a second.
+/// The best round of a tenth of a second.
 fn time(envelopes: usize, work: impl Fn()) -> f64 {
     let (start, mut best) = (Instant::now(), f64::MAX);
-    while start.elapsed().as_millis() < 300 {
+    while start.elapsed().as_millis() < 100 {
         let round = Instant::now();
         work();
         best = best.min(round.elapsed().as_secs_f64());

@@ -126,7 +126,10 @@ mod tests {
         let good = rotations(&[proven(); 9]).unwrap();
         let bad = rotations(&[&[proven(); 8][..], &[false_proof]].concat()).unwrap();
         assert!(good.is_well_signed() && !bad.is_well_signed());
-        assert_eq!(ed25519::check_envelopes(&[&good, &bad], [7; 32]), [true, false]);
+        assert_eq!(
+            ed25519::check_envelopes(&[&good, &bad], ed25519::Vectors::Ifma, [7; 32]),
+            [true, false]
+        );
     }
 
     #[test]
@@ -147,7 +150,10 @@ mod tests {
                 let envelope =
                     Envelope::sign(Digest::ZERO, Timestamp(0), 0, entries, &[&key]).unwrap();
                 assert_eq!(envelope.is_well_signed(), holds);
-                assert_eq!(ed25519::all_well_signed(&[&envelope], [7; 32]), holds);
+                assert_eq!(
+                    ed25519::all_well_signed(&[&envelope], ed25519::Vectors::Ifma, [7; 32]),
+                    holds
+                );
             }
         }
     }

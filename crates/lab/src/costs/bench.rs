@@ -72,7 +72,11 @@ impl Load {
     /// All that a validator does to a batch before it executes it. What the verdict is does not matter here.
     pub fn check(&mut self) {
         self.envelopes = Batch::new(BatchBody::clone(&self.batch)).open(NEWEST_PROTOCOL);
-        black_box(ed25519::all_well_signed(&Vec::from_iter(&self.envelopes), [0; 32]));
+        black_box(ed25519::all_well_signed(
+            &Vec::from_iter(&self.envelopes),
+            ed25519::Vectors::Off,
+            [0; 32],
+        ));
     }
 }
 

@@ -145,8 +145,13 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
     let (mut group, mut admitted_work) = (Vec::new(), 0);
     while waiting.recv_many(&mut group, MAX_GROUP).await > 0 {
         let envelopes = Vec::from_iter(group.iter().map(|submission| &submission.envelope));
-        let (well_signed, time) =
-            clock::timed(|| ed25519::check_envelopes(&envelopes, rand::random()));
+        let (well_signed, time) = clock::timed(|| {
+            ed25519::check_envelopes(
+                &envelopes,
+                shared.config.execution.signature_vectors,
+                rand::random(),
+            )
+        });
         let forgeries = well_signed.iter().filter(|&&good| !good).count() as u32;
         let node_status = shared.node_status.lock().clone();
         let mut admitted = Vec::with_capacity(group.len());

@@ -4,10 +4,10 @@ use tallyrun_executor::Executor;
 use tallyrun_protocol::{CommittedBlock, Envelope, ed25519};
 use tallyrun_state::{Executed, State};
 
-/// Also returns the envelopes whose batches are well signed.
+/// Also returns the envelopes whose batches are well signed. An audit is a second opinion, so it uses no vectors.
 pub(crate) fn execute(state: &mut State, committed: &CommittedBlock) -> (Vec<Envelope>, Executed) {
     let is_honest = |envelopes: &Vec<Envelope>| {
-        ed25519::all_well_signed(&Vec::from_iter(envelopes), rand::random())
+        ed25519::all_well_signed(&Vec::from_iter(envelopes), ed25519::Vectors::Off, rand::random())
     };
     let CommittedBlock { block, batches, .. } = committed;
     let protocol = state.registry().epoch().protocol;

@@ -13,7 +13,6 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    num::NonZeroUsize,
     sync::Arc,
 };
 
@@ -21,6 +20,8 @@ use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tallyrun_protocol::{Batch, Envelope, Genesis, Tip, ValidatorId, ed25519};
+
+use crate::setup::config::Execution;
 
 /// The fewest signatures that are worth another thread, and the most that are checked as one. Each share
 /// pays again for its signers' keys, and the least takes some 10 ms, which pass while the votes travel.
@@ -33,6 +34,7 @@ pub(crate) struct SigVerify {
     arrived: Condvar,
     checked: Condvar,
     helpers: Option<ThreadPool>,
+    vectors: ed25519::Vectors,
     max_lane_work: u64,
 }
 
@@ -67,7 +69,8 @@ enum Stage {
 }
 
 impl SigVerify {
-    pub(crate) fn new(genesis: &Genesis, threads: NonZeroUsize) -> Result<Self> {
+    pub(crate) fn new(genesis: &Genesis, config: &Execution) -> Result<Self> {
+        let threads = config.signature_threads;
         let pool = ThreadPoolBuilder::new().num_threads(threads.get());
         let helpers = (threads.get() > 1)
             .then(|| pool.thread_name(|number| format!("signatures-{number}")).build());
@@ -78,6 +81,7 @@ impl SigVerify {
             arrived: Condvar::new(),
             checked: Condvar::new(),
             helpers: helpers.transpose()?,
+            vectors: config.signature_vectors,
             max_lane_work: genesis.parameters.max_lane_work,
         })
     }
@@ -213,7 +217,8 @@ impl SigVerify {
         }));
         let threads = self.helpers.as_ref().map_or(1, ThreadPool::current_num_threads);
         let shares = shares(&distinct, threads);
-        let check = |share: &&[&Envelope]| ed25519::all_well_signed(share, rand::random());
+        let check =
+            |share: &&[&Envelope]| ed25519::all_well_signed(share, self.vectors, rand::random());
         match &self.helpers {
             Some(helpers) if shares.len() > 1 => helpers.install(|| shares.par_iter().all(check)),
             _ => shares.iter().all(check),
@@ -288,6 +293,10 @@ mod tests {
 
     use super::*;
 
+    fn on_threads(threads: usize) -> Execution {
+        Execution { signature_threads: threads.try_into().unwrap(), ..Execution::default() }
+    }
+
     fn envelope(nonce: u64) -> Envelope {
         let transaction = Transaction::Freeze { account: AccountId(0) };
         let entries = vec![Entry::new(transaction)];
@@ -317,7 +326,7 @@ mod tests {
     #[test]
     fn a_copy_shares_a_verdict_only_if_its_signatures_are_the_same() {
         let genesis = development::genesis(1, 1, Timestamp(0));
-        let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
+        let sigverify = SigVerify::new(&genesis, &on_threads(1)).unwrap();
         let good = envelope(0);
         assert!(sigverify.all_well_signed([&good, &good].into_iter()));
         assert!(!sigverify.all_well_signed([&good, &forged(&good), &good].into_iter()));
@@ -327,7 +336,7 @@ mod tests {
     #[test]
     fn a_batch_that_states_less_work_than_its_envelopes_have_is_dropped_whole() {
         let genesis = development::genesis(1, 1, Timestamp(0));
-        let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
+        let sigverify = SigVerify::new(&genesis, &on_threads(1)).unwrap();
         let entries = vec![Entry::new(Transaction::Freeze { account: AccountId(0) }); 100];
         let key = development::party_key(PartyId(0));
         let slow = Envelope::sign(Digest::ZERO, Timestamp(0), 0, entries, &[&key]).unwrap();
@@ -342,7 +351,7 @@ mod tests {
     #[test]
     fn a_false_proof_of_a_voting_key_is_a_forgery_and_never_reaches_execution() {
         let genesis = development::genesis(1, 1, Timestamp(0));
-        let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
+        let sigverify = SigVerify::new(&genesis, &on_threads(1)).unwrap();
         let (validator, key) = (ValidatorId(0), development::party_key(PartyId(0)));
         let genuine = Credentials::new(
             Digest::ZERO,
@@ -372,7 +381,7 @@ mod tests {
         let envelopes = vec![envelope(0)];
         let batches = [batch(0, &envelopes)];
         for (ahead, admitted) in [(0, false), (0, true), (1, false), (1, true)] {
-            let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
+            let sigverify = SigVerify::new(&genesis, &on_threads(1)).unwrap();
             sigverify.offer(&batches[0], ahead, admitted.then(|| envelopes.clone()));
             let found = [ahead, 0, 1].map(|protocol| sigverify.envelopes(&batches, protocol).len());
             assert_eq!(found, [ahead as usize, 0, 1], "admitted: {admitted}");
@@ -382,7 +391,7 @@ mod tests {
     #[test]
     fn a_forgery_of_a_later_version_is_not_looked_at() {
         let genesis = development::genesis(1, 1, Timestamp(0));
-        let sigverify = SigVerify::new(&genesis, NonZeroUsize::MIN).unwrap();
+        let sigverify = SigVerify::new(&genesis, &on_threads(1)).unwrap();
         for (protocol, is_found) in [(0, false), (1, true)] {
             sigverify.envelopes(&[batch(0, &[forged(&envelope(0))])], protocol);
             assert_eq!(sigverify.table.lock().lanes[0].suspect, is_found);
@@ -414,7 +423,7 @@ mod tests {
         let fork = batch(1, &[envelope(1_000)]);
 
         for threads in [1, 3] {
-            let sigverify = SigVerify::new(&genesis, NonZeroUsize::new(threads).unwrap()).unwrap();
+            let sigverify = SigVerify::new(&genesis, &on_threads(threads)).unwrap();
             std::thread::scope(|scope| {
                 scope.spawn(|| sigverify.run());
                 for ahead in [&[], &batches[..], &batches[1..], &[fork.clone(), batches[2].clone()]]

@@ -29,9 +29,9 @@ struct Terms {
 
 impl Terms {
     fn of(Claim { key, message, signature }: &Claim, namespace: &[u8]) -> Option<Self> {
-        let (r, s) = signature.0.split_at(32);
+        let (r, s) = signature.split_at(32);
         let s = Scalar::from_canonical_bytes(array(s)).into_option()?;
-        let hashed = [r, &key.0, &[namespace.len() as u8], namespace, message];
+        let hashed = [r, &key[..], &[namespace.len() as u8], namespace, message];
         let k = Scalar::from_hash(hashed.iter().fold(Sha512::new(), Sha512::chain_update));
         Some(Self { r: point(array(r))?, s, k })
     }
@@ -43,7 +43,7 @@ fn point(bytes: [u8; 32]) -> Option<EdwardsPoint> {
 }
 
 pub(crate) fn holds(claim: &Claim, namespace: &[u8]) -> bool {
-    let (Some(Terms { r, s, k }), Some(key)) = (Terms::of(claim, namespace), point(claim.key.0))
+    let (Some(Terms { r, s, k }), Some(key)) = (Terms::of(claim, namespace), point(*claim.key))
     else {
         return false;
     };
@@ -64,7 +64,7 @@ pub(crate) fn all_hold(claims: &[Claim], namespace: &[u8], rng: &mut ChaCha20Rng
         of_base -= z * s;
     }
     for (key, scalar) in of_keys {
-        let Some(key) = point(key.0) else { return false };
+        let Some(key) = point(*key) else { return false };
         products.push((scalar, key));
     }
     products.push((of_base, ED25519_BASEPOINT_POINT));

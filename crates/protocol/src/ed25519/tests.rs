@@ -45,7 +45,14 @@ fn rng() -> ChaCha20Rng {
 }
 
 fn batched(claims: &[Claim], namespace: &[u8]) -> bool {
-    dalek::all_hold(claims, namespace, &mut rng())
+    let verdict = dalek::all_hold(claims, namespace, &mut rng());
+    let good = honest(0);
+    let as_many_good = vec![claims_of(&good).next().unwrap(); claims.len()];
+    for vectors in [Vectors::Avx2, Vectors::Ifma] {
+        let is_used = vectors.accept(&as_many_good, NAMESPACE, &mut rng());
+        assert_eq!(vectors.accept(claims, namespace, &mut rng()), verdict && is_used);
+    }
+    verdict
 }
 
 fn content(signers: Vec<PublicKey>, nonce: u64) -> Content {
@@ -78,21 +85,21 @@ fn with_signature(envelope: &Envelope, at: usize, edit: impl FnOnce(&mut Signatu
 /// Asserts that the reference, single checks, a batch with each case alone among honest
 /// signatures, and a search of all cases together agree. Returns how many are well signed.
 fn agreed_good(cases: &[Envelope]) -> usize {
-    let company = Vec::from_iter((0..8).map(honest));
+    let company = Vec::from_iter((0..12).map(honest));
     let mut expected = Vec::new();
     for (at, case) in cases.iter().enumerate() {
         let message = framed(&case.id());
         let good = case.signed_by().all(|(key, signature)| reference(key, &message, signature));
         assert_eq!(case.is_well_signed(), good, "single check of case {at}");
-        assert_eq!(Claim::of(case).all(|claim| dalek::holds(&claim, NAMESPACE)), good);
+        assert_eq!(claims_of(case).all(|claim| dalek::holds(&claim, NAMESPACE)), good);
         let mut group = Vec::from_iter(&company);
         group.insert(at % 9, case);
-        let claims = Vec::from_iter(group.into_iter().flat_map(Claim::of));
+        let claims = Vec::from_iter(group.into_iter().flat_map(claims_of));
         assert_eq!(batched(&claims, NAMESPACE), good, "batched checks of case {at}");
         expected.push(good);
     }
-    assert_eq!(check_envelopes(&Vec::from_iter(cases), [2; 32]), expected);
-    let together = Vec::from_iter(cases.iter().flat_map(Claim::of));
+    assert_eq!(check_envelopes(&Vec::from_iter(cases), Vectors::Ifma, [2; 32]), expected);
+    let together = Vec::from_iter(cases.iter().flat_map(claims_of));
     assert_eq!(batched(&together, NAMESPACE), !expected.contains(&false));
     expected.into_iter().filter(|good| *good).count()
 }
@@ -142,7 +149,8 @@ fn wycheproof_vectors_that_read_as_framed_pass_as_they_are() {
     for (key, message, signature, valid) in wycheproof() {
         let Some((&length @ ..0x80, rest)) = message.split_first() else { continue };
         let Some((namespace, rest)) = rest.split_at_checked(length.into()) else { continue };
-        let claims = [(); 8].map(|()| Claim { key: &key, message: rest, signature: &signature });
+        let claims =
+            [(); 8].map(|()| Claim { key: &key.0, message: rest, signature: &signature.0 });
         assert_eq!(dalek::holds(&claims[0], namespace), valid);
         assert_eq!(batched(&claims, namespace), valid);
         tried += 1;
@@ -208,8 +216,8 @@ fn errors_that_would_cancel_in_a_plain_sum_are_both_found() {
         })
     };
     let group = [&shifted(0, Scalar::ONE), &honest(1), &shifted(2, -Scalar::ONE)];
-    assert_eq!(check_envelopes(&group, [3; 32]), [false, true, false]);
-    let claims = Vec::from_iter(group.into_iter().flat_map(Claim::of));
+    assert_eq!(check_envelopes(&group, Vectors::Ifma, [3; 32]), [false, true, false]);
+    let claims = Vec::from_iter(group.into_iter().flat_map(claims_of));
     assert!(!batched(&claims, NAMESPACE));
 }
 
@@ -223,9 +231,12 @@ fn exactly_the_bad_envelopes_are_found_in_groups_of_any_size() {
             let expected =
                 Vec::from_iter((0..size).map(|_| !rng.next_u32().is_multiple_of(one_in)));
             let group = (0..size).map(|at| if expected[at] { &good[at] } else { &bad[at] });
-            assert_eq!(check_envelopes(&Vec::from_iter(group.clone()), [4; 32]), expected);
+            assert_eq!(
+                check_envelopes(&Vec::from_iter(group.clone()), Vectors::Ifma, [4; 32]),
+                expected
+            );
             if size > 0 {
-                let claims = Vec::from_iter(group.flat_map(Claim::of));
+                let claims = Vec::from_iter(group.flat_map(claims_of));
                 assert_eq!(batched(&claims, NAMESPACE), !expected.contains(&false));
             }
         }
