@@ -24,6 +24,7 @@ const BURST: Duration = Duration::from_secs(6);
 struct Culprit {
     remembered_until: Instant,
     paid_until: Instant,
+    cut_at: Instant,
     cut_until: Instant,
     next_cut: Duration,
 }
@@ -53,7 +54,7 @@ impl Culprits {
     }
 
     /// Returns for how long, unless it is cut off already, or `faulty` others are. One more would be
-    /// honest, so the fault would be our own.
+    /// honest, so the fault would be our own. No cut outlasts the memory of the last offence.
     pub(crate) fn cut_off(
         &mut self,
         peer: ValidatorId,
@@ -61,28 +62,38 @@ impl Culprits {
         now: Instant,
     ) -> Option<Duration> {
         let already = self.0.values().filter(|culprit| now < culprit.cut_until).count();
-        let culprit = self.record(peer, now);
+        let culprit = self.0.get_mut(&peer)?;
         if now < culprit.cut_until || already >= faulty {
             return None;
         }
-        let length = culprit.next_cut;
+        let length = culprit.next_cut.min(culprit.remembered_until - now);
         culprit.next_cut = (length * CUT_GROWTH).min(MEMORY);
         culprit.cut_until = now + length;
-        culprit.remembered_until = culprit.cut_until + MEMORY;
+        culprit.cut_at = now;
         Some(length)
+    }
+
+    /// Ends each cut as soon as a first one would have ended.
+    pub(crate) fn relent(&mut self) {
+        for culprit in self.0.values_mut() {
+            culprit.cut_until = culprit.cut_until.min(culprit.cut_at + FIRST_CUT);
+        }
     }
 
     pub(crate) fn cut_until(&self, peer: ValidatorId, now: Instant) -> Option<Instant> {
         self.0.get(&peer).map(|culprit| culprit.cut_until).filter(|&until| now < until)
     }
 
-    fn record(&mut self, peer: ValidatorId, now: Instant) -> &mut Culprit {
+    fn record(&mut self, peer: ValidatorId, now: Instant) {
         self.0.retain(|_, culprit| now < culprit.remembered_until);
-        let first =
-            Culprit { remembered_until: now, paid_until: now, cut_until: now, next_cut: FIRST_CUT };
-        let culprit = self.0.entry(peer).or_insert(first);
-        culprit.remembered_until = culprit.remembered_until.max(now + MEMORY);
-        culprit
+        let first = Culprit {
+            remembered_until: now,
+            paid_until: now,
+            cut_at: now,
+            cut_until: now,
+            next_cut: FIRST_CUT,
+        };
+        self.0.entry(peer).or_insert(first).remembered_until = now + MEMORY;
     }
 }
 
@@ -95,17 +106,18 @@ mod tests {
     #[test]
     fn each_offence_costs_longer_than_the_last_until_all_are_forgotten() {
         let (mut culprits, mut now) = (Culprits::default(), Instant::now());
-        for seconds in [1, 8, 64, 512, 600, 600] {
+        for seconds in [1, 8, 64, 512, 600, 1] {
+            culprits.convict(LIAR, now);
             assert_eq!(culprits.cut_off(LIAR, 1, now), Some(Duration::from_secs(seconds)));
             assert_eq!(culprits.cut_off(LIAR, 1, now), None, "what was on its way adds nothing");
             now = culprits.cut_until(LIAR, now).unwrap();
         }
-        assert_eq!(culprits.cut_off(LIAR, 1, now + MEMORY), Some(FIRST_CUT));
     }
 
     #[test]
     fn no_more_are_cut_off_than_can_be_faulty() {
         let (mut culprits, now) = (Culprits::default(), Instant::now());
+        assert!((0..10).all(|peer| culprits.convict(ValidatorId(peer), now)));
         let cuts = (0..10).filter_map(|peer| culprits.cut_off(ValidatorId(peer), 3, now));
         assert_eq!(cuts.count(), 3);
     }
