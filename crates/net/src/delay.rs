@@ -3,7 +3,8 @@
 //! Frames are held back by their receiver. The sender therefore makes the same writes as on a real
 //! network, and what it sent before a crash still arrives.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
@@ -101,32 +102,41 @@ impl Delays {
 pub(crate) struct DelayLine {
     delays: Delays,
     me: ValidatorId,
-    /// By arrival time, then by the order of reading.
-    frames: BTreeMap<(Instant, u64), (ValidatorId, Bytes)>,
-    pushed: u64,
-    /// For each peer, its latest arrival time, which no later frame may precede.
-    latest: BTreeMap<ValidatorId, Instant>,
+    /// For each peer, its frames with their arrival times, of which none precedes the one before.
+    frames: Vec<VecDeque<(Instant, Bytes)>>,
+    /// The peers that have any, by the arrival of the first.
+    peers: BinaryHeap<Reverse<(Instant, ValidatorId)>>,
 }
 
 impl DelayLine {
     pub(crate) fn new(delays: Delays, me: ValidatorId) -> Self {
-        Self { delays, me, frames: BTreeMap::new(), pushed: 0, latest: BTreeMap::new() }
+        Self { delays, me, frames: Vec::new(), peers: BinaryHeap::new() }
     }
 
     pub(crate) fn push(&mut self, from: ValidatorId, frame: Bytes, received: Instant) {
-        let jitter = self.delays.max_jitter().mul_f64(rand::rng().random());
-        let latest = self.latest.entry(from).or_insert(received);
-        *latest = (received + self.delays.one_way(from, self.me) + jitter).max(*latest);
-        self.frames.insert((*latest, self.pushed), (from, frame));
-        self.pushed += 1;
+        let jitter = rand::rng().random_range(0..=self.delays.max_jitter().as_nanos() as u64);
+        let arrival =
+            received + (self.delays.one_way(from, self.me) + Duration::from_nanos(jitter));
+        self.frames.resize_with(self.frames.len().max(from.index() + 1), VecDeque::new);
+        let frames = &mut self.frames[from.index()];
+        let latest = frames.back().map(|&(latest, _)| latest);
+        if latest.is_none() {
+            self.peers.push(Reverse((arrival, from)));
+        }
+        frames.push_back((arrival.max(latest.unwrap_or(arrival)), frame));
     }
 
     pub(crate) fn next_arrival(&self) -> Option<Instant> {
-        self.frames.first_key_value().map(|((arrival, _), _)| *arrival)
+        self.peers.peek().map(|&Reverse((arrival, _))| arrival)
     }
 
     pub(crate) fn pop_arrived(&mut self, now: Instant) -> Option<(ValidatorId, Bytes)> {
-        self.frames.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+        self.next_arrival().filter(|&arrival| arrival <= now)?;
+        let Reverse((_, from)) = self.peers.pop()?;
+        let frames = &mut self.frames[from.index()];
+        let (_, frame) = frames.pop_front()?;
+        self.peers.extend(frames.front().map(|&(arrival, _)| Reverse((arrival, from))));
+        Some((from, frame))
     }
 }
 

@@ -65,8 +65,8 @@ pub struct Backlog {
 /// that counts only if as many honest ones are slow too.
 pub(crate) fn common<T: Copy>(links: &[T], faulty: usize, harm: impl Fn(&T) -> f64) -> Option<T> {
     let mut links = links.to_vec();
-    links.sort_unstable_by(|one, other| harm(one).total_cmp(&harm(other)));
-    links.get(faulty).copied()
+    let by_harm = |one: &T, other: &T| harm(one).total_cmp(&harm(other));
+    (faulty < links.len()).then(|| *links.select_nth_unstable_by(faulty, by_harm).1)
 }
 
 /// Why a link, or the line, lowered its rate.

@@ -40,7 +40,7 @@ pub(super) fn abuse(kind: Kind, feigns_congestion: bool) -> Tamper {
             own.push(kind);
             if kind != REPORT {
                 let parcel = records.get_u32_le() * STRIDE;
-                let rest = 8 + usize::from((&records[4..]).get_u16_le());
+                let rest = 8 + shard_bytes(records);
                 own.put_u32_le(parcel);
                 own.put((&mut records).take(rest));
                 if parcel == 0 || Some(parcel) > newest {
@@ -64,6 +64,14 @@ pub(super) fn abuse(kind: Kind, feigns_congestion: bool) -> Tamper {
         }
         [own].into_iter().chain(more).map(Bytes::from).collect()
     })
+}
+
+/// How many bytes follow a shard's lengths and its index.
+fn shard_bytes(mut shard: &[u8]) -> usize {
+    let length = shard.get_u32_le() as usize;
+    let whole = usize::from(shard.get_u16_le());
+    let zeros = if shard.get_u16_le() == 0 { length.next_multiple_of(whole) - length } else { 0 };
+    whole - zeros / 8 * 8
 }
 
 /// A whole parcel of these frames.

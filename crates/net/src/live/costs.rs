@@ -163,3 +163,22 @@ fn a_bulk_frame_that_gets_no_turn_makes_us_keep_only_some_seconds_of_the_parcels
     // Ten seconds of frames may wait in the outbox, and eight of parcels are kept.
     assert!(cost.bytes_max < 200 * FRAME_BYTES as u64, "it held {} bytes", cost.bytes_max);
 }
+
+#[test]
+fn a_parcel_takes_a_few_allocations_at_each_end_and_its_packets_none() {
+    let now = Instant::now();
+    let [mut sender, mut receiver] = [(); 2].map(|()| Channel::new(LONGEST as usize, now));
+    let (mut outbox, mut frames) = (Outbox::default(), Vec::with_capacity(2));
+    let [_warming_up, allocations] = [(); 2].map(|()| {
+        outbox.push(vec![0; 18_000].into(), Prompt, Duration::ZERO, now);
+        let cost = allocation_counter::measure(|| {
+            while let Some(datagram) =
+                sender.next_datagram(&[Class::Data], (0, false), &mut outbox, now)
+            {
+                receiver.receive(&datagram, now, &mut frames, &mut LinkStatus::default()).unwrap();
+            }
+        });
+        cost.count_total
+    });
+    assert!(frames.len() == 2 && allocations <= 8, "{allocations} allocations for 16 packets");
+}

@@ -1,19 +1,24 @@
 //! The bytes of a datagram: a header, and then records. `docs/links.md` has the layout.
 
-use bytes::{Buf, BufMut, Bytes, TryGetError};
+use std::cell::RefCell;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 
 use super::parity::Shape;
 
 const SHARD: u8 = 0;
 const REPORT: u8 = 1;
 const BULK_SHARD: u8 = 2;
+const PADDING: u8 = 3;
 
 /// What is left for a datagram in the longest packet that every path carries.
 pub const DATAGRAM_BYTES: usize = 1_194;
 const HEADER_BYTES: usize = 8;
 const SHARD_HEADER_BYTES: usize = 13;
 pub(super) const LONGEST_SHARD: usize = DATAGRAM_BYTES - HEADER_BYTES - SHARD_HEADER_BYTES;
-const REPORT_BYTES: usize = 30;
+pub(super) const REPORT_BYTES: usize = 30;
+/// A datagram is padded by no more. It is enough to match one that shares its packet with QUIC's own frames.
+pub(super) const MOST_PADDING: usize = 32;
 /// A report names this many parcels at most. That is two seconds of a link's traffic, and half a packet.
 pub(super) const MOST_LACKS: usize = 64;
 /// An honest peer ends the connection long before it reaches this number.
@@ -112,7 +117,7 @@ pub(super) fn parse(
     mut datagram: &[u8],
 ) -> Result<(Header, impl Iterator<Item = Result<Record<'_>, Malformed>>), Malformed> {
     let header = Header { stamp: datagram.try_get_u32_le()?, sent: datagram.try_get_u32_le()? };
-    let records = move || (!datagram.is_empty()).then(|| parse_record(&mut datagram));
+    let records = move || (*datagram.first()? != PADDING).then(|| parse_record(&mut datagram));
     Ok((header, std::iter::from_fn(records)))
 }
 
@@ -125,7 +130,7 @@ fn parse_record<'a>(input: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
             if index >= shape.parity().end || parcel > LAST_PARCEL {
                 return Err(Malformed::Shape);
             }
-            let bytes = input.split_off(..shape.shard_bytes.into()).ok_or(Malformed::Truncated)?;
+            let bytes = input.split_off(..shape.sent_bytes(index)).ok_or(Malformed::Truncated)?;
             Ok(Record::Shard(Shard { parcel, is_bulk: kind == BULK_SHARD, shape, index, bytes }))
         }
         REPORT => {
@@ -154,13 +159,13 @@ fn parse_record<'a>(input: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
 /// A datagram being filled.
 pub(super) struct Writer {
     header: Header,
-    /// Empty, and not allocated, until the first record.
-    bytes: Vec<u8>,
+    /// Empty, and without room, until the first record.
+    bytes: BytesMut,
 }
 
 impl Writer {
     pub(crate) fn new(header: Header) -> Self {
-        Self { header, bytes: Vec::new() }
+        Self { header, bytes: BytesMut::new() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -171,31 +176,51 @@ impl Writer {
         DATAGRAM_BYTES - self.bytes.len().max(HEADER_BYTES)
     }
 
-    pub(crate) fn fits_shard(&self, shape: Shape) -> bool {
-        self.room() >= SHARD_HEADER_BYTES + usize::from(shape.shard_bytes)
+    /// The bytes of its records so far.
+    pub(crate) fn used(&self) -> usize {
+        self.bytes.len().saturating_sub(HEADER_BYTES)
+    }
+
+    pub(crate) fn fits_shard(&self, shape: Shape, index: u16) -> bool {
+        self.room() >= SHARD_HEADER_BYTES + shape.sent_bytes(index)
     }
 
     pub(crate) fn fits_report(&self, lacks: &[Lack]) -> bool {
         self.room() >= REPORT_BYTES + size_of_val(lacks)
     }
 
-    fn begin(&mut self, kind: u8) -> &mut Vec<u8> {
+    fn begin(&mut self, kind: u8) -> &mut BytesMut {
         if self.bytes.is_empty() {
-            self.bytes.reserve_exact(DATAGRAM_BYTES);
+            self.bytes = spare_buffer();
             self.bytes.put_u32_le(self.header.stamp);
             self.bytes.put_u32_le(self.header.sent);
         }
-        self.bytes.push(kind);
+        self.bytes.put_u8(kind);
         &mut self.bytes
     }
 
+    #[cfg(test)]
     pub(crate) fn shard(&mut self, shard: &Shard) {
-        let out = self.begin(if shard.is_bulk { BULK_SHARD } else { SHARD });
-        out.put_u32_le(shard.parcel);
-        out.put_u32_le(shard.shape.length);
-        out.put_u16_le(shard.shape.shard_bytes);
-        out.put_u16_le(shard.index);
-        out.put_slice(shard.bytes);
+        let Shard { parcel, is_bulk, shape, index, bytes } = *shard;
+        self.blank_shard(parcel, is_bulk, shape, index).copy_from_slice(bytes);
+    }
+
+    /// Returns the place of the shard's bytes, which are all zero.
+    pub(crate) fn blank_shard(
+        &mut self,
+        parcel: u32,
+        is_bulk: bool,
+        shape: Shape,
+        index: u16,
+    ) -> &mut [u8] {
+        let out = self.begin(if is_bulk { BULK_SHARD } else { SHARD });
+        out.put_u32_le(parcel);
+        out.put_u32_le(shape.length);
+        out.put_u16_le(shape.shard_bytes);
+        out.put_u16_le(index);
+        let start = out.len();
+        out.put_bytes(0, shape.sent_bytes(index));
+        &mut out[start..]
     }
 
     pub(crate) fn report(&mut self, report: &Report) {
@@ -211,9 +236,27 @@ impl Writer {
         }
     }
 
-    pub(crate) fn finish(self) -> Bytes {
-        self.bytes.into()
+    /// Brings it to this length, if that takes little. No record can follow.
+    pub(crate) fn pad_to(&mut self, length: usize) {
+        let missing = length.saturating_sub(self.bytes.len());
+        if missing <= MOST_PADDING.min(self.room()) {
+            self.bytes.put_bytes(PADDING, missing);
+        }
     }
+
+    pub(crate) fn finish(self) -> Bytes {
+        self.bytes.freeze()
+    }
+}
+
+/// Room for a datagram. QUIC has dropped each before the next is written, so all use the same memory.
+fn spare_buffer() -> BytesMut {
+    thread_local!(static SPARE: RefCell<BytesMut> = RefCell::default());
+    SPARE.with_borrow_mut(|spare| {
+        spare.reserve(DATAGRAM_BYTES);
+        let rest = spare.split_off(DATAGRAM_BYTES);
+        std::mem::replace(spare, rest)
+    })
 }
 
 #[cfg(test)]
@@ -242,14 +285,18 @@ mod tests {
     #[test]
     fn the_bytes_of_records_and_of_parity_never_change() {
         let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("{it:02x}")));
-        let mut parcel = Vec::from_iter(1..=17);
-        Shape { length: 17, shard_bytes: 1 }.encode(&mut parcel);
+        let (shape, frames) = (Shape { length: 33, shard_bytes: 2 }, [Bytes::from_iter(1..=29)]);
+        let shards = [0, 16, 17, 18].map(|index| {
+            let mut shard = [0; 2];
+            shape.write(&frames, index, &mut shard);
+            hex(&shard)
+        });
         let records = [
             "4d0000004e0000000009000000040000000400010061626364",
             "0101000000030000000400000005000000060000000700000008000000010200000009000000",
         ];
         assert_eq!(hex(&sample().0), records.concat());
-        assert_eq!(hex(&parcel[17..]), "1110");
+        assert_eq!(shards, ["001d", "1c1d", "001d", "1e1f"]);
         assert_eq!(crate::WIRE_VERSION, 6);
     }
 
@@ -265,5 +312,17 @@ mod tests {
         let (datagram, _) = sample();
         let whole = (0..datagram.len()).filter(|&end| records(&datagram[..end]).is_ok());
         assert!(whole.eq([8, 25]));
+    }
+
+    #[test]
+    fn a_first_shard_comes_without_most_of_its_zeros_and_padding_ends_a_datagram() {
+        let shape = Shape::checked(600 + 19, 600).unwrap();
+        let shard = Shard { parcel: 9, is_bulk: false, shape, index: 0, bytes: &[7; 24] };
+        let mut writer = Writer::new(Header { stamp: 77, sent: 78 });
+        writer.shard(&shard);
+        writer.pad_to(50);
+        let datagram = writer.finish();
+        assert_eq!(datagram[44..], [7, 3, 3, 3, 3, 3]);
+        assert_eq!(records(&datagram).unwrap(), [Record::Shard(shard)]);
     }
 }

@@ -7,26 +7,45 @@
 use std::iter::StepBy;
 use std::ops::Range;
 
-use super::datagram::LONGEST_SHARD;
+use bytes::Bytes;
+
+use super::datagram::{LONGEST_SHARD, MOST_PADDING};
 
 /// A group has at most this many data shards, so a long parcel's parity is a sixteenth of it.
-const GROUP_SHARDS: u16 = 16;
+pub(super) const GROUP_SHARDS: u16 = 16;
 /// A parcel is cut evenly into shards that fill more than half of a datagram, so none is shorter.
 const LEAST_SHARD_BYTES: u16 = 512;
+/// A parcel of up to this many shards is cut so that its packets, with what else they carry, are equally
+/// long. The system then takes them in one call.
+const EVEN_SHARDS: usize = 8;
+/// The first shard is sent without its zeros, in units of this many.
+const OMITTED_UNIT: usize = EVEN_SHARDS;
 /// With their parity, so many shards can be numbered in 16 bits. The longest frame needs half.
 const MOST_SHARDS: u32 = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Shape {
-    /// The parcel's bytes. The last data shard is filled up with zeros.
+    /// The parcel's bytes. Zeros go before them, to fill up the first data shard.
     pub length: u32,
     pub shard_bytes: u16,
 }
 
 impl Shape {
-    /// For a parcel that is not empty.
-    pub(crate) fn choose(length: usize) -> Self {
-        let shard_bytes = length.div_ceil(length.div_ceil(LONGEST_SHARD));
+    /// For a parcel that is not empty. Its first shard is to share a datagram with so many bytes `beside`
+    /// it, and its parity with `beside_parity`.
+    pub(crate) fn choose(length: usize, beside: usize, beside_parity: usize) -> Self {
+        let even = || {
+            let total = length + beside;
+            if total <= LONGEST_SHARD - MOST_PADDING {
+                return Some(length);
+            }
+            let count = total.div_ceil(LONGEST_SHARD - MOST_PADDING - beside_parity);
+            let bytes = (total / count).max(length.div_ceil(count));
+            (count <= EVEN_SHARDS && bytes >= LEAST_SHARD_BYTES.into()).then_some(bytes)
+        };
+        let shares = beside.max(beside_parity) < LEAST_SHARD_BYTES.into();
+        let alone = || length.div_ceil(length.div_ceil(LONGEST_SHARD));
+        let shard_bytes = shares.then(even).flatten().unwrap_or_else(alone);
         Self { length: length as u32, shard_bytes: shard_bytes as u16 }
     }
 
@@ -80,12 +99,45 @@ impl Shape {
         self.place(self.parity().end).start
     }
 
-    /// Extends a parcel's bytes to all of its shards.
-    pub(crate) fn encode(self, buffer: &mut Vec<u8>) {
-        buffer.resize(self.buffer_bytes(), 0);
-        let (data, parity) = buffer.split_at_mut(self.place(self.data()).start);
-        for (shard, index) in data.chunks(self.shard_bytes.into()).zip(0..) {
-            xor(&mut parity[self.place(self.group_of(index))], shard);
+    /// How many zeros go before the parcel's bytes.
+    pub(crate) fn zeros(self) -> usize {
+        self.place(self.data()).start - self.length as usize
+    }
+
+    /// How many of its last bytes a shard is sent as.
+    pub(crate) fn sent_bytes(self, index: u16) -> usize {
+        let omitted = if index == 0 { self.zeros() / OMITTED_UNIT * OMITTED_UNIT } else { 0 };
+        usize::from(self.shard_bytes) - omitted
+    }
+
+    /// Writes a shard of the parcel of these frames over zeros, of which there are its `sent_bytes`.
+    pub(crate) fn write(self, frames: &[Bytes], index: u16, out: &mut [u8]) {
+        if index < self.data() {
+            self.gather(frames, index, out, <[u8]>::copy_from_slice);
+        } else {
+            for member in self.members(self.group_of(index)) {
+                self.gather(frames, member, out, xor);
+            }
+        }
+    }
+
+    /// Has `put` bring each piece of a data shard to its place in `out`, which ends where the shard does.
+    /// A parcel is each frame's length, and then its bytes.
+    fn gather(self, frames: &[Bytes], index: u16, out: &mut [u8], put: impl Fn(&mut [u8], &[u8])) {
+        let end = self.place(index).end;
+        let start = end - out.len();
+        let mut at = self.zeros();
+        for frame in frames {
+            for piece in [&(frame.len() as u32).to_le_bytes()[..], frame] {
+                let (from, to) = (at.max(start), (at + piece.len()).min(end));
+                if from < to {
+                    put(&mut out[from - start..to - start], &piece[from - at..to - at]);
+                }
+                at += piece.len();
+            }
+            if at >= end {
+                return;
+            }
         }
     }
 }
@@ -107,23 +159,18 @@ mod tests {
     #[test]
     fn the_loss_of_any_one_shard_in_each_group_is_repaired() {
         let mut rng = StdRng::seed_from_u64(1);
-        for _ in 0..200 {
-            let frame = Vec::from_iter((0..rng.random_range(1_401..60_000)).map(|_| rng.random()));
-            let mut buffer = [&(frame.len() as u32).to_le_bytes()[..], &frame].concat();
-            let shape = Shape::choose(buffer.len());
-            shape.encode(&mut buffer);
+        for longest in [5_000, 60_000].repeat(200) {
+            let frame = Vec::from_iter((0..rng.random_range(1_401..longest)).map(|_| rng.random()));
+            let frame = Bytes::from(frame);
+            let shape = Shape::choose(4 + frame.len(), rng.random_range(0..600), 0);
             let (mut incoming, mut frames) = (Incoming::new(MAX_FRAME_BYTES), Vec::new());
             for group in 0..shape.groups() {
                 let mut shards = Vec::from_iter(shape.members(group).chain([shape.data() + group]));
                 shards.swap_remove(rng.random_range(0..shards.len()));
                 for index in shards {
-                    let shard = Shard {
-                        parcel: 0,
-                        is_bulk: false,
-                        shape,
-                        index,
-                        bytes: &buffer[shape.place(index)],
-                    };
+                    let bytes = &mut vec![0; shape.sent_bytes(index)];
+                    shape.write(std::slice::from_ref(&frame), index, bytes);
+                    let shard = Shard { parcel: 0, is_bulk: false, shape, index, bytes };
                     incoming.take(&shard, &mut frames, &mut LinkStatus::default()).unwrap();
                 }
             }
@@ -133,10 +180,15 @@ mod tests {
 
     #[test]
     fn every_shape_that_is_chosen_is_accepted_and_has_little_parity() {
-        for shape in (1..5_000).chain([42_000, MAX_FRAME_BYTES + 4]).map(Shape::choose) {
-            assert_eq!(Shape::checked(shape.length, shape.shard_bytes), Some(shape));
+        for length in (1..10_000).chain([42_000, MAX_FRAME_BYTES + 4]) {
+            for (beside, beside_parity) in [(0, 0), (30, 0), (180, 150), (511, 511), (1_186, 1_186)]
+            {
+                let shape = Shape::choose(length, beside, beside_parity);
+                assert_eq!(Shape::checked(shape.length, shape.shard_bytes), Some(shape));
+                assert!(usize::from(shape.shard_bytes) <= LONGEST_SHARD);
+            }
         }
-        let parity = |length| Shape::choose(length).parity();
+        let parity = |length| Shape::choose(length, 0, 0).parity();
         assert_eq!([5_000, 42_000, MAX_FRAME_BYTES].map(parity), [5..6, 36..39, 14_303..15_197]);
     }
 }

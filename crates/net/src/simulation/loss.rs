@@ -131,3 +131,19 @@ fn a_local_path_gets_no_protection_until_it_has_lost_a_packet() {
     assert!(packets_in_a_second(&mut world) >= 35);
     assert_eq!((world.undelivered(Urgent), world.undelivered(Prompt)), (0, 0));
 }
+
+#[test]
+fn a_vote_and_the_batches_that_ride_with_it_take_one_write_and_one_packet_protects_them() {
+    let mut world = World::connected(2, Conditions::default());
+    world.work(SECOND, 3_000);
+    let (writes, packets) = (world.writes, world.link(SENDER, PEER).packets_sent);
+    for batch_bytes in (0..100).map(|nth| 400 + 30 * nth) {
+        world.broadcast(batch_bytes, Lazy);
+        world.broadcast(140, Urgent);
+        world.run(200 * MS);
+    }
+    let (writes, packets) =
+        (world.writes - writes, world.link(SENDER, PEER).packets_sent - packets);
+    assert!(writes <= 210 && packets <= 370, "{writes} writes of {packets} packets");
+    assert_eq!(world.undelivered(Lazy) + world.undelivered(Urgent), 0);
+}

@@ -17,6 +17,9 @@ use tallyrun_protocol::ValidatorId;
 /// on a machine that is short of time even a flooder stays within its share.
 const PRICE_WEIGHT: u32 = 8;
 
+/// Peers that are less than this ahead of their shares, with the price of their next step, simply take turns.
+const NEGLIGIBLE: Duration = Duration::from_millis(1);
+
 pub struct FairQueue<T> {
     /// Each item with its price: the longest that it is expected to take.
     queues: Vec<VecDeque<(T, Duration)>>,
@@ -75,6 +78,22 @@ impl<T> FairQueue<T> {
 
     /// The next item of the peer that is least ahead of its share, unless all are too far ahead.
     pub(crate) fn pop(&mut self, budget: &Budget, now: Instant) -> Option<(ValidatorId, T)> {
+        let &(first, _) = self.turns.front()?;
+        let (_, price) = self.queues[first.index()][0];
+        let peer = if budget.debt(Payer::Peer(first), now) + price * PRICE_WEIGHT < NEGLIGIBLE {
+            self.turns.pop_front()?.0
+        } else {
+            self.choose(budget, now)?
+        };
+        let item = self.take_first(peer);
+        if !self.queues[peer.index()].is_empty() {
+            self.turns.push_back((peer, None));
+        }
+        Some((peer, item))
+    }
+
+    /// Takes that peer out of the turns.
+    fn choose(&mut self, budget: &Budget, now: Instant) -> Option<ValidatorId> {
         let rank = |(place, (peer, since)): (usize, &mut (ValidatorId, Option<Instant>))| {
             let (peer, waited) = (*peer, now - *since.get_or_insert(now));
             let debt =
@@ -93,11 +112,7 @@ impl<T> FairQueue<T> {
         for (other, since) in &mut self.turns {
             since.take_if(|_| self.queues[other.index()][0].1 < 2 * price);
         }
-        let item = self.take_first(peer);
-        if !self.queues[peer.index()].is_empty() {
-            self.turns.push_back((peer, None));
-        }
-        Some((peer, item))
+        Some(peer)
     }
 
     /// When there will next be something to pop, unless all queues are empty.
