@@ -4,7 +4,10 @@ use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use tallyrun_protocol::{Digest, ValidatorId};
@@ -15,7 +18,8 @@ const FORMAT: &str = "FORMAT";
 const LOCK: &str = "LOCK";
 const ASIDE: &str = ".damaged";
 const TITLE: &str = "tallyrun store format";
-const VERSION: u32 = 4;
+/// Format 5 packs notices and the entries of the index. All that format 4 wrote is valid in it.
+const VERSION: u32 = 5;
 /// That of release 0.3.0. No release reads an earlier one.
 const FIRST_LASTING_VERSION: u32 = 4;
 
@@ -23,6 +27,10 @@ const FIRST_LASTING_VERSION: u32 = 4;
 #[derive(Debug)]
 pub(crate) struct Folder {
     pub path: PathBuf,
+    /// The lines of `FORMAT` after the first.
+    owner: String,
+    /// Whether it is of format 5.
+    pub may_pack: Arc<AtomicBool>,
     reserved_bytes: u64,
     /// The first sync that failed, and why.
     failure: OnceLock<(PathBuf, String)>,
@@ -43,17 +51,25 @@ impl Folder {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path.into())),
             Err(TryLockError::Error(cause)) => return Err(cause).at(path),
         }
-        let expected = format!("{}validator {validator}\n", heading(network));
+        let owner = format!("network {network}\nvalidator {validator}\n");
         if !exists(&path.join(FORMAT))? && !exists(&path.join(CHAIN))? {
-            let draft = path.join(FORMAT).with_extension("new");
-            let mut file = File::create(&draft).at(&draft)?;
-            file.write_all(expected.as_bytes()).and_then(|()| file.sync_all()).at(&draft)?;
-            rename(&draft, &path.join(FORMAT))?;
+            write_format(path, FIRST_LASTING_VERSION, &owner)?;
             // The folder itself may be new.
             sync(&path.join(".."))?;
         }
-        check(path, &expected)?;
-        Ok(Self { path: path.into(), reserved_bytes, failure: OnceLock::new(), _lock: lock })
+        let may_pack = Arc::new(AtomicBool::new(check(path, &owner)? == VERSION));
+        let failure = OnceLock::new();
+        Ok(Self { path: path.into(), owner, may_pack, reserved_bytes, failure, _lock: lock })
+    }
+
+    /// From now on release 0.3.0 refuses the folder, which it would otherwise misread.
+    pub(crate) fn raise_format(&self) -> Result<()> {
+        if !self.may_pack.load(SeqCst) {
+            self.check_room(0)?;
+            write_format(&self.path, VERSION, &self.owner)?;
+            self.may_pack.store(true, SeqCst);
+        }
+        Ok(())
     }
 
     /// Passes on the outcome of a write by a thread that carries on after errors.
@@ -88,28 +104,37 @@ pub(crate) fn inspect(path: &Path, network: Digest) -> Result<()> {
     if !exists(&path.join(CHAIN))? {
         return Err(Error::Missing(path.into()));
     }
-    check(path, &heading(network))
+    check(path, &format!("network {network}\n")).map(drop)
 }
 
-fn heading(network: Digest) -> String {
-    format!("{TITLE} {VERSION}\nnetwork {network}\n")
+fn write_format(folder: &Path, version: u32, owner: &str) -> Result<()> {
+    let (draft, text) = (folder.join(FORMAT).with_extension("new"), title(version) + owner);
+    let mut file = File::create(&draft).at(&draft)?;
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).at(&draft)?;
+    rename(&draft, &folder.join(FORMAT))
 }
 
-fn check(folder: &Path, expected: &str) -> Result<()> {
+fn title(version: u32) -> String {
+    format!("{TITLE} {version}\n")
+}
+
+/// Returns the version of the folder's format.
+fn check(folder: &Path, owner: &str) -> Result<u32> {
     let path = folder.join(FORMAT);
     let bytes = fs::read(&path).expected_at(&path, 0)?;
     let text = String::from_utf8_lossy(&bytes);
-    if (1..FIRST_LASTING_VERSION).any(|old| text.starts_with(&format!("{TITLE} {old}\n"))) {
+    let version = (1..VERSION).find(|&old| text.starts_with(&title(old))).unwrap_or(VERSION);
+    if version < FIRST_LASTING_VERSION {
         return Err(Error::Withdrawn(folder.into()));
     }
     let mut lines = text.lines();
-    for expected in expected.lines() {
+    for expected in (title(version) + owner).lines() {
         let found = lines.next().unwrap_or_default();
         if found != expected {
             return Err(Error::Foreign { path, found: found.into(), expected: expected.into() });
         }
     }
-    Ok(())
+    Ok(version)
 }
 
 pub(crate) fn exists(path: &Path) -> Result<bool> {

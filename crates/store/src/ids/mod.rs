@@ -12,17 +12,25 @@ use std::{
     hash::BuildHasher,
     mem,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
+use tallyrun_executor::{Engine, Executor, Team};
 use tallyrun_protocol::{BlockResults, Digest, Height, Timestamp};
 
 use self::run::{Draft, Entry, Run, Span};
-use crate::{Error, Result, error::At, folder};
+use crate::{
+    Error, Result,
+    error::At,
+    folder::{self, Folder},
+};
 
 const FAN_IN: usize = 4;
 /// A height counts as this many ids, so that even an idle chain has few to re-read at a start.
@@ -37,6 +45,7 @@ const UNREAD: u64 = 0;
 #[derive(Debug)]
 pub(crate) struct Ids {
     dir: PathBuf,
+    may_pack: Arc<AtomicBool>,
     ids_per_run: u64,
     parts: RwLock<Parts>,
     /// Held while runs are merged or rebuilt.
@@ -81,6 +90,7 @@ impl Ids {
     /// returned list, which were [unread](Self::add_unread).
     pub(crate) fn open(
         dir: &Path,
+        data: &Folder,
         ids_per_run: u64,
         floor: Height,
         last: Height,
@@ -114,19 +124,44 @@ impl Ids {
         }
         // A run for heights that the results have lost must not come back.
         folder::sync(dir)?;
-        Ok((Self::new(dir, ids_per_run, runs, next), next, all_unread))
+        Ok((Self::new(dir, &data.may_pack, ids_per_run, runs, next), next, all_unread))
     }
 
-    fn new(dir: &Path, ids_per_run: u64, runs: Vec<Arc<Run>>, next: Height) -> Self {
+    fn new(
+        dir: &Path,
+        may_pack: &Arc<AtomicBool>,
+        ids_per_run: u64,
+        runs: Vec<Arc<Run>>,
+        next: Height,
+    ) -> Self {
         let recent_span = Span { first: next, last: Height(0), last_time: Timestamp(0), level: 0 };
         let parts =
             Parts { runs, frozen: None, recent: Table::default(), recent_span, recent_weight: 0 };
-        Self { dir: dir.into(), ids_per_run, parts: parts.into(), rewriting: Mutex::default() }
+        Self {
+            dir: dir.into(),
+            may_pack: may_pack.clone(),
+            ids_per_run,
+            parts: parts.into(),
+            rewriting: Mutex::default(),
+        }
     }
 
     pub(crate) fn add(&self, height: Height, time: Timestamp, results: &BlockResults) {
-        let entries = Vec::from_iter(results.ids().map(|id| (prefix(&id), height)));
-        self.insert(height, time, &entries);
+        self.add_on(Executor::serial().team(0), height, time, results);
+    }
+
+    pub(crate) fn add_on(
+        &self,
+        team: Team<'_>,
+        height: Height,
+        time: Timestamp,
+        results: &BlockResults,
+    ) {
+        let entry = |id: Digest| (prefix(&id), height);
+        let mut entries =
+            team.map(&results.notices, |notice| Vec::from_iter(notice.ids().map(entry)));
+        entries.push(results.envelopes.iter().map(|result| entry(result.envelope)).collect());
+        self.insert(height, time, &entries.concat());
     }
 
     /// A run vouches for its whole span, so it must remember a height whose ids it lacks.
@@ -176,7 +211,7 @@ impl Ids {
         let (span, table) = &*frozen;
         let mut entries = Vec::from_iter(table.entries.iter().copied());
         entries.sort_unstable();
-        let mut draft = Draft::new(&self.dir, *span)?;
+        let mut draft = Draft::new(&self.dir, *span, self.may_pack.load(SeqCst))?;
         for entry in entries {
             draft.push(entry)?;
         }
@@ -204,7 +239,10 @@ impl Ids {
     fn freeze(&self, weight: u64) -> Option<Arc<(Span, Table)>> {
         let parts = &mut *self.parts.write();
         if parts.frozen.is_none() && parts.recent_weight >= weight {
-            parts.frozen = Some(Arc::new((parts.recent_span, mem::take(&mut parts.recent))));
+            // The next will be about as large, and growing it would be the execution thread's work.
+            let entries = HashTable::with_capacity(parts.recent.entries.len());
+            let full = mem::replace(&mut parts.recent, Table { entries, ..Table::default() });
+            parts.frozen = Some(Arc::new((parts.recent_span, full)));
             parts.recent_span.first = parts.recent_span.last + 1;
             parts.recent_span.last_time = Timestamp(0);
             parts.recent_weight = 0;
@@ -224,7 +262,20 @@ impl Ids {
         mut pause: impl FnMut() -> bool,
     ) -> Result<bool> {
         let Some(_alone) = self.rewriting.try_lock() else { return Ok(false) };
-        let runs = self.parts.read().runs.clone();
+        self.merge_above(None, floor, &has_room, &mut pause)
+    }
+
+    /// The same among the runs that begin above this height. A long merge takes many periods, so it does
+    /// the merges of later runs in its pauses. Otherwise those would pile up.
+    fn merge_above(
+        &self,
+        above: Option<Height>,
+        floor: Height,
+        has_room: &dyn Fn(u64) -> bool,
+        pause: &mut dyn FnMut() -> bool,
+    ) -> Result<bool> {
+        let mut runs = self.parts.read().runs.clone();
+        runs.retain(|run| Some(run.span.first) > above);
         let level =
             runs.chunk_by(|a, b| a.span.level == b.span.level).rfind(|it| it.len() >= FAN_IN);
         let Some(inputs) = level.map(|runs| &runs[..FAN_IN]) else { return Ok(false) };
@@ -240,7 +291,17 @@ impl Ids {
             last: latest.last,
             last_time: inputs.iter().map(|run| run.span.last_time).fold(Timestamp(0), Ord::max),
         };
-        let goes_on = || pause() && has_room(0);
+        // After an error they wait for their own turn, which reports it.
+        let mut later_have_failed = false;
+        let goes_on = || {
+            while !later_have_failed {
+                match self.merge_above(Some(latest.last), floor, has_room, pause) {
+                    Ok(false) => break,
+                    merged => later_have_failed = merged.is_err(),
+                }
+            }
+            pause() && has_room(0)
+        };
         let Some(merged) = self.join(span, inputs, floor, goes_on)? else { return Ok(false) };
         {
             let runs = &mut self.parts.write().runs;
@@ -259,7 +320,7 @@ impl Ids {
         floor: Height,
         mut pause: impl FnMut() -> bool,
     ) -> Result<Option<Arc<Run>>> {
-        let mut draft = Draft::new(&self.dir, span)?;
+        let mut draft = Draft::new(&self.dir, span, self.may_pack.load(SeqCst))?;
         // An error counts as the least, so it ends the merge at once.
         let sources = inputs.iter().map(|run| run.entries());
         for entry in sources.kmerge_by(|a, b| a.as_ref().ok() < b.as_ref().ok()) {
@@ -269,6 +330,13 @@ impl Ids {
             }
         }
         Ok(Some(Arc::new(draft.finish()?)))
+    }
+
+    /// Whether some level has more runs than one merge takes.
+    pub(crate) fn is_behind(&self) -> bool {
+        let runs = &self.parts.read().runs;
+        runs.chunk_by(|run, next| run.span.level == next.span.level)
+            .any(|level| level.len() > FAN_IN)
     }
 
     pub(crate) fn is_damaged(&self) -> bool {
@@ -292,7 +360,8 @@ impl Ids {
         for old in runs.iter().rev().filter(|run| run.is_damaged() && has_room(2 * run.bytes())) {
             // As in a merge, it must not vouch for pruned heights. If more are pruned meanwhile, `index` fails.
             let span = Span { first: old.span.first.max(floor), ..old.span };
-            let pieces = Self::new(&self.dir, IDS_PER_PIECE, Vec::new(), span.first);
+            let pieces =
+                Self::new(&self.dir, &self.may_pack, IDS_PER_PIECE, Vec::new(), span.first);
             let rebuilt = pieces.rebuild(span, &index, || pause() && has_room(0));
             let kept = rebuilt.iter().flatten().next().unwrap_or(old);
             // What cannot be removed now is removed at the next start, which prefers the longer run.
@@ -341,4 +410,34 @@ impl Ids {
 fn prefix(id: &Digest) -> u64 {
     let first = id.0.first_chunk().expect("a digest is longer than its prefix");
     u64::from_be_bytes(*first).max(UNREAD + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_do_not_pile_up_behind_a_long_merge() {
+        let dir = tempfile::tempdir().unwrap();
+        let ids = Ids::new(dir.path(), &Arc::new(true.into()), 1, Vec::new(), Height(1));
+        let (mut height, mut most_runs) = (0, 0);
+        let id = |height: u64, nth: u64| Digest::of("id", &(height, nth));
+        let mut add_run = |count: u64| {
+            height += 1;
+            let entries = (0..count).map(|nth| (prefix(&id(height, nth)), Height(height)));
+            ids.insert(Height(height), Timestamp(0), &Vec::from_iter(entries));
+            ids.flush(|| Ok(())).unwrap();
+        };
+        (0..FAN_IN).for_each(|_| add_run(200_000));
+        let pause = || {
+            (0..FAN_IN).for_each(|_| add_run(1));
+            most_runs = most_runs.max(ids.parts.read().runs.len());
+            true
+        };
+        assert!(ids.merge(Height(1), |_| true, pause).unwrap());
+        assert!(height >= 24 && most_runs <= 3 * FAN_IN, "{most_runs} runs for {height} heights");
+        for height in 1..=height {
+            assert_eq!(ids.candidates(&id(height, 0), Timestamp(0)).unwrap(), [Height(height)]);
+        }
+    }
 }

@@ -20,8 +20,7 @@ pub(crate) type Entry = (u64, Height);
 
 const PAGE_BYTES: usize = 4096;
 const BODY_BYTES: usize = PAGE_BYTES - 4;
-const ENTRY_BYTES: usize = 16;
-const PAGE_ENTRIES: u64 = (BODY_BYTES / ENTRY_BYTES) as u64;
+const PREFIX_BYTES: usize = 8;
 /// Written and synced at a time, so that the chain's syncs never queue behind more.
 const STRIDE_BYTES: usize = 1 << 20;
 /// Ids are hashes, so guessing finds a page in about two reads. Ids can also be chosen to defeat
@@ -39,12 +38,43 @@ pub(crate) struct Span {
     pub level: u8,
 }
 
-/// Page 0 holds the span and the number of entries.
+/// How the height of an entry is written after its prefix.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Packing {
+    /// It is counted from this one.
+    base: Height,
+    /// How many of its eight bytes are left out. Format 4 has zeros in the place of both fields.
+    spared: u8,
+}
+
+impl Packing {
+    fn of(span: Span) -> Self {
+        let spared = span.last.since(span.first).max(1).leading_zeros() / 8;
+        Self { base: span.first, spared: spared as u8 }
+    }
+
+    fn entry_bytes(self) -> usize {
+        PREFIX_BYTES + 8 - usize::from(self.spared % 8)
+    }
+
+    fn page_entries(self) -> u64 {
+        (BODY_BYTES / self.entry_bytes()) as u64
+    }
+
+    fn unpack(self, entry: &[u8]) -> Entry {
+        let (prefix, height) = entry.split_first_chunk().expect("an entry begins with its prefix");
+        let above = height.iter().fold(0, |above, &byte| above << 8 | u64::from(byte));
+        (u64::from_be_bytes(*prefix), self.base + above)
+    }
+}
+
+/// Page 0 holds the span, the number of entries and their packing.
 #[derive(Debug)]
 pub(crate) struct Run {
     pub path: PathBuf,
     pub span: Span,
     entries: u64,
+    packing: Packing,
     file: File,
     is_damaged: AtomicBool,
 }
@@ -54,9 +84,9 @@ impl Run {
 
     pub(crate) fn open(path: &Path) -> Result<Self> {
         let file = File::open(path).at(path)?;
-        let (span, entries) = postcard::from_bytes(&read_page(&file, path, 0, 0)?)
+        let (span, entries, packing) = postcard::from_bytes(&read_page(&file, path, 0, 0)?)
             .map_err(|_| Error::damaged(path, 0u64))?;
-        Ok(Self { path: path.into(), span, entries, file, is_damaged: false.into() })
+        Ok(Self { path: path.into(), span, entries, packing, file, is_damaged: false.into() })
     }
 
     /// Whether a read has met damage.
@@ -105,7 +135,7 @@ impl Run {
     }
 
     fn pages(&self) -> u64 {
-        self.entries.div_ceil(PAGE_ENTRIES)
+        self.entries.div_ceil(self.packing.page_entries())
     }
 
     fn page(&self, number: u64) -> Result<Vec<Entry>> {
@@ -116,10 +146,9 @@ impl Run {
                 }
             },
         )?;
-        let count = (self.entries - number * PAGE_ENTRIES).min(PAGE_ENTRIES) as usize;
-        let entries = body.as_chunks::<ENTRY_BYTES>().0[..count].iter();
-        let entries = entries.map(|bytes| u128::from_be_bytes(*bytes));
-        Ok(entries.map(|entry| ((entry >> 64) as u64, Height(entry as u64))).collect())
+        let left = self.entries - number * self.packing.page_entries();
+        let entries = body.chunks_exact(self.packing.entry_bytes()).take(left as usize);
+        Ok(entries.map(|entry| self.packing.unpack(entry)).collect())
     }
 }
 
@@ -129,22 +158,35 @@ pub(crate) struct Draft {
     file: File,
     span: Span,
     entries: u64,
+    packing: Packing,
     body: Vec<u8>,
     stride: Vec<u8>,
 }
 
 impl Draft {
-    pub(crate) fn new(dir: &Path, span: Span) -> Result<Self> {
+    pub(crate) fn new(dir: &Path, span: Span, may_pack: bool) -> Result<Self> {
+        let packing = if may_pack { Packing::of(span) } else { Packing::default() };
         let path = dir.join(format!("{:012}-{:012}.new", span.first.0, span.last.0));
         let file = File::create(&path).at(&path)?;
-        Ok(Self { path, file, span, entries: 0, body: Vec::new(), stride: vec![0; PAGE_BYTES] })
+        Ok(Self {
+            path,
+            file,
+            span,
+            entries: 0,
+            packing,
+            body: Vec::new(),
+            stride: vec![0; PAGE_BYTES],
+        })
     }
 
     /// Entries must come in order. Says whether this one made it wait for the disk.
     pub(crate) fn push(&mut self, (prefix, height): Entry) -> Result<bool> {
-        self.body.extend(prefix.to_be_bytes().into_iter().chain(height.0.to_be_bytes()));
+        assert!((self.span.first..=self.span.last).contains(&height));
+        let above = height.since(self.packing.base).to_be_bytes();
+        self.body.extend(prefix.to_be_bytes());
+        self.body.extend(&above[self.packing.spared.into()..]);
         self.entries += 1;
-        if self.entries.is_multiple_of(PAGE_ENTRIES) {
+        if self.body.len() + self.packing.entry_bytes() > BODY_BYTES {
             self.end_page();
         }
         let full = self.stride.len() >= STRIDE_BYTES;
@@ -159,7 +201,7 @@ impl Draft {
         if !self.body.is_empty() {
             self.end_page();
         }
-        let header = seal(codec::encode(&(self.span, self.entries)), 0, 0);
+        let header = seal(codec::encode(&(self.span, self.entries, self.packing)), 0, 0);
         self.file.write_all(&self.stride).at(&self.path)?;
         self.file.write_all_at(&header, 0).and_then(|()| self.file.sync_data()).at(&self.path)?;
         let path = self.path.with_extension(Run::EXTENSION);
@@ -168,7 +210,7 @@ impl Draft {
     }
 
     fn end_page(&mut self) {
-        let number = self.entries.div_ceil(PAGE_ENTRIES);
+        let number = self.entries.div_ceil(self.packing.page_entries());
         self.stride.extend(seal(mem::take(&mut self.body), salt(self.span), number));
     }
 }
@@ -225,12 +267,14 @@ mod tests {
         ];
         let dir = tempfile::tempdir().unwrap();
         for spread in spreads {
-            for count in [0, 1, PAGE_ENTRIES, PAGE_ENTRIES + 1, 3000] {
+            for (count, may_pack) in
+                [0, 1, 255, 256, 409, 410, 3000].into_iter().cartesian_product([false, true])
+            {
                 let mut entries: Vec<_> = (0..count).map(|n| (spread(n), Height(n))).collect();
                 entries.sort();
                 let (first, last) = (Height(0), Height(count));
                 let span = Span { first, last, last_time: Timestamp(0), level: 0 };
-                let mut draft = Draft::new(dir.path(), span).unwrap();
+                let mut draft = Draft::new(dir.path(), span, may_pack).unwrap();
                 for &entry in &entries {
                     draft.push(entry).unwrap();
                 }

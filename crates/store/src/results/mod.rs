@@ -1,13 +1,23 @@
 //! The recomputable side: each executed height's checkpoint and results, searchable by envelope.
 
+mod packing;
 mod recomputed;
 mod upkeep;
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, StateCertificate, Timestamp};
+use serde::{Deserialize, Serialize};
+use tallyrun_executor::{Engine, Executor, Team};
+use tallyrun_protocol::{
+    BlockResults, Checkpoint, Digest, Height, Notice, StateCertificate, Timestamp,
+};
 
 pub(crate) use self::{recomputed::Recomputed, upkeep::Upkeep};
 use crate::{
@@ -34,7 +44,22 @@ impl Results {
     /// A height that is already held is only compared. Skipping heights, as after a snapshot from
     /// a peer, makes them pruned until they are filled in.
     pub fn append(&self, checkpoint: &Checkpoint, results: &BlockResults) -> Result<()> {
-        self.executed.append(checkpoint, results)
+        self.append_on(Executor::serial().team(0), checkpoint, results)
+    }
+
+    /// The same, with these threads to pack the notices and to hash their ids.
+    pub fn append_on(
+        &self,
+        team: Team<'_>,
+        checkpoint: &Checkpoint,
+        results: &BlockResults,
+    ) -> Result<()> {
+        self.executed.append(team, checkpoint, results)
+    }
+
+    /// Lets the folder hold what release 0.3.0 cannot read, which takes less room. There is no way back.
+    pub fn raise_format(&self) -> Result<()> {
+        self.folder.raise_format()
     }
 
     /// Offers a verified certificate to readers before any committed block carries it.
@@ -49,7 +74,8 @@ impl Results {
     }
 }
 
-/// A record is a heading and then the results.
+/// A record is a heading and then the results. Since format 5 their notices are not among them, but follow
+/// in their [`packing`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Heading {
     checkpoint: Checkpoint,
@@ -65,6 +91,7 @@ pub(crate) struct Executed {
     /// The last record. It is held while appending.
     last: Mutex<Option<(Heading, Place)>>,
     damage: Damage,
+    may_pack: Arc<AtomicBool>,
 }
 
 impl Executed {
@@ -72,10 +99,10 @@ impl Executed {
     pub(crate) fn open(dir: &Path, config: &Config, folder: &Folder) -> Result<Self> {
         // Results are a fraction of the chain, and retention drops both in step.
         let (log, last) = Log::salvage(dir, config.segment_bytes.div_ceil(4), key)?;
-        let mut executed = Self::new(log, last)?;
+        let mut executed = Self { may_pack: folder.may_pack.clone(), ..Self::new(log, last)? };
         let (floor, top) = (executed.log.floor(), executed.log.last_height());
         let (ids, mut next, unread) =
-            Ids::open(&dir.join(layout::IDS), config.staggered_ids_per_run(), floor, top)?;
+            Ids::open(&dir.join(layout::IDS), folder, config.staggered_ids_per_run(), floor, top)?;
         executed.damage.note(unread);
         next = next.max(Height(1));
         while next <= top {
@@ -114,14 +141,25 @@ impl Executed {
             let begins = |place| Ok(log.read::<Heading>(place)?.unbroken_from);
             log.recover_ranges(heading.unbroken_from..=heading.checkpoint.height, begins);
         }
-        Ok(Self { log, ids: None, last: last.into(), damage: Damage::default() })
+        Ok(Self {
+            log,
+            ids: None,
+            last: last.into(),
+            damage: Damage::default(),
+            may_pack: Arc::default(),
+        })
     }
 
     pub(crate) fn held(&self) -> Heights {
         self.damage.spares(self.log.ranges())
     }
 
-    fn append(&self, checkpoint: &Checkpoint, results: &BlockResults) -> Result<()> {
+    fn append(
+        &self,
+        team: Team<'_>,
+        checkpoint: &Checkpoint,
+        results: &BlockResults,
+    ) -> Result<()> {
         let (height, mut last) = (checkpoint.height, self.last.lock());
         let unbroken_from = match *last {
             Some((last, _)) if height <= last.checkpoint.height => return self.compare(checkpoint),
@@ -132,8 +170,13 @@ impl Executed {
             self.log.roll(Vec::from_iter(last.map(|(_, place)| place)));
         }
         let heading = Heading { checkpoint: *checkpoint, unbroken_from };
-        *last = Some((heading, self.log.append(Some(height), &(heading, results))));
-        self.ids.iter().for_each(|ids| ids.add(height, checkpoint.time, results));
+        let (whole, packed): (&[Notice], _) = match self.may_pack.load(SeqCst) {
+            true => (&[], packing::pack(&results.notices, checkpoint.time, team)),
+            false => (&results.notices, Vec::new()),
+        };
+        let record = (heading, &results.envelopes, whole);
+        *last = Some((heading, self.log.append_with(Some(height), &record, &packed)));
+        self.ids.iter().for_each(|ids| ids.add_on(team, height, checkpoint.time, results));
         // Only now may a search claim to have covered this height.
         self.log.publish(unbroken_from..=height);
         match self.log.spill() {
@@ -155,20 +198,25 @@ impl Executed {
     }
 
     pub(crate) fn checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
-        Ok(self.record::<Heading>(height)?.map(|heading| heading.checkpoint))
+        self.record(height, |bytes| Some(postcard::from_bytes::<Heading>(bytes).ok()?.checkpoint))
     }
 
     pub(crate) fn results(&self, height: Height) -> Result<Option<(Checkpoint, BlockResults)>> {
-        let record = self.record::<(Heading, _)>(height)?;
-        Ok(record.map(|(heading, results)| (heading.checkpoint, results)))
+        self.record(height, |bytes| {
+            let ((Heading { checkpoint, .. }, mut results), packed) =
+                postcard::take_from_bytes::<(_, BlockResults)>(bytes).ok()?;
+            results.notices.extend(packing::unpack(packed, checkpoint.time)?);
+            Some((checkpoint, results))
+        })
     }
 
-    fn record<T: DeserializeOwned>(&self, height: Height) -> Result<Option<T>> {
+    fn record<T>(&self, height: Height, parse: fn(&[u8]) -> Option<T>) -> Result<Option<T>> {
         let place = match self.log.ranges().iter().any(|range| range.contains(&height)) {
             true => self.log.find_appended(height).map(Some),
             false => self.log.find(height),
         };
-        let record = place.and_then(|place| place.map(|place| self.log.read(place)).transpose());
+        let record =
+            place.and_then(|place| place.map(|place| self.log.read_with(place, parse)).transpose());
         self.damage.watch(height, record)
     }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use parking_lot::RwLock;
+use tallyrun_executor::{Engine, Executor};
 use tallyrun_protocol::{BlockResults, Checkpoint, Height};
 
 use super::Executed;
@@ -52,9 +53,10 @@ impl Recomputed {
                 executed
             }
         };
-        heights
-            .iter()
-            .try_for_each(|(checkpoint, results)| executed.append(checkpoint, results))?;
+        let executor = Executor::serial();
+        heights.iter().try_for_each(|(checkpoint, results)| {
+            executed.append(executor.team(0), checkpoint, results)
+        })?;
         executed.log.sync()?;
         let has_room = |bytes| folder.check_room(bytes).is_ok();
         executed.ids.iter().try_for_each(|ids| ids.tidy(Height(0), &has_room))

@@ -18,8 +18,8 @@ use crate::{Error, Reader, Result, error::At, folder::Folder, ids::Ids};
 const PERIOD: Duration = Duration::from_secs(1);
 /// It looks for a damaged index so many times in each period.
 const STEPS: u32 = 10;
-/// After each megabyte of a merge, for the same reason.
-const MERGE_PAUSE: Duration = Duration::from_millis(20);
+/// For the same reason a merge rests after each megabyte: as long as it has worked, but this long at most.
+const MAX_PAUSE: Duration = Duration::from_millis(20);
 
 /// Dropping it stops the thread, after a last round.
 #[derive(Debug)]
@@ -42,6 +42,7 @@ impl Upkeep {
                 folder: &folder,
                 stopped,
                 saved_at: Instant::now(),
+                resumed_at: Instant::now(),
                 failing: false,
             }
             .run();
@@ -65,6 +66,7 @@ struct Worker<'a> {
     folder: &'a Folder,
     stopped: Receiver<()>,
     saved_at: Instant,
+    resumed_at: Instant,
     failing: bool,
 }
 
@@ -93,8 +95,10 @@ impl Worker<'_> {
     }
 
     /// Returns false at once if it is time to stop.
-    fn wait(&self, time: Duration) -> bool {
-        self.stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
+    fn wait(&mut self, time: Duration) -> bool {
+        let goes_on = self.stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+        self.resumed_at = Instant::now();
+        goes_on
     }
 
     /// What cannot be saved stays in memory, where it is still found, and is tried again.
@@ -138,6 +142,8 @@ impl Worker<'_> {
         if self.saved_at.elapsed() >= PERIOD {
             self.save();
         }
-        self.wait(MERGE_PAUSE)
+        // An index that has fallen behind makes every search slower, so then it does not rest.
+        let most = if self.ids.is_behind() { Duration::ZERO } else { MAX_PAUSE };
+        self.wait(self.resumed_at.elapsed().min(most))
     }
 }

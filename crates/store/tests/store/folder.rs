@@ -3,7 +3,7 @@
 use std::fs;
 
 use tallyrun_consensus::Safety;
-use tallyrun_protocol::{Digest, Height, ValidatorId};
+use tallyrun_protocol::{BlockResults, Digest, Height, Notice, PartyId, Timestamp, ValidatorId};
 use tallyrun_store::{Config, Error, Reader, Store};
 
 use crate::traffic::*;
@@ -39,6 +39,31 @@ fn another_network_validator_or_format_is_refused() {
     fs::write(&format, fs::read_to_string(&format).unwrap().replace("format 4", "format 99"))
         .unwrap();
     assert!(refused(config));
+}
+
+#[test]
+fn a_folder_keeps_format_4_until_it_is_raised_and_then_holds_both_kinds_of_record() {
+    let (dir, config) = (scratch(), Config { ids_per_run: 1, ..config(2000) });
+    let format = || fs::read_to_string(dir.path().join("FORMAT")).unwrap();
+    let with_notice = |height| {
+        let notice = Notice { member: PartyId(1), number: height, endings: Vec::new() };
+        BlockResults { notices: vec![notice], ..results(height, 2) }
+    };
+    for height in 1..=6 {
+        let store = Store::open(dir.path(), config).unwrap().0;
+        assert!(format().contains(if height <= 3 { "format 4\n" } else { "format 5\n" }));
+        if height == 3 {
+            store.results().raise_format().unwrap();
+        }
+        store.results().append(&checkpoint(height), &with_notice(height)).unwrap();
+    }
+    let inspector = Reader::inspect(dir.path(), config.network).unwrap();
+    let store = Store::open(dir.path(), config).unwrap().0;
+    for height in (1..=6).map(Height) {
+        assert_eq!(inspector.results(height).unwrap().unwrap().1, with_notice(height.0));
+        let found = store.reader().candidates(&Notice::id(PartyId(1), height.0), Timestamp(0));
+        assert_eq!(found.unwrap(), [height]);
+    }
 }
 
 #[test]
