@@ -33,6 +33,10 @@ impl Executor {
         Self { grain, ..self }
     }
 
+    pub fn set_grain(&mut self, grain: NonZeroUsize) {
+        self.grain = grain;
+    }
+
     pub fn threads(&self) -> usize {
         self.pool.helpers() + 1
     }

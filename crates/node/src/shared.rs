@@ -162,7 +162,6 @@ pub(crate) fn deal(
         signatures: sigverify.clone(),
         snapshots: writer::Handles {
             config: config.clone(),
-            history: history.clone(),
             snapshot_store: snapshot_store.clone(),
         },
         transfer: state_sync::Handles {

@@ -10,6 +10,7 @@ use tallyrun_protocol::{
     Account, AccountId, AccountProof, Digest, PartyId, StateSummary, Timestamp, merkle,
 };
 
+use crate::change_log::Changes;
 use crate::hashing;
 use crate::instructions::{self, Instructions};
 use crate::memory::{Arena, prefetch};
@@ -106,13 +107,20 @@ impl Accounts {
         }
     }
 
-    /// Returns what has been overwritten since the last call.
-    pub(crate) fn end_block(&mut self) -> Undo {
-        Undo {
+    /// Returns what has been overwritten since the last call, and what has been written. The block has
+    /// added this many `seen` ids.
+    pub(crate) fn end_block(&mut self, seen: usize) -> (Undo, Changes) {
+        let undo = Undo {
             count: std::mem::replace(&mut self.count_before, self.count),
             shards: self.shards.each_mut().map(Shard::take_overwritten),
             instructions: self.instructions.end_block(),
-        }
+        };
+        let changes = Changes {
+            accounts: self.shards.each_mut().map(Shard::take_written).into(),
+            seen,
+            instructions: undo.instructions.iter().map(|shard| shard.slots()).collect(),
+        };
+        (undo, changes)
     }
 
     /// Takes back the last block, before which the registry was `earlier`.

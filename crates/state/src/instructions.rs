@@ -21,7 +21,7 @@ use self::dues::{Found, start_of};
 use self::line::{Line, Queue};
 pub(crate) use self::page::Page;
 use self::shard::{Overwritten, Shard};
-use crate::page_tree::{LINES, PageTree};
+use crate::page_tree::{LINES, PageTree, Slot, place_of};
 
 /// This gives the state's root its shape, so changing it makes a new version of the protocol.
 const SHARDS: usize = 16;
@@ -170,6 +170,12 @@ impl Instructions {
     pub(crate) fn page_roots(&self) -> Vec<PageRoot> {
         let shards = self.shards.iter().zip(0..);
         shards.flat_map(|(shard, number)| shard.roots().map(move |root| (number, root))).collect()
+    }
+
+    /// Appends the bytes that the slot has in a snapshot.
+    pub(crate) fn encode(&self, shard: usize, slot: Slot, out: Vec<u8>) -> Vec<u8> {
+        let (page, line) = place_of(slot);
+        self.shards[shard].pages().get(page).map_or(Line::FREE, |page| page.line(line)).encode(out)
     }
 
     /// For a snapshot. A page is copied if it changes while that still has it.

@@ -3,17 +3,18 @@
 //! The file is CSV with the header `account,member,asset,amount` and a row for each holding. Accounts
 //! start at 0 and rise without gaps. An empty account is a row with the amount 0.
 
-use std::fs::File;
-use std::io::{self, Read};
+mod rows;
+
 use std::path::{Path, PathBuf};
 
-use serde::Deserialize;
 use tallyrun_executor::Engine;
-use tallyrun_ledger::{MAX_IDS, Registry, RegistryError};
+use tallyrun_ledger::{MAX_IDS, Registry, RegistryError, Standing};
 use tallyrun_protocol::{
     Account, AccountId, AssetId, Digest, Genesis, Holding, Opening, PartyId, Role, development,
+    record,
 };
 
+use self::rows::{Row, Rows};
 use crate::accounts::{Accounts, accounts_in, segments_for};
 use crate::instructions::Instructions;
 use crate::memory::Arena;
@@ -70,14 +71,6 @@ struct Part {
     used: Vec<(u64, u64)>,
 }
 
-#[derive(Deserialize)]
-struct Row {
-    account: AccountId,
-    member: PartyId,
-    asset: AssetId,
-    amount: u64,
-}
-
 struct Builder<'a> {
     registry: &'a Registry,
     arena: &'a Arena,
@@ -91,95 +84,106 @@ impl Builder<'_> {
         let (segments, builders) = (segments_for(count), crate::builders(count));
         let parts = builders.team(segments).map(0..segments, |index| {
             let ids = (index * segment::ACCOUNTS..).take(accounts_in(index, count));
-            self.part(index, ids.map(|id| development::opening_account(AccountId(id as u64))))
+            let mut rows = Vec::with_capacity(2 * segment::ACCOUNTS);
+            for account in ids.map(|id| AccountId(id as u64)) {
+                let Account { member, holdings, .. } = development::opening_account(account);
+                let row = |Holding { asset, amount }| Row { account, member, asset, amount };
+                rows.extend(holdings.into_iter().map(row));
+            }
+            self.part(index, &rows)
         });
         parts.into_iter().collect()
     }
 
     fn read(&self, path: &Path, digest: Digest) -> Result<Vec<Part>, OpeningError> {
         let unreadable = |reason: String| OpeningError::Unreadable { path: path.into(), reason };
-        let file = File::open(path).map_err(|error| unreadable(error.to_string()))?;
-        let mut reader = csv::Reader::from_reader(Hashing(file, blake3::Hasher::new()));
-        let (mut parts, mut pending) = (Vec::new(), Vec::<Account>::new());
-        for row in reader.deserialize() {
-            let Row { account: id, member, asset, amount } =
-                row.map_err(|error| unreadable(error.to_string()))?;
-            let count = (parts.len() * segment::ACCOUNTS + pending.len()) as u64;
-            if id.0 >= MAX_IDS {
-                return Err(OpeningError::TooMany);
-            }
-            if id.0 == count {
-                if pending.len() == segment::ACCOUNTS {
-                    parts.push(self.part(parts.len(), pending.drain(..))?);
+        let mut file = Rows::open(path).map_err(|error| unreadable(error.to_string()))?;
+        let builders = crate::builders(path.metadata().map_or(0, |file| file.len()));
+        let team = builders.team(usize::MAX);
+        let (mut parts, mut rows, mut goes_on) = (Vec::new(), Vec::new(), true);
+        while goes_on {
+            goes_on = file.read(&mut rows, team).map_err(|error| unreadable(error.to_string()))?;
+            let segment_of = |row: &Row| row.account.0 / segment::ACCOUNTS as u64;
+            let mut segments =
+                Vec::from_iter(rows.chunk_by(|row, next| segment_of(row) == segment_of(next)));
+            // The last may have more rows to come.
+            let unfinished = segments.pop_if(|_| goes_on).map_or(0, <[Row]>::len);
+            for part in
+                team.map((parts.len()..).zip(segments), |(index, rows)| self.part(index, rows))
+            {
+                let part = part?;
+                if parts.last().is_some_and(|last: &Part| last.len < segment::ACCOUNTS) {
+                    return Err(out_of_order(AccountId((parts.len() * segment::ACCOUNTS) as u64)));
                 }
-                pending.push(Account {
-                    member,
-                    frozen: false,
-                    holdings: Vec::new(),
-                    held: Vec::new(),
-                });
+                parts.push(part);
             }
-            let account =
-                (pending.last_mut().filter(|_| id.0 == count || id.0 + 1 == count)).ok_or(
-                    OpeningError::Account(id, "is out of order: accounts rise from 0 without gaps"),
-                )?;
-            if account.member != member {
-                return Err(OpeningError::Account(id, "has two members"));
-            }
-            if account.holdings.iter().any(|held| held.asset == asset) {
-                return Err(OpeningError::Account(id, "has two rows for one asset"));
-            }
-            account.holdings.push(Holding { asset, amount });
+            rows.drain(..rows.len() - unfinished);
         }
-        if !pending.is_empty() {
-            parts.push(self.part(parts.len(), pending.into_iter())?);
-        }
-        if reader.into_inner().1.finalize() != digest.0 {
+        if file.digest() != digest {
             return Err(OpeningError::WrongFile(path.into()));
         }
         Ok(parts)
     }
 
-    fn part(
-        &self,
-        index: usize,
-        accounts: impl Iterator<Item = Account>,
-    ) -> Result<Part, OpeningError> {
+    /// From all the rows of a segment.
+    fn part(&self, index: usize, rows: &[Row]) -> Result<Part, OpeningError> {
+        // Before any memory is taken, since a file in no order would seem to have a segment in each row.
+        let check_id = |id: AccountId, offset: usize| match id.0 {
+            MAX_IDS.. => Err(OpeningError::TooMany),
+            number if number == (index * segment::ACCOUNTS + offset) as u64 => Ok(()),
+            _ => Err(out_of_order(id)),
+        };
+        check_id(rows[0].account, 0)?;
         let mut part = Part {
             segment: Segment::new(self.arena),
             len: 0,
             supplies: vec![0; self.registry.assets().len()],
             used: vec![(0, 0); self.registry.party_count()],
         };
-        for account in accounts {
-            let id = AccountId((index * segment::ACCOUNTS + part.len) as u64);
-            if !self.registry.has_role(account.member, Role::Member) {
-                return Err(OpeningError::Account(id, "belongs to a party that is not a member"));
+        let mut slots = Vec::new();
+        for rows in rows.chunk_by(|row, next| row.account == next.account) {
+            let Row { account: id, member, .. } = rows[0];
+            check_id(id, part.len)?;
+            self.sort(rows, &mut slots).map_err(|fault| OpeningError::Account(id, fault))?;
+            let mut cash = 0;
+            for row in rows {
+                part.supplies[row.asset.0 as usize] += u128::from(row.amount);
+                cash += if row.asset == AssetId::CASH { row.amount } else { 0 };
             }
-            let (accounts, holdings) = &mut part.used[account.member.0 as usize];
+            slots.retain(|slot| {
+                record::asset_in(slot) != segment::CASH && record::amount_in(slot) > 0
+            });
+            let (accounts, holdings) = &mut part.used[member.0 as usize];
             *accounts += 1;
-            for held in &account.holdings {
-                *holdings += u64::from(held.asset != AssetId::CASH && held.amount > 0);
-                if !self.registry.has_asset(held.asset) {
-                    return Err(OpeningError::Account(id, "holds an asset that does not exist"));
-                }
-                part.supplies[held.asset.0 as usize] += u128::from(held.amount);
-            }
-            part.segment.insert(part.len as u16, &account);
+            *holdings += slots.len() as u64;
+            part.segment.fill(part.len as u16, Standing { member, frozen: false }, cash, &slots);
             part.len += 1;
         }
         part.segment.hash_all(part.len);
         Ok(part)
     }
+
+    /// Puts one account's rows into `slots`, by rising asset, or says what is wrong with them.
+    fn sort(&self, rows: &[Row], slots: &mut Vec<record::Slot>) -> Result<(), &'static str> {
+        if rows.iter().any(|row| row.member != rows[0].member) {
+            return Err("has two members");
+        }
+        if !self.registry.has_role(rows[0].member, Role::Member) {
+            return Err("belongs to a party that is not a member");
+        }
+        if !rows.iter().all(|row| self.registry.has_asset(row.asset)) {
+            return Err("holds an asset that does not exist");
+        }
+        slots.clear();
+        slots.extend(rows.iter().map(|row| record::slot(row.asset.0 as u32, row.amount)));
+        slots.sort_unstable_by_key(record::asset_in);
+        if !slots.is_sorted_by(|slot, next| record::asset_in(slot) < record::asset_in(next)) {
+            return Err("has two rows for one asset");
+        }
+        Ok(())
+    }
 }
 
-/// Hashes a file as it is read, so that what is checked is what was used.
-struct Hashing(File, blake3::Hasher);
-
-impl Read for Hashing {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let len = self.0.read(buffer)?;
-        self.1.update(&buffer[..len]);
-        Ok(len)
-    }
+fn out_of_order(id: AccountId) -> OpeningError {
+    OpeningError::Account(id, "is out of order: accounts rise from 0 without gaps")
 }

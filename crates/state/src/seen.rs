@@ -12,7 +12,7 @@ use hashbrown::HashTable;
 use tallyrun_protocol::{Digest, Timestamp};
 
 /// This gives the state's root its shape, so changing it makes a new version of the protocol.
-const PAGE_LEN: usize = 1024;
+pub(crate) const PAGE_LEN: usize = 1024;
 
 /// An id, and then its expiry in little-endian.
 type Line = [u8; 40];

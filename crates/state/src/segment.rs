@@ -3,6 +3,8 @@
 //! The state grows by a segment at a time, so nothing is ever moved. A segment is also a chunk of a
 //! snapshot.
 
+mod encoding;
+
 use bytes::BytesMut;
 use foldhash::HashMap;
 use tallyrun_ledger::Standing;
@@ -119,16 +121,14 @@ impl Segment {
         false
     }
 
-    /// The portfolio that holds this asset for the account, if one does.
     #[inline]
-    fn portfolio_for(&self, offset: u16, asset: u32) -> Option<&Portfolio> {
-        (asset != CASH && self.record(offset)[COUNT_AT] == MANY).then(|| &self.portfolios[&offset])
+    fn portfolio(&self, offset: u16) -> Option<&Portfolio> {
+        (self.record(offset)[COUNT_AT] == MANY).then(|| &self.portfolios[&offset])
     }
 
     pub(crate) fn image(&self, offset: u16) -> Image {
-        let record = *self.record(offset);
-        let portfolio = (record[COUNT_AT] == MANY).then(|| self.portfolios[&offset].slots().into());
-        Image { record, portfolio }
+        let portfolio = self.portfolio(offset).map(|portfolio| portfolio.slots().into());
+        Image { record: *self.record(offset), portfolio }
     }
 
     /// Fills a record that was empty. The account's ids must fit 32 bits.
@@ -154,14 +154,6 @@ impl Segment {
             let image = self.image(offset);
             self.preserved.get_or_insert_default().insert(offset, image);
         }
-    }
-
-    /// The first `len` accounts as they were when preserving started, which now stops.
-    pub(crate) fn take_preserved(&mut self, len: usize) -> Vec<Image> {
-        let mut preserved = self.preserved.take().expect("a snapshot takes each segment once");
-        (0..len as u16)
-            .map(|offset| preserved.remove(&offset).unwrap_or_else(|| self.image(offset)))
-            .collect()
     }
 
     #[inline]
@@ -222,10 +214,6 @@ impl Segment {
 }
 
 impl Image {
-    pub(crate) fn portfolio_len(&self) -> usize {
-        self.portfolio.as_ref().map_or(0, |slots| slots.len())
-    }
-
     pub(crate) fn account(&self) -> Account {
         let Self { record, portfolio } = self;
         let Standing { member, frozen } = standing_in(record);
@@ -276,9 +264,9 @@ pub(crate) fn prefetch_balances<'a>(balances: impl Iterator<Item = (&'a Segment,
             securities.push((segment, offset, asset));
         }
     }
-    let walks = securities.into_iter().filter_map(|(segment, offset, asset)| {
-        Some((segment.portfolio_for(offset, asset)?, asset))
-    });
+    let walks = securities
+        .into_iter()
+        .filter_map(|(segment, offset, asset)| Some((segment.portfolio(offset)?, asset)));
     Portfolio::prefetch(walks.collect());
 }
 

@@ -25,9 +25,21 @@ impl State {
 
     /// Takes back the newest tentative block.
     pub fn undo(&mut self, team: Team<'_>) {
-        let Self { network: _, checkpoint, ancestry, summary, accounts, registry, seen, tentative } =
-            self;
+        let Self {
+            network: _,
+            checkpoint,
+            ancestry,
+            summary,
+            accounts,
+            registry,
+            seen,
+            tentative,
+            change_log,
+        } = self;
         let before = tentative.pop_back().expect("a block is tentative");
+        if let Some(log) = change_log {
+            log.blocks.pop_back();
+        }
         let mut accounts = accounts.write();
         (*checkpoint, *ancestry, *registry) = (before.checkpoint, before.ancestry, before.registry);
         accounts.undo(before.accounts, registry.clone(), team);

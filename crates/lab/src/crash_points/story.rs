@@ -15,6 +15,7 @@ use super::{
 };
 
 const FREQUENT_SNAPSHOTS: &str = "snapshot_period_ms = 1000\nsnapshot_min_mib = 0";
+const FREQUENT_DELTAS: &str = "delta_period_ms = 300";
 const NO_SNAPSHOTS: &str = "snapshot_min_mib = 1000000";
 /// The validator that is away, or has lost its disk, while the others go on.
 const LAGGARD: usize = 3;
@@ -59,6 +60,10 @@ impl Story {
                 _ => NO_SNAPSHOTS.into(),
             };
             network.configure(validator, "history", &history)?;
+            // The short form also runs versions that lack this setting.
+            if long {
+                network.configure(validator, "history", FREQUENT_DELTAS)?;
+            }
         }
         network.start(&[0, 1, 2], None)?;
         let began = Instant::now();
@@ -110,6 +115,8 @@ impl Story {
             Self::Saving => &[
                 "[snapshots] rename snapshots/N.snapshot",
                 "[snapshots] delete snapshots/N.snapshot",
+                "[deltas] rename snapshots/deltas/N.delta",
+                "[snapshots] delete snapshots/deltas/N.delta",
                 "[snapshots] delete chain/N.log",
                 "[snapshots] delete results/N.log",
                 "[results] delete results/ids/N-N.run",

@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use super::call::{Call, Kind};
 
 /// Every call of these threads is a crash point.
-const THREADS: [&str; 3] = ["snapshots", "transfer", "backfill"];
+const THREADS: [&str; 4] = ["snapshots", "deltas", "transfer", "backfill"];
 /// So is any thread's call in these folders, and any deletion.
 const FOLDERS: [&str; 3] = ["snapshots", "backfill", "results/ids"];
 /// These threads make many calls, and none of those. Appending to the chain has tests of its own.

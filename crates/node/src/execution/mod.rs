@@ -2,6 +2,7 @@
 
 pub(crate) mod audit;
 pub(crate) mod driver;
+mod first_state;
 pub(crate) mod latest;
 pub(crate) mod queue;
 pub(crate) mod replay;

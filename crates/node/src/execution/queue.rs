@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex};
 use tallyrun_protocol::{Batch, Block, Checkpoint, CommittedBlock, Digest, Height, api::Problem};
-use tallyrun_state::{Seal, State};
+use tallyrun_state::State;
 use tokio::{
     sync::{oneshot, watch},
     time::timeout,
@@ -42,12 +42,6 @@ type Answer = dyn FnOnce(&State, Shown) -> usize + Send;
 /// The block after which a state was read. It comes only if that block commits.
 type Shown = watch::Receiver<Option<Arc<ExecutedBlock>>>;
 
-/// A state from peers, which has been saved with its seal.
-pub(crate) struct Restoration {
-    pub state: State,
-    pub seal: Seal,
-}
-
 #[derive(Default)]
 pub(crate) struct ExecutionQueue {
     items: Mutex<Items>,
@@ -65,7 +59,10 @@ struct Items {
     /// A read has had the candidates undone, and they rest until there is a new one.
     stalled: bool,
     reads: Vec<Read>,
-    restoration: Option<Box<Restoration>>,
+    /// The height of a snapshot from peers, which has been saved with its seal.
+    restoration: Option<Height>,
+    /// Execution has no state yet, and builds the genesis only if no snapshot is to come.
+    awaits_offers: bool,
     closed: bool,
 }
 
@@ -74,7 +71,7 @@ pub(crate) enum Task {
     Execute(CommittedBlock, Instant),
     ExecuteTentatively(Block, Vec<Batch>),
     ExecuteFromStore(Height),
-    Restore(Box<Restoration>),
+    Restore(Height),
 }
 
 impl ExecutionQueue {
@@ -108,9 +105,26 @@ impl ExecutionQueue {
         self.changed.notify_one();
     }
 
-    /// Hands over a certified state, to go on from if it is ahead.
-    pub(crate) fn restore(&self, restoration: Restoration) {
-        self.items.lock().restoration = Some(restoration.into());
+    /// Announces a saved snapshot, to go on from if it is ahead.
+    pub(crate) fn restore(&self, height: Height) {
+        self.items.lock().restoration = Some(height);
+        self.end_wait_for_offers();
+    }
+
+    /// Returns false if the validator is stopping.
+    pub(crate) fn wait_for_offers(&self) -> bool {
+        let mut items = self.items.lock();
+        items.awaits_offers = true;
+        self.changed.wait_while(&mut items, |items| items.awaits_offers && !items.closed);
+        !items.closed
+    }
+
+    pub(crate) fn awaits_offers(&self) -> bool {
+        self.items.lock().awaits_offers
+    }
+
+    pub(crate) fn end_wait_for_offers(&self) {
+        self.items.lock().awaits_offers = false;
         self.changed.notify_one();
     }
 

@@ -3,11 +3,11 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Epochs, Height, ValidatorId};
+use tallyrun_protocol::{Digest, Epochs, Height, ValidatorId};
 use tallyrun_state::{Seal, SnapshotFile};
 use tallyrun_store::Reader;
 
-use crate::snapshots::store::SnapshotStore;
+use crate::snapshots::{SnapshotStore, loans::Loan};
 
 /// Most chunks fit in one piece.
 pub const PIECE_BYTES: usize = 512 << 10;
@@ -25,7 +25,7 @@ pub enum Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// The seal of the peer's newest snapshot.
+    /// The seal of the peer's newest snapshot or delta.
     Offer(Box<Seal>),
     Piece(Piece),
     /// An offer from a peer that also holds the asker's next block, so that the asker could replay.
@@ -58,9 +58,9 @@ impl Request {
     ) -> Result<Option<Reply>> {
         match self {
             Self::Offer { above } => {
-                let newest = snapshot_store.newest().filter(|&newest| newest > above);
-                let file = newest.and_then(|height| snapshot_store.lend(asker, height));
-                let Some(mut seal) = file.and_then(|file| file.seal().cloned()) else {
+                let newest = snapshot_store.offered().filter(|&newest| newest > above);
+                let loan = newest.and_then(|height| snapshot_store.lend(asker, height));
+                let Some(mut seal) = loan.and_then(|loan| loan.stack.seal().cloned()) else {
                     return Ok(None);
                 };
                 if let Some(end) = epochs.newer_basis(&seal.proof) {
@@ -74,7 +74,9 @@ impl Request {
                 Ok(Some(Reply::Offer(seal.into())))
             }
             Self::Piece(id) => match snapshot_store.lend(asker, id.snapshot) {
-                Some(file) => Ok(Piece::read(&file, id)?.map(Reply::Piece)),
+                Some(loan) => {
+                    Ok(Piece::of_loan(&loan, epochs.latest().network(), id)?.map(Reply::Piece))
+                }
                 None => Ok(None),
             },
         }
@@ -82,6 +84,17 @@ impl Request {
 }
 
 impl Piece {
+    fn of_loan(loan: &Loan, network: Digest, id: PieceId) -> Result<Option<Self>> {
+        if loan.stack.deltas.is_empty() {
+            return Self::read(&loan.stack.base, id);
+        }
+        Ok(loan.chunk(network, id.chunk as usize, PIECE_BYTES)?.map(|chunk| {
+            let start = chunk.len().min(id.piece as usize * PIECE_BYTES);
+            let bytes = chunk.slice(start..chunk.len().min(start + PIECE_BYTES));
+            Self { id, pieces: chunk.len().div_ceil(PIECE_BYTES) as u32, bytes }
+        }))
+    }
+
     pub fn read(file: &SnapshotFile, id: PieceId) -> Result<Option<Self>> {
         let offset = u64::from(id.piece) * PIECE_BYTES as u64;
         let bytes = file.chunk_part(id.chunk as usize, offset, PIECE_BYTES as u64)?;

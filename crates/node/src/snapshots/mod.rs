@@ -1,10 +1,16 @@
 //! This validator's snapshots of the state: taken while running, and started from.
 //!
-//! The `schedule` says after which blocks to take one. The `writer` writes it, puts it in the
-//! `store` once it is certified, and prunes the history behind it.
+//! The `schedule` says after which blocks to take a snapshot or a delta, and the `saver` begins them. The
+//! `writer` writes a snapshot, puts it in the `store` once it is certified, and prunes the history behind
+//! it. The `delta_writer` writes the deltas.
 
+pub(crate) mod delta_writer;
+pub(crate) mod loans;
+pub(crate) mod saver;
 mod schedule;
+pub(crate) mod sealer;
+mod stack;
 pub(crate) mod store;
 pub(crate) mod writer;
 
-pub(crate) use self::{schedule::Schedule, store::SnapshotStore};
+pub(crate) use self::store::SnapshotStore;

@@ -1,11 +1,11 @@
-//! After which blocks a validator takes a snapshot.
+//! After which blocks a validator takes a snapshot or a delta.
 //!
-//! Validators take turns in cohorts, so that few are slowed at once. Within a cohort the choice
-//! follows from the chain alone, so its members hold the same snapshot and can serve it together.
+//! For snapshots, validators take turns in cohorts, so that few are slowed at once. The heights of deltas
+//! follow from the chain alone, so all validators can serve the same state together.
 
 use std::time::{Duration, Instant};
 
-use tallyrun_protocol::{Checkpoint, ValidatorId};
+use tallyrun_protocol::{Checkpoint, Height, Timestamp, ValidatorId};
 
 use crate::setup::config::History;
 
@@ -13,6 +13,13 @@ const COHORT_SIZE: u64 = 4;
 const MAX_COHORTS: u64 = 15;
 /// Replaying an empty block from the disk takes about as long as this much work.
 const BLOCK_WORK: u64 = 4 << 10;
+/// A snapshot lasts for one period more for each so many of its bytes, as long as deltas follow it.
+const BYTES_PER_PERIOD: u64 = 512 << 20;
+const MAX_PERIODS: u64 = 5;
+/// A delta is put off until the chain has grown by this part of what a snapshot waits for.
+const DELTAS_PER_MIN_WORK: u64 = 8;
+/// Its changes wait in memory, so a delta is also due each time that the chain has grown by this much.
+const MAX_DELTA_WORK: u64 = 128 << 20;
 
 pub(crate) struct Schedule {
     period_ms: u64,
@@ -23,89 +30,161 @@ pub(crate) struct Schedule {
     /// How many times `min_work` the chain had done when a snapshot last fell due.
     done: u64,
     taken_at: Instant,
+    /// The period in which that was.
+    taken_in: u64,
+    /// Deltas need a snapshot to follow. So if there is none yet, one is due at the first delta's time at
+    /// which `done` would be this much.
+    first_at: Option<u64>,
+    delta_period_ms: u64,
+    /// The period for deltas that the last committed block is in.
+    delta_period: u64,
+    /// As `done`, for deltas.
+    delta_done: u64,
 }
 
 impl Schedule {
+    /// `snapshot_time` is that of the newest snapshot, which deltas may have led on to `start`.
     pub(crate) fn new(
         settings: &History,
         (me, validators): (ValidatorId, usize),
         start: &Checkpoint,
+        snapshot_time: Timestamp,
         now: Instant,
     ) -> Self {
         let period_ms = settings.snapshot_period_ms.get();
         let cohorts = (validators as u64 / COHORT_SIZE).clamp(1, MAX_COHORTS);
+        let cohort = u64::from(me.0) % cohorts;
         let mut schedule = Self {
             period_ms,
-            phase_ms: period_ms / cohorts * (u64::from(me.0) % cohorts),
+            phase_ms: period_ms / cohorts * cohort,
             min_work: settings.snapshot_min_mib.saturating_mul(1 << 20).max(1),
             period: 0,
             done: 0,
             taken_at: now,
+            taken_in: 0,
+            first_at: (start.height == Height(0)).then_some(1 + cohort),
+            delta_period_ms: settings.delta_period_ms.get(),
+            delta_period: start.time.0 / settings.delta_period_ms,
+            delta_done: 0,
         };
         (schedule.period, schedule.done) = schedule.place(start);
+        (schedule.taken_in, _) = schedule.place(&Checkpoint { time: snapshot_time, ..*start });
+        schedule.delta_was_due(start);
         schedule
     }
 
-    /// To be asked after every block.
-    pub(crate) fn is_due(&mut self, checkpoint: &Checkpoint, now: Instant) -> bool {
+    /// To be asked after every committed block. `kept_bytes` gives the size of the newest snapshot, or 0 if
+    /// the deltas do not follow it.
+    pub(crate) fn is_due(
+        &mut self,
+        checkpoint: &Checkpoint,
+        now: Instant,
+        kept_bytes: impl FnOnce() -> u64,
+    ) -> bool {
         let (period, done) = self.place(checkpoint);
-        if period == std::mem::replace(&mut self.period, period) || done == self.done {
-            return false;
+        let is_new_period = period != std::mem::replace(&mut self.period, period);
+        if !self.is_first_due(checkpoint, done) {
+            let lasts = || (1 + kept_bytes() / BYTES_PER_PERIOD).min(MAX_PERIODS);
+            if !is_new_period || done == self.done || period < self.taken_in + lasts() {
+                return false;
+            }
+            self.done = done;
+            // While catching up, block time runs many times faster than the clock.
+            if now - self.taken_at < Duration::from_millis(self.period_ms / 4) {
+                return false;
+            }
         }
-        self.done = done;
-        // While catching up, block time runs many times faster than the clock.
-        let rested = now - self.taken_at >= Duration::from_millis(self.period_ms / 4);
-        if rested {
-            self.taken_at = now;
-        }
-        rested
+        *self = Self { done, taken_at: now, taken_in: period, first_at: None, ..*self };
+        true
+    }
+
+    fn is_first_due(&mut self, checkpoint: &Checkpoint, done: u64) -> bool {
+        let period = checkpoint.time.0 / self.delta_period_ms;
+        // The first block can be any time after the genesis.
+        period != std::mem::replace(&mut self.delta_period, period)
+            && checkpoint.height > Height(1)
+            && self.first_at.is_some_and(|first_at| done >= first_at)
+    }
+
+    pub(crate) fn is_delta_due(&self, parent: &Checkpoint, checkpoint: &Checkpoint) -> bool {
+        let place = |of: &Checkpoint| (of.time.0 / self.delta_period_ms, of.work / MAX_DELTA_WORK);
+        place(parent) != place(checkpoint) && self.delta_work(checkpoint) != self.delta_done
+    }
+
+    pub(crate) fn delta_was_due(&mut self, checkpoint: &Checkpoint) {
+        self.delta_done = self.delta_work(checkpoint);
+    }
+
+    fn delta_work(&self, checkpoint: &Checkpoint) -> u64 {
+        work(checkpoint) / self.min_work.div_ceil(DELTAS_PER_MIN_WORK).min(MAX_DELTA_WORK)
     }
 
     fn place(&self, checkpoint: &Checkpoint) -> (u64, u64) {
-        let work = checkpoint.work + checkpoint.height.0 * BLOCK_WORK;
-        ((checkpoint.time + self.phase_ms).0 / self.period_ms, work / self.min_work)
+        ((checkpoint.time + self.phase_ms).0 / self.period_ms, work(checkpoint) / self.min_work)
     }
+}
+
+fn work(checkpoint: &Checkpoint) -> u64 {
+    checkpoint.work + checkpoint.height.0 * BLOCK_WORK
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
-    use tallyrun_protocol::{Digest, Height, Timestamp};
-
     use super::*;
 
-    /// The heights of validator `me`'s snapshots, in ten minutes of five blocks a second.
-    fn heights(me: u16, start: u64, block_work: u64, clock_ms_per_block: u64) -> Vec<u64> {
-        let checkpoint = |height| Checkpoint {
-            height: Height(height),
-            block: Digest::ZERO,
-            time: Timestamp(200 * height),
-            work: block_work * height,
-            results_root: Digest::ZERO,
-            state_root: Digest::ZERO,
-            previous: Digest::ZERO,
-            ..Checkpoint::default()
-        };
+    /// Five blocks a second.
+    fn checkpoint(height: u64, block_work: u64) -> Checkpoint {
+        let (time, work) = (Timestamp(200 * height), block_work * height);
+        Checkpoint { height: Height(height), time, work, ..Checkpoint::default() }
+    }
+
+    fn schedule(me: u16, start: &Checkpoint, now: Instant) -> Schedule {
+        Schedule::new(&History::default(), (ValidatorId(me), 100), start, start.time, now)
+    }
+
+    /// The heights of validator `me`'s snapshots of so many bytes, in ten minutes.
+    fn heights(me: u16, start: u64, (block_work, bytes): (u64, u64), block_ms: u64) -> Vec<u64> {
         let zero = Instant::now();
-        let clock = |height| zero + Duration::from_millis(clock_ms_per_block * height);
-        let who = (ValidatorId(me), 100);
-        let mut schedule =
-            Schedule::new(&History::default(), who, &checkpoint(start), clock(start));
-        (start + 1..=3000).filter(|&at| schedule.is_due(&checkpoint(at), clock(at))).collect()
+        let clock = |height| zero + Duration::from_millis(block_ms * height);
+        let mut schedule = schedule(me, &checkpoint(start, block_work), clock(start));
+        let is_due = |&at: &u64| schedule.is_due(&checkpoint(at, block_work), clock(at), || bytes);
+        (start + 1..=3000).filter(is_due).collect()
     }
 
     #[test]
     fn cohorts_take_turns_and_their_members_agree_wherever_they_started() {
-        let last = |me, start| heights(me, start, 400_000, 200).pop().unwrap();
+        let last = |me, start| heights(me, start, (400_000, 0), 200).pop().unwrap();
         assert_eq!(BTreeSet::from_iter((0..100).map(|me| last(me, 0))).len(), 15);
         assert_eq!(last(3, 0), last(18, 1234));
-        assert_eq!(heights(0, 0, 400_000, 200).len(), 10);
+        assert_eq!(heights(0, 1, (400_000, 0), 200).len(), 10);
     }
 
     #[test]
     fn an_idle_validator_and_one_that_is_catching_up_take_few() {
-        assert_eq!(heights(0, 0, 0, 200).len(), 0);
-        assert_eq!(heights(0, 0, 400_000, 10).len(), 2);
+        assert_eq!(heights(0, 0, (0, 0), 200).len(), 0);
+        assert_eq!(heights(0, 1, (400_000, 0), 10).len(), 1);
+    }
+
+    #[test]
+    fn the_first_snapshot_comes_early_and_a_large_one_lasts_for_minutes() {
+        assert_eq!(heights(0, 0, (2_000_000, 3 << 30), 200), [25, 1500, 3000]);
+    }
+
+    #[test]
+    fn all_validators_take_deltas_at_the_same_heights_and_an_idle_chain_gets_few() {
+        let deltas = |me, start, block_work| {
+            let at = |height| checkpoint(height, block_work);
+            let mut schedule = schedule(me, &at(start), Instant::now());
+            Vec::from_iter((start + 1..=3000).filter(|&height| {
+                let is_due = schedule.is_delta_due(&at(height - 1), &at(height));
+                is_due.then(|| schedule.delta_was_due(&at(height))).is_some()
+            }))
+        };
+        // One for each period, and a few for the work.
+        assert_eq!(deltas(0, 0, 400_000).len(), 120 + 6);
+        assert!(deltas(0, 0, 50_000).ends_with(&deltas(7, 1234, 50_000)[1..]));
+        assert_eq!(deltas(0, 0, 0).len(), 2);
     }
 }

@@ -1,25 +1,30 @@
-//! The certified snapshots in the data folder, of which there are at most two.
+//! The certified snapshots in the data folder, of which there are at most two, and the deltas since.
 //!
-//! A snapshot is written as a draft, and gets its name only once it holds its seal. Any file with
-//! such a name is thus complete in itself, and depends on nothing in the chain.
+//! Each is written as a draft, and gets its name only once it holds its seal. A snapshot with such a name
+//! is thus complete in itself, and depends on nothing in the chain. Nothing depends on a delta.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
     fs::{self, DirEntry, File},
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tallyrun_protocol::{Genesis, Height, ValidatorId};
-use tallyrun_state::{Seal, SnapshotError, SnapshotFile, State};
+use tallyrun_state::{Delta, DeltaFile, Seal, SnapshotError, SnapshotFile, State};
+
+use super::{
+    loans::{Loan, Loans},
+    stack::Stack,
+};
 
 const EXTENSION: &str = "snapshot";
-/// A deleted snapshot stays open until no peer has asked for it for this long.
-const LEASE: Duration = Duration::from_secs(10);
+const DELTA_EXTENSION: &str = "delta";
+const DELTAS: &str = "deltas";
+/// Each piece of a longer chunk could cost the whole chunk's patching, so then the snapshot is served alone.
+const MAX_PATCHED_CHUNK_BYTES: u64 = 4 << 20;
 const OWN_DRAFT: &str = "own-draft";
 const FETCHED_DRAFT: &str = "fetched-draft";
 
@@ -41,51 +46,80 @@ pub(crate) enum Origin {
 struct Files {
     /// Oldest first.
     kept: Vec<Arc<SnapshotFile>>,
-    /// What each peer last asked about, and when. A download may outlast a file, and no peer can end
-    /// another's loan.
-    lent: BTreeMap<ValidatorId, (Arc<SnapshotFile>, Instant)>,
+    /// Oldest first. Some may follow a snapshot that is still being written, or none.
+    deltas: Vec<Arc<DeltaFile>>,
+    loans: Loans,
 }
 
 impl SnapshotStore {
-    /// It is empty until it is [loaded](Self::load).
+    /// It is empty until it is [opened](Self::open).
     pub(crate) fn new(data: &Path) -> Self {
         Self { dir: data.join("snapshots"), files: Mutex::default(), changing: Mutex::default() }
     }
 
-    /// The state from the newest snapshot that is sound. Deletes drafts, and moves aside the snapshots
-    /// that it finds damaged. Those that it keeps are durable.
-    pub(crate) fn load(&self, genesis: &Genesis) -> Result<Option<(State, Seal)>> {
-        let paths = self.paths()?;
+    /// Deletes drafts, and moves aside the files whose index is damaged. The snapshots that it keeps are durable.
+    pub(crate) fn open(&self) -> Result<()> {
+        let paths = [self.paths(&self.dir)?, self.paths(&self.dir.join(DELTAS))?].concat();
         // All are opened first, so that nothing is changed in the folder of a later release.
-        let mut opened = Vec::new();
-        for path in paths.iter().rev().filter(|path| is_finished(path)) {
-            opened.push((path, unless_damaged(SnapshotFile::open(path))?));
+        let (mut files, mut damaged) = (Files::default(), Vec::new());
+        for path in paths.iter().filter(|path| has_extension(path, EXTENSION)) {
+            match unless_damaged(SnapshotFile::open(path))?.filter(|file| file.seal().is_some()) {
+                Some(file) => files.kept.push(file.into()),
+                None => damaged.push(path),
+            }
+        }
+        for path in paths.iter().filter(|path| has_extension(path, DELTA_EXTENSION)) {
+            match DeltaFile::open(path).inspect_err(|error| tracing::warn!("{error}")) {
+                Ok(file) if file.seal().is_some() => files.deltas.push(file.into()),
+                Err(error @ SnapshotError::UnknownVersion { .. }) => return Err(error.into()),
+                _ => damaged.push(path),
+            }
         }
         for draft in paths.iter().filter(|path| is_draft(path)) {
             fs::remove_file(draft).with_context(|| self.unusable())?;
         }
-        let mut loaded = None;
-        let mut kept = Vec::new();
-        for (path, file) in opened {
-            if let Some(file) = file
-                && let Some(seal) = file.seal()
-            {
-                if loaded.is_none() {
-                    loaded = unless_damaged(file.load(genesis))?.map(|it| (it, seal.clone()));
-                }
-                if loaded.is_some() {
-                    kept.insert(0, Arc::new(file));
-                    continue;
-                }
-            }
-            tallyrun_store::set_aside(path)?;
-        }
+        damaged.into_iter().try_for_each(|path| tallyrun_store::set_aside(path))?;
         // The last run may have been killed between naming a snapshot and syncing that name.
-        if !kept.is_empty() {
+        if !files.kept.is_empty() {
             self.sync_names().with_context(|| self.unusable())?;
         }
-        self.files.lock().kept = kept;
-        Ok(loaded)
+        *self.files.lock() = files;
+        Ok(())
+    }
+
+    /// The latest state that sound files lead to. Moves aside those that it finds damaged.
+    pub(crate) fn load(&self, genesis: &Genesis) -> Result<Option<(State, Seal)>> {
+        let _alone = self.changing.lock();
+        while let Some(mut stack) = self.newest_stack() {
+            let mut loaded = stack.load(genesis);
+            if let Err(error) = &loaded
+                && !stack.deltas.is_empty()
+            {
+                if let Some(delta) = stack.deltas.iter().find(|delta| delta.path() == error.path())
+                {
+                    tracing::warn!("{error}");
+                    self.set_aside(delta)?;
+                    continue;
+                }
+                // The snapshot is blamed only if it fails by itself.
+                let suspects = std::mem::take(&mut stack.deltas);
+                loaded = stack.load(genesis);
+                if loaded.is_ok() {
+                    suspects.iter().try_for_each(|delta| self.set_aside(delta))?;
+                }
+            }
+            if let Some(state) = unless_damaged(loaded)? {
+                return Ok(stack.seal().map(|seal| (state, seal.clone())));
+            }
+            tallyrun_store::set_aside(stack.base.path())?;
+            self.files.lock().kept.pop();
+        }
+        Ok(None)
+    }
+
+    fn set_aside(&self, delta: &Arc<DeltaFile>) -> Result<()> {
+        self.files.lock().deltas.retain(|other| !Arc::ptr_eq(other, delta));
+        Ok(tallyrun_store::set_aside(delta.path())?)
     }
 
     /// The earliest state from which the blocks from `first` on can be replayed. Changes nothing.
@@ -94,7 +128,7 @@ impl SnapshotStore {
         first: Height,
         genesis: &Genesis,
     ) -> Result<Option<State>> {
-        for path in self.paths()?.iter().filter(|path| is_finished(path)) {
+        for path in self.paths(&self.dir)?.iter().filter(|path| has_extension(path, EXTENSION)) {
             match SnapshotFile::open(path) {
                 Ok(file) if height(&file) + 1 >= first => return Ok(Some(file.load(genesis)?)),
                 Err(error @ SnapshotError::UnknownVersion { .. }) => return Err(error.into()),
@@ -142,7 +176,39 @@ impl SnapshotStore {
         fs::rename(draft, &path)?;
         self.sync_names()?;
         let file = Arc::new(SnapshotFile::open(&path)?);
-        self.files.lock().kept.push(file);
+        let needless: Vec<_> = {
+            let Files { kept, deltas, .. } = &mut *self.files.lock();
+            kept.push(file);
+            deltas.extract_if(.., |delta| delta.checkpoint().height <= new).collect()
+        };
+        // What cannot be removed now is removed after the next start.
+        needless.iter().for_each(|delta| drop(fs::remove_file(delta.path())));
+        Ok(())
+    }
+
+    /// Writes the delta and names it. A power cut may take the name, which costs only time.
+    pub(crate) fn add_delta(
+        &self,
+        delta: Delta,
+        seal: Seal,
+        pause: impl FnMut() -> io::Result<()>,
+    ) -> Result<()> {
+        let (dir, new) = (self.dir.join(DELTAS), seal.checkpoint().height);
+        let draft = dir.join(OWN_DRAFT);
+        let path = dir.join(format!("{:012}.{DELTA_EXTENSION}", new.0));
+        if !dir.try_exists()? {
+            fs::create_dir_all(&dir)?;
+        }
+        let saved = delta.save(&draft, Some(seal), pause).and_then(|()| fs::rename(&draft, &path));
+        // The disk may be full, and the first error is the one to report.
+        saved.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        let file = Arc::new(DeltaFile::open(&path)?);
+        // After a restart from an earlier state it may fill a gap, or take the place of another.
+        let deltas = &mut self.files.lock().deltas;
+        match deltas.binary_search_by_key(&new, |delta| delta.checkpoint().height) {
+            Ok(at) => deltas[at] = file,
+            Err(at) => deltas.insert(at, file),
+        }
         Ok(())
     }
 
@@ -171,34 +237,47 @@ impl SnapshotStore {
         self.files.lock().kept.iter().rfind(|file| height(file) < limit).cloned()
     }
 
-    /// The snapshot at `wanted`, for a peer.
-    pub(crate) fn lend(&self, peer: ValidatorId, wanted: Height) -> Option<Arc<SnapshotFile>> {
-        let Files { kept, lent } = &mut *self.files.lock();
-        let mut open = kept.iter().chain(lent.values().map(|(file, _)| file));
-        let file = open.find(|file| height(file) == wanted)?.clone();
-        lent.insert(peer, (file.clone(), Instant::now()));
-        Some(file)
+    fn newest_stack(&self) -> Option<Stack> {
+        let Files { kept, deltas, .. } = &*self.files.lock();
+        Some(Stack::new(kept.last()?, deltas))
     }
 
-    /// Ends those that are idle. Liars can keep a deleted file open each, so while space `is_short` it
-    /// also ends the loans of the oldest, if more than two are open.
+    /// Those of the newest snapshot, or 0 if there is a later delta to which it does not lead.
+    pub(crate) fn bytes_while_deltas_follow(&self) -> u64 {
+        let last = self.files.lock().deltas.last().map(|last| last.checkpoint().height);
+        let whole = self.newest_stack().filter(|stack| Some(stack.height()) >= last);
+        whole.map_or(0, |stack| stack.base.bytes())
+    }
+
+    /// The height of the latest state that is offered to peers.
+    pub(crate) fn offered(&self) -> Option<Height> {
+        let stack = self.newest_stack()?;
+        Some(if is_patched_for_peers(&stack.base) { stack.height() } else { height(&stack.base) })
+    }
+
+    /// The state at `wanted`, for a peer.
+    pub(crate) fn lend(&self, peer: ValidatorId, wanted: Height) -> Option<Arc<Loan>> {
+        let Files { kept, deltas, loans } = &mut *self.files.lock();
+        loans.lend(peer, wanted, || {
+            let base = kept.iter().rfind(|base| height(base) <= wanted)?;
+            let deltas = (deltas.iter())
+                .filter(|delta| is_patched_for_peers(base) && delta.checkpoint().height <= wanted);
+            Some(Stack::new(base, deltas)).filter(|stack| stack.height() == wanted)
+        })
+    }
+
+    /// See [`Loans::end`].
     pub(crate) fn end_loans(&self, is_short: bool) {
-        let Files { kept, lent } = &mut *self.files.lock();
-        lent.retain(|_, (_, asked_at)| asked_at.elapsed() <= LEASE);
-        let is_deleted = |lent: &Height| kept.iter().all(|file| height(file) != *lent);
-        let deleted =
-            BTreeSet::from_iter(lent.values().map(|(file, _)| height(file)).filter(is_deleted));
-        if is_short && deleted.len() > 2 {
-            lent.retain(|_, (file, _)| Some(&height(file)) != deleted.first());
-        }
+        let Files { kept, loans, .. } = &mut *self.files.lock();
+        loans.end(is_short, |lent| kept.iter().any(|file| height(file) == lent));
     }
 
-    /// All files in the folder, the snapshots oldest first.
-    fn paths(&self) -> Result<Vec<PathBuf>> {
-        if !self.dir.try_exists().with_context(|| self.unusable())? {
+    /// All files in the folder, the oldest first.
+    fn paths(&self, dir: &Path) -> Result<Vec<PathBuf>> {
+        if !dir.try_exists().with_context(|| self.unusable())? {
             return Ok(Vec::new());
         }
-        let entries = fs::read_dir(&self.dir).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let entries = fs::read_dir(dir).and_then(Iterator::collect::<io::Result<Vec<_>>>);
         let mut paths =
             Vec::from_iter(entries.with_context(|| self.unusable())?.iter().map(DirEntry::path));
         paths.sort();
@@ -229,8 +308,12 @@ fn is_draft(path: &Path) -> bool {
     path.file_stem().is_some_and(|stem| stem == OWN_DRAFT || stem == FETCHED_DRAFT)
 }
 
-fn is_finished(path: &Path) -> bool {
-    path.extension().is_some_and(|it| it == EXTENSION)
+fn has_extension(path: &Path, wanted: &str) -> bool {
+    path.extension().is_some_and(|extension| extension == wanted)
+}
+
+fn is_patched_for_peers(base: &SnapshotFile) -> bool {
+    base.longest_part() <= MAX_PATCHED_CHUNK_BYTES
 }
 
 fn height(file: &SnapshotFile) -> Height {
@@ -269,10 +352,12 @@ mod tests {
             let newest = save();
             assert!(store.lend(liar, Height(newest.0 - 1)).and(store.lend(liar, newest)).is_some());
         }
-        store.files.lock().lent.clear();
+        store.files.lock().loans = Loans::default();
 
         let pinned = Vec::from_iter((1..10).map(|liar| store.lend(ValidatorId(liar), save())));
-        let pinned = Vec::from_iter(pinned.into_iter().flatten().map(|it| Arc::downgrade(&it)));
+        let pinned = Vec::from_iter(
+            pinned.into_iter().flatten().map(|loan| Arc::downgrade(&loan.stack.base)),
+        );
         (0..10).for_each(|_| store.end_loans(true));
         assert!(pinned.iter().filter(|file| file.strong_count() > 0).count() <= 4);
     }

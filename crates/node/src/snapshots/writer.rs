@@ -11,16 +11,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
-use futures::FutureExt;
-use tallyrun_state::{Seal, Snapshot};
-use tallyrun_store::{Disk, Results};
+use anyhow::Result;
+use tallyrun_state::Snapshot;
+use tallyrun_store::Disk;
 
-use super::store::{Origin, SnapshotStore};
+use super::{
+    sealer::Sealer,
+    store::{Origin, SnapshotStore},
+};
 use crate::{certification::ExecutedBlock, setup::config::Config};
 
 const PRUNING_PERIOD: Duration = Duration::from_secs(1);
-const CERTIFICATE_POLL: Duration = Duration::from_millis(50);
 
 /// A snapshot, and the block after which it was begun.
 pub(crate) type Job = (Snapshot, Arc<ExecutedBlock>);
@@ -28,22 +29,21 @@ pub(crate) type Job = (Snapshot, Arc<ExecutedBlock>);
 /// What this thread shares with others.
 pub(crate) struct Handles {
     pub config: Arc<Config>,
-    pub history: tallyrun_store::Reader,
     pub snapshot_store: Arc<SnapshotStore>,
 }
 
 pub(crate) struct SnapshotWriter {
     shared: Handles,
     disk: Disk,
-    results: Results,
+    sealer: Sealer,
     jobs: Receiver<Job>,
     next: Option<Job>,
     stopping: bool,
 }
 
 impl SnapshotWriter {
-    pub(crate) fn new(shared: Handles, disk: Disk, results: Results, jobs: Receiver<Job>) -> Self {
-        Self { shared, disk, results, jobs, next: None, stopping: false }
+    pub(crate) fn new(shared: Handles, sealer: Sealer, jobs: Receiver<Job>) -> Self {
+        Self { shared, disk: sealer.disk.clone(), sealer, jobs, next: None, stopping: false }
     }
 
     /// Runs until the execution thread has gone.
@@ -78,7 +78,7 @@ impl SnapshotWriter {
             self.check_room()
         })?;
 
-        match self.seal(&block) {
+        match self.sealer.clone().seal(&block, |time| Ok(self.rest(time)?)) {
             Ok(seal) => self.shared.snapshot_store.add(&draft, seal)?,
             Err(error) => {
                 fs::remove_file(&draft)?;
@@ -88,23 +88,6 @@ impl SnapshotWriter {
         let took_ms = started.elapsed().as_millis();
         tracing::info!(height = height.0, took_ms, "saved a snapshot");
         Ok(())
-    }
-
-    /// Waits for the block's certificate, and makes the history up to it durable. Whoever starts from
-    /// the snapshot skips that history, and must be able to get it from those who did not.
-    fn seal(&mut self, executed: &ExecutedBlock) -> Result<Seal> {
-        let height = executed.checkpoint.height;
-        let proof = loop {
-            let stored = *self.shared.history.committed_heights().end() >= height;
-            match executed.proof().now_or_never() {
-                Some(proof) if stored => break proof,
-                _ => self.rest(CERTIFICATE_POLL)?,
-            }
-        };
-        let (block, _) = self.shared.history.block(height)?.context("its block is not stored")?;
-        self.disk.sync()?;
-        self.results.sync()?;
-        Ok(Seal { proof, block })
     }
 
     /// Over its budget, only a newer snapshot lets retention free anything, so that may use the reserve.

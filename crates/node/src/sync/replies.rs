@@ -33,7 +33,8 @@ pub(crate) struct Receiver<T> {
     room: Arc<Mutex<Room>>,
 }
 
-/// The ordering thread has gone.
+#[derive(Debug, thiserror::Error)]
+#[error("the ordering thread has gone")]
 pub(crate) struct Stopped;
 
 /// So many replies of each source may wait.

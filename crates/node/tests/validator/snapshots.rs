@@ -50,7 +50,7 @@ pub(crate) async fn snapshot_above(network: &mut Network, validator: usize, heig
     eventually(async || snapshots(&data).pop().filter(|newest| newest.0 > height)).await;
 }
 
-fn damage(path: &Path) {
+pub(crate) fn damage(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
@@ -58,7 +58,7 @@ fn damage(path: &Path) {
 }
 
 /// Returns the first height that the validator executed.
-async fn restart(network: &mut Network, validator: usize) -> Height {
+pub(crate) async fn restart(network: &mut Network, validator: usize) -> Height {
     let first = Arc::new(AtomicU64::new(u64::MAX));
     let seen = first.clone();
     let note =

@@ -101,23 +101,28 @@ impl Page {
         }
         self.spans[number] = Span(0);
         self.live_bytes = self.live_bytes - freed + line.terms.len();
-        let is_full = self.terms.len() + line.terms.len() > self.terms.capacity();
-        if is_full || self.terms.capacity() > 4 * self.live_bytes + 2 * LEAST_GROWTH {
-            self.repack();
+        let needed = self.terms.len() + line.terms.len();
+        let room = self.live_bytes + LEAST_GROWTH.max(self.live_bytes / 4);
+        if needed > self.terms.capacity() && needed == self.live_bytes {
+            self.terms.reserve_exact(room - self.terms.len());
+        } else if !(needed..=3 * self.live_bytes / 2 + 2 * LEAST_GROWTH)
+            .contains(&self.terms.capacity())
+        {
+            self.repack(room);
         }
         if !line.terms.is_empty() {
             self.spans[number] = Span::new(self.terms.len(), line.terms.len());
             self.terms.extend(line.terms);
             // Slots are filled from the lowest, so no more are likely to come. A copy has no room to spare.
-            if number == LINES - 1 {
+            if number == LINES - 1 && freed == 0 {
                 self.terms = self.terms.clone();
             }
         }
     }
 
-    /// Closes the gaps, and leaves room for as much again.
-    fn repack(&mut self) {
-        let mut packed = Vec::with_capacity(self.live_bytes + self.live_bytes.max(LEAST_GROWTH));
+    /// Closes the gaps.
+    fn repack(&mut self, room: usize) {
+        let mut packed = Vec::with_capacity(room);
         for span in self.spans.iter_mut().filter(|span| span.0 != 0) {
             let terms = span.of(&self.terms);
             *span = Span::new(packed.len(), terms.len());

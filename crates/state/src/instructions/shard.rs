@@ -248,6 +248,10 @@ impl Shard {
 }
 
 impl Overwritten {
+    pub(crate) fn slots(&self) -> Vec<Slot> {
+        self.slots.iter().map(|&(slot, _)| slot).collect()
+    }
+
     /// Returns the copy.
     #[inline]
     fn push(&mut self, slot: Slot, line: Line<'_>) -> Line<'_> {

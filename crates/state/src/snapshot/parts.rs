@@ -1,9 +1,9 @@
 //! The parts of a snapshot: the accounts, the seen ids and the instructions.
 //!
-//! Each has a module with three things: the `Digests` that it adds to the manifest, the `chunks` that
-//! it is written as, and a `Reader` that checks those and puts them together again. A part numbers its
-//! chunks from 0, knows nothing of the others, and has no chunk while it is empty. This module lists
-//! them in order, once for writing and once for reading.
+//! Each has a module with four things: the `Digests` that it adds to the manifest, the `chunks` that
+//! it is written as, the `patches` that it adds to a delta, and a `Reader` that checks those and puts them
+//! together again. A part numbers its chunks from 0, knows nothing of the others, and has no chunk while it
+//! is empty. This module lists them in order, once for each of the last three.
 //!
 //! No rule bounds the size of a chunk, and a source may lie. So every kind of chunk is either short, or
 //! proves as it goes that it is as long as it seems, as the manifest does by its preface and a segment
@@ -11,17 +11,21 @@
 
 pub(super) mod accounts;
 pub(super) mod instructions;
+mod page_patch;
 pub(super) mod seen;
 mod segment_chunk;
+mod segment_patch;
 
 use std::iter::FusedIterator;
 use std::sync::Arc;
 
+use tallyrun_executor::Team;
 use tallyrun_protocol::{Checkpoint, Digest};
 
 pub use self::segment_chunk::Vetting;
 use super::Manifest;
 use crate::State;
+use crate::change_log::ChangeLog;
 
 /// The most that a chunk may have which can be checked only as a whole.
 const MAX_PLAIN_CHUNK_BYTES: usize = 4 << 20;
@@ -32,6 +36,17 @@ pub(super) type Chunks = Box<dyn FusedIterator<Item = Vec<u8>> + Send + Sync>;
 /// Those of all parts, unless an earlier snapshot still exists.
 pub(super) fn chunks_of(state: &mut State) -> Option<Vec<Chunks>> {
     Some(vec![accounts::chunks(state)?, seen::chunks(state), instructions::chunks(state)])
+}
+
+/// Names a chunk in all states that have it, whatever its index there: the number of its part, and its
+/// [key](PartReader::keys) in that.
+pub(super) type ChunkKey = (u8, u128);
+
+/// The patches of one part, each with its chunk's key.
+pub(super) type Patches = Box<dyn Iterator<Item = (u128, Vec<u8>)> + Send + Sync>;
+
+pub(super) fn patches_of(state: &State, log: &ChangeLog, team: Team<'_>) -> Vec<Patches> {
+    vec![accounts::patches(log), seen::patches(state, log), instructions::patches(state, log, team)]
 }
 
 /// One part under construction. Every `nth` is below its `chunk_count`.
@@ -45,8 +60,27 @@ pub(super) trait PartReader {
         start.len() <= MAX_PLAIN_CHUNK_BYTES
     }
 
+    /// Whether the chunk is true.
+    fn check(&self, nth: usize, bytes: &[u8]) -> bool;
+
     /// Keeps the chunk if it is true, and says whether it is. A repeated one changes nothing.
     fn add(&self, nth: usize, bytes: &[u8]) -> bool;
+
+    /// For each chunk, the name by which patches are filed.
+    fn keys(&self) -> Vec<u128>;
+
+    /// The chunk without whatever only proves its length.
+    fn contents<'a>(&self, _nth: usize, chunk: &'a [u8]) -> Option<&'a [u8]> {
+        Some(chunk)
+    }
+
+    /// The chunk, unchecked, from its `contents` in an earlier state and the patches since, oldest first.
+    /// The contents are empty if that state lacked it. The first patch may repeat what they already have.
+    fn patched(&self, nth: usize, contents: &[u8], patches: &[Vec<u8>]) -> Option<Vec<u8>>;
+
+    fn add_patched(&self, nth: usize, contents: &[u8], patches: &[Vec<u8>]) -> bool {
+        self.patched(nth, contents, patches).is_some_and(|bytes| self.add(nth, &bytes))
+    }
 }
 
 /// All parts under construction.

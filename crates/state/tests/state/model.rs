@@ -13,6 +13,8 @@ use tallyrun_protocol::{Outcome::*, *};
 use tallyrun_rulebook::{OpeningAccount, Rulebook};
 use tallyrun_state::{Rebuild, State};
 
+use crate::deltas::Saved;
+
 use self::dice::Dice;
 use crate::chain::seeds;
 
@@ -181,6 +183,7 @@ fn the_ledger_does_what_its_rules_say() {
         let [mut plain, mut hasty, mut restarted] =
             [(); 3].map(|()| State::genesis(&genesis, Some(&file)).unwrap());
         let (network, mut previous, mut settled) = (genesis.network(), Vec::new(), BTreeMap::new());
+        let mut saved = Saved::new(&mut hasty, seed);
         for height in 1..=60 {
             let step = *[1, 1, 500, 1_000, 1_000, 2_500].choose(&mut dice.rng).unwrap();
             let now = model.time().0
@@ -243,6 +246,7 @@ fn the_ledger_does_what_its_rules_say() {
                 restarted.execute(&block, &[], &envelopes, &parallel).checkpoint,
                 executed.checkpoint
             );
+            restarted = saved.after_block(&mut hasty, &genesis).unwrap_or(restarted);
             assert_eq!(executed.checkpoint.ending, ending);
             check(&model, &hasty, &keys);
             for Ending { instruction: it, end, .. } in notices.iter().flat_map(|it| &it.endings) {

@@ -47,3 +47,32 @@ fn a_bad_file_is_refused_with_the_reason() {
     }
     assert!(matches!(open_with("0,0,0,6", "0,0,0,5"), Err(OpeningError::WrongFile(_))));
 }
+
+#[test]
+fn a_long_file_may_have_any_line_ends_quotes_and_further_columns_and_its_faults_have_their_line() {
+    let open = |header: &str, row: &dyn Fn(u64) -> String| {
+        let text = header.to_owned() + &String::from_iter((0..150_000).map(row));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, &text).unwrap();
+        let opening = Opening::File { digest: Digest(blake3::hash(text.as_bytes()).into()) };
+        let state = State::genesis(&Genesis { opening, ..genesis(0) }, Some(file.path()));
+        state.map(|state| state.summary()).map_err(|error| error.to_string())
+    };
+    let header = "account,member,asset,amount\n";
+    let plain = open(header, &|id| format!("{id},1,2,{id}\n"));
+    assert_eq!(plain.as_ref().unwrap().accounts, 150_000);
+    assert_eq!(
+        open("\u{feff}amount,asset,member,account\r\n", &|id| format!("{id},2,1,{id}\r\n")),
+        plain
+    );
+    let with_note = |id| format!("\"{id}\",1,2,{id},\"a\n7,7,7,7,\"\"\n\"\r\n");
+    assert_eq!(open("account,member,asset,amount,note\r\n", &with_note), plain);
+
+    let error = open(header, &|id| format!("{id},1,2,{}\n", if id == 140_000 { "" } else { "5" }));
+    assert!(error.as_ref().is_err_and(|error| error.contains("line: 140002")), "{error:?}");
+    for missing in [16_383, 16_384, 100_000] {
+        let error = open(header, &|id| format!("{},1,2,5\n", id + u64::from(id >= missing)));
+        let expected = format!("account {} is out of order", missing + 1);
+        assert!(error.as_ref().is_err_and(|error| error.contains(&expected)), "{error:?}");
+    }
+}

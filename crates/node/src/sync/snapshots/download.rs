@@ -5,6 +5,8 @@
 //! all that remain, so a slow one holds up nothing.
 //!
 //! A source is asked for a new piece as each one comes, so it sets the pace itself, by its budget.
+//!
+//! No state is built. The chunks are handed on in order, as they came, to be written to a file.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -13,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use tallyrun_protocol::{Checkpoint, Genesis, ValidatorId};
-use tallyrun_state::{Rebuild, State, Vetting};
+use tallyrun_state::{Rebuild, Vetting};
 
 use crate::frames::snapshots::{PIECE_BYTES, Piece, PieceId};
 
@@ -25,17 +27,26 @@ const LONG_CHUNKS: usize = 2;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// The size of an ordinary snapshot of 25 million accounts.
 const USUAL_BYTES: f64 = 300e6;
+/// Chunks wait in memory for all before them. While this much waits, only the gaps are asked for.
+const MAX_WAITING_BYTES: usize = 128 << 20;
 
 pub(crate) struct Download<'a> {
     genesis: &'a Genesis,
     checkpoint: Checkpoint,
     /// Absent until chunk 0 has come.
     rebuild: Option<Rebuild>,
+    /// How many of the first chunks have been handed on.
+    delivered: u32,
+    /// Later ones that have been checked, and their size.
+    waiting: BTreeMap<u32, Vec<u8>>,
+    waiting_bytes: usize,
     sources: BTreeMap<ValidatorId, Source>,
     /// A source that has sent nothing for this long is dropped.
     max_silence: Duration,
     /// What has come of chunks that did not end with it.
     unusual_bytes: u64,
+    /// Of all chunks that have been checked.
+    true_bytes: u64,
 }
 
 struct Source {
@@ -45,6 +56,8 @@ struct Source {
     begun: Vec<Partial>,
     heard_at: Instant,
     asked_at: Instant,
+    /// It has not offered this snapshot, and has sent nothing of it.
+    is_a_guess: bool,
 }
 
 /// What one source has sent of one chunk.
@@ -70,10 +83,39 @@ impl<'a> Download<'a> {
         max_silence: Duration,
         now: Instant,
     ) -> Self {
-        let source =
-            || Source { asked: VecDeque::new(), begun: Vec::new(), heard_at: now, asked_at: now };
-        let sources = sources.iter().map(|&peer| (peer, source())).collect();
-        Self { genesis, checkpoint, rebuild: None, sources, max_silence, unusual_bytes: 0 }
+        Self {
+            genesis,
+            checkpoint,
+            rebuild: None,
+            delivered: 0,
+            waiting: BTreeMap::new(),
+            waiting_bytes: 0,
+            sources: sources.iter().map(|&peer| (peer, Source::new(now))).collect(),
+            max_silence,
+            unusual_bytes: 0,
+            true_bytes: 0,
+        }
+    }
+
+    /// Also asks peers that may or may not have the snapshot, until there are `wanted` sources.
+    pub(crate) fn widen(
+        &mut self,
+        wanted: usize,
+        peers: &mut impl Iterator<Item = ValidatorId>,
+        now: Instant,
+    ) {
+        for peer in peers.take(wanted.saturating_sub(self.sources.len())) {
+            self.sources.insert(peer, Source { is_a_guess: true, ..Source::new(now) });
+        }
+    }
+
+    /// How many of the sources are known to hold the snapshot.
+    pub(crate) fn holders(&self) -> usize {
+        self.sources.values().filter(|source| !source.is_a_guess).count()
+    }
+
+    pub(crate) fn sources(&self) -> Vec<ValidatorId> {
+        self.sources.keys().copied().collect()
     }
 
     /// What to ask now, and of whom.
@@ -105,6 +147,7 @@ impl<'a> Download<'a> {
         // Whatever was asked before it has been lost, and is free to be asked again.
         source.asked.drain(..=at);
         source.heard_at = now;
+        source.is_a_guess = false;
         let chunk = piece.id.chunk;
         if !self.take(from, piece) {
             tracing::warn!(peer = from.0, chunk, "a peer sent a false part of a snapshot");
@@ -129,13 +172,16 @@ impl<'a> Download<'a> {
             };
         }
         let is_true = match &self.rebuild {
-            Some(rebuild) => rebuild.add(chunk as usize, &partial.start).is_ok(),
+            Some(rebuild) => rebuild.check(chunk as usize, &partial.start).is_ok(),
             None => {
                 self.rebuild = Rebuild::new(self.genesis, self.checkpoint, &partial.start).ok();
                 self.rebuild.is_some()
             }
         };
         if is_true {
+            self.true_bytes += partial.start.len() as u64;
+            self.waiting_bytes += partial.start.len();
+            self.waiting.insert(chunk, std::mem::take(&mut partial.start));
             for source in self.sources.values_mut() {
                 source.begun.retain(|partial| partial.chunk != chunk);
             }
@@ -143,35 +189,57 @@ impl<'a> Download<'a> {
         is_true
     }
 
+    /// The next chunk in order, if it has come.
+    pub(crate) fn next_chunk(&mut self) -> Option<Vec<u8>> {
+        let chunk = self.waiting.remove(&self.delivered)?;
+        self.delivered += 1;
+        self.waiting_bytes -= chunk.len();
+        Some(chunk)
+    }
+
+    /// As far as that is known.
+    fn chunk_count(&self) -> u32 {
+        self.rebuild.as_ref().map_or(1, Rebuild::chunk_count) as u32
+    }
+
     /// The share of the chunks that has come.
     pub(crate) fn progress(&self) -> f64 {
-        let lacking = |it: &Rebuild| it.missing().count() as f64 / it.chunk_count() as f64;
-        1.0 - self.rebuild.as_ref().map_or(1.0, lacking)
+        f64::from(self.delivered + self.waiting.len() as u32) / f64::from(self.chunk_count())
     }
 
-    /// How much has been done, where an ordinary snapshot is 1. Long chunks count on top of that.
+    /// How much has been done, where an ordinary snapshot is 1. A larger one counts by its bytes, and long
+    /// chunks count on top.
     pub(crate) fn achievement(&self) -> f64 {
-        self.progress() + self.unusual_bytes as f64 / USUAL_BYTES
+        let whole_chunks = self.progress().max(self.true_bytes as f64 / USUAL_BYTES);
+        whole_chunks + self.unusual_bytes as f64 / USUAL_BYTES
     }
 
-    /// Whether it has all chunks, or nobody left to ask.
+    /// Whether all chunks have been handed on.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.delivered == self.chunk_count()
+    }
+
+    /// Whether it is complete, or has nobody left who is known to hold the snapshot.
     pub(crate) fn has_ended(&self) -> bool {
-        self.sources.is_empty() || self.missing().is_empty()
-    }
-
-    pub(crate) fn finish(self) -> Option<State> {
-        self.rebuild?.finish().ok()
+        self.is_complete() || self.holders() == 0
     }
 
     /// The first missing chunks: enough for every source to have its own.
     fn missing(&self) -> Vec<u32> {
-        let Some(rebuild) = &self.rebuild else { return vec![0] };
-        let enough = 2 * WINDOW * self.sources.len();
-        rebuild.missing().take(enough).map(|chunk| chunk as u32).collect()
+        let last =
+            self.waiting.last_key_value().filter(|_| self.waiting_bytes >= MAX_WAITING_BYTES);
+        let end = last.map_or(self.chunk_count(), |(&last, _)| last);
+        let missing = (self.delivered..end).filter(|chunk| !self.waiting.contains_key(chunk));
+        missing.take(2 * WINDOW * self.sources.len()).collect()
     }
 }
 
 impl Source {
+    fn new(now: Instant) -> Self {
+        let (asked, begun) = Default::default();
+        Self { asked, begun, heard_at: now, asked_at: now, is_a_guess: false }
+    }
+
     /// A chunk that it has begun, and a piece of it that has neither come nor been asked for.
     fn next_piece(&self) -> Option<(u32, u32)> {
         let unheard = self.begun.iter().filter(|partial| partial.joined == 0);

@@ -7,14 +7,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
+    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::Context;
 use rand::seq::SliceRandom;
 use tallyrun_protocol::{Checkpoint, Epochs, Genesis, Urgency, ValidatorId};
-use tallyrun_state::{Seal, State};
+use tallyrun_state::{Draft, Seal};
 use tallyrun_store::Disk;
 
 use super::{
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     certification::Certification,
-    execution::queue::{ExecutionQueue, Restoration},
+    execution::queue::ExecutionQueue,
     frames::{
         peer_message::PeerMessage,
         snapshots::{Reply, Request},
@@ -39,9 +39,11 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A peer that holds the next block is given this many rounds to supply it. After a start, or on a
 /// busy line, that takes a while. But the peer may lie, so the wait must end.
 const ROUNDS_FOR_A_BLOCK: u32 = 10;
+/// An empty disk builds the genesis if no peer has offered a snapshot in so many rounds.
+const ROUNDS_FOR_AN_OFFER: u32 = 3;
 const POLL: Duration = Duration::from_millis(20);
-/// Only one cohort holds the same snapshot, and up to 240 validators that is no more than this.
-const MAX_SOURCES: usize = 16;
+/// More would fill no link, and each can make a download hold some megabytes.
+const MAX_SOURCES: usize = 24;
 /// A download is given up if it is not on course to end within the patience, or would not be if it
 /// were of the ordinary size. It has this share of the patience more, to get started.
 const GRACE: f64 = 1.0 / 6.0;
@@ -83,6 +85,18 @@ struct Transfer<'a> {
     patience: Duration,
     /// In how many rounds, since execution last moved, a peer has said that it holds the next block.
     rounds_waited: u32,
+    /// How many rounds in a row have brought no offer.
+    quiet_rounds: u32,
+}
+
+/// A snapshot to fetch.
+struct Choice {
+    seal: Seal,
+    /// Some of those who offered it.
+    sources: Vec<ValidatorId>,
+    /// The rest of those, and then the peers that offered another. All take deltas at the same heights, so
+    /// they may well have it too.
+    others: Vec<ValidatorId>,
 }
 
 /// Runs until the ordering thread has gone.
@@ -94,6 +108,7 @@ pub(crate) fn run(shared: &Handles, disk: &Disk, replies: Replies) {
         distrusted: BTreeSet::new(),
         patience: FIRST_PATIENCE,
         rounds_waited: 0,
+        quiet_rounds: 0,
     };
     let mut before = None;
     while transfer.round(&mut before).is_ok() {}
@@ -102,8 +117,9 @@ pub(crate) fn run(shared: &Handles, disk: &Disk, replies: Replies) {
 impl Transfer<'_> {
     /// `before` is what had been executed a round ago.
     fn round(&mut self, before: &mut Option<Checkpoint>) -> Result<(), Stopped> {
-        let Handles { certification, history, links, .. } = self.shared;
+        let Handles { certification, history, links, execution_queue, .. } = self.shared;
         let executed = certification.last_executed().filter(|_| !certification.progress().diverged);
+        let executed = executed.or(execution_queue.awaits_offers().then(Checkpoint::default));
         let Some(executed) = executed else { return self.replies.ignore_for(ROUND / 10) };
         let stuck = before.replace(executed).is_none_or(|before| before == executed);
         let asking =
@@ -129,6 +145,13 @@ impl Transfer<'_> {
         let starved = stuck && latest == executed && !held.contains(&next);
         let waited = self.rounds_waited.saturating_add((!suppliers.is_empty()).into());
         self.rounds_waited = if starved { waited } else { 0 };
+        self.quiet_rounds = if offers.is_empty() { self.quiet_rounds.saturating_add(1) } else { 0 };
+        let may_replay =
+            (self.quiet_rounds == 0 && !starved) || self.quiet_rounds >= ROUNDS_FOR_AN_OFFER;
+        // Execution is about to go on from the last one.
+        if self.shared.snapshot_store.newest() > Some(latest.height) {
+            return Ok(());
+        }
         // Consensus fetches only what follows the blocks that this validator holds.
         if next > *held.end() && self.rounds_waited <= ROUNDS_FOR_A_BLOCK {
             offers.retain(|peer, it| {
@@ -136,64 +159,69 @@ impl Transfer<'_> {
             });
         }
         match asking.then(|| self.choose(&latest, starved, offers)).flatten() {
-            Some((seal, sources)) => self.take(seal, sources),
-            None => {
-                self.report(starved.then_some(Search::NoOffer { next }));
-                Ok(())
-            }
+            Some(choice) => self.take(choice)?,
+            None => self.report(starved.then_some(Search::NoOffer { next })),
         }
+        if may_replay {
+            execution_queue.end_wait_for_offers();
+        }
+        Ok(())
     }
 
-    fn take(&mut self, seal: Seal, sources: Vec<ValidatorId>) -> Result<(), Stopped> {
-        let (started, checkpoint) = (Instant::now(), *seal.checkpoint());
-        let height = checkpoint.height;
+    fn take(&mut self, choice: Choice) -> Result<(), Stopped> {
+        let height = choice.seal.checkpoint().height;
         if self.disk.check_room().is_err() {
             self.report(Some(Search::NoRoom { height }));
             return Ok(());
         }
-        tracing::info!(
-            height = height.0,
-            sources = sources.len(),
-            "fetching a snapshot from peers"
-        );
-        let Some(mut state) = self.download(checkpoint, &sources)? else {
+        let fetched = self.shared.snapshot_store.make_room(Origin::Fetched).and_then(|draft| {
+            let fetched = self.fetch(choice, &draft);
+            if draft.exists() {
+                fs::remove_file(&draft)?;
+            }
+            fetched
+        });
+        match fetched {
+            Err(error) if error.is::<Stopped>() => return Err(Stopped),
+            Err(error) => {
+                tracing::warn!(height = height.0, "the fetched snapshot is not kept: {error:#}")
+            }
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    /// Fails only for a reason that is not the peers'.
+    fn fetch(&mut self, choice: Choice, path: &Path) -> anyhow::Result<()> {
+        let (started, checkpoint) = (Instant::now(), *choice.seal.checkpoint());
+        let (height, sources) = (checkpoint.height, choice.sources.len());
+        tracing::info!(height = height.0, sources, "fetching a snapshot from peers");
+        let mut draft = Draft::new(path, self.shared.genesis.network(), checkpoint)?;
+        if !self.download(&choice, &mut draft)? {
             if self.has_executed(&checkpoint) {
                 tracing::info!(height = height.0, "replaying reached the snapshot first");
             } else {
                 tracing::warn!(height = height.0, "the snapshot did not come; trying other peers");
-                self.distrusted.extend(sources);
+                self.distrusted.extend(choice.sources);
                 if started.elapsed() >= self.patience.mul_f64(SILENCE) {
                     self.patience = self.patience.saturating_mul(2).min(FIRST_PATIENCE * 1024);
                 }
             }
             return Ok(());
-        };
+        }
         (self.distrusted, self.patience) = (BTreeSet::new(), FIRST_PATIENCE);
 
         self.report(Some(Search::Saving { height }));
-        if let Err(error) = self.save(&mut state, &seal) {
-            tracing::warn!(height = height.0, "the fetched snapshot is not kept: {error:#}");
-            return Ok(());
-        }
+        draft.finish(None)?;
+        // A node that comes back after long may have chosen this before it heard of the later epochs.
+        let epochs = self.shared.epochs.lock().clone();
+        anyhow::ensure!(choice.seal.is_genuine(&epochs), "its epoch has ended meanwhile");
+        self.shared.snapshot_store.add(path, choice.seal)?;
         let took_ms = started.elapsed().as_millis();
         tracing::info!(height = height.0, took_ms, "fetched a snapshot");
-        self.shared.execution_queue.restore(Restoration { state, seal });
+        self.shared.execution_queue.restore(height);
         self.report(None);
         Ok(())
-    }
-
-    fn save(&self, state: &mut State, seal: &Seal) -> anyhow::Result<()> {
-        let draft = self.shared.snapshot_store.make_room(Origin::Fetched)?;
-        let snapshot = state.snapshot().context("a new state has no other snapshot")?;
-        snapshot.save_paced(&draft, || self.disk.check_room().map_err(io::Error::other))?;
-        // A node that comes back after long may have chosen this before it heard of the later epochs.
-        // Writing takes long too, so the check comes last.
-        let epochs = self.shared.epochs.lock().clone();
-        if !seal.is_genuine(&epochs) {
-            fs::remove_file(&draft)?;
-            anyhow::bail!("its epoch has ended meanwhile");
-        }
-        self.shared.snapshot_store.add(&draft, seal.clone())
     }
 
     fn report(&self, search: Option<Search>) {
@@ -217,7 +245,7 @@ impl Transfer<'_> {
         executed: &Checkpoint,
         starved: bool,
         offers: BTreeMap<ValidatorId, Seal>,
-    ) -> Option<(Seal, Vec<ValidatorId>)> {
+    ) -> Option<Choice> {
         let epochs = self.shared.epochs.lock().clone();
         let helps = |ahead: &Checkpoint| {
             ahead.height > executed.height && (starved || self.is_far(executed, ahead))
@@ -234,23 +262,42 @@ impl Transfer<'_> {
         let (forged, rest) = offers.split_at(chosen.unwrap_or(offers.len()));
         self.distrusted.extend(forged.iter().map(|&(peer, _)| peer));
         let (_, offer) = rest.first()?;
-        let alike = rest.iter().filter(|(_, other)| other.checkpoint() == offer.checkpoint());
-        Some((offer.clone(), alike.map(|&(peer, _)| peer).take(MAX_SOURCES).collect()))
+        let peers = |is_alike: bool| {
+            let wanted = move |(_, other): &&(_, Seal)| {
+                (other.checkpoint() == offer.checkpoint()) == is_alike
+            };
+            rest.iter().filter(wanted).map(|&(peer, _)| peer)
+        };
+        Some(Choice {
+            seal: offer.clone(),
+            sources: peers(true).take(MAX_SOURCES).collect(),
+            others: peers(true).skip(MAX_SOURCES).chain(peers(false)).collect(),
+        })
     }
 
-    fn download(
-        &mut self,
-        checkpoint: Checkpoint,
-        sources: &[ValidatorId],
-    ) -> Result<Option<State>, Stopped> {
-        let started = Instant::now();
-        self.replies.expect(sources);
-        let max_silence = self.patience.mul_f64(SILENCE);
+    /// Returns whether the draft has all chunks.
+    fn download(&self, choice: &Choice, draft: &mut Draft) -> anyhow::Result<bool> {
+        let (started, checkpoint) = (Instant::now(), *choice.seal.checkpoint());
+        let Choice { sources, others, .. } = choice;
+        let (mut patience, mut others) = (self.patience, others.iter().copied());
+        let max_silence = patience.mul_f64(SILENCE);
         let mut download =
             Download::new(&self.shared.genesis, checkpoint, sources, max_silence, started);
+        download.widen(MAX_SOURCES, &mut others, started);
+        self.replies.expect(&download.sources());
         while !download.has_ended() && !self.has_executed(&checkpoint) {
-            if started.elapsed() > self.patience.mul_f64(GRACE + download.achievement()) {
-                return Ok(None);
+            if started.elapsed() > patience.mul_f64(GRACE + download.achievement()) {
+                // With an honest source among them, no other download would be faster. A large network has
+                // more liars than a download has sources, so there it gets one chance to find more.
+                let enough = self.shared.epochs.lock().latest().max_faulty() + 1;
+                if download.holders() < enough {
+                    if enough <= MAX_SOURCES || patience > self.patience {
+                        return Ok(false);
+                    }
+                    download.widen(2 * enough, &mut others, Instant::now());
+                    self.replies.expect(&download.sources());
+                }
+                patience = patience.saturating_mul(2);
             }
             let percent = (100.0 * download.progress()) as u8;
             self.report(Some(Search::Fetching { height: checkpoint.height, percent }));
@@ -264,7 +311,10 @@ impl Transfer<'_> {
             {
                 download.receive(from, piece, Instant::now());
             }
+            while let Some(chunk) = download.next_chunk() {
+                draft.push(&chunk, || self.disk.check_room().map_err(io::Error::other))?;
+            }
         }
-        Ok(download.finish())
+        Ok(download.is_complete())
     }
 }

@@ -5,20 +5,21 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
-use tallyrun_ledger::{MAX_IDS, Registry};
-use tallyrun_protocol::{Account, Digest, codec};
+use tallyrun_ledger::Registry;
+use tallyrun_protocol::Digest;
 
-use super::{Chunks, PartReader, Vetting, segment_chunk};
+use super::{Chunks, PartReader, Patches, Vetting, segment_chunk, segment_patch};
 use crate::State;
 use crate::accounts::{Accounts, accounts_in, segments_for, top_tree};
+use crate::change_log::ChangeLog;
 use crate::instructions::Instructions;
 use crate::memory::Arena;
-use crate::segment::{Image, Segment};
+use crate::segment::Segment;
+use crate::shard::SHARDS;
 
 /// Execution has the accounts to itself for a whole block, so under load a snapshot gets a turn only between
-/// two blocks. It then copies segments until it has this many accounts and securities in portfolios, which
-/// takes some 10 ms, and encodes them while the next block runs.
-const COPIES_PER_TURN: usize = 1 << 19;
+/// two blocks. It then encodes segments until it has this many bytes, which takes some 5 ms.
+const BYTES_PER_TURN: usize = 3 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Digests {
@@ -47,12 +48,19 @@ pub(super) fn chunks(state: &mut State) -> Option<Chunks> {
     Some(Box::new((0..segments_for(count)).map(move |segment| writer.encode(segment))))
 }
 
+pub(super) fn patches(log: &ChangeLog) -> Patches {
+    let blocks = Vec::from_iter(log.blocks.iter().map(|block| block.accounts.clone()));
+    Box::new((0..SHARDS).flat_map(move |shard| {
+        segment_patch::encode(&Vec::from_iter(blocks.iter().map(|block| &block[shard][..])))
+    }))
+}
+
 /// While it exists, the accounts preserve what it has yet to copy.
 struct Writer {
     accounts: Arc<RwLock<Accounts>>,
     count: u64,
-    /// The next segments to be encoded.
-    copied: VecDeque<Vec<Image>>,
+    /// The accounts of the next segments.
+    copied: VecDeque<Vec<u8>>,
 }
 
 impl Writer {
@@ -61,22 +69,18 @@ impl Writer {
         if self.copied.is_empty() {
             self.copy_from(segment);
         }
-        let images = self.copied.pop_front().expect("it has just been copied");
-        let bytes = images.iter().fold(Vec::with_capacity(16 * images.len()), |bytes, image| {
-            codec::encode_into(bytes, &image.account())
-        });
-        segment_chunk::encode(&bytes, images.len())
+        let bytes = self.copied.pop_front().expect("it has just been copied");
+        segment_chunk::encode(&bytes, accounts_in(segment, self.count))
     }
 
     fn copy_from(&mut self, first: usize) {
         let mut accounts = self.accounts.write();
-        let mut copies = 0;
+        let mut copied_bytes = 0;
         for segment in first..segments_for(self.count) {
-            let len = accounts_in(segment, self.count);
-            let images = accounts.segment_mut(segment).take_preserved(len);
-            copies += len + images.iter().map(Image::portfolio_len).sum::<usize>();
-            self.copied.push_back(images);
-            if copies >= COPIES_PER_TURN {
+            let bytes = accounts.segment_mut(segment).encode(accounts_in(segment, self.count));
+            copied_bytes += bytes.len();
+            self.copied.push_back(bytes);
+            if copied_bytes >= BYTES_PER_TURN {
                 break;
             }
         }
@@ -96,7 +100,7 @@ pub(super) struct Reader {
     assets: usize,
     arena: Arena,
     segments: Vec<OnceLock<Segment>>,
-    /// Segments that bad chunks were read into. The arena takes nothing back, so they are reused.
+    /// Segments that were filled and not kept. The arena takes nothing back, so they are reused.
     spare: Mutex<Vec<Segment>>,
 }
 
@@ -115,6 +119,56 @@ impl Reader {
         let segments = self.segments.into_iter().filter_map(OnceLock::into_inner).collect();
         Accounts::new(self.digests.count, segments, instructions, registry, self.arena)
     }
+
+    fn empty_segment(&self) -> Segment {
+        let spare = self.spare.lock().pop();
+        spare.unwrap_or_else(|| Segment::new(&self.arena))
+    }
+
+    fn give_back(&self, mut segment: Segment) {
+        segment.clear();
+        self.spare.lock().push(segment);
+    }
+
+    /// Nothing, unless the chunk has exactly the segment's number of accounts.
+    fn read(&self, segment: &mut Segment, nth: usize, chunk: &[u8]) -> Option<()> {
+        let len = accounts_in(nth, self.digests.count);
+        (segment.decode(self.contents(nth, chunk)?, len)? == len).then_some(())
+    }
+
+    fn read_patched(
+        &self,
+        segment: &mut Segment,
+        nth: usize,
+        (contents, patches): (&[u8], &[Vec<u8>]),
+    ) -> Option<()> {
+        let len = accounts_in(nth, self.digests.count);
+        segment.decode(contents, len)?;
+        patches.iter().try_for_each(|patch| segment_patch::apply(patch, segment, len))
+    }
+
+    /// The segment that `fill` makes, if that is the true one.
+    fn checked(
+        &self,
+        nth: usize,
+        fill: impl FnOnce(&mut Segment) -> Option<()>,
+    ) -> Option<Segment> {
+        let mut segment = self.empty_segment();
+        if fill(&mut segment).is_some() {
+            segment.hash_all(accounts_in(nth, self.digests.count));
+            if segment.root() == self.digests.segments[nth] {
+                return Some(segment);
+            }
+        }
+        self.give_back(segment);
+        None
+    }
+
+    fn add_if_true(&self, nth: usize, fill: impl FnOnce(&mut Segment) -> Option<()>) -> bool {
+        let Some(segment) = self.checked(nth, fill) else { return false };
+        self.segments[nth].set(segment).unwrap_or_else(|repeated| self.give_back(repeated));
+        true
+    }
 }
 
 impl PartReader for Reader {
@@ -131,34 +185,33 @@ impl PartReader for Reader {
         vetting.advance(start, len, self.digests.segments[nth], self.assets)
     }
 
-    fn add(&self, nth: usize, bytes: &[u8]) -> bool {
-        let mut segment = self.spare.lock().pop().unwrap_or_else(|| Segment::new(&self.arena));
-        let len = accounts_in(nth, self.digests.count);
-        let root = self.digests.segments[nth];
-        let accounts = segment_chunk::accounts(bytes, len, root);
-        let is_true =
-            accounts.and_then(|bytes| read_segment(&mut segment, len, bytes)) == Some(root);
-        let unused = if is_true { self.segments[nth].set(segment).err() } else { Some(segment) };
-        if let Some(mut segment) = unused {
-            segment.clear();
-            self.spare.lock().push(segment);
-        }
-        is_true
+    fn check(&self, nth: usize, bytes: &[u8]) -> bool {
+        let segment = self.checked(nth, |segment| self.read(segment, nth, bytes));
+        segment.map(|segment| self.give_back(segment)).is_some()
     }
-}
 
-/// Returns the segment's root, if the bytes are exactly `len` accounts.
-fn read_segment(segment: &mut Segment, len: usize, mut bytes: &[u8]) -> Option<Digest> {
-    for offset in 0..len as u16 {
-        let account: Account;
-        (account, bytes) = postcard::take_from_bytes(bytes).ok()?;
-        if account.member.0 >= MAX_IDS
-            || account.holdings.iter().any(|held| held.asset.0 >= MAX_IDS)
-        {
-            return None;
-        }
-        segment.insert(offset, &account);
+    fn add(&self, nth: usize, bytes: &[u8]) -> bool {
+        self.add_if_true(nth, |segment| self.read(segment, nth, bytes))
     }
-    segment.hash_all(len);
-    bytes.is_empty().then(|| segment.root())
+
+    fn keys(&self) -> Vec<u128> {
+        (0..self.segments.len() as u128).collect()
+    }
+
+    fn contents<'a>(&self, nth: usize, chunk: &'a [u8]) -> Option<&'a [u8]> {
+        let len = accounts_in(nth, self.digests.count);
+        segment_chunk::accounts(chunk, len, self.digests.segments[nth])
+    }
+
+    fn patched(&self, nth: usize, contents: &[u8], patches: &[Vec<u8>]) -> Option<Vec<u8>> {
+        let (mut segment, len) = (self.empty_segment(), accounts_in(nth, self.digests.count));
+        let read = self.read_patched(&mut segment, nth, (contents, patches));
+        let chunk = read.map(|()| segment_chunk::encode(&segment.encode(len), len));
+        self.give_back(segment);
+        chunk
+    }
+
+    fn add_patched(&self, nth: usize, contents: &[u8], patches: &[Vec<u8>]) -> bool {
+        self.add_if_true(nth, |segment| self.read_patched(segment, nth, (contents, patches)))
+    }
 }

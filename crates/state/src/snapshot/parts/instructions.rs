@@ -3,10 +3,13 @@
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
+use tallyrun_executor::Team;
+use tallyrun_ledger::Kept;
 use tallyrun_protocol::Digest;
 
-use super::{Chunks, PartReader};
+use super::{Chunks, PartReader, Patches, page_patch};
 use crate::State;
+use crate::change_log::ChangeLog;
 use crate::instructions::{self, Instructions, Page, PageRoot};
 use crate::page_tree::PageTree;
 
@@ -30,6 +33,12 @@ pub(super) fn chunks(state: &State) -> Chunks {
     Box::new(pages.into_iter().map(|page| page.to_bytes()))
 }
 
+pub(super) fn patches(state: &State, log: &ChangeLog, team: Team<'_>) -> Patches {
+    let blocks = Vec::from_iter(log.blocks.iter().map(|block| &block.instructions[..]));
+    let instructions = &state.accounts.read().instructions;
+    page_patch::encode(&blocks, team, |shard, slot, out| instructions.encode(shard, slot, out))
+}
+
 pub(super) struct Reader {
     digests: Digests,
     pages: Vec<OnceLock<(Arc<Page>, PageTree)>>,
@@ -46,6 +55,12 @@ impl Reader {
         let pages = self.pages.into_iter().filter_map(OnceLock::into_inner);
         Instructions::from_pages(shards.zip(pages).collect())
     }
+
+    fn checked(&self, nth: usize, bytes: &[u8]) -> Option<(Arc<Page>, PageTree)> {
+        let page = Page::from_bytes(bytes)?;
+        let (tree, (_, root)) = (PageTree::new(page.leaves()), self.digests.pages[nth]);
+        (tree.root() == root).then(|| (page.into(), tree))
+    }
 }
 
 impl PartReader for Reader {
@@ -57,14 +72,19 @@ impl PartReader for Reader {
         self.pages[nth].get().is_some()
     }
 
+    fn check(&self, nth: usize, bytes: &[u8]) -> bool {
+        self.checked(nth, bytes).is_some()
+    }
+
     fn add(&self, nth: usize, bytes: &[u8]) -> bool {
-        let (_, root) = self.digests.pages[nth];
-        let Some(page) = Page::from_bytes(bytes) else { return false };
-        let tree = PageTree::new(page.leaves());
-        let is_true = tree.root() == root;
-        if is_true {
-            self.pages[nth].get_or_init(|| (page.into(), tree));
-        }
-        is_true
+        self.checked(nth, bytes).map(|page| self.pages[nth].get_or_init(|| page)).is_some()
+    }
+
+    fn keys(&self) -> Vec<u128> {
+        page_patch::keys(&self.digests.pages)
+    }
+
+    fn patched(&self, _nth: usize, contents: &[u8], patches: &[Vec<u8>]) -> Option<Vec<u8>> {
+        page_patch::apply::<Kept>(contents, patches)
     }
 }

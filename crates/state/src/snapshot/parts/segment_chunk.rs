@@ -36,7 +36,7 @@ pub(super) fn encode(accounts: &[u8], len: usize) -> Vec<u8> {
 /// The accounts' bytes, unless what comes before them is false.
 pub(super) fn accounts(chunk: &[u8], len: usize, root: Digest) -> Option<&[u8]> {
     match chunk.split_first()? {
-        (&PLAIN, accounts) => Some(accounts),
+        (&PLAIN, accounts) if accounts.len() < MAX_PLAIN_CHUNK_BYTES => Some(accounts),
         (&WITH_LEAVES, rest) => {
             let (leaves, accounts) = rest.split_at_checked(leaves_bytes(len))?;
             (root_of(leaves) == root).then_some(accounts)

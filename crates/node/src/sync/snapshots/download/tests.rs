@@ -5,7 +5,7 @@ use tallyrun_protocol::{
     development::{self, ISSUER},
     validity::genesis_block,
 };
-use tallyrun_state::SnapshotFile;
+use tallyrun_state::{SnapshotFile, State};
 
 use super::*;
 
@@ -75,7 +75,7 @@ impl Truth {
         Self::new(genesis, state)
     }
 
-    /// Whether a download from such sources gives the state, and the most bytes that it held of
+    /// Whether a download from such sources gives all chunks, and the most bytes that it held of
     /// unfinished chunks. It must end either way.
     fn download(&self, sources: &[Conduct]) -> (bool, usize) {
         let (mut now, mut counts, mut most) = (Instant::now(), vec![0; sources.len()], 0);
@@ -87,6 +87,7 @@ impl Truth {
             Duration::from_secs(7),
             now,
         );
+        let mut chunks = 0..self.file.chunk_count();
         while !download.has_ended() {
             for (peer, id) in download.poll(now) {
                 let true_piece = Piece::read(&self.file, id).unwrap().expect("the chunk exists");
@@ -98,9 +99,14 @@ impl Truth {
                 most = most
                     .max(partials.map(|it| it.start.len() + it.early.len() * PIECE_BYTES).sum());
             }
+            while let Some(chunk) = download.next_chunk() {
+                let stored = self.file.chunk_part(chunks.next().unwrap(), 0, u64::MAX).unwrap();
+                assert!(Some(chunk) == stored);
+            }
             now += Duration::from_millis(100);
         }
-        (download.finish().is_some_and(|rebuilt| rebuilt.summary() == self.state.summary()), most)
+        assert_eq!(download.is_complete(), chunks.is_empty());
+        (download.is_complete(), most)
     }
 }
 
