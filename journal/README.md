@@ -51,6 +51,7 @@ does not have was measured on one of those.
 | [Heavy lanes](heavy-lanes.md) | A block's f heaviest lanes are held to a multiple of the others, which bounds what liars who pay can order. |
 | [Work](work.md) | An envelope counts as the larger of its bytes and its time, and that bounds a block's results too. |
 | [Motions, governors and seats](governance.md) | A decision closes the open motions on its subject, and a seat can end only a few epochs. |
+| [Envelopes in groups](groups.md) | A busy client sends submissions, holds and inquiries up to 256 to a request, and gets a stream of reports. |
 | [Limits on the API](api-limits.md) | A client's address is charged for the time and memory that it uses, not for the number of its requests. |
 | [Bulk files](bulk-files.md) | Each envelope is written to a journal file before it is sent, so that a second run pays nothing twice. |
 | [Rows that may be misread](doubtful-rows.md) | Stricter rules for bulk files only refuse, and only a file that has not begun, so nobody mends one and pays twice. |

@@ -969,6 +969,7 @@ def test_the_liars_forge_every_proof_of_the_api(world):
         return "StateCertificate" in names or any(holds_a_certificate(schemas[n]) for n in names)
 
     proven = {path for path, it in document["paths"].items() if holds_a_certificate(json.dumps(it))}
+    # Groups have no schema. The lab's liar forges them, in test_sdk_liar.py.
     # No reader here uses the stream, which has the same blocks as the pages.
     assert proven == {*ANSWERS, "/v1/blocks/stream"}
 

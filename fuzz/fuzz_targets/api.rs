@@ -17,8 +17,12 @@ use tallyrun_node::{
     devnet::{self, Plan},
 };
 use tallyrun_protocol::{
-    AccountId, AssetId, Entry, Envelope, PartyId, RELEASED_PROTOCOL, Transaction, api::BINARY,
-    development,
+    AccountId, AssetId, Entry, Envelope, PartyId, RELEASED_PROTOCOL, Transaction,
+    api::{
+        BINARY,
+        group::{Group, Offer, Subject},
+    },
+    codec, development,
 };
 
 /// Long polls are cut short, and a client that hangs up is worth testing too.
@@ -53,7 +57,13 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
     let post = |kind| {
         format!("POST /v1/envelopes?wait=none&timeout_ms=1 HTTP/1.0\r\ncontent-type: {kind}")
     };
+    let group = |path| format!("POST /v1/{path} HTTP/1.0\r\ncontent-type: {BINARY}");
+    let offers = Group(vec![Offer { age_ms: 200, envelope: envelope.bytes().clone() }; 2]);
+    let subjects = Group(vec![Subject { expiry, body: envelope.outline().body }; 2]);
     let mut requests = vec![
+        (group("submissions?timeout_ms=1"), codec::encode(&offers)),
+        (group("submissions?hold=true&timeout_ms=1"), codec::encode(&offers)),
+        (group("inquiries"), codec::encode(&subjects)),
         (post(BINARY), envelope.bytes().to_vec()),
         (post("application/json"), serde_json::to_vec(&envelope).unwrap()),
     ];

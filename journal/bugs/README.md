@@ -178,10 +178,10 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [K6 = O10](k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
 | [C46](c46-restart-while-catching-up.md) | A validator that restarted while catching up asked for the batches of all its blocks at once | fixed |
 | [C21](c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
-| [K21](k21-inquiries-crowd-out.md) | After a long outage on full cores, the inquiries about expired envelopes crowd out new ones | **open, in part** |
+| [K21](k21-inquiries-crowd-out.md) | After a long outage on full cores, the inquiries about expired envelopes crowd out new ones | fixed |
 | [K23](k23-result-behind-a-backlog.md) | While the chain stands still, one validator can keep a result from its member for minutes | fixed |
-| [K24](k24-overload-passes-for-a-stall.md) | A client takes severe overload for a stalled chain, and prolongs it | **open** |
-| [K25](k25-stall-that-is-not-seen.md) | A result still waits behind expiries that more than f validators state, but no quorum | **open** |
+| [K24](k24-overload-passes-for-a-stall.md) | A client takes severe overload for a stalled chain, and prolongs it | fixed |
+| [K25](k25-stall-that-is-not-seen.md) | A result still waits behind expiries that more than f validators state, but no quorum | fixed |
 | [K22](k22-slowest-member-after-a-restart.md) | After a second restart of all, the slowest member waits over 5 s for its first commit | fixed |
 | [O22](o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | fixed |
 | [E3 = O9](e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |

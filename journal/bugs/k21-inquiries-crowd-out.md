@@ -1,6 +1,6 @@
 # K21: after a long outage on full cores, the inquiries about expired envelopes crowd out new ones
 
-State: open, in part
+State: fixed
 
 **How it showed.** `partition-long` ran at efd3870 on six cores, with seed 2236166276. The chain committed within 1.3 s of the healing, but members went on giving up envelopes for 19 s, and the slowest had its first commit
 after 21.5 s. Both limits on time were missed. Nothing was lost and no answer was wrong.
@@ -63,8 +63,4 @@ or [some seconds later](k23-result-behind-a-backlog.md) if the validator that is
 In both clients those who stated an expiry in an older epoch are asked again. No turn was lost when 100 inquiries were given up in a round, in line or in a glance (`inquiries_that_are_given_up_leave_no_turn_taken`, also in Python).
 The test that was expected to fail has the same load and limit as before. Python's three new tests passed 60 times each, with room to spare. One new bug was found and fixed, [K23](k23-result-behind-a-backlog.md).
 
-## Known issue
-
-If validators have no cores to spare even for the ordinary load, or a member has many hundreds of expired envelopes, new ones can still be slow or be
-given up for 20 s after a long outage, while clients collect the proofs of expiry. Nothing is lost: submit the same envelope again, and give each
-validator [its cores](../../docs/operating.md). Test: `a_new_envelope_does_not_wait_behind_a_very_long_backlog_either`.
+**The last fix.** [Inquiries in groups](../groups.md#expired-envelopes) have replaced the turns, the glance and the canvass. `a_new_envelope_does_not_wait_behind_a_very_long_backlog_either`, which was expected to fail, passes.

@@ -19,3 +19,5 @@ for each inquiry that is ahead. No format changes.
 **Review.** All was run on simulated clocks, and nothing on real validators or in Java. Without the fix the Rust test fails. Another envelope's result and a forged one gave no verdict to an inquiry that asked all validators,
 in Rust (`lies_give_no_verdict_to_one_who_asks_all_validators_from_its_place_in_line`) or in Python. But severe overload passes for a stall, and is then prolonged ([K24](k24-overload-passes-for-a-stall.md)).
 And a liar can hide a stall if one honest validator states the same expiries ([K25](k25-stall-that-is-not-seen.md)).
+
+**Since then,** [inquiries in groups](../groups.md#expired-envelopes) have replaced this fix.

@@ -1,6 +1,6 @@
 # K24: a client takes severe overload for a stalled chain, and prolongs it
 
-State: open
+State: fixed
 
 **How it showed.** A review of [K23](k23-result-behind-a-backlog.md)'s fix found it, on a simulated clock. A client had 60 expired envelopes, and sixteen validators that shared a processor answered nothing for 7 s.
 A new envelope that was sent half a second after that had no result within 2 s. Without K23's fix it had.
@@ -11,7 +11,4 @@ Each inquiry does so once, so it ends after 100 ms for each envelope of the back
 
 **Attempts.** None, but for taking K23's fix out, which lets one liar keep a result back for minutes. That is worse. Validators on a stalled chain answer these questions at once, and busy ones do not, so the next might wait for the answers to the last.
 
-## Known issue
-
-If validators are so busy that they answer nothing for several seconds, a client with many expired envelopes adds to their load, for about a second for each ten of those. New envelopes can be slow meanwhile.
-Nothing is lost: submit the same envelope again. Test: `an_overload_that_passes_for_a_stalled_chain_is_not_prolonged`.
+**The last fix.** [Inquiries in groups](../groups.md#expired-envelopes) have replaced the turns, the glance and the canvass. `an_overload_that_passes_for_a_stalled_chain_is_not_prolonged`, which was expected to fail, passes.

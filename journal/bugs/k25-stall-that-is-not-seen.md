@@ -1,6 +1,6 @@
 # K25: a result still waits behind expiries that more than f validators state, but no quorum
 
-State: open
+State: fixed
 
 **How it showed.** A review of [K23](k23-result-behind-a-backlog.md)'s fix found it, on a simulated clock, in Rust and in Python. Of four validators a client could reach its home, which lied, and one honest validator.
 Both stated the expiry of twenty envelopes, each after half a second. A lookup of one more, whose result the honest one had, ended as not known after 20 s. No answer was wrong.
@@ -9,7 +9,4 @@ Both stated the expiry of twenty envelopes, each after half a second. A lookup o
 
 **Attempts.** None. To count every round without a verdict as stalled would make [K24](k24-overload-passes-for-a-stall.md) more frequent.
 
-## Known issue
-
-If a client has many expired envelopes, reaches no quorum, and its home denies a result, it can take minutes to get that result from another validator. The verdict is *not known* meanwhile. Ask through a client
-that has no such backlog. Test: `a_result_does_not_wait_behind_expiries_that_too_few_can_state`.
+**The last fix.** [Inquiries in groups](../groups.md#expired-envelopes) have replaced the turns, the glance and the canvass. `a_result_does_not_wait_behind_expiries_that_too_few_can_state`, which was expected to fail, passes.

@@ -22,12 +22,16 @@
 //! # Ok(()) }
 //! ```
 
+mod backlog;
 mod client;
 mod confirmation;
 mod endings;
 mod epochs;
 mod exchange;
+mod fates;
+mod groups;
 mod heights;
+mod inquiry;
 mod later_protocol;
 mod latest;
 mod link;
@@ -41,9 +45,9 @@ pub mod policy;
 mod poll;
 mod read;
 mod reply;
+mod reports;
 mod signer;
 mod submit;
-mod turns;
 mod verifier;
 mod watcher;
 

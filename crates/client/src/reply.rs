@@ -5,7 +5,7 @@ use std::slice;
 use bytes::Bytes;
 use tallyrun_protocol::{
     CertifiedAccount, CertifiedAssets, CertifiedNotice, ProofError,
-    api::{Fate, NOTICES_PAGE_BYTES, Status},
+    api::{Fate, NOTICES_PAGE_BYTES, Status, group::MAX_FATE_BYTES},
 };
 
 use crate::{
@@ -56,8 +56,7 @@ pub(crate) trait Reply {
 }
 
 impl Reply for Fate {
-    /// The longest result, its path and its proof. A client has thousands of such questions open.
-    const MAX_BYTES: usize = 1 << 20;
+    const MAX_BYTES: usize = MAX_FATE_BYTES;
 
     fn is_signed(&self) -> bool {
         !matches!(self, Self::Unknown | Self::Pending | Self::Committed(_))

@@ -6,6 +6,8 @@
 //! |---|---|---|
 //! | `POST /v1/envelopes` | `wait`, `timeout_ms`, `hold` | [`Fate`] |
 //! | `GET /v1/envelopes/{id}` | `wait`, `timeout_ms`, `expiry` | [`Fate`] |
+//! | `POST /v1/submissions` | `timeout_ms`, `hold` | [reports](group) on many envelopes |
+//! | `POST /v1/inquiries` | | the same, without sending them |
 //! | `GET /v1/accounts/{id}` | `min_height`, `timeout_ms` | [`CertifiedAccount`](crate::CertifiedAccount) |
 //! | `GET /v1/endings/{instruction id}` | `timeout_ms` | a [`CertifiedNotice`](crate::CertifiedNotice), or none yet |
 //! | `GET /v1/members/{id}/notices` | `from`, `timeout_ms` | a list of [`CertifiedNotice`](crate::CertifiedNotice) |
@@ -24,6 +26,8 @@
 //! | `GET /v1/declaration` | | an optional [`Envelope`](crate::Envelope): a healthy observer's `declare_protocol`, if the ledger lacks it |
 //! | `GET /v1/keys` | | a list of the identity [`PublicKey`]s whose files the validator can read: its present one and its next |
 //! | `GET /v1/evidence` | | a list of proofs that a validator equivocated |
+
+pub mod group;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

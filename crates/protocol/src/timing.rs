@@ -77,6 +77,11 @@ pub const REACH_MS: u64 = 350;
 /// and a block come. So a client can tell from the certified time of an envelope's block whether a standby
 /// can have been needed.
 pub const SHORTEST_HOLD_MS: u64 = REACH_MS + NEXT_BLOCK_MS;
+/// A busy client gathers envelopes for this long before it sends them to their standbys.
+pub const HOLD_GROUP_MS: u64 = 200;
+/// A hold counts from at most this long before it arrives. That is too short for a block to have overtaken it.
+pub const OLDEST_HOLD_MS: u64 = HOLD_GROUP_MS * 5 / 4;
+const _: () = assert!(OLDEST_HOLD_MS < REACH_MS);
 /// Each block makes a standby's sums of rescued work forget this part of themselves.
 pub const RESCUE_MEMORY_BLOCKS: u64 = blocks_in(12_800);
 /// After a refusal or a failure a client leaves its home alone for this long, since less than a block

@@ -31,7 +31,7 @@ pub(super) struct Pool {
     room: Semaphore,
 }
 
-pub(super) struct Body<'a> {
+pub(crate) struct Body<'a> {
     pool: &'a Pool,
     incoming: Incoming,
     /// It goes back to the pool at the end of the body.

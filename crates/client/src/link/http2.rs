@@ -23,13 +23,11 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{AnyError, IDLE_TIMEOUT, MAX_HEADER_BYTES, SILENCE, SILENT, Socket};
+use super::{AnyError, IDLE_TIMEOUT, LAST_ANSWER, MAX_HEADER_BYTES, SILENCE, SILENT, Socket};
 use crate::policy::TICK_MS;
 
 /// Enough to keep a line of 300 Mbit/s full across the world.
 const WINDOW_BYTES: u32 = 16 << 20;
-/// Validators execute a block within one message delay of each other, and an answer takes one more.
-const LAST_ANSWER: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(super) struct Connection {
@@ -37,7 +35,7 @@ pub(super) struct Connection {
     pulse: Arc<Pulse>,
 }
 
-pub(super) struct Body {
+pub(crate) struct Body {
     stream: RecvStream,
     pulse: Arc<Pulse>,
 }

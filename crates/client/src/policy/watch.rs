@@ -15,6 +15,9 @@ pub const TICK_MS: u64 = 100;
 /// TCP sends a lost packet again after a round trip and 200 ms. So a ping that has lost one is answered
 /// within two round trips and this, which leaves 50 ms for jitter.
 const RESEND_MS: u64 = 250;
+/// A path of a few milliseconds, as to a home in the same building, hardly ever loses a packet. So its answers
+/// are given only this beyond the round trips, which allows for a busy machine.
+const NEAR_MS: u64 = 120;
 /// A slow answer is forgotten by this part with each quicker one, so within a few seconds.
 const MEMORY_PINGS: u64 = 16;
 
@@ -51,7 +54,8 @@ impl Watch {
     pub(super) fn tick(&mut self, round_trip_ms: u64) {
         let Some((_, ticks)) = &mut self.ping else { return };
         *ticks += 1;
-        if *ticks * TICK_MS >= 2 * round_trip_ms.max(self.lately_ms) + RESEND_MS {
+        let two_trips_ms = 2 * round_trip_ms.max(self.lately_ms);
+        if *ticks * TICK_MS >= two_trips_ms + RESEND_MS.min(NEAR_MS + two_trips_ms) {
             self.presence = Presence::Silent;
         }
     }

@@ -1,70 +1,137 @@
 //! New envelopes, while a client finds out what became of those that an outage has left behind.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    future::{pending, poll_fn},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
-use http::{Method, Response};
+use http::Response;
 use tallyrun_client::{Client, Verdict};
 use tallyrun_protocol::{
-    Entry, Envelope, PartyId, Timestamp, Transaction, api::Fate, codec, development,
+    Digest, Entry, Envelope, Genesis, Outline, PartyId, Timestamp, Transaction,
+    api::{
+        Fate,
+        group::{Group, Offer, Report, Subject},
+    },
+    codec, development,
 };
 use tokio::{
     io::DuplexStream,
-    sync::{Mutex, watch},
+    sync::{Barrier, Mutex, watch},
     time::{Instant, sleep},
 };
 
 use crate::{
     chain::Chain,
-    simulated::{self, Answer, client, confirmed_client},
+    simulated::{self, client, confirmed_client},
     stage::{AMPLE, envelope, expired},
 };
 
 const VALIDATORS: usize = 16;
 const PROMISED: Duration = Duration::from_secs(2);
-/// A request takes so many turns on the processor, of this length. That makes 22 a second, which was a
+/// Each envelope of a request takes so many turns on the processor, of this length. That makes 22 a second, which was a
 /// member's part when 16 validators and 100 members shared five cores.
 const TURNS: usize = 5;
 const TURN: Duration = Duration::from_millis(9);
 
-/// Validators that take turns on one processor. They certify `new`, and state that any other has expired.
-struct Machine {
-    processor: Mutex<()>,
-    chain: Chain,
-    new: Envelope,
+/// What a validator is asked about one envelope, alone or in a group.
+#[derive(Clone, Copy)]
+struct Asked {
+    validator: usize,
+    /// In its request.
+    place: u8,
+    id: Digest,
+    expiry: Timestamp,
 }
 
-impl Machine {
-    async fn serve(self: Arc<Self>, validator: usize, socket: DuplexStream) -> Option<()> {
-        let mut connection = h2::server::handshake(socket).await.ok()?;
-        loop {
-            let (request, mut respond) = connection.accept().await?.ok()?;
-            let machine = self.clone();
-            tokio::spawn(async move {
-                tokio::select! {
-                    biased;
-                    _ = std::future::poll_fn(|context| respond.poll_reset(context)) => return None,
-                    () = machine.work() => {}
-                }
-                let fate = if request.method() == Method::POST {
-                    Fate::Certified(machine.chain.result(machine.new.id())?.into())
-                } else {
-                    let id = request.uri().path().strip_prefix("/v1/envelopes/")?.parse().ok()?;
-                    let expiry = Timestamp(simulated::asked(request.uri().query()?, "expiry"));
-                    expired(&machine.chain, validator as u16, id, expiry)
-                };
-                let mut stream = respond.send_response(Response::new(()), false).ok()?;
-                stream.send_data(codec::encode(&fate).into(), true).ok()
-            });
-        }
+impl Asked {
+    fn statement(self, chain: &Chain) -> Fate {
+        expired(chain, self.validator as u16, self.id, self.expiry)
     }
+}
 
-    async fn work(&self) {
-        for _ in 0..TURNS {
-            let _turn = self.processor.lock().await;
-            sleep(TURN).await;
-        }
+/// Its validators take the envelopes of a request one after the other, and stop when it hangs up.
+async fn client_of<F: Future<Output = Fate> + Send>(
+    genesis: &Genesis,
+    answer: impl Fn(Asked) -> F + Clone + Send + Sync + 'static,
+) -> Client {
+    let network = genesis.network();
+    let serve = move |validator, socket: DuplexStream| {
+        let answer = answer.clone();
+        tokio::spawn(async move {
+            let mut connection = h2::server::handshake(socket).await.unwrap();
+            while let Some(Ok((request, mut respond))) = connection.accept().await {
+                let answer = answer.clone();
+                tokio::spawn(async move {
+                    let is_group = !request.uri().path().starts_with("/v1/envelopes");
+                    let subjects = subjects_of(request, network).await?;
+                    let mut stream = respond.send_response(Response::new(()), false).ok()?;
+                    for ((id, expiry), place) in subjects.into_iter().zip(0..=u8::MAX) {
+                        let fate = tokio::select! {
+                            biased;
+                            _ = poll_fn(|context| stream.poll_reset(context)) => return None,
+                            fate = answer(Asked { validator, place, id, expiry }) => fate,
+                        };
+                        let mut bytes = Vec::new();
+                        match is_group {
+                            true => Report::last(place, &Ok(fate)).append_to(&mut bytes),
+                            false => bytes = codec::encode(&fate),
+                        }
+                        stream.send_data(bytes.into(), false).ok()?;
+                    }
+                    stream.send_data("".into(), true).ok()
+                });
+            }
+        });
+    };
+    confirmed_client(genesis, simulated::over(genesis.validators.len(), serve)).await
+}
+
+async fn subjects_of(
+    mut request: http::Request<h2::RecvStream>,
+    network: Digest,
+) -> Option<Vec<(Digest, Timestamp)>> {
+    let mut body = Vec::new();
+    while let Some(chunk) = request.body_mut().data().await {
+        body.extend(chunk.ok()?);
     }
+    let sent = |bytes| Envelope::parse(bytes).unwrap().outline();
+    let outlines = match request.uri().path().rsplit('/').next()? {
+        "envelopes" => vec![sent(body.into())],
+        "submissions" => {
+            let Group::<Offer>(offers) = codec::decode(&body).unwrap();
+            offers.into_iter().map(|offer| sent(offer.envelope)).collect()
+        }
+        "inquiries" => {
+            let outline = |Subject { expiry, body }| Outline { network, expiry, body };
+            codec::decode::<Group<_>>(&body).unwrap().0.into_iter().map(outline).collect()
+        }
+        id => {
+            let expiry = Timestamp(simulated::asked(request.uri().query()?, "expiry"));
+            return Some(vec![(id.parse().ok()?, expiry)]);
+        }
+    };
+    Some(outlines.iter().map(|outline| (outline.id(), outline.expiry)).collect())
+}
+
+/// A network, and an expired envelope that has settled in its chain.
+fn network(validators: usize) -> (Genesis, Arc<Chain>, Envelope) {
+    let genesis = development::genesis(validators as _, 100, Timestamp(0));
+    let settled = long_expired(&client(&genesis, simulated::over(1, |_, _| ())));
+    let mut chain = Chain::new(&genesis);
+    chain.commit(&settled);
+    (genesis, chain.into(), settled)
+}
+
+fn result_in(chain: &Chain, asked: Asked) -> Option<Fate> {
+    chain.result(asked.id).map(|result| Fate::Certified(result.into()))
+}
+
+async fn after(delay: Duration, fate: Fate) -> Fate {
+    sleep(delay).await;
+    fate
 }
 
 fn long_expired(client: &Client) -> Envelope {
@@ -80,33 +147,40 @@ async fn a_new_envelope_does_not_wait_behind_the_inquiries_about_expired_ones() 
     assert!(backlog.iter().all(|verdict| matches!(verdict, Verdict::Expired(_))));
 }
 
-/// The longer the backlog, the more rounds are open whatever the answers are like.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K21")]
 async fn a_new_envelope_does_not_wait_behind_a_very_long_backlog_either() {
     let (new, _) = beside_a_backlog(1_000, Duration::ZERO).await;
-    assert!(matches!(new, Verdict::Certified(_)), "known issue K21");
+    assert!(matches!(new, Verdict::Certified(_)), "{new:?}");
 }
 
-/// The first rounds end without a statement after 6 s, and then all validators are asked about the rest.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K24")]
 async fn an_overload_that_passes_for_a_stalled_chain_is_not_prolonged() {
     let (new, _) = beside_a_backlog(60, Duration::from_secs(7)).await;
-    assert!(matches!(new, Verdict::Certified(_)), "known issue K24");
+    assert!(matches!(new, Verdict::Certified(_)), "{new:?}");
 }
 
-/// The verdicts on a new envelope, and on so many that have expired. Before the new one is sent, the processor
-/// is `busy` with other things.
+/// The verdicts on a new envelope, and on so many that have expired. The validators take turns on one
+/// processor. Before the new one is sent, that is `busy` with other things.
 async fn beside_a_backlog(length: usize, busy: Duration) -> (Verdict, Vec<Verdict>) {
     let genesis = development::genesis(VALIDATORS as _, 100, Timestamp(0));
     let new = envelope(&client(&genesis, simulated::over(VALIDATORS, |_, _| ())));
     let mut chain = Chain::new(&genesis);
     chain.commit(&new);
-    let machine = Arc::new(Machine { processor: Mutex::new(()), chain, new: new.clone() });
-    let shared = machine.clone();
-    let serve = move |validator, socket| _ = tokio::spawn(shared.clone().serve(validator, socket));
-    let client = confirmed_client(&genesis, simulated::over(VALIDATORS, serve)).await;
+    let chain = Arc::new(chain);
+    let processor = Arc::new(Mutex::new(()));
+    let shared = processor.clone();
+    let client = client_of(&genesis, move |asked| {
+        let fate = result_in(&chain, asked).unwrap_or_else(|| asked.statement(&chain));
+        let processor = shared.clone();
+        async move {
+            for _ in 0..TURNS {
+                let _turn = processor.lock().await;
+                sleep(TURN).await;
+            }
+            fate
+        }
+    })
+    .await;
     assert!(matches!(client.submit(&new, PROMISED).await, Verdict::Certified(_)));
     assert!(matches!(client.submit(&long_expired(&client), AMPLE).await, Verdict::Expired(_)));
 
@@ -114,7 +188,7 @@ async fn beside_a_backlog(length: usize, busy: Duration) -> (Verdict, Vec<Verdic
     let mut inquiries = join_all(backlog.iter().map(|old| client.submit(old, AMPLE)));
     let delivery = async {
         if !busy.is_zero() {
-            let _all_of_it = machine.processor.lock().await;
+            let _all_of_it = processor.lock().await;
             sleep(busy).await;
         }
         sleep(PROMISED / 4).await;
@@ -127,169 +201,155 @@ async fn beside_a_backlog(length: usize, busy: Duration) -> (Verdict, Vec<Verdic
     (verdict, inquiries.await)
 }
 
-/// How long 100 verdicts take, if each validator's answers take as long as `delay_ms` says.
+/// How long 100 verdicts take, if each validator's answers take as long to begin as `delay_ms` says.
 async fn time_for_a_backlog(delay_ms: fn(usize) -> u64) -> Duration {
-    let genesis = development::genesis(VALIDATORS as _, 100, Timestamp(0));
-    let chain = Arc::new(Chain::new(&genesis));
-    let serve = move |chain: Arc<Chain>, validator, socket: DuplexStream| async move {
-        let mut connection = h2::server::handshake(socket).await.unwrap();
-        while let Some(Ok((request, mut respond))) = connection.accept().await {
-            let fate = statement(&chain, validator, &request.uri().to_string());
-            tokio::spawn(async move {
-                sleep(Duration::from_millis(delay_ms(validator))).await;
-                let mut stream = respond.send_response(Response::new(()), false).ok()?;
-                stream.send_data(codec::encode(&fate).into(), true).ok()
-            });
-        }
-    };
-    let accept = move |validator, socket| _ = tokio::spawn(serve(chain.clone(), validator, socket));
-    let client = confirmed_client(&genesis, simulated::over(VALIDATORS, accept)).await;
-    let (backlog, began) =
-        (Vec::from_iter((0..100).map(|_| long_expired(&client))), Instant::now());
-    let verdicts = join_all(backlog.iter().map(|old| client.lookup(old, 10 * AMPLE))).await;
-    assert!(verdicts.iter().all(|verdict| matches!(verdict, Verdict::Expired(_))));
+    let (genesis, chain, _) = network(VALIDATORS);
+    let began = Instant::now();
+    let client = client_of(&genesis, move |asked| {
+        let delay = Duration::from_millis(delay_ms(asked.validator));
+        after(if asked.place == 0 { delay } else { Duration::ZERO }, asked.statement(&chain))
+    })
+    .await;
+    let backlog = Vec::from_iter((0..100).map(|_| long_expired(&client)));
+    for verdict in join_all(backlog.iter().map(|old| client.lookup(old, 10 * AMPLE))).await {
+        assert!(matches!(verdict, Verdict::Expired(proof) if proof.len() == 11));
+    }
     began.elapsed()
 }
 
-fn statement(chain: &Chain, validator: usize, path: &str) -> Fate {
-    let (_, id) = path.split_once('?').unwrap().0.rsplit_once('/').unwrap();
-    let expiry = Timestamp(simulated::asked(path, "expiry"));
-    expired(chain, validator as u16, id.parse().unwrap(), expiry)
-}
-
-/// A round takes eleven answers at most, one after the other. At the slowest pace there are 25 in a row.
 #[tokio::test(start_paused = true)]
 async fn slow_liars_do_not_hold_down_the_pace_of_inquiries() {
     let took = time_for_a_backlog(|validator| if validator < 5 { 60_000 } else { 100 }).await;
-    assert!(took < Duration::from_millis(6 * 1_100), "{took:?}");
+    assert!(took < Duration::from_millis(500), "{took:?}");
 }
 
-/// A round takes two answers in a row, and no backlog of this size more than 32 rounds.
 #[tokio::test(start_paused = true)]
 async fn a_backlog_gets_its_verdicts_although_no_answer_is_prompt() {
     let took = time_for_a_backlog(|_| 500).await;
-    assert!(took < Duration::from_secs(32), "{took:?}");
+    assert!(took < Duration::from_secs(1), "{took:?}");
+}
+
+/// A third are silent, and the others answer only once they have all been asked.
+#[tokio::test(start_paused = true)]
+async fn an_expiry_is_asked_of_more_validators_at_once_than_can_be_silent() {
+    let (genesis, chain, _) = network(100);
+    let all_wait = Arc::new(Barrier::new(67));
+    let client = client_of(&genesis, move |asked| {
+        let statement = asked.statement(&chain);
+        let all_wait = all_wait.clone();
+        async move {
+            if asked.validator % 3 == 1 {
+                pending::<()>().await;
+            }
+            all_wait.wait().await;
+            statement
+        }
+    })
+    .await;
+    assert!(matches!(client.lookup(&long_expired(&client), PROMISED).await, Verdict::Expired(_)));
+}
+
+/// The verdict on an envelope that is looked up after twenty others, which have expired.
+async fn behind_a_backlog(client: &Client, envelope: &Envelope) -> Verdict {
+    let backlog = Vec::from_iter((0..20).map(|_| long_expired(client)));
+    let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, AMPLE)));
+    tokio::join!(biased; inquiries, client.lookup(envelope, PROMISED)).1
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_result_does_not_wait_behind_expiries_that_a_stalled_chain_cannot_prove() {
-    let genesis = development::genesis(4, 100, Timestamp(0));
-    let settled = long_expired(&client(&genesis, simulated::over(4, |_, _| ())));
-    let (id, result) = (settled.id().to_string(), Chain::new(&genesis).commit(&settled));
-    let config = simulated::config(4, move |_, path| match path {
-        _ if path.contains(&id) => Answer::of(&Fate::Certified(result.clone().into())),
-        _ if path.contains("wait=none") => Answer::of(&Fate::Unknown),
-        _ => Answer::Never,
-    });
-    let client = client(&genesis, config);
-    let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
-    let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, PROMISED)));
-    let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&settled, PROMISED));
+    let (genesis, chain, settled) = network(4);
+    let answer =
+        move |asked| after(Duration::ZERO, result_in(&chain, asked).unwrap_or(Fate::Unknown));
+    let verdict = behind_a_backlog(&client_of(&genesis, answer).await, &settled).await;
     assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
 }
 
-/// The first round takes 4 s to show that the chain stands still. All twenty in a row would take 80 s.
 #[tokio::test(start_paused = true)]
 async fn nor_does_it_if_the_home_denies_it_or_is_silent() {
-    for is_silent in [false, true] {
-        let genesis = development::genesis(4, 100, Timestamp(0));
-        let settled = long_expired(&client(&genesis, simulated::over(4, |_, _| ())));
-        let (id, result) = (settled.id().to_string(), Chain::new(&genesis).commit(&settled));
-        let config = simulated::config(4, move |validator, path| match path {
-            _ if validator == 0 && is_silent => Answer::Never,
-            _ if validator != 0 && path.contains(&id) => {
-                Answer::of(&Fate::Certified(result.clone().into()))
-            }
-            _ if path.contains("wait=none") => Answer::of(&Fate::Unknown),
-            _ => Answer::Never,
-        });
-        let (client, within) = (client(&genesis, config), 4 * PROMISED);
-        let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
-        let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, AMPLE)));
-        let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&settled, within));
+    for home_takes in [Duration::ZERO, 10 * AMPLE] {
+        let (genesis, chain, settled) = network(4);
+        let answer = move |asked: Asked| match asked.validator {
+            0 => after(home_takes, Fate::Unknown),
+            _ => after(Duration::ZERO, result_in(&chain, asked).unwrap_or(Fate::Unknown)),
+        };
+        let verdict = behind_a_backlog(&client_of(&genesis, answer).await, &settled).await;
         assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn inquiries_that_are_given_up_leave_no_turn_taken() {
-    let genesis = development::genesis(4, 100, Timestamp(0));
-    let provable = long_expired(&client(&genesis, simulated::over(4, |_, _| ())));
-    let (id, chain) = (provable.id().to_string(), Chain::new(&genesis));
-    let config = simulated::config(4, move |validator, path| match path {
-        _ if path.contains(&id) => Answer::of(&statement(&chain, validator, path)),
-        _ => Answer::Never,
-    });
-    let client = client(&genesis, config);
-    // They end in a round, at the front of the line, behind it, and in a glance.
-    let backlog = Vec::from_iter((0..100).map(|nth| (long_expired(&client), nth * 37 % 100)));
-    let after = |tenths: u64| Duration::from_millis(100 * tenths);
-    join_all(backlog.iter().map(|(old, tenths)| client.lookup(old, after(*tenths)))).await;
-    assert!(matches!(client.lookup(&provable, after(1)).await, Verdict::Expired(_)));
+async fn a_backlog_is_asked_about_ever_more_rarely_while_the_chain_stands_still() {
+    let (genesis, chain, _) = network(4);
+    let resumes = Instant::now() + AMPLE;
+    let (count, questions) = watch::channel(0);
+    let client = client_of(&genesis, move |asked| {
+        count.send_modify(|count| *count += 1);
+        let fate = if Instant::now() < resumes { Fate::Unknown } else { asked.statement(&chain) };
+        async { fate }
+    })
+    .await;
+    let backlog = Vec::from_iter((0..300).map(|_| long_expired(&client)));
+    let lookup = |old| client.lookup(old, AMPLE + 3 * PROMISED);
+    let verdicts = join_all(backlog.iter().map(lookup)).await;
+    assert!(verdicts.iter().all(|verdict| matches!(verdict, Verdict::Expired(_))));
+    assert!(*questions.borrow() < 300 * 4 * 30, "{}", *questions.borrow());
 }
 
-/// Only validator 1 and the home can be reached. Both state the backlog's expiries, after half a second. The
-/// home also states that of the envelope which has settled.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue K25")]
+async fn inquiries_that_are_given_up_leave_no_request_in_the_way() {
+    let (genesis, chain, provable) = network(4);
+    let id = provable.id();
+    let client = client_of(&genesis, move |asked| {
+        after(if asked.id == id { Duration::ZERO } else { 10 * AMPLE }, asked.statement(&chain))
+    })
+    .await;
+    let backlog = Vec::from_iter((0..100).map(|nth| (long_expired(&client), nth * 37 % 100)));
+    let within = |tenths: u64| Duration::from_millis(100 * tenths);
+    join_all(backlog.iter().map(|(old, tenths)| client.lookup(old, within(*tenths)))).await;
+    assert!(matches!(client.lookup(&provable, within(1)).await, Verdict::Expired(_)));
+}
+
+/// Only validator 1 and the home can be reached. Both take half a second to state each of the backlog's expiries.
+/// The home also states that of the envelope which has settled.
+#[tokio::test(start_paused = true)]
 async fn a_result_does_not_wait_behind_expiries_that_too_few_can_state() {
-    let genesis = development::genesis(4, 100, Timestamp(0));
-    let settled = long_expired(&client(&genesis, simulated::over(4, |_, _| ())));
-    let mut chain = Chain::new(&genesis);
-    chain.commit(&settled);
-    let (id, chain) = (settled.id(), Arc::new(chain));
-    let serve = move |chain: Arc<Chain>, validator, socket: DuplexStream| async move {
-        let mut connection = h2::server::handshake(socket).await.unwrap();
-        while let Some(Ok((request, mut respond))) = connection.accept().await {
-            let path = request.uri().to_string();
-            let fate = match validator == 1 && path.contains(&id.to_string()) {
-                true => Fate::Certified(chain.result(id).unwrap().into()),
-                false => statement(&chain, validator, &path),
-            };
-            tokio::spawn(async move {
-                sleep(if validator < 2 { PROMISED / 4 } else { AMPLE }).await;
-                let mut stream = respond.send_response(Response::new(()), false).ok()?;
-                stream.send_data(codec::encode(&fate).into(), true).ok()
-            });
-        }
-    };
-    let accept = move |validator, socket| _ = tokio::spawn(serve(chain.clone(), validator, socket));
-    let client = confirmed_client(&genesis, simulated::over(4, accept)).await;
+    let (genesis, chain, settled) = network(4);
+    let client = client_of(&genesis, move |asked| {
+        let result = result_in(&chain, asked).filter(|_| asked.validator == 1);
+        let delay = if asked.validator < 2 { PROMISED / 4 } else { AMPLE };
+        after(delay, result.unwrap_or_else(|| asked.statement(&chain)))
+    })
+    .await;
     let within = 10 * PROMISED;
     let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
     let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, 2 * within)));
     let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&settled, within));
-    assert!(!matches!(verdict, Verdict::Expired(_)), "{verdict:?}");
-    assert!(matches!(client.lookup(&settled, within).await, Verdict::Certified(_)));
-    assert!(matches!(verdict, Verdict::Certified(_)), "known issue K25");
+    assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
 }
 
-/// The answers are another envelope's result, a result that was changed, and statements of expiry, which
-/// nobody has asked for.
+/// The answers are another envelope's result, a result that was changed, a statement about another envelope, and
+/// one true statement.
 #[tokio::test(start_paused = true)]
-async fn lies_give_no_verdict_to_one_who_asks_all_validators_from_its_place_in_line() {
-    let genesis = development::genesis(4, 100, Timestamp(0));
-    let signer = client(&genesis, simulated::over(4, |_, _| ()));
-    let (lost, mut chain) = (long_expired(&signer), Chain::new(&genesis));
-    let (id, other) = (lost.id(), chain.commit(&long_expired(&signer)));
-    let (asked, who) = watch::channel([false; 4]);
-    let config = simulated::config(4, move |validator, path| {
-        if !path.contains("wait=none") || !path.contains(&id.to_string()) {
-            return Answer::Never;
-        }
-        asked.send_modify(|asked| asked[validator] = true);
+async fn lies_in_a_group_give_no_verdict() {
+    let (genesis, chain, settled) = network(4);
+    let other = chain.result(settled.id()).unwrap();
+    let (note, who) = watch::channel([false; 4]);
+    let client = client_of(&genesis, move |asked| {
+        note.send_modify(|who| who[asked.validator] = true);
         let mut result = other.clone();
-        match validator {
-            0 => {}
-            1 => result.result.envelope = id,
-            _ => return Answer::of(&statement(&chain, validator, path)),
+        if asked.validator == 1 {
+            result.result.envelope = asked.id;
         }
-        Answer::of(&Fate::Certified(result.into()))
-    });
-    let (client, within) = (client(&genesis, config), 5 * PROMISED);
-    let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
-    let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, 2 * within)));
-    let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&lost, within));
+        let lie = match asked.validator {
+            0 | 1 => Fate::Certified(result.into()),
+            2 => Asked { id: result.result.envelope, ..asked }.statement(&chain),
+            _ => asked.statement(&chain),
+        };
+        async { lie }
+    })
+    .await;
+    let verdict = behind_a_backlog(&client, &long_expired(&client)).await;
     assert_eq!(*who.borrow(), [true; 4]);
     assert!(matches!(verdict, Verdict::Unknown { .. }), "{verdict:?}");
 }

@@ -4,12 +4,13 @@ use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
-    body::Bytes,
+    body::{Body, Bytes, to_bytes},
     extract::{Path, Query, State},
     http::StatusCode,
     response::{IntoResponse, Response},
     routing::{get, post},
 };
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tallyrun_client::{Client, Config, Failure, Observation, Question, Verifier, now};
@@ -17,7 +18,10 @@ use tallyrun_protocol::{
     AccountId, CertifiedAccount, CertifiedBlock, CertifiedResult, Digest, Entry, Envelope,
     EpochChange, ExpiryStatement, Genesis, Height, PartyId, Timestamp, Transaction, ValidatorId,
     View,
-    api::{Code, Fate, Health, Problem, Receipt, Status},
+    api::{
+        Code, Fate, Health, Problem, Receipt, Status,
+        group::{Group, Offer, Report, ReportKind},
+    },
     codec, development,
     timing::SHORTEST_HOLD_MS,
 };
@@ -118,6 +122,7 @@ impl Stage {
 fn router(script: &Arc<Mutex<Script>>, me: usize) -> Router {
     Router::new()
         .route("/v1/envelopes", post(submit))
+        .route("/v1/submissions", post(submissions))
         .route("/v1/envelopes/{id}", get(fate))
         .route("/v1/accounts/{id}", get(account))
         .route("/v1/blocks", get(blocks))
@@ -155,7 +160,7 @@ fn refuse(code: Code, retry_after_ms: Option<u64>) -> Response {
 
 async fn submit(State((script, me)): Actor, query: Params, bytes: Bytes) -> Response {
     let envelope = Envelope::parse(bytes.clone()).unwrap();
-    if query.contains_key("hold") {
+    if query.get("hold").is_some_and(|hold| hold == "true") {
         return stand_by(&script, me, &envelope).await;
     }
     let answer = {
@@ -193,6 +198,24 @@ async fn submit(State((script, me)): Actor, query: Params, bytes: Bytes) -> Resp
             answer
         }
     }
+}
+
+/// Each envelope gets the answer that it would get alone.
+async fn submissions(actor: Actor, query: Params, body: Bytes) -> Response {
+    let Group::<Offer>(offers) = codec::decode(&body).unwrap();
+    let report = |(offer, place): (Offer, u8)| {
+        let answer = submit(actor.clone(), query.clone(), offer.envelope);
+        async move {
+            let (head, body) = answer.await.into_parts();
+            let kind =
+                if head.status.is_success() { ReportKind::Last } else { ReportKind::Refusal };
+            let mut bytes = Vec::new();
+            Report { place, kind, body: to_bytes(body, usize::MAX).await? }.append_to(&mut bytes);
+            Ok::<_, axum::Error>(bytes)
+        }
+    };
+    let reports = FuturesUnordered::from_iter(offers.into_iter().zip(0..=u8::MAX).map(report));
+    Body::from_stream(reports).into_response()
 }
 
 async fn stand_by(script: &Mutex<Script>, me: usize, envelope: &Envelope) -> Response {

@@ -19,7 +19,7 @@ use tallyrun_protocol::{
     codec,
 };
 
-use super::Rogue;
+use super::{Rogue, groups};
 
 mod forger;
 
@@ -39,13 +39,19 @@ async fn lie(State(forger): State<Shared>, request: Request, next: Next) -> Resp
     let subject = subject(&head.method, &head.uri, &head.headers, &sent);
     let path = head.uri.path().to_owned();
     // It takes some envelopes only to sit on them.
-    if head.method == Method::POST && with(&forger, |it| it.rogue.dice.random_ratio(1, 8)) {
+    let is_sent = head.method == Method::POST && path != groups::INQUIRIES;
+    if is_sent && with(&forger, |it| it.rogue.dice.random_ratio(1, 8)) {
         return std::future::pending().await;
     }
     // Any other request goes through: the worst lie is to order an envelope and then deny it.
-    let response = next.run(Request::from_parts(head, sent.into())).await;
+    let response = next.run(Request::from_parts(head, sent.clone().into())).await;
     let proven = ["/v1/envelopes", "/v1/accounts", "/v1/blocks", "/v1/endings"];
-    if !proven.iter().any(|it| path.starts_with(it)) && !path.ends_with("/notices") {
+    let network = with(&forger, |forger| forger.rogue.committee.network());
+    let group = groups::outlines_in(&path, &sent, network);
+    if group.is_none()
+        && !proven.iter().any(|it| path.starts_with(it))
+        && !path.ends_with("/notices")
+    {
         return response;
     }
     if let Some(refusal) = with(&forger, refusal) {
@@ -58,6 +64,12 @@ async fn lie(State(forger): State<Shared>, request: Request, next: Next) -> Resp
     let (mut head, body) = response.into_parts();
     let format = Format::of(&head.headers);
     head.headers.remove(header::CONTENT_LENGTH);
+    if let Some(group) = group {
+        let forge = move |truth, place: usize| {
+            with(&forger, |forger| forger.fate(truth, (group[place].id(), group[place].expiry)))
+        };
+        return Response::from_parts(head, groups::forge_reports(body, forge));
+    }
     if path == "/v1/blocks/stream" {
         return Response::from_parts(head, forge_stream(forger, format, body));
     }

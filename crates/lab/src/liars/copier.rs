@@ -22,7 +22,7 @@ use tallyrun_node::{Hooks, Interceptor, Outgoing};
 use tallyrun_protocol::{Envelope, Genesis, PartyId, ValidatorId, development};
 use tokio::sync::{Semaphore, mpsc};
 
-use super::{Conduct, false_standby};
+use super::{Conduct, false_standby, groups};
 
 /// A copy is of use only while it is fresh, so few are kept.
 const WAITING: usize = 64;
@@ -83,9 +83,13 @@ async fn note(seen: mpsc::Sender<Bytes>, request: Request, next: Next) -> axum::
         return next.run(request).await;
     }
     let (head, body) = request.into_parts();
-    let envelope = to_bytes(body, usize::MAX).await.unwrap_or_default();
-    drop(seen.try_send(envelope.clone()));
-    next.run(Request::from_parts(head, Body::from(envelope))).await
+    let sent = to_bytes(body, usize::MAX).await.unwrap_or_default();
+    if head.uri.path() == groups::SUBMISSIONS {
+        groups::envelopes_in(&sent).for_each(|envelope| drop(seen.try_send(envelope)));
+    } else {
+        drop(seen.try_send(sent.clone()));
+    }
+    next.run(Request::from_parts(head, Body::from(sent))).await
 }
 
 async fn hand_over(mut copies: mpsc::Receiver<Bytes>, clients: Vec<Client>) {

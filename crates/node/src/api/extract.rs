@@ -1,16 +1,21 @@
 //! Reads the parts of a request, and refuses a bad one with a [`Problem`] like any other.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::{
     body::Bytes,
     extract::{self, FromRef, FromRequest, FromRequestParts, Request},
     http::{HeaderValue, header, request::Parts},
 };
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyrun_ledger::Holder;
 use tallyrun_protocol::{
     Content, Envelope, Malformed, Signature,
-    api::{Code, Problem},
+    api::{Code, Problem, group::Group},
+    codec,
 };
 use tokio::time::Instant;
 
@@ -32,6 +37,8 @@ pub(crate) struct Caller {
     pub format: Format,
     /// Not yet checked.
     pub pass: Option<HeaderValue>,
+    /// For whom the pass vouches, once an admission has needed that.
+    pub voucher: OnceLock<Option<Holder>>,
 }
 
 impl<S: Sync> FromRequestParts<S> for Caller
@@ -45,7 +52,7 @@ where
             parts.extensions.remove().ok_or_else(|| internal("no address pays for it"))?;
         let format = Format::named_in(&parts.headers, header::ACCEPT);
         let pass = passes::header_in(&parts.headers).cloned();
-        Ok(Self { shared: Arc::from_ref(state), address, format, pass })
+        Ok(Self { shared: Arc::from_ref(state), address, format, pass, voucher: OnceLock::new() })
     }
 }
 
@@ -106,6 +113,21 @@ impl<S: Send + Sync> FromRequest<S> for Submitted {
     }
 }
 
+/// The items of a [`Group`] in the body.
+pub(crate) struct Grouped<T>(pub Vec<T>);
+
+impl<T: Serialize + DeserializeOwned, S: Send + Sync> FromRequest<S> for Grouped<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+        let body = Bytes::from_request(request, state).await;
+        let body = body.map_err(|error| refuse(Code::BadRequest, error.body_text()))?;
+        let no_group = |error| refuse(Code::BadRequest, format!("the body is no group: {error}"));
+        let Group(items) = codec::decode(&body).map_err(no_group)?;
+        Ok(Self(items))
+    }
+}
+
 fn from_json(body: &[u8]) -> Result<Envelope, Problem> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
@@ -118,6 +140,6 @@ fn from_json(body: &[u8]) -> Result<Envelope, Problem> {
     Envelope::new(content, signatures).map_err(malformed)
 }
 
-fn malformed(error: Malformed) -> Problem {
+pub(crate) fn malformed(error: Malformed) -> Problem {
     refuse(if error == Malformed::Oversized { Code::Oversized } else { Code::Malformed }, error)
 }

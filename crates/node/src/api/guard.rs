@@ -9,7 +9,7 @@ use axum::{
     extract::Request,
     response::{IntoResponse, Response},
 };
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use tallyrun_protocol::api::{Code, Problem};
 use tokio::time::timeout;
 use tower_service::Service;
@@ -27,6 +27,10 @@ use crate::clients::{
 pub(crate) const REQUEST_BYTES: usize = 8 << 10;
 /// What a header takes in a map apart from its text. HTTP/2 can send one in a single byte.
 const HEADER_BYTES: usize = 256;
+
+/// Marks a streamed reply for whose parts the client waits as for a whole one, so that it is not idle meanwhile.
+#[derive(Clone)]
+pub(crate) struct StillOwed;
 
 /// The request is charged by this call, and not only once the future gets its turn to run. An error
 /// means that there will be no answer at all, which a client does not take for a refusal.
@@ -103,6 +107,7 @@ async fn send(
     request: Held,
 ) -> Result<Response, BoxError> {
     let ((head, body), request) = (response.into_parts(), Arc::new(request));
+    let creditor = head.extensions.get::<StillOwed>().map(|_| connection.clone());
     let charged = move |bytes: Bytes| -> Result<Bytes, Overdrawn> {
         connection.touch();
         let _held = (connection.overdraw(bytes.len())?, request.clone());
@@ -112,7 +117,13 @@ async fn send(
     let body = if body.size_hint().exact().is_some() {
         charged(to_bytes(body, usize::MAX).await?)?.into()
     } else {
-        let parts = body.into_data_stream();
+        let start = (body.into_data_stream(), creditor);
+        let parts = stream::unfold(start, |(mut parts, creditor)| async {
+            let owed = creditor.as_deref().map(Connection::owe);
+            let part = parts.next().await;
+            drop(owed);
+            Some((part?, (parts, creditor)))
+        });
         Body::from_stream(parts.map(move |part| Ok::<_, BoxError>(charged(part?)?)))
     };
     Ok(Response::from_parts(head, body))

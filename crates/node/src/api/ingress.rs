@@ -36,6 +36,9 @@ use crate::{
 
 const MAX_WAITING: usize = 4_096;
 const MAX_GROUP: usize = 256;
+/// A signature in a group takes a fraction of its time alone. So the next group gets this long to gather, unless
+/// it is full. Only an envelope that closely follows another waits for that.
+const GATHERING: Duration = Duration::from_millis(3);
 /// About what a good signature takes to check alone. The sender's address pays it in advance.
 const SIGNATURE_TIME: Duration = Duration::from_micros(50);
 
@@ -185,7 +188,11 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
             shared.metrics.admitted_envelopes.inc_by(admitted.len() as u64);
             shared.ordering.tell(Input::Submit(admitted, Instant::now()));
         }
-        tokio::task::yield_now().await;
+        if waiting.len() < MAX_GROUP {
+            tokio::time::sleep(GATHERING).await;
+        } else {
+            tokio::task::yield_now().await;
+        }
     }
 }
 
