@@ -36,7 +36,7 @@ and the second a violation. Beside a compiler they took 5.9 and 6.7 s. They have
 The peer in `several_pages_without_qcs_are_fetched_although_every_other_answer_is_lost` now ignores a request for what lies beyond its chain, as a real one does.
 
 Expected to fail are `commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_needs`, after 20 minutes away;
-`on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost`, in which only the laggard's own lane is late; and `sim-6408` in `.ci/seeds`. The second now begins with seed 277, since its two seeds no longer miss the 5 s.
+`on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost`, in which only the laggard's own lane is late. It begins with seed 128, since its earlier seeds no longer miss the 5 s, and nor does 6408, by chance.
 
 **Cost.** A validator that is behind may hold 2,048 more blocks, which is about 10 MB among 100, and the batches of `max_uncertified_work` and one block more. Stretches add at most 8 MiB of work, and about 4 MB for their blocks' bookkeeping among 100.
 While no results are certified, two peers each send it about a megabyte of blocks at once, and a liar that was asked may have up to eight long pages decoded, where it had one (two among 100). No format has changed.

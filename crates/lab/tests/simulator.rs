@@ -78,7 +78,7 @@ fn faults_on_a_long_chain_break_no_promise() {
 fn on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost() {
     let lenient = Options { early_absence: true, ..Options::default() };
     let strict = Options { strict_lost_disk: true, ..lenient };
-    for seed in [277].into_iter().chain(0..1_000) {
+    for seed in [128, 402, 277].into_iter().chain(0..1_000) {
         let is_late = run(seed, strict).is_err() && run(seed, lenient).is_ok();
         assert!(!is_late, "known issue K6: seed {seed}");
     }
