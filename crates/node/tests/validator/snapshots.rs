@@ -185,6 +185,24 @@ async fn a_validator_whose_first_blocks_are_slow_to_come_still_replays() {
     assert_eq!(eventually(async || executed.try_recv().ok()).await, Height(1));
 }
 
+#[tokio::test]
+async fn an_empty_disk_builds_a_large_genesis_only_if_it_takes_no_snapshot() {
+    let mut network = Network::with_accounts(4, 2_100_000);
+    // Its first snapshot stays the only one.
+    let snapshot_period_ms = (1 << 60).try_into().unwrap();
+    let delta_period_ms = frequent().snapshot_period_ms;
+    network.config(0).history = History { snapshot_period_ms, delta_period_ms, ..frequent() };
+    network.start_the_rest().await;
+    snapshot_above(&mut network, 0, Height(0)).await;
+    // With a state of its own it would begin to replay in any case, before the first offer came.
+    for (max_replay_mib, replays) in [(0, false), (512, true)] {
+        network.stop(3);
+        fs::remove_dir_all(&network.config(3).data).unwrap();
+        network.config(3).history.max_replay_mib = max_replay_mib;
+        assert_eq!(restart(&mut network, 3).await == Height(1), replays);
+    }
+}
+
 /// Payments that fail make the chain grow and leave the balances alone.
 pub(crate) async fn pruned_past(network: &Network, validator: usize, height: Height) {
     eventually(async || {
