@@ -69,6 +69,28 @@ fn a_lane_that_stands_still_sends_its_last_batch_again_and_no_more() {
 }
 
 #[test]
+fn a_validator_seals_fewer_batches_while_it_is_short_of_cores() {
+    for (is_short, expected) in [(false, 3), (true, 1)] {
+        let mut s = Stage::new();
+        let mut tip = s.tip.clone();
+        for view in 10..16 {
+            tip = s.block(&tip, view);
+            s.propose(&tip);
+            s.wait(100);
+            s.certify(&tip);
+        }
+        s.handle(Event::ShortOfCores(is_short));
+        for envelope in ["first", "second", "third"] {
+            s.handle(Event::Submit(envelope.into()));
+            s.wait(10);
+        }
+        assert_eq!(own_batches(&s).len(), expected);
+        s.wait(25);
+        assert_eq!(own_batches(&s).iter().map(|batch| batch.envelopes.len()).sum::<usize>(), 3);
+    }
+}
+
+#[test]
 fn missing_data_is_asked_of_the_leader_and_only_the_named_batch_will_do() {
     let mut s = Stage::new();
     let leader = s.tip.schedule.next[0];
