@@ -148,6 +148,8 @@ def test_the_export_does_not_inherit_rules_that_are_meant_for_queries(network, b
         ({"PGSSLMODE": "disable"}, "?sslmode=require", True),
         ({"PGSSLMODE": "require"}, "?sslmode=disable", False),
         ({}, "", False),
+        ({}, "?sslmode=verify-full", True),
+        ({}, "?sslmode=prefer", True),
     ],
 )
 def test_every_connection_has_tls_if_the_environment_demands_it(
@@ -168,6 +170,19 @@ def test_the_authority_that_is_named_is_the_only_one(network, books, server_file
     status, errors = export_once(network, url, SSL_CERT_FILE=true, PGSSLROOTCERT=false)
     assert status == 1 and "certificate" in errors
     assert export_once(network, url, SSL_CERT_FILE=false, PGSSLROOTCERT=true)[0] == 0
+    assert export_once(network, f"{url}&sslrootcert={true}", PGSSLROOTCERT=false)[0] == 0
+    assert export_once(network, f"{books}?sslmode=prefer&sslrootcert={false}")[0] == 0
+
+
+def test_the_password_is_found_where_psql_finds_it(network, books, tmp_path):
+    password, file = urlsplit(books).password, tmp_path / "passwords"
+    url = books.replace(f":{password}@", "@")
+    file.write_text(f"elsewhere:*:*:*:wrong\n*:*:*:*:{password}\n")
+    file.chmod(0o644)
+    assert export_once(network, url, PGPASSFILE=file)[0] == 1
+    file.chmod(0o600)
+    assert export_once(network, url, PGPASSFILE=file)[0] == 0
+    assert export_once(network, url, PGPASSWORD=password)[0] == 0
 
 
 @pytest.mark.parametrize(

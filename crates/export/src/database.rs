@@ -1,18 +1,23 @@
 //! Connecting to PostgreSQL, and loading rows into it in bulk.
 
+mod options;
+mod password;
 mod protection;
 
 use std::{error::Error as _, fmt::Write, pin::pin, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use futures::SinkExt;
-use tokio_postgres::{Client, Config, Transaction};
-use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_postgres::{Client, Config, Transaction, config::SslMode, error::SqlState};
 
+use self::protection::Protection;
 use crate::Error;
 
 const COPY_CHUNK_BYTES: usize = 256 << 10;
 const NETWORK_TIMEOUT: Duration = Duration::from_secs(10);
+/// Keep-alives are sent only while nothing is on its way. Without this, Linux sends data to a server that
+/// has vanished for a quarter of an hour.
+const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(30);
 /// The locks rely on seeing what others have committed, and a bulk load outlasts a timeout that is meant for
 /// queries. An exporter that has frozen inside a transaction must not lock its successor out for ever.
 const SETTINGS: &str = "
@@ -25,26 +30,66 @@ const SETTINGS: &str = "
 /// Where the database is: a `postgresql://` URL, or `key=value` pairs.
 pub struct Database {
     config: Config,
-    tls: MakeRustlsConnect,
+    protection: Protection,
 }
 
 impl FromStr for Database {
     type Err = Error;
 
     fn from_str(url: &str) -> Result<Self, Error> {
+        let mut url = url.to_owned();
+        let mode = options::take(&mut url, "sslmode");
+        let authorities = options::take(&mut url, "sslrootcert");
         let mut config: Config = url.parse().map_err(Error::Url)?;
-        let tls = protection::decide(&mut config)?;
+        let protection = protection::decide(&mut config, mode, authorities)?;
+        if config.get_tcp_user_timeout().is_none() {
+            config.tcp_user_timeout(UNCONFIRMED_TIMEOUT);
+        }
         config.application_name("tallyrun export").connect_timeout(NETWORK_TIMEOUT);
         config.keepalives_idle(NETWORK_TIMEOUT).keepalives_interval(NETWORK_TIMEOUT);
-        Ok(Self { config, tls })
+        Ok(Self { config, protection })
     }
 }
 
 impl Database {
     pub(crate) async fn connect(&self) -> Result<Connection, tokio_postgres::Error> {
-        let (client, connection) = self.config.connect(self.tls.clone()).await?;
+        let Protection { mode, fallback, .. } = self.protection;
+        match (self.connect_with(mode).await, fallback) {
+            (Err(first), Some(other)) if is_about_tls(&first) => {
+                let second = self.connect_with(other).await;
+                // A flaw in the certificate says more than that the server insists on TLS.
+                let says_more = |second: &tokio_postgres::Error| match second.code() {
+                    Some(_) => !is_about_tls(second),
+                    None => explain(second).contains("certificate"),
+                };
+                second.map_err(|second| if says_more(&second) { second } else { first })
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    async fn connect_with(&self, mode: SslMode) -> Result<Connection, tokio_postgres::Error> {
+        let mut config = self.config.clone();
+        if config.get_password().is_none()
+            && let Some(password) = password::find(&config)
+        {
+            config.password(password);
+        }
+        let (client, connection) =
+            config.ssl_mode(mode).connect(self.protection.tls.clone()).await?;
         tokio::spawn(connection);
         Ok(Connection(client))
+    }
+}
+
+/// Whether the handshake has failed, or the server has no rule for a connection of that kind.
+fn is_about_tls(error: &tokio_postgres::Error) -> bool {
+    match error.code() {
+        Some(state) => {
+            *state == SqlState::INVALID_AUTHORIZATION_SPECIFICATION
+                || explain(error).contains("SSL")
+        }
+        None => error.to_string().contains("TLS"),
     }
 }
 
@@ -111,5 +156,16 @@ pub(crate) fn explain(error: &tokio_postgres::Error) -> String {
         (Some(refusal), _) => refusal.message().into(),
         (None, Some(source)) => format!("{error}: {source}"),
         (None, None) => error.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_that_a_vanished_server_never_confirms_ends_the_connection() {
+        let database: Database = "postgresql://host/books?sslmode=disable".parse().unwrap();
+        assert_eq!(database.config.get_tcp_user_timeout(), Some(&UNCONFIRMED_TIMEOUT));
     }
 }
