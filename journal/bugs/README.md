@@ -68,6 +68,11 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [D26](d26-export-in-the-clear.md) | With `PGSSLMODE=require` the export connected in the clear | fixed |
 | [C48](c48-boot-under-fast-clocks.md) | One bad time source could move block time ahead for good | fixed |
 | [D28](d28-later-snapshot-called-damaged.md) | A snapshot of an unknown version was called damaged, and renamed | fixed |
+| [R91](r91-blocked-log.md) | A log that nobody read hung a validator | fixed |
+| [R92](r92-few-open-files.md) | Idle clients ended a validator that had few descriptors | fixed |
+| [R93](r93-hanging-disk.md) | A validator whose disk hung was healthy | fixed |
+| [R94](r94-export-after-a-failover.md) | The export stood still for 16 minutes after a failover, and said nothing | fixed |
+| [R95](r95-export-urls.md) | The export refused the URLs and passwords that `psql` takes | fixed |
 | [R87](r87-slow-name-server.md) | A slow name server, or a name whose first address is dead, kept the Rust client from ever connecting | fixed |
 | [R88](r88-proxies.md) | No client could go out through a proxy, and the Rust client failed behind ordinary reverse proxies | fixed |
 | [R89](r89-errors-without-a-cause.md) | A client's errors named neither the validator nor what it had waited for | fixed |

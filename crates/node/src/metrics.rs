@@ -25,6 +25,8 @@ pub(crate) struct Metrics {
     pub backfill: BackfillMetrics,
     pub notices: Notices,
     pub leaders: Mutex<Leaders>,
+    /// When the disk was given the sync or the question that it has not answered.
+    pub disk_asked: Mutex<Option<std::time::Instant>>,
     pub admitted_envelopes: Counter,
     pub executed_transactions: Counter,
     pub undecodable_frames: Counter,
@@ -99,6 +101,10 @@ impl Metrics {
             }
             self.unpaid_work.get_or_create(&[("lane", lane)]).inc_by(work);
         }
+    }
+
+    pub(crate) fn disk_wait_s(&self) -> u64 {
+        self.disk_asked.lock().map_or(0, |asked| asked.elapsed().as_secs())
     }
 
     pub(crate) fn hold_ended(&self, end: &'static str) {

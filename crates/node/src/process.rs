@@ -1,24 +1,21 @@
 //! A validator that has a process to itself.
 
-use std::{
-    io::{self, Write},
-    time::Duration,
-};
+mod log;
 
-use anyhow::{Result, anyhow};
+use std::time::Duration;
+
+use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tallyrun_protocol::printable;
 use tokio::{
     signal::unix::{SignalKind, signal},
     time::sleep,
 };
-use tracing_subscriber::EnvFilter;
 
 use crate::{
     hooks::Hooks,
     node::Node,
     setup::{
-        config::{Config, Log},
+        config::Config,
         identity::{Identity, NoSeat},
     },
 };
@@ -30,6 +27,15 @@ const SEAT_RETRY: Duration = Duration::from_millis(500);
 /// and again to [reload](Node::reload) on each SIGHUP. It sets up the process's log, and it blocks,
 /// so call it outside any async runtime. If its key has no seat yet, it waits for one.
 pub fn run(read_config: impl Fn() -> Result<Config>, hooks: Hooks) -> Result<()> {
+    let ended = run_until_stopped(read_config, hooks);
+    if !log::flush() && ended.is_err() {
+        // The caller would hang as it prints the error, and nothing would restart the validator.
+        std::process::exit(1);
+    }
+    ended
+}
+
+fn run_until_stopped(read_config: impl Fn() -> Result<Config>, hooks: Hooks) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut terminate, mut interrupt, mut hangup) = {
         let _context = runtime.enter();
@@ -37,7 +43,7 @@ pub fn run(read_config: impl Fn() -> Result<Config>, hooks: Hooks) -> Result<()>
         (signal(terminate)?, signal(interrupt)?, signal(SignalKind::hangup())?)
     };
     let config = read_config()?;
-    start_logging(&config.log)?;
+    log::start(&config.log)?;
     abort_on_panic();
     raise_file_limit();
     let mut logged = String::new();
@@ -80,41 +86,13 @@ pub fn run(read_config: impl Fn() -> Result<Config>, hooks: Hooks) -> Result<()>
     node.stop()
 }
 
-fn start_logging(log: &Log) -> Result<()> {
-    let filter = EnvFilter::try_new(&log.filter)
-        .map_err(|error| anyhow!("`log.filter` is wrong ({error}); try \"info\""))?;
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| LogLine);
-    // A program that has already set up a log keeps it.
-    let _ = if log.json {
-        builder.json().flatten_event(true).try_init()
-    } else {
-        builder.with_ansi(false).try_init()
-    };
-    Ok(())
-}
-
-/// Takes one event of the log to stderr. An event may quote a peer or a client, such as the reason
-/// for which it closed a connection, so it is made one line that cannot steer a terminal.
-struct LogLine;
-
-impl Write for LogLine {
-    fn write(&mut self, event: &[u8]) -> io::Result<usize> {
-        let line = printable(String::from_utf8_lossy(event).trim_end()) + "\n";
-        // The library would report a failure with `eprintln!`, which panics.
-        let _ = io::stderr().write_all(line.as_bytes());
-        Ok(event.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 /// An async runtime would carry on without the task that panicked.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+        if log::flush() {
+            report(panic);
+        }
         std::process::abort();
     }));
 }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::{sync::SetOnce, time::sleep_until};
 
 use crate::{
@@ -57,7 +58,14 @@ struct Activity {
 pub(crate) struct Owed<'a>(&'a Connection);
 
 impl Connections {
-    pub(crate) fn new(limits: Limits, limited: ByReason) -> Self {
+    pub(crate) fn new(mut limits: Limits, limited: ByReason) -> Self {
+        // The store and the links need descriptors too, and the validator stops if they get none.
+        let room =
+            getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize / 2);
+        if room < limits.connections {
+            tracing::warn!("the limit on open files leaves room for only {room} clients; raise it");
+            limits.connections = room;
+        }
         let memory = Memory::new(limits.memory_mib.get().saturating_mul(1 << 20));
         let (open, hosts) = Default::default();
         Self { limits: limits.into(), memory, limited, open, hosts, sweep_at: 0 }
@@ -115,12 +123,16 @@ impl Connections {
         open.filter(|it| it.address.memory.is_overdrawn()).for_each(|it| it.cut_off());
     }
 
+    pub(crate) fn is_full(&self) -> bool {
+        self.open.len() >= self.limits.connections
+    }
+
     /// Idle connections give way, so that holding sockets open locks nobody out.
     fn make_room(&mut self) -> Option<()> {
-        if self.open.len() >= self.limits.connections {
+        if self.is_full() {
             self.open.retain(|connection| connection.strong_count() > 0);
         }
-        if self.open.len() >= self.limits.connections {
+        if self.is_full() {
             let idle = (self.open.iter().enumerate())
                 .filter_map(|(place, open)| Some((open.upgrade()?.idle_since()?, place)));
             if let Some(idlest) = self.open.swap_remove(idle.min()?.1).upgrade() {

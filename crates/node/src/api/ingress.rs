@@ -206,6 +206,7 @@ fn check_room(
 ) -> Result<(), Problem> {
     let (limits, work) = (&shared.config.admission, envelope.work());
     let check = || {
+        shared.disk_answers()?;
         node_status.accepting(limits)?;
         shared.tickets.with_pending(|pending| {
             node_status.check_room(limits, (pending, on_its_way), load_of(envelope, asker))

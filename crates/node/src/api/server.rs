@@ -144,6 +144,10 @@ async fn accept(listener: tokio::net::TcpListener, server: Arc<Server>, mut open
                 () = connection.outstayed() => tracing::debug!(%from, "closing a connection that is idle or takes no replies"),
             }
         });
+        // A connection that has given way frees its descriptor only when its task runs.
+        if open.is_full() {
+            tokio::task::yield_now().await;
+        }
     }
 }
 

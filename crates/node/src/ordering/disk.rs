@@ -38,6 +38,7 @@ pub(crate) fn serve(shared: &Handles, disk: &Disk, requests: Receiver<SyncId>) -
             Err(RecvTimeoutError::Disconnected) => return Ok(disk.sync()?),
         }
         let started = Instant::now();
+        *shared.metrics.disk_asked.lock() = Some(started);
         if let Some(id) = wanted {
             match disk.sync() {
                 Ok(()) => {
@@ -55,6 +56,7 @@ pub(crate) fn serve(shared: &Handles, disk: &Disk, requests: Receiver<SyncId>) -
             free_bytes = disk.free_bytes()?;
             disk.check_syncs()?;
         }
+        *shared.metrics.disk_asked.lock() = None;
         let full = free_bytes >> 20 < shared.min_free_mib || wanted.is_some();
         let changed = full != std::mem::replace(&mut was_full, full);
         if measures || changed {
