@@ -19,6 +19,8 @@ use crate::{execution::serial, snapshots::SnapshotStore};
 
 /// It saves what it has, and pauses, once in this time.
 const TURN: Duration = Duration::from_millis(500);
+/// The state of a larger snapshot, with some five million accounts, is not held twice if peers can help.
+const SMALL_SNAPSHOT_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Recompute {
     pub genesis: Arc<Genesis>,
@@ -36,13 +38,14 @@ pub(super) struct Plan {
     /// The heights whose results it would supply.
     pub heights: Heights,
     last: Height,
+    is_state_small: bool,
 }
 
 impl Plan {
     /// Peers are quicker for a few heights of a long chain, but what comes from them brings its blocks
     /// again, and takes several times the space.
     pub(super) fn is_better_than_fetching(&self) -> bool {
-        2 * self.heights.count() >= self.last.since(self.from)
+        self.is_state_small && 2 * self.heights.count() >= self.last.since(self.from)
     }
 }
 
@@ -51,6 +54,8 @@ impl Recompute {
     pub(super) fn plan(&self, gaps: &Heights) -> Option<Plan> {
         let blocks = self.history.with_blocks();
         let lacking = gaps.without(&self.history.with_results());
+        let newest = self.snapshot_store.newest_below(Height(u64::MAX));
+        let is_state_small = newest.is_none_or(|file| file.bytes() <= SMALL_SNAPSHOT_BYTES);
         blocks.ranges().rev().find_map(|held| {
             let lacking = lacking.intersection(&Heights::from_iter([held.clone()]));
             let (snapshot, from) = lacking.ranges().find_map(|range| {
@@ -60,7 +65,7 @@ impl Recompute {
             })?;
             let heights = lacking.intersection(&Heights::from_iter([from + 1..=*held.end()]));
             let last = *heights.ranges().next_back()?.end();
-            Some(Plan { snapshot, from, heights, last })
+            Some(Plan { snapshot, from, heights, last, is_state_small })
         })
     }
 

@@ -20,7 +20,12 @@ use tallyrun_state::{Rebuild, Vetting};
 use crate::frames::snapshots::{PIECE_BYTES, Piece, PieceId};
 
 /// How many pieces are asked of one source at a time.
-pub(super) const WINDOW: usize = 16;
+const WINDOW: usize = 16;
+/// Most pieces are far from full, and across continents a few sources would then send only a third of their
+/// budgets. So as long as all sources together are asked for no more than `ALL_WINDOWS_BYTES`, a window can
+/// have this many.
+pub(super) const MAX_WINDOW: usize = 48;
+const ALL_WINDOWS_BYTES: u64 = 28 << 20;
 /// How many of a source's chunks may go beyond their first piece at a time. The end of each is not
 /// proven yet, so this bounds what a liar can make us hold.
 const LONG_CHUNKS: usize = 2;
@@ -121,7 +126,7 @@ impl<'a> Download<'a> {
     /// What to ask now, and of whom.
     pub(crate) fn poll(&mut self, now: Instant) -> Vec<(ValidatorId, PieceId)> {
         self.sources.retain(|_, source| now < source.heard_at + self.max_silence);
-        let missing = self.missing();
+        let (window, missing) = (self.window(), self.missing());
         let begun = self.sources.values().flat_map(|source| &source.begun);
         let mut taken: BTreeSet<u32> = begun.map(|partial| partial.chunk).collect();
         let mut requests = Vec::new();
@@ -129,8 +134,9 @@ impl<'a> Download<'a> {
             if now >= source.heard_at.max(source.asked_at) + ASK_AGAIN_AFTER {
                 source.asked.clear();
             }
-            while source.asked.len() < WINDOW {
-                let next = source.next_piece().or_else(|| source.begin(&missing, &mut taken));
+            while source.asked.len() < window {
+                let next =
+                    source.next_piece().or_else(|| source.begin(window, &missing, &mut taken));
                 let Some((chunk, piece)) = next else { break };
                 let id = PieceId { snapshot: self.checkpoint.height, chunk, piece };
                 source.asked.push_back(id);
@@ -224,13 +230,22 @@ impl<'a> Download<'a> {
         self.is_complete() || self.holders() == 0
     }
 
+    fn window(&self) -> usize {
+        let chunks = u64::from(self.delivered) + self.waiting.len() as u64;
+        if chunks < WINDOW as u64 {
+            return WINDOW;
+        }
+        let fitting = ALL_WINDOWS_BYTES * chunks / self.true_bytes;
+        (fitting as usize / self.sources.len().max(1)).clamp(WINDOW, MAX_WINDOW)
+    }
+
     /// The first missing chunks: enough for every source to have its own.
     fn missing(&self) -> Vec<u32> {
         let last =
             self.waiting.last_key_value().filter(|_| self.waiting_bytes >= MAX_WAITING_BYTES);
         let end = last.map_or(self.chunk_count(), |(&last, _)| last);
         let missing = (self.delivered..end).filter(|chunk| !self.waiting.contains_key(chunk));
-        missing.take(2 * WINDOW * self.sources.len()).collect()
+        missing.take(2 * self.window() * self.sources.len()).collect()
     }
 }
 
@@ -256,8 +271,13 @@ impl Source {
     }
 
     /// Takes on a chunk that no source has begun, or else one that is new to this source.
-    fn begin(&mut self, missing: &[u32], taken: &mut BTreeSet<u32>) -> Option<(u32, u32)> {
-        if self.begun.len() >= WINDOW {
+    fn begin(
+        &mut self,
+        window: usize,
+        missing: &[u32],
+        taken: &mut BTreeSet<u32>,
+    ) -> Option<(u32, u32)> {
+        if self.begun.len() >= window {
             return None;
         }
         let untaken = missing.iter().find(|chunk| !taken.contains(chunk));

@@ -18,7 +18,7 @@ use tallyrun_state::{Draft, Seal};
 use tallyrun_store::Disk;
 
 use super::{
-    download::{Download, WINDOW},
+    download::{Download, MAX_WINDOW},
     search::Search,
 };
 use crate::{
@@ -58,7 +58,7 @@ pub(crate) type Replies = replies::Receiver<Reply>;
 
 /// It has room for all that a source is asked at a time, and for as many answers that come late.
 pub(crate) fn queue() -> (replies::Sender<Reply>, Replies) {
-    replies::queue(2 * WINDOW)
+    replies::queue(2 * MAX_WINDOW)
 }
 
 /// What this thread shares with others.

@@ -134,3 +134,16 @@ fn a_segment_of_any_size_arrives_and_a_false_one_is_cut_off_early() {
     let (succeeded, held) = truth.download(&[ENDLESS_ACCOUNTS]);
     assert!(!succeeded && held < 10 << 20, "{held}");
 }
+
+#[test]
+fn a_peer_that_made_no_such_offer_counts_as_a_holder_only_once_it_has_answered() {
+    let (truth, now) = (Truth::ordinary(), Instant::now());
+    let (checkpoint, silence) = (truth.state.checkpoint(), Duration::from_secs(7));
+    let mut download = Download::new(&truth.genesis, checkpoint, &[ValidatorId(0)], silence, now);
+    download.widen(3, &mut (1..9).map(ValidatorId), now);
+    let asked = download.poll(now);
+    assert_eq!((asked.len(), download.holders()), (3, 1));
+    let (peer, id) = asked[2];
+    download.receive(peer, Piece::read(&truth.file, id).unwrap().unwrap(), now);
+    assert_eq!(download.holders(), 2);
+}
