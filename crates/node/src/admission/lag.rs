@@ -1,6 +1,8 @@
 //! How far execution is behind the commits, and how fast results come.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
+
+use super::speed::Speed;
 
 /// Commits closer together than this count as one.
 const RESOLUTION_MS: u64 = 50;
@@ -14,11 +16,12 @@ pub(crate) struct Totals {
     pub own_lane: u64,
 }
 
-/// How many a block had executed: of the own lane, and of all lanes.
+/// How many a block had executed: of the own lane, and of all lanes. And how long they all took.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Transactions {
     pub own: u64,
     pub all: u64,
+    pub took: Duration,
 }
 
 /// What has been executed: the work of the own lane, its transactions, and those of all lanes.
@@ -39,6 +42,7 @@ pub(crate) struct Lag {
     so_far: Results,
     /// When each of the last blocks was executed, and what had been before it.
     results: VecDeque<(u64, Results)>,
+    pub speed: Speed,
 }
 
 impl Lag {
@@ -53,6 +57,9 @@ impl Lag {
 
     pub(crate) fn executed(&mut self, work: u64, transactions: Transactions, now_ms: u64) {
         let before = self.executed.own_lane;
+        if transactions.all > 0 {
+            self.speed.add(work.saturating_sub(self.executed.chain), transactions.took);
+        }
         self.executed.chain = work;
         while let Some((_, totals)) = self.commits.pop_front_if(|(_, totals)| totals.chain <= work)
         {
@@ -109,17 +116,17 @@ mod tests {
     fn the_lag_is_that_of_the_oldest_unexecuted_work() {
         let mut lag = committed();
         assert_eq!((lag.work(), lag.ms(1_000)), (30, 900));
-        lag.executed(10, Transactions { own: 1, all: 5 }, 1_000);
+        lag.executed(10, Transactions { own: 1, all: 5, ..Transactions::default() }, 1_000);
         assert_eq!((lag.work(), lag.ms(1_000)), (20, 800));
-        lag.executed(30, Transactions { own: 2, all: 7 }, 1_000);
+        lag.executed(30, Transactions { own: 2, all: 7, ..Transactions::default() }, 1_000);
         assert_eq!((lag.work(), lag.ms(1_000)), (0, 0));
     }
 
     #[test]
     fn results_count_from_when_they_were_executed() {
         let mut lag = committed();
-        lag.executed(10, Transactions { own: 1, all: 5 }, 1_000);
-        lag.executed(30, Transactions { own: 2, all: 7 }, 2_000);
+        lag.executed(10, Transactions { own: 1, all: 5, ..Transactions::default() }, 1_000);
+        lag.executed(30, Transactions { own: 2, all: 7, ..Transactions::default() }, 2_000);
         let results = [1_000, 1_001, 2_001].map(|ms| lag.results_since(ms));
         assert_eq!(
             results.map(|sum| (sum.own_work, sum.own, sum.all)),
