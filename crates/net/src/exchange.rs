@@ -132,7 +132,7 @@ impl Exchange {
         self.peers.iter().filter(|peer| !peer.vacant).count().saturating_sub(1) / 3
     }
 
-    pub(crate) fn measure_backlog(&mut self, is_slowed: bool) {
+    pub(crate) fn measure_backlog(&mut self, is_slowed: bool, is_bursting: bool) {
         let up = Vec::from_iter(
             self.peers.iter().map(|peer| &peer.status).filter(|link| link.connected),
         );
@@ -142,6 +142,7 @@ impl Exchange {
             wait: wait.map_or(Duration::ZERO, |link| link.wait),
             bytes_per_second: rate.map_or(0, |link| link.bytes_per_second),
             is_slowed,
+            is_bursting,
         };
     }
 

@@ -58,6 +58,8 @@ pub struct Backlog {
     pub bytes_per_second: u64,
     /// Whether the line has just been slowed, and has not been seen clear since.
     pub is_slowed: bool,
+    /// Whether a burst has been leaving for some time, on a line that has not been seen to carry as much.
+    pub is_bursting: bool,
 }
 
 /// The link with the least `harm` but for `faulty` others. Faulty peers can report that all is well,
